@@ -24,6 +24,7 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -306,6 +307,26 @@ impl Cluster {
             .iter()
             .try_for_each(|process| process.signal(Signal::KILL))
             .map_err(cannot("kill a node"))
+    }
+
+    /// Kills the nodes together, and deletes the restart notes that their machines would lose in a reboot.
+    pub fn cut_power(&mut self, nodes: &[usize]) -> Result<(), Error> {
+        self.kill_together(nodes)?;
+        let user = rustix::process::geteuid().as_raw();
+        for &node in nodes {
+            let deleted = fs::metadata(self.data_dir(node)).and_then(|dir| {
+                fs::remove_file(format!(
+                    "/dev/shm/tidewater-{user}/{}-{}",
+                    dir.dev(),
+                    dir.ino()
+                ))
+            });
+            match deleted {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                deleted => deleted.map_err(cannot("delete a restart note"))?,
+            }
+        }
+        Ok(())
     }
 
     /// Asks the node to stop with SIGTERM and waits until it has.

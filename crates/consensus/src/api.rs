@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
-use crate::{Committed, Membership, Message, Reigns, Seed};
+use crate::{Committed, LogDoubt, Membership, Message, Reigns, RestartNote, Seed, SurveyState};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -21,6 +21,11 @@ pub struct Config {
     pub election_timeout: Duration,
     /// Whether this node is a replica, which follows the log without being a member.
     pub replica: bool,
+    /// The operator's standing word that the disk never loses a synced write. After a reboot the node
+    /// then goes ahead with a bare majority in three election timeouts, and does not wait for one more
+    /// voter. It is off by default because one faulty disk can then lose an acknowledged write. Turn it
+    /// on only where an unattended return is worth that risk. See `journal/bare-majority.md`.
+    pub trusts_disk: bool,
     pub limits: Limits,
 }
 
@@ -74,6 +79,8 @@ pub struct HardState {
     pub commit: LogIndex,
     /// The highest term for which this node has granted a pre-vote.
     pub polled: Term,
+    /// Counts the log's [`Write`]s. Unlike its last index, this falls only if the disk goes back.
+    pub writes: u64,
 }
 
 /// What the disk held at start.
@@ -96,6 +103,28 @@ pub struct Recovered {
     pub reigns: Reigns,
     /// The log is a copy that may be old, so it never goes ahead on a bare majority's answers.
     pub copied: bool,
+    /// Opening the log dropped a bad last frame.
+    pub dropped_frame: bool,
+    /// That of the last [`Write`] that had one.
+    pub survey_state: SurveyState,
+    /// What this incarnation's last process left on this machine, if the machine has run ever since.
+    pub restart_note: Option<RestartNote>,
+}
+
+/// Why a node that has started takes no part yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SurveyWait {
+    pub voters: usize,
+    /// The voters that answer, this node included.
+    pub answering: usize,
+    /// How many more it needs.
+    pub missing: usize,
+    /// A peer URL of each member that does not answer.
+    pub absent_urls: Vec<String>,
+    pub doubt: LogDoubt,
+    /// Whether [`Core::vouch`](crate::Core::vouch) would count. It does not for a copy, or for a log
+    /// that is known to have been rolled back.
+    pub may_be_vouched_for: bool,
 }
 
 /// The node that answered at another's URL.
@@ -121,6 +150,8 @@ pub struct Write {
     pub entries: Vec<Entry>,
     /// Must not survive a crash that the entries before it do not: its `commit` refers to them.
     pub state: HardState,
+    /// If it has changed. It is stored atomically with `state`.
+    pub survey_state: Option<SurveyState>,
 }
 
 /// Counts a core's reads, from 1.
@@ -289,6 +320,9 @@ pub enum Event {
     FloorLowered,
     Fenced,
     RollbackProved,
+    /// A peer knew a later run of this node's log.
+    RunDisplaced,
+    EarlierRunIgnored,
     VoteWithheld,
     FollowerWentBackwards,
     MembersChanged,

@@ -7,9 +7,11 @@
 //! | Answers | Then |
 //! |---|---|
 //! | From every voter and every learner that awaits its vote | Pass |
-//! | From enough sound nodes to meet every majority, the leader among them | Pass |
+//! | From enough *witnesses* to meet every majority, the leader among them | Pass |
 //! | The same, without the leader | Fence them into a later term, then pass |
-//! | From a majority, for three election timeouts, and no sign of a rollback | As the last two rows, with a warning |
+//! | From a bare majority, and the log meets its [restart note](crate::RestartNote) | Pass, with no floor |
+//! | From a bare majority, and the operator vouches for the disk | As if they were enough, with a warning |
+//! | From a bare majority | Wait, however long: the absent voters may share a write with this disk's lost state |
 //!
 //! The fence is for acknowledgements sent before the rollback. A leader that was not asked may
 //! still count one, and complete its majority with a node that has already answered. Nodes in a
@@ -24,10 +26,11 @@ use std::time::Duration;
 use tidewater_wire::{NodeId, Term};
 
 use crate::proto::{Answer, Mark, Standing};
-use crate::{Config, Membership, Position, Reigns};
+use crate::{Config, LogDoubt, Membership, Position, Reigns, SurveyWait};
 
-/// How long a node waits for better answers than a bare majority's, in election timeouts.
-const PATIENCE_TIMEOUTS: u32 = 3;
+/// With [`Config::trusts_disk`], how long a node waits for more than a bare majority's answers, in
+/// election timeouts.
+const TRUST_TIMEOUTS: u32 = 3;
 /// How long to wait for the last answers before forcing an election, in heartbeats.
 const STRAGGLER_HEARTBEATS: u32 = 3;
 
@@ -50,8 +53,13 @@ pub struct Asker<'a> {
     pub committed: Option<Mark>,
     /// It has passed, and no leader has come of it.
     pub is_stranded: bool,
-    /// Its log is a copy, or a leader holds an acknowledgement from beyond the end of its log.
-    pub rolled_back: bool,
+    pub doubt: LogDoubt,
+    /// Its log meets its restart note, and so has forgotten nothing.
+    pub meets_note: bool,
+    /// The operator has vouched for its disk since it started.
+    pub is_vouched_for: bool,
+    /// A majority of the present voters is known to hold all that earlier voters committed.
+    pub is_settled: bool,
     /// Its log is a copy, so the voters that it knows may not be all that there are.
     pub copied: bool,
 }
@@ -68,12 +76,14 @@ pub struct Pass {
 pub enum Grounds {
     /// All the other voters answered.
     Everyone,
-    /// Enough sound nodes answered, and one of them leads.
+    /// Enough witnesses answered, and one of them leads.
     Leader,
-    /// Enough sound nodes answered from a term that no earlier leader can commit in.
+    /// Enough witnesses answered from a term that no earlier leader can commit in.
     Fence,
-    /// Too few answered to rule out a rollback, and nothing suggested one.
-    Patience,
+    /// Only the process restarted, and the log meets the note that the last one left.
+    RestartNote,
+    /// Too few answered to rule out a rollback, and the operator vouched for the disk.
+    Vouched,
 }
 
 impl Gate {
@@ -144,31 +154,41 @@ impl Gate {
             })
         };
 
+        let has_majority = heard >= membership.majority();
+        let majority_for = lasted(&mut self.majority_since, has_majority, now);
+        let stragglers = config.heartbeat * STRAGGLER_HEARTBEATS;
+        let has_leader = count(&|answer| answer.leading && answer.term == term.0) > 0;
+        if asker.meets_note {
+            // The wait lets this node hear of a later run, or of a cluster that has succeeded its own.
+            let has_waited = has_majority && (has_leader || majority_for >= stragglers);
+            return (everyone || has_waited).then_some(Pass {
+                term: asker.term,
+                floor: Position::default(),
+                grounds: Grounds::RestartNote,
+            });
+        }
         if everyone {
             return pass(Grounds::Everyone);
         }
 
-        // This many meet every majority of these voters, and of those before and after a change.
-        // With an even number of voters one fewer would meet the first kind only.
-        let witnesses = membership.majority();
-        let majority = (every_voter && !asker.copied)
-            || (!asker.rolled_back && heard >= membership.majority());
-        let out_of_patience = lasted(&mut self.majority_since, majority, now)
-            >= config.election_timeout * PATIENCE_TIMEOUTS;
-        let sound = |answer: &Answer| answer.standing() == Standing::Sound;
-        let witnessed = count(&sound) >= witnesses;
-        // Patience has waited for stragglers already.
-        let may_disturb = lasted(&mut self.enough_since, witnessed, now)
-            >= config.heartbeat * STRAGGLER_HEARTBEATS
-            || out_of_patience;
-        if !witnessed && !out_of_patience {
+        let witnessed =
+            count(&|answer| asker.is_witness(answer)) >= asker.witnesses_needed(&answers);
+        let is_vouched_for = has_majority
+            && asker.may_be_vouched_for()
+            && (asker.is_vouched_for
+                || (config.trusts_disk
+                    && asker.doubt == LogDoubt::None
+                    && majority_for >= config.election_timeout * TRUST_TIMEOUTS));
+        let may_disturb = lasted(&mut self.enough_since, witnessed, now) >= stragglers
+            || (is_vouched_for && majority_for >= stragglers);
+        if !witnessed && !is_vouched_for {
             return None;
         }
         let grounds = |if_witnessed| {
             if witnessed {
                 if_witnessed
             } else {
-                Grounds::Patience
+                Grounds::Vouched
             }
         };
         if count(&|answer| answer.leading && answer.term == term.0) > 0 {
@@ -187,6 +207,59 @@ impl Gate {
         } else {
             None
         }
+    }
+
+    /// What the asker lacks, as of the last [`judge`](Self::judge), if it lacks witnesses.
+    pub fn wait(&self, asker: &Asker) -> Option<SurveyWait> {
+        let membership = asker.membership;
+        let answer_of = |id: NodeId| self.answers.get(&id).map(|(answer, _)| answer);
+        let answers: Vec<_> = membership.voters().filter_map(answer_of).collect();
+        let answering = answers.len() + usize::from(membership.is_voter(asker.config.id));
+        let witnesses = answers.iter().filter(|answer| asker.is_witness(answer));
+        let missing = match asker.meets_note {
+            true => membership.majority().saturating_sub(answering),
+            false => (asker.witnesses_needed(&answers)).saturating_sub(witnesses.count()),
+        };
+        let absent = (membership.members.iter()).filter(|(id, member)| {
+            member.is_entitled() && **id != asker.config.id && !self.has_heard(**id)
+        });
+        (missing > 0).then(|| SurveyWait {
+            voters: membership.voters().count(),
+            answering,
+            missing,
+            absent_urls: (absent.filter_map(|(_, member)| member.peer_urls.first().cloned()))
+                .collect(),
+            doubt: asker.doubt,
+            may_be_vouched_for: asker.may_be_vouched_for(),
+        })
+    }
+}
+
+impl Asker<'_> {
+    /// How many other voters meet every majority that this node can have been part of.
+    ///
+    /// With an even number of voters, half of them meet every majority of the present voters. It takes
+    /// one more to meet those before or after a change, so half will do only while there is none.
+    fn witnesses_needed(&self, answers: &[&Answer]) -> usize {
+        let membership = self.membership;
+        let holds_no_change = |answer: &&Answer| {
+            (answer.logged_version).is_some_and(|logged| logged <= membership.version)
+        };
+        match self.is_settled && answers.iter().all(holds_no_change) {
+            true => membership.voters().count().div_ceil(2),
+            false => membership.majority(),
+        }
+    }
+
+    /// A node that has not finished its own survey counts, since only one disk is assumed to be old: if
+    /// it is that node's, it is not the asker's. Copies and proved rollbacks are beyond that assumption.
+    fn is_witness(&self, answer: &Answer) -> bool {
+        let are_both_old = self.doubt == LogDoubt::RolledBack && answer.is_rolled_back;
+        answer.standing() == Standing::Sound || !(self.copied || are_both_old)
+    }
+
+    fn may_be_vouched_for(&self) -> bool {
+        !self.copied && self.doubt != LogDoubt::RolledBack
     }
 }
 

@@ -28,6 +28,7 @@ mod proto;
 mod raft;
 mod reigns;
 mod roster;
+mod runs;
 mod tiers;
 
 pub use crate::api::*;
@@ -39,3 +40,4 @@ pub use crate::membership::{FORMAT, Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};
 pub use crate::reigns::Reigns;
 pub use crate::roster::{Bounds, Listing, Profile, Roster};
+pub use crate::runs::{LogDoubt, RestartNote, RunId, SurveyState};

@@ -170,7 +170,7 @@ pub struct Change {
 pub struct Envelope {
     #[prost(
         oneof = "Body",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30"
     )]
     pub body: Option<Body>,
 }
@@ -219,6 +219,9 @@ pub enum Body {
     /// The padding of a [`Forward`] has come. From format 3 on.
     #[prost(message, tag = "18")]
     Passed(()),
+    /// To a node whose run has been displaced. From format 4 on.
+    #[prost(message, tag = "30")]
+    Runs(Runs),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -233,6 +236,13 @@ pub struct Roster {
     /// So many replicas lag that it is load, and none of them counts as slow.
     #[prost(bool, tag = "4")]
     pub is_crowded: bool,
+}
+
+/// The latest [`RunId`](crate::RunId) that the sender has heard of, by incarnation.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Runs {
+    #[prost(btree_map = "fixed64, fixed64", tag = "1")]
+    pub latest: BTreeMap<u64, u64>,
 }
 
 /// Times the link between two voters. The receiver sends it back.
@@ -300,6 +310,15 @@ pub struct Raft {
     /// In a heartbeat: the receiver waits for batches, and no byte of them is arriving.
     #[prost(bool, tag = "20")]
     pub is_unheard: bool,
+    /// The sender's [`RunId`](crate::RunId). This and the next two are absent before format 4.
+    #[prost(fixed64, tag = "30")]
+    pub run: u64,
+    /// In a vote or a pre-vote.
+    #[prost(message, optional, tag = "31")]
+    pub runs: Option<Runs>,
+    /// In a heartbeat: the newest version of the membership that is known to have settled.
+    #[prost(uint64, tag = "32")]
+    pub settled_version: u64,
 }
 
 /// See [`tidewater_flow::credit::Grant`].
@@ -460,6 +479,9 @@ pub struct Survey {
     /// Move to this term before answering, unless a leader is in touch.
     #[prost(uint64, tag = "2")]
     pub fence: u64,
+    /// The asker's [`RunId`](crate::RunId), which it has synced. Absent before format 4.
+    #[prost(fixed64, tag = "30")]
+    pub run: u64,
 }
 
 /// How far a node's log can be trusted to hold all that it ever acknowledged.
@@ -508,6 +530,18 @@ pub struct Answer {
     pub committed: Option<Mark>,
     #[prost(message, optional, tag = "24")]
     pub reigns: Option<Reigns>,
+    /// This and the next three are absent before format 4.
+    #[prost(message, optional, tag = "30")]
+    pub runs: Option<Runs>,
+    /// As in a heartbeat.
+    #[prost(uint64, tag = "31")]
+    pub settled_version: u64,
+    /// The newest version of the membership in the sender's log, committed or not.
+    #[prost(uint64, optional, tag = "32")]
+    pub logged_version: Option<u64>,
+    /// The sender knows that its log was rolled back, and has not caught up.
+    #[prost(bool, tag = "33")]
+    pub is_rolled_back: bool,
 }
 
 /// The sender has led this term since it started, and no longer does.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Committed, Entry, Membership, Message};
+use tidewater_consensus::{Committed, Entry, Membership, Message, SurveyState};
 use tidewater_node::{
     NodeConfig,
     decoders::{of_message, read_message},
@@ -113,7 +113,10 @@ pub const CONSENSUS_RECORDS: Target = Target {
             membership: identity.membership.clone(),
             ..Point::default()
         };
+        let mut survey_state = Vec::new();
+        SurveyState::default().encode(&mut survey_state);
         vec![
+            survey_state,
             entry_body(),
             identity.membership.encode(),
             identity.encode(),
@@ -130,6 +133,7 @@ pub const CONSENSUS_RECORDS: Target = Target {
             | Membership::decode(input).is_ok()
             | Description::decode(input).is_ok()
             | Point::decode(input).is_ok()
+            | SurveyState::decode(input).is_some()
     },
 };
 

@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub data_dir: PathBuf,
     /// Where the log goes, if not under `data_dir`.
     pub wal_dir: Option<PathBuf>,
+    /// A tmpfs for the restart note, which must outlive the process but not the boot.
+    pub runtime_dir: PathBuf,
     pub listen_peer_urls: Vec<String>,
     pub advertise_peer_urls: Vec<String>,
     pub advertise_client_urls: Vec<String>,
@@ -37,6 +39,8 @@ pub struct NodeConfig {
     pub has_moved: bool,
     /// The operator's word that this cluster, which was restored from the node's, does not replace it.
     pub ignore_successor: Option<ClusterId>,
+    /// See [`tidewater_consensus::Config::trusts_disk`].
+    pub trusts_disk: bool,
     /// Tells apart clusters that are founded on the same addresses.
     pub cluster_token: String,
     pub heartbeat: Duration,
@@ -63,6 +67,7 @@ impl Default for NodeConfig {
             name: "default".into(),
             data_dir: "default.tidewater".into(),
             wal_dir: None,
+            runtime_dir: "/dev/shm".into(),
             listen_peer_urls: vec!["http://127.0.0.1:2380".into()],
             advertise_peer_urls: vec!["http://127.0.0.1:2380".into()],
             advertise_client_urls: vec!["http://127.0.0.1:2379".into()],
@@ -70,6 +75,7 @@ impl Default for NodeConfig {
             cluster_state_existing: false,
             has_moved: false,
             ignore_successor: None,
+            trusts_disk: false,
             cluster_token: "etcd-cluster".into(),
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),

@@ -66,6 +66,8 @@ pub enum Fatal {
          and what is mounted there. To fetch everything from the peers, move both folders away"
     )]
     ForeignLog(&'static str),
+    #[error("cannot update the restart note in --runtime-dir: {0}")]
+    RestartNote(io::Error),
     #[error("member {0} has been removed from the cluster; its data folder can be deleted")]
     Removed(NodeId),
     #[error(

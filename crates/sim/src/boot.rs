@@ -184,7 +184,7 @@ impl World {
         }
     }
 
-    fn launch(&mut self, index: usize, recovery: Recovery, unloaded: Option<Unloaded>) {
+    fn launch(&mut self, index: usize, mut recovery: Recovery, unloaded: Option<Unloaded>) {
         let (machine, store) = (&mut self.machines[index], recovery.store.clone());
         tracing::info!(id = %store.id, state = ?recovery.recovered.state, base = ?recovery.recovered.base, applied = ?recovery.recovered.applied, terms = ?recovery.recovered.terms, "started");
         // Replacing the node would otherwise hide a bug that spoils its own files.
@@ -202,6 +202,8 @@ impl World {
         }
         (machine.id, machine.has_move_to_note) = (Some(store.id), false);
         let (now, boot) = (machine.clock.read(self.now), self.dice.number());
+        let own_note = machine.restart_note.filter(|(id, _)| *id == store.id);
+        recovery.recovered.restart_note = own_note.map(|(_, note)| note);
         let seen = self.oracle.seen();
         let mut process = Process::new(recovery, &self.settings, boot, now, seen);
         (process.driver.core).set_profile(machine.config.profile(store.member));

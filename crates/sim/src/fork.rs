@@ -28,6 +28,7 @@ impl World {
         self.taking_data(|world| world.mark_strangers(|index| index != holder));
         let abandoned = (replace(&mut self.oracle, before), take(&mut self.copies));
         for (index, image) in images.into_iter().enumerate().filter(|(i, _)| *i != holder) {
+            self.crash(index, true, SECOND);
             self.machines[index].volumes = image;
         }
         self.mark_strangers(|index| index == holder);

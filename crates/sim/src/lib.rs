@@ -36,6 +36,7 @@ mod process;
 mod report;
 mod scenario;
 mod volumes;
+mod vouching;
 mod watchers;
 mod world;
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use strum::VariantArray;
+use tidewater_consensus::RestartNote;
 use tidewater_node::machine::Tuning;
 use tidewater_node::{Fatal, NodeConfig};
 use tidewater_storage::{HistoryOptions, LogOptions, StorageError};
@@ -101,6 +102,12 @@ pub struct Machine {
     wakes: [Option<Duration>; Task::VARIANTS.len()],
     pub ailments: Ailments,
     pub loss: Option<Loss>,
+    /// Its log may lack something that it acknowledged, with no sign of that on the disk.
+    pub may_have_forgotten: bool,
+    /// In its memory, with the incarnation that wrote it. A power cut takes it, and a kill does not.
+    pub restart_note: Option<(NodeId, RestartNote)>,
+    /// Nothing has touched its power or its folders since it wrote that note.
+    pub can_prove_log: bool,
     /// Some file has been damaged, and nothing says when the node will notice.
     pub damaged: bool,
     pub sync_sabotaged: bool,
@@ -160,6 +167,9 @@ impl Machine {
             wakes: Default::default(),
             ailments: Ailments::default(),
             loss: Some(Loss::Known),
+            may_have_forgotten: false,
+            restart_note: None,
+            can_prove_log: false,
             damaged: false,
             sync_sabotaged: false,
             retired: false,
@@ -358,6 +368,7 @@ impl World {
         let machine = &mut self.machines[index];
         machine.ailments.down_until = self.now + down_for;
         if power_fails {
+            (machine.restart_note, machine.can_prove_log) = (None, false);
             machine.volumes.power_loss(self.dice.number());
         } else if let Some(id) = machine.id {
             // Its kernel resets its connections.

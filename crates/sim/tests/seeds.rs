@@ -3,7 +3,7 @@
 use tidewater_sim::{Scenario, run_seed, run_seeds};
 
 /// Paths that the seeds must reach, or their passing would say little.
-const RARE_PATHS: [&str; 55] = [
+const RARE_PATHS: [&str; 58] = [
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",
@@ -17,10 +17,12 @@ const RARE_PATHS: [&str; 55] = [
     "consensus: LinkBlocked",
     "consensus: MembersChanged",
     "consensus: Passed(Fence)",
-    "consensus: Passed(Patience)",
+    "consensus: Passed(RestartNote)",
+    "consensus: Passed(Vouched)",
     "consensus: Promoted",
     "consensus: Retired",
     "consensus: RollbackProved",
+    "consensus: RunDisplaced",
     "consensus: SnapshotInstalled",
     "consensus: SourceChanged",
     "consensus: SparesCalled",
@@ -49,6 +51,7 @@ const RARE_PATHS: [&str; 55] = [
     "node: stopped as diverged",
     "node: stopped once replaced",
     "run: a fault took the last copy of a write",
+    "run: a rolled-back disk with late boots",
     "run: gaps in three logs at once",
     "run: load without faults",
     "run: progress was demanded beside a lame leader",

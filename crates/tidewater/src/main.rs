@@ -25,7 +25,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 use commands::{
     Admin, access, backup, completions, dev, found, history, keys, kick, limit, lock, locks,
-    member, revoke, rotate_secret, service, status, top, watch,
+    member, revoke, rotate_secret, service, status, top, vouch, watch,
 };
 
 #[global_allocator]
@@ -77,6 +77,8 @@ enum Command {
     Import(found::ImportArgs),
     /// Add, remove and list members, or move the leadership
     Member(Admin<member::Member>),
+    /// Let a node that waits after a reboot go on with a bare majority, on your word for its disk
+    Vouch(vouch::VouchArgs),
     /// Manage users
     User(Admin<access::User>),
     /// Manage roles and their permissions
@@ -121,6 +123,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(args) => block_on(found::restore(args)),
         Command::Import(args) => block_on(found::import(args)),
         Command::Member(args) => block_on(member::run(args)),
+        Command::Vouch(args) => vouch::run(args),
         Command::User(args) => block_on(access::user(args)),
         Command::Role(args) => block_on(access::role(args)),
         Command::Auth(args) => block_on(access::auth(args)),

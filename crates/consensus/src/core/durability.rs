@@ -16,7 +16,7 @@ use super::Core;
 use crate::log::weight;
 use crate::proto::Body;
 use crate::raft::Kind;
-use crate::{Committed, Entry, Event, HardState, Output, Position, Write, WriteId};
+use crate::{Committed, Entry, Event, HardState, Output, Position, SurveyState, Write, WriteId};
 
 /// Messages that wait for a stalled disk. The oldest is dropped, as the network might have done.
 const MAX_HELD_MESSAGES: usize = 1024;
@@ -35,6 +35,7 @@ pub struct Durability {
     reset: Option<Position>,
     unwritten_from: Option<LogIndex>,
     commit_matters: bool,
+    is_survey_state_unwritten: bool,
     written: HardState,
     last_write: WriteId,
     unsynced: VecDeque<Unsynced>,
@@ -44,6 +45,9 @@ pub struct Durability {
     synced_term: Term,
     /// A start would know this much to be committed.
     pub synced_commit: LogIndex,
+    /// As in [`HardState::writes`].
+    pub synced_writes: u64,
+    pub synced_survey_state: SurveyState,
     /// How long the write that was last synced had waited, as of the poll before.
     pub sync_time: Duration,
     /// Each with the write that it waits for; `None` until the end of this poll.
@@ -55,12 +59,13 @@ struct Unsynced {
     /// How far the log on disk will match the one in memory.
     through: LogIndex,
     state: HardState,
+    survey_state: Option<SurveyState>,
     bytes: usize,
     since: Duration,
 }
 
 impl Durability {
-    pub fn new(on_disk: HardState) -> Self {
+    pub fn new(on_disk: HardState, survey_state: SurveyState) -> Self {
         Self {
             is_awaited: false,
             put_off_at: None,
@@ -68,6 +73,7 @@ impl Durability {
             reset: None,
             unwritten_from: None,
             commit_matters: false,
+            is_survey_state_unwritten: false,
             written: on_disk,
             last_write: WriteId(0),
             unsynced: VecDeque::new(),
@@ -75,6 +81,8 @@ impl Durability {
             unwritten_bytes: 0,
             synced_term: on_disk.term,
             synced_commit: on_disk.commit,
+            synced_writes: on_disk.writes,
+            synced_survey_state: survey_state,
             sync_time: Duration::ZERO,
             held: VecDeque::new(),
         }
@@ -114,6 +122,10 @@ impl Durability {
         self.commit_matters |= self.written.commit < change;
     }
 
+    pub fn write_survey_state(&mut self) {
+        self.is_survey_state_unwritten = true;
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unsynced.is_empty() && self.unwritten_from.is_none() && self.reset.is_none()
     }
@@ -145,6 +157,10 @@ impl Core {
             durability.bytes -= write.bytes;
             durability.synced_term = write.state.term;
             durability.synced_commit = write.state.commit;
+            durability.synced_writes = write.state.writes;
+            if let Some(survey_state) = write.survey_state {
+                durability.synced_survey_state = survey_state;
+            }
             durability.sync_time = self.now - write.since;
             synced = Some(write.through);
         }
@@ -232,6 +248,7 @@ impl Core {
             vote: self.raft.vote(),
             commit,
             polled: self.durability.polled,
+            writes: self.durability.written.writes + 1,
         };
         if !self.is_write_due(state) {
             return;
@@ -242,6 +259,8 @@ impl Core {
         let entries = from.map_or(Vec::new(), |from| {
             self.raft.log().suffix(from).cloned().collect()
         });
+        let survey_state = std::mem::take(&mut durability.is_survey_state_unwritten)
+            .then(|| self.survey_state.clone());
         durability.written = state;
         durability.last_write.0 += 1;
         let (id, bytes) = (
@@ -252,6 +271,7 @@ impl Core {
             id,
             through,
             state,
+            survey_state: survey_state.clone(),
             bytes,
             since: self.now,
         });
@@ -260,6 +280,7 @@ impl Core {
             reset,
             entries,
             state,
+            survey_state,
         }));
     }
 
@@ -270,9 +291,11 @@ impl Core {
         // A new commit index alone is rarely worth a sync.
         let unchanged = HardState {
             commit: state.commit,
+            writes: state.writes,
             ..durability.written
         };
         if std::mem::take(&mut durability.commit_matters)
+            || durability.is_survey_state_unwritten
             || durability.reset.is_some()
             || state != unchanged
         {

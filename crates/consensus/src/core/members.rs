@@ -102,6 +102,12 @@ impl Members {
         (self.logged.iter()).any(|(_, next)| next.voters().count() == 2)
     }
 
+    /// The newest version in the log, committed or not.
+    pub fn logged_version(&self) -> u64 {
+        let logged = self.logged.back().map_or(0, |(_, next)| next.version);
+        logged.max(self.current.version)
+    }
+
     pub fn forget_logged(&mut self) {
         self.logged.clear();
     }
@@ -341,6 +347,7 @@ impl Core {
         self.members
             .foreign
             .retain(|id, _| membership.is_voter(*id));
+        (self.survey_state.peer_runs).retain(|id, _| membership.members.contains_key(id));
         // Each was seen against the incarnations of its time.
         self.members.occupants.clear();
         let old = std::mem::replace(&mut self.members.current, membership.clone());

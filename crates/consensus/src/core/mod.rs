@@ -15,6 +15,7 @@ mod reads;
 mod recovery;
 mod replicas;
 mod roll;
+mod runs;
 mod transport;
 mod upstream;
 mod vetting;
@@ -22,8 +23,8 @@ mod vetting;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
@@ -39,6 +40,7 @@ use self::reads::Reads;
 use self::recovery::Recovery;
 use self::replicas::{Feed, Source};
 use self::roll::Roll;
+use self::runs::Settling;
 use self::upstream::Upstream;
 use self::vetting::Vetting;
 use crate::lease_clock::Loads;
@@ -46,8 +48,8 @@ use crate::log::Log;
 use crate::proto::Body;
 use crate::raft::{Raft, State};
 use crate::{
-    ApplyTime, Committed, Config, Event, FORMAT, Message, Origin, Output, Position, Recovered,
-    Reigns, Role, Status,
+    ApplyTime, Committed, Config, Event, FORMAT, LogDoubt, Message, Origin, Output, Position,
+    Recovered, Reigns, Role, Status, SurveyState,
 };
 
 /// A node that misses this many heartbeats has fallen silent.
@@ -79,6 +81,8 @@ pub struct Core {
     /// The last term that this node has led since it started, and the entry that it inherited.
     last_reign: Option<(Term, Position)>,
     recovery: Option<Recovery>,
+    survey_state: SurveyState,
+    settling: Option<Settling>,
     upstream: Upstream,
     reads: Reads,
     loads: Loads,
@@ -103,6 +107,9 @@ impl Core {
             tail,
             mut reigns,
             copied,
+            dropped_frame,
+            mut survey_state,
+            restart_note,
         } = recovered;
         let mut log = Log::resume(base, terms, tail, config.limits);
         // A log that only lacks its checkpoint still holds every promise that it has made.
@@ -113,7 +120,17 @@ impl Core {
             reigns.forget_after(applied.index);
         }
         let last = log.last();
-        let durability = Durability::new(state);
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.boot);
+        let mut durability = Durability::new(state, survey_state.clone());
+        let doubt = match dropped_frame {
+            true => LogDoubt::DroppedFrame,
+            false => LogDoubt::None,
+        };
+        let note = restart_note.filter(|_| !copied);
+        let meets_note = survey_state.resume(note, state.writes, doubt, rng.random());
+        if !meets_note && !config.replica {
+            durability.write_survey_state();
+        }
         // Entries and checkpoints can reach the disk before the state that goes with them.
         if state.term < last.term {
             (state.term, state.vote) = (last.term, None);
@@ -132,7 +149,7 @@ impl Core {
             callers_now: now,
             date: Duration::ZERO,
             deadline: Duration::ZERO,
-            rng: Xoshiro256PlusPlus::seed_from_u64(config.boot),
+            rng,
             raft,
             members: Members::saved_at(membership.version),
             reigns,
@@ -143,7 +160,9 @@ impl Core {
             headway: Headway::default(),
             leading: None,
             last_reign: None,
-            recovery: (!config.replica).then(|| Recovery::new(copied)),
+            recovery: (!config.replica).then(|| Recovery::new(copied, meets_note)),
+            survey_state,
+            settling: None,
             upstream: Upstream::new(origin, applied.term, config.limits),
             reads: Reads::default(),
             loads: Loads::new(
@@ -190,6 +209,7 @@ impl Core {
         self.poll_delivery();
         self.poll_upstream();
         self.poll_leader();
+        self.poll_settling();
         self.poll_links();
         self.poll_farewell();
         self.poll_reads();
@@ -231,6 +251,7 @@ impl Core {
             Body::ReadReply(reply) => self.handle_read_reply(reply),
             Body::Survey(survey) => self.handle_survey(from, survey),
             Body::Answer(answer) => self.handle_answer(from, answer),
+            Body::Runs(runs) => self.handle_runs(&runs),
             Body::Members(membership) => self.handle_members(from, membership.into()),
             Body::Trimmed(trimmed) => self.handle_trimmed(from, trimmed),
             Body::Pull(pull) => self.handle_pull(from, pull),

@@ -11,9 +11,9 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 use super::Core;
 use crate::gate::{Asker, Gate, Grounds, Pass};
 use crate::proto::{Abdication, Answer, Body, Standing, Survey};
-use crate::{Event, Position};
+use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
 
-/// How often a node that is still waiting says so in its log.
+/// How often a node that waits to be admitted says so in its log.
 const REMINDER: Duration = Duration::from_secs(10);
 /// For how many election timeouts a floor brings no leader before it is looked at more closely.
 const STRANDED_TIMEOUTS: u32 = 2;
@@ -22,18 +22,20 @@ pub struct Recovery {
     gate: Gate,
     floor: Option<Position>,
     passed_at: Option<Duration>,
-    rolled_back: bool,
     copied: bool,
+    meets_note: bool,
+    is_vouched_for: bool,
     next_survey: Duration,
     next_reminder: Duration,
 }
 
 impl Recovery {
-    pub fn new(copied: bool) -> Self {
+    pub fn new(copied: bool, meets_note: bool) -> Self {
         Self {
             gate: Gate::default(),
-            rolled_back: copied,
             copied,
+            meets_note,
+            is_vouched_for: false,
             floor: None,
             passed_at: None,
             next_survey: Duration::ZERO,
@@ -43,6 +45,33 @@ impl Recovery {
 }
 
 impl Core {
+    /// The operator's word that this disk has lost nothing, so that a bare majority's answers will do.
+    pub fn vouch(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.is_vouched_for = true;
+        }
+    }
+
+    /// What this node waits for, if too few voters have answered for it to take part, or to give up a
+    /// floor that only an absent voter reaches.
+    pub fn survey_wait(&self) -> Option<SurveyWait> {
+        let recovery = self.recovery.as_ref()?;
+        let is_admitted = self.members.current.members.contains_key(&self.config.id);
+        (is_admitted && self.leader().is_none())
+            .then(|| recovery.gate.wait(&self.asker(recovery)))?
+    }
+
+    pub(super) fn is_beginning_a_run(&self) -> bool {
+        (self.recovery.as_ref()).is_some_and(|it| it.floor.is_none() && !it.meets_note)
+    }
+
+    /// Takes no more part until a new survey has passed, as after a reboot.
+    pub(super) fn survey_again(&mut self) {
+        let copied = (self.recovery.as_ref()).is_some_and(|recovery| recovery.copied);
+        self.become_follower(self.term());
+        self.recovery = Some(Recovery::new(copied, false));
+    }
+
     pub(super) fn may_take_part(&self) -> bool {
         !self.config.replica && !self.members.removed && self.has_passed()
     }
@@ -67,26 +96,39 @@ impl Core {
         let synced = self.raft.log().position(self.synced());
         if recovery.floor.is_some() && synced >= recovery.floor {
             tracing::info!("the log holds everything that this node can have acknowledged");
+            if std::mem::take(&mut self.survey_state.doubt) != LogDoubt::None {
+                self.durability.write_survey_state();
+            }
         } else {
             self.recovery = Some(recovery);
         }
     }
 
-    fn survey(&mut self, recovery: &mut Recovery) {
-        let last = self.raft.log().last();
-        let admitted = self.members.current.members.contains_key(&self.config.id);
+    fn asker(&self, recovery: &Recovery) -> Asker<'_> {
         let patience = self.config.election_timeout * STRANDED_TIMEOUTS;
-        let is_stranded = (recovery.passed_at).is_some_and(|at| self.now >= at + patience);
-        let asker = Asker {
-            is_stranded,
+        Asker {
+            is_stranded: (recovery.passed_at).is_some_and(|at| self.now >= at + patience),
             committed: self.mark(self.committed()),
             config: &self.config,
             membership: &self.members.current,
             term: self.term(),
-            last,
-            rolled_back: recovery.rolled_back,
+            last: self.raft.log().last(),
+            doubt: self.survey_state.doubt,
+            meets_note: recovery.meets_note,
+            is_vouched_for: recovery.is_vouched_for,
+            is_settled: self.is_settled(),
             copied: recovery.copied,
-        };
+        }
+    }
+
+    fn survey(&mut self, recovery: &mut Recovery) {
+        // A run that peers had recorded, and a crash then undid here, would displace the next one.
+        if self.durability.synced_survey_state.own_run != self.survey_state.own_run {
+            return;
+        }
+        let admitted = self.members.current.members.contains_key(&self.config.id);
+        let asker = self.asker(recovery);
+        let (last, is_stranded) = (asker.last, asker.is_stranded);
         let fence = recovery.gate.fence();
         let mut pass = admitted
             .then(|| recovery.gate.judge(&asker, self.now))
@@ -95,7 +137,7 @@ impl Core {
             pass = Some(Pass {
                 term: self.term(),
                 floor: last,
-                grounds: Grounds::Patience,
+                grounds: Grounds::Vouched,
             });
         }
         if let Some(pass) = pass {
@@ -115,15 +157,12 @@ impl Core {
             self.deadline = self.deadline.min(recovery.next_survey);
             self.send_surveys(recovery.gate.fence().unwrap_or_default());
         }
-        if self.now >= recovery.next_reminder {
+        if !admitted && self.now >= recovery.next_reminder {
             recovery.next_reminder = self.now + REMINDER;
-            match admitted {
-                true => tracing::warn!("waiting for more members before voting"),
-                false => tracing::warn!(
-                    "waiting for a leader to admit this log: that takes a majority without it, every \
-                     member upgraded, its peer URL leading here, and its predecessor silent"
-                ),
-            }
+            tracing::warn!(
+                "waiting for a leader to admit this log: that takes a majority without it, every \
+                 member upgraded, its peer URL leading here, and its predecessor silent"
+            );
         }
     }
 
@@ -131,6 +170,11 @@ impl Core {
         let survey = Survey {
             boot: self.config.boot,
             fence: fence.0,
+            // A removed node only asks who has heard of that, and needs no run.
+            run: match self.members.removed {
+                true => 0,
+                false => self.survey_state.own_run.0,
+            },
         };
         for peer in self.other_members() {
             self.send(peer, Body::Survey(survey));
@@ -139,16 +183,18 @@ impl Core {
 
     fn take_part(&mut self, pass: Pass) {
         tracing::info!(grounds = ?pass.grounds, term = %pass.term, floor = %pass.floor.index, "taking part");
-        if pass.grounds == Grounds::Patience {
+        if pass.grounds == Grounds::Vouched {
             tracing::warn!(
-                "going ahead without enough sound answers: if this disk was rolled back in place, \
+                "going ahead with a bare majority on the operator's word: if this disk was rolled back, \
                  a write that only the absent members share with it can be lost"
             );
         }
         self.count(Event::Passed(pass.grounds));
         self.become_follower(self.term().max(pass.term));
-        // It may have voted in this term and forgotten.
-        self.raft.forfeit_vote();
+        if pass.grounds != Grounds::RestartNote {
+            // It may have voted in this term and forgotten.
+            self.raft.forfeit_vote();
+        }
         // The others get a moment to finish their own surveys.
         let moment = if self.other_voters().is_empty() {
             Duration::ZERO
@@ -159,7 +205,7 @@ impl Core {
     }
 
     pub(super) fn handle_survey(&mut self, from: NodeId, survey: Survey) {
-        if self.config.replica {
+        if self.config.replica || !self.accept_run(from, RunId(survey.run)) {
             return;
         }
         // After a blackout everyone is waiting for the last to start.
@@ -184,11 +230,10 @@ impl Core {
         };
         let leading = self.leading.is_some();
         let (committed, log) = (self.committed(), self.raft.log());
-        let is_stalled =
-            !leading && self.durability.stall(self.now) >= self.config.election_timeout;
+        let is_stalled = self.durability.stall(self.now) >= self.config.election_timeout;
         let stalled_at = log
             .position(self.synced().max(committed))
-            .filter(|_| is_stalled);
+            .filter(|_| is_stalled && !leading);
         let abdication = self
             .last_reign
             .filter(|_| !leading)
@@ -197,6 +242,10 @@ impl Core {
                 reached: inherited.max(self.committed_position()).into(),
             });
         let answer = Answer {
+            runs: Some(self.known_runs()),
+            settled_version: self.survey_state.settled_version,
+            logged_version: Some(self.members.logged_version()),
+            is_rolled_back: self.survey_state.doubt == LogDoubt::RolledBack,
             saved_version: Some(self.members.saved),
             stalled_at: stalled_at.map(Into::into),
             abdication,
@@ -215,8 +264,11 @@ impl Core {
             },
             membership: (&self.members.current).into(),
         };
-        // Only the term is a promise. Waiting for more would let one stalled disk block a start.
-        if self.durability.has_synced_term(self.term()) {
+        // The term and the asker's run are promises. Waiting for more, or for the run on a stalled
+        // disk, would let that disk block a start.
+        let has_synced_run =
+            self.durability.synced_survey_state.run_of(from) == self.survey_state.run_of(from);
+        if self.durability.has_synced_term(self.term()) && (has_synced_run || is_stalled) {
             self.send(from, Body::Answer(answer));
         } else {
             self.durability.send_once_synced(from, Body::Answer(answer));
@@ -224,15 +276,24 @@ impl Core {
     }
 
     pub(super) fn handle_answer(&mut self, from: NodeId, answer: Answer) {
-        if answer.boot != self.config.boot || self.recovery.is_none() {
+        if answer.boot != self.config.boot {
             return;
         }
+        let runs = answer.runs.clone().unwrap_or_default();
+        self.handle_runs(&runs);
+        let answered_run = runs.latest.get(&self.config.id.0).copied().map(RunId);
+        if self.recovery.is_none()
+            || answered_run.is_some_and(|run| run != self.survey_state.own_run)
+        {
+            return;
+        }
+        self.note_settled(answer.settled_version);
         self.adopt_members(answer.membership.clone().into());
         let went_backwards =
             answer.term >= self.term().0 && LogIndex(answer.acknowledged) > self.last_index();
         let recovery = self.recovery.as_mut().expect("it is recovering");
-        let is_news = went_backwards && !recovery.rolled_back;
-        recovery.rolled_back |= went_backwards;
+        let is_news = went_backwards && self.survey_state.doubt != LogDoubt::RolledBack;
+        let has_stale_note = went_backwards && recovery.meets_note;
         // A node of format 1 that has lost its log keeps its id, and is no witness.
         if answer.standing() != Standing::Lost {
             recovery.gate.record(from, answer, self.now);
@@ -240,6 +301,11 @@ impl Core {
         if is_news {
             tracing::warn!(leader = %from, "this disk lacks entries that the node has acknowledged");
             self.count(Event::RollbackProved);
+            self.survey_state.doubt = LogDoubt::RolledBack;
+            self.durability.write_survey_state();
+        }
+        if has_stale_note {
+            self.begin_run_after(self.survey_state.own_run);
         }
     }
 }

@@ -5,7 +5,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 use super::Core;
 use crate::proto::{self, Body, Mark};
 use crate::raft::{Kind, Message, Outgoing, Progress};
-use crate::{Event, Position};
+use crate::{Event, Position, RunId};
 
 impl Core {
     pub(super) fn handle_raft(&mut self, from: NodeId, mut wire: proto::Raft) {
@@ -17,6 +17,13 @@ impl Core {
             // Every peer that this node knows of may have been replaced while it was away.
             self.send(from, Body::Members((&self.members.current).into()));
         }
+        if let Some(runs) = &wire.runs {
+            self.handle_runs(runs);
+        }
+        if !self.accept_run(from, RunId(wire.run)) {
+            return;
+        }
+        self.note_settled(wire.settled_version);
         // raft-rs takes term zero to mean that the message is local.
         if message.term == Term(0) || !self.may_take_part() {
             return;
@@ -130,6 +137,12 @@ impl Core {
                 grant: self.grants.latest.filter(|_| self.leading.is_some()),
                 is_unheard: kind == Kind::Heartbeat && self.is_unheard(to),
                 is_spare: kind == Kind::Append && self.lets_rest(to),
+                run: self.survey_state.own_run.0,
+                runs: matches!(kind, Kind::PreVote | Kind::Vote).then(|| self.known_runs()),
+                settled_version: match kind {
+                    Kind::Heartbeat => self.survey_state.settled_version,
+                    _ => 0,
+                },
                 ..message.into()
             });
             if promises_nothing {

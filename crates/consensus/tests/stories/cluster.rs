@@ -22,6 +22,8 @@ pub struct Disk {
     pub incarnation: u64,
     pub lacks_checkpoint: bool,
     pub copied: bool,
+    pub dropped_frame: bool,
+    pub survey_state: SurveyState,
     pub state: HardState,
     /// Stands in for a checkpoint too: what comes before the log is kept but never read from it.
     pub entries: Vec<Entry>,
@@ -70,6 +72,9 @@ pub struct Cluster {
     pub membership: Membership,
     pub nodes: BTreeMap<u64, Node>,
     pub disks: BTreeMap<u64, Disk>,
+    /// What is in the machines' memory, by incarnation.
+    pub notes: BTreeMap<u64, RestartNote>,
+    pub trusts_disks: bool,
     /// Pairs of sender and receiver whose messages are lost.
     pub cut: BTreeSet<(u64, u64)>,
     /// Pairs whose messages wait.
@@ -128,6 +133,8 @@ impl Cluster {
             },
             nodes: BTreeMap::new(),
             disks: BTreeMap::new(),
+            notes: BTreeMap::new(),
+            trusts_disks: false,
             cut: BTreeSet::new(),
             delayed: BTreeSet::new(),
             moved: BTreeSet::new(),
@@ -168,6 +175,7 @@ impl Cluster {
         cluster
     }
 
+    /// Starts a new process on a machine that has kept running.
     pub fn start(&mut self, id: u64) {
         self.starts += 1;
         let is_founder = !self.disks.contains_key(&id) && self.membership.is_voter(NodeId(id));
@@ -214,6 +222,9 @@ impl Cluster {
                 .collect(),
             reigns: reigns(&decode(&disk.entries)),
             copied: disk.copied,
+            dropped_frame: disk.dropped_frame,
+            survey_state: disk.survey_state.clone(),
+            restart_note: self.notes.get(&disk.incarnation).copied(),
         };
         let config = Config {
             id: NodeId(disk.incarnation),
@@ -226,6 +237,7 @@ impl Cluster {
             heartbeat: self.heartbeat,
             election_timeout: self.heartbeat * 10,
             replica: id >= REPLICA,
+            trusts_disk: self.trusts_disks,
             limits: self.limits,
         };
         let node = Node {
@@ -250,9 +262,15 @@ impl Cluster {
         self.nodes.remove(&id);
     }
 
+    pub fn reboot(&mut self, id: u64) {
+        self.notes.remove(&self.disks[&id].incarnation);
+        self.start(id);
+    }
+
+    /// Reboots the machine on another disk.
     pub fn restart_with(&mut self, id: u64, disk: Disk) {
         self.disks.insert(id, disk);
-        self.start(id);
+        self.reboot(id);
     }
 
     /// Has a running node drop its committed entries, as after a checkpoint.
@@ -387,6 +405,9 @@ impl Cluster {
             }
             let (now, mut out) = (self.now, Vec::new());
             self.core(id).poll(now, &mut out);
+            if let Some(note) = self.core(id).restart_note() {
+                self.notes.insert(self.disks[&id].incarnation, note);
+            }
             out.into_iter().for_each(|output| self.perform(id, output));
         }
     }
@@ -438,6 +459,11 @@ impl Cluster {
                 disk.entries.push(entry);
             }
             disk.state = write.state;
+            if let Some(survey_state) = write.survey_state {
+                let mut bytes = Vec::new();
+                survey_state.encode(&mut bytes);
+                disk.survey_state = SurveyState::decode(&bytes).unwrap();
+            }
             node.core.handle_synced(write.id);
         }
     }

@@ -5,7 +5,7 @@ use tidewater_consensus::Role;
 use crate::cluster::*;
 
 /// Nodes 1 and 2 commit "lost" after so many more elections. Then node 2 is rolled back while
-/// node 1 is down, and goes on with node 3.
+/// node 1 is down, and goes on with node 3, since the operator trusts its disk.
 fn lose_a_write(cluster: &mut Cluster, elections: usize) {
     cluster.run(5 * MS);
     let old = cluster.disks[&2].clone();
@@ -19,6 +19,7 @@ fn lose_a_write(cluster: &mut Cluster, elections: usize) {
     cluster.stop(1);
     cluster.stop(REPLICA);
     cluster.in_flight.clear();
+    cluster.trusts_disks = true;
     cluster.restart_with(2, old);
     cluster.start(3);
     cluster.write(2, "kept");
@@ -67,6 +68,7 @@ fn a_node_that_has_trimmed_past_the_end_of_the_leaders_log_stops() {
     cluster.run(5 * MS);
     cluster.stop(1);
     cluster.in_flight.clear();
+    cluster.trusts_disks = true;
     cluster.restart_with(2, old);
     cluster.start(3);
     cluster.write(2, "kept");
@@ -104,7 +106,7 @@ fn an_abandoned_history_in_a_later_term_sets_no_floor_after_a_blackout() {
     let mut cluster = Cluster::new(3);
     lose_a_write(&mut cluster, 3);
     cluster.run(500 * MS);
-    (1..=3).for_each(|id| cluster.start(id));
+    (1..=3).for_each(|id| cluster.reboot(id));
     cluster.write(2, "later");
     assert_eq!(cluster.payloads(2), ["kept", "later"]);
     cluster.within(SECOND, |cluster| cluster.status(1).role == Role::Diverged);

@@ -159,7 +159,7 @@ fn removing_a_member_removes_all_of_its_incarnations() {
 }
 
 #[test]
-fn a_voter_that_restarts_in_mid_replacement_does_not_pass_at_once_on_the_other_voter() {
+fn a_voter_that_reboots_in_mid_replacement_does_not_pass_on_the_other_voter() {
     let mut cluster = Cluster::new(3);
     cluster.restart_with(3, Disk::empty());
     cluster.within(2 * SECOND, |cluster| cluster.saw(1, Event::Retired));
@@ -167,8 +167,8 @@ fn a_voter_that_restarts_in_mid_replacement_does_not_pass_at_once_on_the_other_v
     cluster.within(SECOND, |cluster| cluster.membership.voters().count() == 2);
     (1..=2).for_each(|id| cluster.stop(id));
     cluster.in_flight.clear();
-    (1..=2).for_each(|id| cluster.start(id));
-    cluster.run(2 * SECOND);
+    (1..=2).for_each(|id| cluster.reboot(id));
+    cluster.run(10 * SECOND);
     assert_eq!(cluster.leader(), None);
 }
 

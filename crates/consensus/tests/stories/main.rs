@@ -14,6 +14,7 @@ mod members;
 mod messages;
 mod pipes;
 mod reads;
+mod reboots;
 mod recovery;
 mod replicas;
 mod spares;

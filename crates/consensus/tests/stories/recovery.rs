@@ -19,7 +19,7 @@ pub fn write_on_a_bare_majority(cluster: &mut Cluster) -> Disk {
 fn a_rolling_restart_of_followers_causes_no_election() {
     let mut cluster = Cluster::new(5);
     for id in 2..=5 {
-        cluster.start(id);
+        cluster.reboot(id);
         cluster.within(500 * MS, Cluster::all_serve);
     }
     assert_eq!(cluster.status(5).term.0, 1);
@@ -30,19 +30,19 @@ fn all_five_restart_and_serve_within_half_a_second() {
     let mut cluster = Cluster::new(5);
     write_on_a_bare_majority(&mut cluster);
     cluster.cut.clear();
-    (1..=5).for_each(|id| cluster.start(id));
+    (1..=5).for_each(|id| cluster.reboot(id));
     cluster.within(500 * MS, Cluster::all_serve);
     assert_eq!(cluster.payloads(5), ["a"]);
 }
 
 #[test]
-fn three_restart_while_two_stay_down() {
+fn three_processes_restart_while_two_stay_down() {
     let mut cluster = Cluster::new(5);
     cluster.write(1, "a");
     (4..=5).for_each(|id| cluster.stop(id));
     (1..=3).for_each(|id| cluster.start(id));
-    cluster.within(4 * SECOND, Cluster::all_serve);
-    assert!(cluster.saw(1, Event::Passed(Grounds::Patience)));
+    cluster.within(SECOND, Cluster::all_serve);
+    assert!(cluster.saw(1, Event::Passed(Grounds::RestartNote)));
     assert_eq!(cluster.payloads(3), ["a"]);
 }
 
@@ -135,7 +135,7 @@ fn a_floor_that_only_a_dead_node_reaches_is_given_up() {
     cluster.propose(1, "never committed");
     cluster.run(5 * MS);
     cluster.cut.clear();
-    (1..=5).for_each(|id| cluster.start(id));
+    (1..=5).for_each(|id| cluster.reboot(id));
     cluster.run(20 * MS);
     cluster.stop(1);
     cluster.within(8 * SECOND, Cluster::all_serve);
@@ -226,15 +226,15 @@ fn a_disk_from_an_earlier_cluster_with_the_same_ids_is_kept_out() {
 }
 
 #[test]
-fn two_old_disks_do_not_vouch_for_each_other() {
+fn two_old_disks_on_running_machines_do_not_vouch_for_each_other() {
     let mut cluster = Cluster::new(5);
     let second = cluster.disks[&2].clone();
     let third = write_on_a_bare_majority(&mut cluster);
     cluster.cut.clear();
     cluster.separate(&[1], &[2, 3, 4, 5]);
-    cluster.restart_with(2, second);
-    cluster.restart_with(3, third);
-    cluster.run(2500 * MS);
+    cluster.disks.extend([(2, second), (3, third)]);
+    (2..=3).for_each(|id| cluster.start(id));
+    cluster.run(10 * SECOND);
     assert_eq!(cluster.leader(), None);
     cluster.cut.clear();
     cluster.within(3 * SECOND, |cluster| cluster.payloads(2) == ["a"]);
@@ -243,7 +243,7 @@ fn two_old_disks_do_not_vouch_for_each_other() {
 #[test]
 fn answers_to_an_earlier_start_do_not_count() {
     let mut cluster = Cluster::new(5);
-    cluster.start(3);
+    cluster.reboot(3);
     cluster.run(2 * MS);
     let answers = cluster.in_flight.clone();
     cluster.within(SECOND, Cluster::all_serve);
@@ -309,7 +309,7 @@ fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
     cluster.restart_with(3, old);
     cluster.cut.clear();
     cluster.separate(&[1], &[2, 3, 4, 5]);
-    cluster.run(2500 * MS);
+    cluster.run(12 * SECOND);
     assert_eq!(cluster.leader(), None);
     cluster.cut.clear();
     cluster.within(3 * SECOND, |cluster| cluster.payloads(4) == ["a"]);
@@ -398,7 +398,7 @@ fn what_a_leader_failed_to_commit_sets_no_floor() {
         cluster.cut.retain(|(from, to)| *from != 2 && *to != 2);
         // Node 2 hears those who hold the write, and is their only way to a majority.
         cluster.separate(&[1], &[5]);
-        cluster.start(2);
+        cluster.reboot(2);
         cluster.write(3, "b");
         assert_eq!(cluster.payloads(3), ["a", "b"]);
     }
@@ -419,7 +419,7 @@ fn what_only_a_stalled_disks_memory_holds_sets_no_floor() {
         cluster.run(2 * SECOND);
         (1..=3)
             .filter(|id| *id != stalled)
-            .for_each(|id| cluster.start(id));
+            .for_each(|id| cluster.reboot(id));
         cluster.write(2, "b");
         assert_eq!(cluster.payloads(2), ["a", "b"]);
     }
@@ -441,7 +441,7 @@ fn a_write_that_a_stalled_node_shares_with_a_rolled_back_one_is_waited_for() {
         cluster.run(2 * SECOND);
         cluster.cut.clear();
         cluster.restart_with(rolled_back, old);
-        cluster.start(3);
+        cluster.reboot(3);
         cluster.run(15 * SECOND);
         assert_eq!(cluster.leader(), None);
         cluster.node(stalled).disk_stalled = false;
@@ -464,10 +464,13 @@ fn a_write_that_only_a_copied_log_holds_is_waited_for_until_that_node_stops() {
     };
     cluster.restart_with(5, copy);
     cluster.cut.clear();
-    cluster.start(2);
+    cluster.reboot(2);
     cluster.run(15 * SECOND);
     assert_eq!(cluster.leader(), None);
     cluster.stop(5);
+    cluster.run(2 * SECOND);
+    assert!(cluster.core(2).survey_wait().is_some());
+    cluster.core(2).vouch();
     cluster.write(3, "b");
     assert_eq!(cluster.payloads(3), ["a", "b"]);
 }

@@ -252,9 +252,7 @@ impl Site {
              }| {
                 let leader = || pool.leader().context("there is no leader to fail");
                 match fault {
-                    Fault::KillAll => {
-                        cluster.kill_together(&cluster.nodes().collect::<Vec<_>>())?
-                    }
+                    Fault::KillAll => cluster.cut_power(&cluster.nodes().collect::<Vec<_>>())?,
                     Fault::KillLeader => {
                         let replicas = cluster.nodes().skip(cluster.spec().voters).step_by(5);
                         cluster.kill_together(&replicas.chain([leader()?]).collect::<Vec<_>>())?;

@@ -14,6 +14,7 @@ use super::{
     Answer, Input, Shared, apply,
     full_disks::{FullDisks, Notice},
     log, reply,
+    restart_note::NoteFile,
     suspends::Suspends,
 };
 use crate::{
@@ -39,22 +40,32 @@ pub struct ConsensusThread {
     driver: Driver<Answer<Applied>, Answer<()>>,
     mesh: Mesh,
     queues: Queues,
+    note_file: Option<NoteFile>,
     voters: Vec<NodeId>,
     full_disks: FullDisks,
     suspends: Suspends,
     effects: Vec<Effect>,
     status: consensus::Status,
+    survey_wait: Option<consensus::SurveyWait>,
     roster: consensus::Roster,
 }
 
 impl ConsensusThread {
-    pub fn new(shared: Arc<Shared>, mut core: Core, mesh: Mesh, queues: Queues) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        mut core: Core,
+        mesh: Mesh,
+        queues: Queues,
+        note_file: Option<NoteFile>,
+    ) -> Self {
         core.set_profile(shared.config.profile(shared.store.member));
         Self {
             driver: Driver::new(core, shared.store.clone(), shared.board.clone()),
             shared,
             mesh,
             queues,
+            note_file,
+            survey_wait: None,
             voters: Vec::new(),
             full_disks: FullDisks::default(),
             suspends: Suspends::default(),
@@ -170,6 +181,7 @@ impl ConsensusThread {
                     hand_over(&self.queues.apply, apply::Job::Install(position, done));
                 }
             }
+            Input::Vouch => core.vouch(),
             Input::Wake => {}
         }
     }
@@ -190,6 +202,15 @@ impl ConsensusThread {
         self.suspends
             .note(tidewater_host::uptime(), self.shared.now());
         let standing = self.driver.round(now, &mut effects);
+        // Before the effects, which may acknowledge the writes that the note counts.
+        if let Some((file, note)) = self.note_file.as_mut().zip(self.driver.core.restart_note()) {
+            file.store(note).map_err(Fatal::RestartNote)?;
+        }
+        let wait = self.driver.core.survey_wait();
+        if wait != self.survey_wait {
+            self.shared.survey_wait.lock().clone_from(&wait);
+            self.survey_wait = wait;
+        }
         let complete_at = self.suspends.uptime_at(self.driver.core.complete_at());
         (self.shared.complete_at_millis).store(complete_at.as_millis() as u64, Relaxed);
         effects.drain(..).for_each(|effect| self.act(effect));

@@ -31,8 +31,10 @@ mod fetching;
 mod full_disks;
 mod log;
 mod mend;
+mod restart_note;
 mod start;
 mod suspends;
+mod vouching;
 
 use std::{
     sync::{
@@ -51,6 +53,7 @@ use tidewater_state::{Proposal, Rules};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 use tokio::sync::{mpsc, oneshot, watch};
+pub use vouching::{VouchError, vouch};
 
 use crate::{
     Applied, Fatal, Health, NodeConfig,
@@ -87,6 +90,8 @@ pub enum Input {
     Fetched(LogIndex, Vec<Entry>),
     /// A peer's checkpoint is durable. The sender is dropped once it is installed or declined.
     Snapshot(crate::machine::Point, oneshot::Sender<()>),
+    /// The operator has vouched for this node's disk.
+    Vouch,
     /// Something changed that the thread would otherwise notice only at its next deadline.
     Wake,
 }
@@ -108,6 +113,8 @@ pub struct Shared {
     complete_at_millis: AtomicU64,
     /// Set while this node is cut off because too many voters have empty disks.
     pub lost_disks: Mutex<Option<String>>,
+    /// Set while too few voters have answered for this node to take part.
+    survey_wait: Mutex<Option<tidewater_consensus::SurveyWait>>,
     undialled: Mutex<addresses::Undialled>,
     pub grant: Mutex<Grant>,
     /// See [`NodeConfig::quota_with`].

@@ -10,6 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_consensus::{self as consensus, Core, Limits, Seed};
 use tidewater_storage::{FolderLock, LogKeeper, StorageError};
+use tidewater_wire::NodeId;
 use tokio::sync::{Semaphore, watch};
 
 use super::{
@@ -17,6 +18,8 @@ use super::{
     consensus::{ConsensusThread, Queues},
     discovery::{discover, listen, parse_urls, watch_for_successor},
     fetching, log, mend,
+    restart_note::NoteFile,
+    vouching,
 };
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
@@ -87,6 +90,7 @@ fn start_once(
 ) -> Result<Option<(Arc<Shared>, Threads)>, StartError> {
     parse_urls(&config.advertise_peer_urls)?;
     let sources = parse_urls(&config.replica_of)?;
+    let data = disks.data.clone();
     let enrolment = Enrolment::open(disks.clone(), &config, &tuning, rand::random())?;
     let stranger = Credentials {
         url: config
@@ -116,7 +120,7 @@ fn start_once(
         Recovery {
             store,
             log,
-            recovered,
+            mut recovered,
         },
         unloaded,
     ) = recovery.expect("recovery does not panic")?;
@@ -131,6 +135,8 @@ fn start_once(
     let listeners = listen(&config, &caller.credentials)?;
     tracing::info!(id = %store.member, incarnation = %store.id, cluster = %store.cluster, checkpoint = %store.applied(), last = %log.last().index, "recovered the data folder");
 
+    let note_file = open_note_file(&config, store.id);
+    recovered.restart_note = note_file.as_ref().and_then(NoteFile::note);
     let core_config = consensus::Config {
         id: store.id,
         member: store.member,
@@ -142,6 +148,7 @@ fn start_once(
         heartbeat: config.heartbeat,
         election_timeout: config.election_timeout,
         replica: store.identity().replica,
+        trusts_disk: config.trusts_disk,
         limits: Limits::default(),
     };
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
@@ -163,6 +170,7 @@ fn start_once(
         round_trip_micros: 0.into(),
         complete_at_millis: 0.into(),
         lost_disks: Mutex::default(),
+        survey_wait: Mutex::default(),
         undialled: Mutex::default(),
         grant: Mutex::default(),
         front_end: Mutex::default(),
@@ -207,8 +215,9 @@ fn start_once(
             call_answerer(&shared, call_slots.clone()),
         )?
     };
-    let driving = runtime
-        .spawn(ConsensusThread::new(shared.clone(), core, mesh, queues).run(received_inputs));
+    let driving = runtime.spawn(
+        ConsensusThread::new(shared.clone(), core, mesh, queues, note_file).run(received_inputs),
+    );
     let prompt = vec![
         spawn(&shared, "log", Priority::Commit, |shared| {
             log::write(shared, log, to_log)
@@ -241,12 +250,32 @@ fn start_once(
     tracing::info!(keys = state.key_count(), "loaded the checkpoint");
     drop(state);
     spawn_background(&shared, keeper, &caller)?;
+    spawn(&shared, "vouching", Priority::Upkeep, move |shared| {
+        vouching::answer_requests(shared, &*data)
+    })?;
     call_slots.add_permits(MAX_CALLS);
     let applying = spawn(&shared, "apply", Priority::Commit, |shared| {
         apply::run(shared, applier, to_apply)
     })?;
     threads.prompt.lock().push(applying);
     Ok(Some((shared, threads)))
+}
+
+/// A member runs without a note if it must. A replica has no vote, and needs none.
+fn open_note_file(config: &NodeConfig, incarnation: NodeId) -> Option<NoteFile> {
+    if !config.replica_of.is_empty() {
+        return None;
+    }
+    let warn = |error: &io::Error| {
+        tracing::warn!(
+            %error,
+            folder = ?config.runtime_dir,
+            "cannot keep a restart note in --runtime-dir: after a restart, as after a reboot, this \
+             node will wait if only a bare majority is up"
+        );
+    };
+    let opened = NoteFile::open(&config.runtime_dir, &config.data_dir, incarnation);
+    opened.inspect_err(warn).ok()
 }
 
 fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) -> io::Result<()> {

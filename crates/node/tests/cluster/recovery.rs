@@ -43,7 +43,7 @@ async fn every_node_restarts_from_its_disk() {
     let last = put(cluster.node(4), "last").await;
     for (seed, member) in (0..).zip(&mut cluster.members) {
         member.stop().await;
-        member.disk.power_loss(seed);
+        member.cut_power(seed);
     }
     cluster.members.iter_mut().for_each(Member::start);
     cluster.assert_holds("key", KEYS).await;
@@ -356,7 +356,7 @@ async fn a_failed_sync_stops_the_node_without_an_acknowledgement() {
 
     let mut cluster = cluster;
     cluster.members[0].stop().await;
-    cluster.members[0].disk.power_loss(0);
+    cluster.members[0].cut_power(0);
     cluster.members[0].start();
     cluster.converge().await;
     assert!(!acknowledged || cluster.node(0).state().get(b"key").is_some());
@@ -407,7 +407,7 @@ async fn a_power_cut_soon_after_a_start_on_a_fresh_copy_loses_nothing() {
     let used = member.disk.image();
     for seed in 0..8 {
         cluster.members[0].disk = used.image();
-        cluster.members[0].disk.power_loss(seed);
+        cluster.members[0].cut_power(seed);
         cluster.members[0].start();
         cluster.assert_holds("key", KEYS).await;
         cluster.assert_holds("late", 1).await;

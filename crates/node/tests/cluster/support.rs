@@ -25,6 +25,8 @@ pub struct Member {
     pub tuning: Tuning,
     pub disk: MemDisk,
     pub node: Option<Node>,
+    /// The machine's memory, which holds the restart note.
+    runtime_dir: tempfile::TempDir,
 }
 
 /// An address that no other test, in this process or another, listens on.
@@ -60,8 +62,12 @@ fn tuning() -> Tuning {
 impl Member {
     pub fn new(name: &str) -> Self {
         let url = fresh_url();
+        let runtime_dir = tempfile::tempdir_in("/dev/shm").unwrap();
         let config = NodeConfig {
             name: name.into(),
+            // The data is on `disk`. This folder only gives the note its name.
+            data_dir: runtime_dir.path().into(),
+            runtime_dir: runtime_dir.path().into(),
             listen_peer_urls: vec![url.clone()],
             advertise_peer_urls: vec![url],
             heartbeat: Duration::from_millis(50),
@@ -73,6 +79,7 @@ impl Member {
             tuning: tuning(),
             disk: MemDisk::new(),
             node: None,
+            runtime_dir,
         }
     }
 
@@ -114,6 +121,14 @@ impl Member {
         self.node = None;
         let locked = || matches!(self.disk.disk().lock(), Err(StorageError::Locked(_)));
         eventually("the folder is unlocked", || !locked()).await;
+    }
+
+    /// Takes from a stopped node what a power cut would: its unsynced writes and its restart note.
+    pub fn cut_power(&self, seed: u64) {
+        self.disk.power_loss(seed);
+        for notes in std::fs::read_dir(self.runtime_dir.path()).unwrap() {
+            std::fs::remove_dir_all(notes.unwrap().path()).unwrap();
+        }
     }
 
     pub async fn failure(&self) -> std::sync::Arc<Fatal> {

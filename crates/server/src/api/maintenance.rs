@@ -49,6 +49,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     });
     let lost_disks = node.lost_disks().map(|cause| format!("tidewater: {cause}"));
     let problems = problems(&status, stale_read_age(node))
+        .chain(node.survey_wait().map(|wait| format!("tidewater: {wait}")))
         .chain(lacks_history)
         .chain(lost_disks);
     let alarms = summary.alarms.iter().map(|alarm| {

@@ -49,6 +49,7 @@ const USED: &[(Group, &[Row])] = &[
         ("name", "NAME", "This node's name in the cluster [default: default]"),
         ("data-dir", "DIR", "Where the data is kept [default: NAME.tidewater]"),
         ("wal-dir", "DIR", "A separate folder for the log"),
+        ("runtime-dir", "DIR", "A tmpfs for the note by which a restarted process proves its log [default: /dev/shm]"),
         ("listen-client-urls", "URLS", "Where to serve clients [default: http://localhost:2379]"),
         ("listen-client-http-urls", "URLS", "More addresses to serve clients on"),
         ("advertise-client-urls", "URLS", "How clients reach this node [default: the listen URLs]"),
@@ -62,6 +63,10 @@ const USED: &[(Group, &[Row])] = &[
         ("initial-cluster-token", "TEXT", "Tells this cluster from others [default: etcd-cluster]"),
         ("member-moved", SWITCH, "Start at new peer URLs before `member update`, though most other voters are down"),
         ("ignore-successor", "CLUSTER_ID", "Start although this cluster, which was restored from the node's, has superseded it"),
+        // It gains an unattended return when a power cut leaves two of five dark, or one of three. It is
+        // off because one faulty disk can then lose an acknowledged write. Turn it on only if the disks
+        // cannot be rolled back, and waiting is worse than that risk. See journal/bare-majority.md.
+        ("trust-disk", SWITCH, "After a reboot, go on with a bare majority after three election timeouts. One faulty disk can then lose a write"),
         ("replica-of", "PEER_URLS", "Run as a non-voting replica fed by these nodes"),
         ("heartbeat-interval", "MS", "Time between the leader's heartbeats [default: 100]"),
         ("election-timeout", "MS", "Silence after which a leader is replaced [default: 1000]"),
@@ -228,6 +233,8 @@ impl Flag {
                 | "ignore-successor"
                 | "replica-of"
                 | "history-budget-bytes"
+                | "runtime-dir"
+                | "trust-disk"
         ) || self.name.starts_with("audit-")
     }
 }

@@ -99,6 +99,8 @@ pub fn read(
         retention: retention(settings)?,
         data_dir,
         wal_dir: settings.path("wal-dir"),
+        runtime_dir: (settings.path("runtime-dir")).unwrap_or(defaults.runtime_dir.clone()),
+        trusts_disk: settings.is_on("trust-disk")?,
         listen_peer_urls: texts(&peers.listen),
         advertise_peer_urls: texts(&peers.advertise),
         advertise_client_urls: texts(advertise_client_urls),

@@ -212,6 +212,9 @@ async fn confirm(server: &Server) -> Result<(), String> {
     if *server.stopping.borrow() {
         return Err("this node is stopping".into());
     }
+    if let Some(wait) = server.node.survey_wait() {
+        return Err(format!("this node {wait}"));
+    }
     if !server.node.health().borrow().serving {
         return Err("this node is catching up or cut off".into());
     }

@@ -17,7 +17,8 @@ use crate::world::World;
 
 impl World {
     pub(super) fn damage_a_file(&mut self, index: usize) {
-        if self.nemesis.reckless {
+        let may_be_silent = self.may_forget_silently(index);
+        if !may_be_silent {
             self.machines[index].volumes.power_loss(self.dice.number());
         }
         let files = self.machines[index].volumes.files();
@@ -34,7 +35,9 @@ impl World {
                 false => disk.damage(path, offset, len),
             }
         };
-        if !self.nemesis.reckless || self.rehearse(index, damage).is_some() {
+        if may_be_silent || self.rehearse(index, damage).is_some() {
+            self.machines[index].may_have_forgotten |=
+                may_be_silent && files[file].1.ends_with(".log");
             tracing::info!(path = files[file].1, offset, unreadable, "damaged");
             damage(&self.machines[index].volumes);
             self.machines[index].damaged = true;

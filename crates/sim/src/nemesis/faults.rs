@@ -145,6 +145,7 @@ impl World {
             | Fault::AllLogsRot
             | Fault::NewDisks => struck = self.bring_disaster(fault, time),
             Fault::RollBackAWitness => self.set_up_betrayal(time),
+            Fault::LateBoots => self.set_up_late_boots(),
         }
         self.coverage
             .add(&format!("fault: {fault:?}"), struck.into());

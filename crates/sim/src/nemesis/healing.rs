@@ -29,10 +29,6 @@ impl World {
 
     /// Returns the members that are healed.
     pub fn heal_a_majority(&mut self) -> Vec<usize> {
-        self.heal_all_but_a_few(FOR_EVER)
-    }
-
-    pub(super) fn heal_all_but_a_few(&mut self, time: Duration) -> Vec<usize> {
         self.heal();
         let mut healed: Vec<_> = self.members().map(|(index, _)| index).collect();
         self.dice.shuffle(&mut healed);
@@ -58,12 +54,12 @@ impl World {
             tracing::info!(machine = index, "left out");
             self.count("run: a member left out while progress is demanded");
             if self.dice.one_in(2) {
-                self.crash(index, true, time);
+                self.crash(index, true, FOR_EVER);
             } else {
                 self.network
                     .0
                     .lock()
-                    .separate(&[index], &all, self.now + time);
+                    .separate(&[index], &all, self.now + FOR_EVER);
             }
         }
         healed

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Members that have lost data and not caught up | A minority | Any |
 //! | Of those, old copies that the node can notice | A minority | A minority, since copies that are a majority are trusted |
-//! | Of those, silent rollbacks | A minority, and other faults ease in time | None |
+//! | Of those, silent rollbacks | One | None |
 //! | Founders that look new | All but one | All but one, since nothing else tells it from a first start |
 
 use crate::machine::{Loss, Machine};
@@ -51,9 +51,16 @@ impl World {
             (true, Loss::Known) => true,
             (true, Loss::Stale) => fits(Loss::Stale),
             (true, Loss::Hidden) => false,
+            (false, Loss::Hidden) => fits(Loss::Known) && self.may_forget_silently(index),
             (false, _) => fits(Loss::Known),
         };
         within_limits && !machine.retired && machine.aside.is_none() && machine.twin.is_none()
+    }
+
+    /// Whether its log may lose acknowledged writes with no sign of it. One member's may at a time.
+    pub(super) fn may_forget_silently(&self, index: usize) -> bool {
+        let mut others = self.members().filter(|(other, _)| *other != index);
+        !self.nemesis.reckless && !others.any(|(_, machine)| machine.may_have_forgotten)
     }
 
     /// Whether the machine may start without these folders.

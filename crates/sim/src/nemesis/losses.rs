@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::{Fault, Move};
 use crate::dice::{MS, SECOND};
 use crate::machine::Loss;
-use crate::process::ELECTION_HEARTBEATS;
 use crate::volumes::{Part, Volumes};
 use crate::world::{Event, World};
 
@@ -62,10 +61,7 @@ impl World {
                 _ => world.go_back(index, part, fault == Fault::CopyBack),
             }
         });
-        if loss == Loss::Hidden {
-            let soon = self.now + self.settings.heartbeat * ELECTION_HEARTBEATS * 3 / 2;
-            self.schedule(soon, Event::Nemesis(Move::Relieve));
-        }
+        self.machines[index].may_have_forgotten |= loss == Loss::Hidden;
         true
     }
 
@@ -86,6 +82,7 @@ impl World {
         self.crash(index, power_fails, down_for);
         let machine = &mut self.machines[index];
         machine.loss = machine.loss.max(Some(loss));
+        machine.can_prove_log = false;
     }
 
     /// Returns the folders that were taken out.

@@ -8,6 +8,7 @@ mod disasters;
 mod faults;
 mod healing;
 mod lameness;
+mod late_boots;
 mod limits;
 mod losses;
 mod overload;
@@ -19,7 +20,7 @@ use strum::VariantArray;
 use tidewater_consensus::Role;
 
 use crate::dice::{Dice, MS, SECOND};
-use crate::machine::{Loss, Machine};
+use crate::machine::Machine;
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
@@ -84,6 +85,8 @@ pub enum Fault {
     NewDisks,
     /// A bare majority commits, and one of it is rolled back just as the leader is lost.
     RollBackAWitness,
+    /// The same in a power cut, after which the rest of that majority boots late.
+    LateBoots,
 }
 
 /// A reckless run has at least two of these.
@@ -129,8 +132,11 @@ pub enum Move {
         witness: usize,
         leader: usize,
     },
-    /// Eases the faults before a rolled-back node runs out of patience.
-    Relieve,
+    /// Cuts all power, rolls one machine back, and keeps the `late` ones off for longest.
+    BootLate {
+        forgetful: usize,
+        late: Vec<usize>,
+    },
     /// Has the newest machine lead.
     Crown,
     Mount(usize),
@@ -153,8 +159,6 @@ pub struct Nemesis {
     /// Whether it lies in wait for delicate moments.
     aims: bool,
     retired: bool,
-    /// It strikes no more until every rolled-back node has caught up.
-    relieving: bool,
 }
 
 impl Nemesis {
@@ -219,12 +223,7 @@ impl World {
                 .time(self.nemesis.longest_gap / 64..=self.nemesis.longest_gap);
             self.schedule(self.now + gap, Event::Nemesis(Move::Random));
         }
-        let loss_is_hidden = self
-            .members()
-            .any(|(_, machine)| machine.loss == Some(Loss::Hidden));
-        self.nemesis.relieving &= loss_is_hidden;
         match next {
-            _ if self.nemesis.relieving => {}
             Move::Random | Move::Aimed(_) if self.now < self.nemesis.staged_until => {}
             Move::Reroute(_) | Move::EndTwins(_) if self.now < self.nemesis.staged_until => {
                 self.schedule(self.nemesis.staged_until, Event::Nemesis(next));
@@ -256,11 +255,7 @@ impl World {
                     .separate(&[leader], &others, self.now + 4 * SECOND);
                 self.strike(Fault::RollBack, witness);
             }
-            Move::Relieve if loss_is_hidden => {
-                self.nemesis.relieving = true;
-                self.heal_all_but_a_few(6 * SECOND);
-            }
-            Move::Relieve => {}
+            Move::BootLate { forgetful, late } => self.boot_late(forgetful, &late),
             Move::Crown => {
                 if let Some(leader) = self.leader() {
                     self.move_leader_to(leader, self.machines.len() - 1);

@@ -29,6 +29,7 @@ impl World {
         }
         let mut effects = Vec::new();
         let standing = self.process(machine).driver.round(now, &mut effects);
+        self.store_restart_note(machine);
         for effect in effects {
             self.act(machine, effect);
         }

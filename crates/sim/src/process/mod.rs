@@ -110,6 +110,7 @@ impl Process {
             heartbeat: settings.heartbeat,
             election_timeout: settings.heartbeat * ELECTION_HEARTBEATS,
             replica: store.identity().replica,
+            trusts_disk: false,
             limits: settings.limits,
         };
         let core = Core::new(config, recovered, now);
@@ -413,8 +414,9 @@ impl World {
         let is_seated = host.is_replica() || self.oracle.membership.member_of(store.id).is_some();
         if is_seated && host.is_whole_at(Revision(0)) && host.aside.is_none() && host.twin.is_none()
         {
-            host.loss = None;
+            (host.loss, host.may_have_forgotten) = (None, false);
         }
+        self.vouch_if_due(machine);
         self.wake_within(machine, Task::Chores, SECOND);
         Ok(())
     }

@@ -55,6 +55,7 @@ pub struct Log {
     synced: HardState,
     is_dirty: bool,
     has_failed: bool,
+    dropped_frame: bool,
     /// The segment being written, and where its next frame goes.
     active: Option<(OpenSegment, u64)>,
     mark: Arc<Mark>,
@@ -95,7 +96,7 @@ pub struct HardState {
     pub vote: Option<NodeId>,
     /// Entries up to here are known to be committed. It may lag.
     pub commit: LogIndex,
-    /// Opaque to storage, and repeated in every frame: keep it to a few dozen bytes.
+    /// Opaque to storage, and repeated in every frame: the mark has room for 380 bytes.
     pub floor: Bytes,
     /// Set by [`DamagedLog::give_up`]: entries or votes that this node acknowledged may be gone. It
     /// stays set, across restarts, until the caller stores a hard state without it.
@@ -220,6 +221,7 @@ impl Log {
             },
             is_dirty: false,
             has_failed: false,
+            dropped_frame: survey.dropped_frame,
             active,
             mark,
             is_only_copy: false,
@@ -231,6 +233,12 @@ impl Log {
 
     pub fn reader(&self) -> LogReader {
         self.reader.clone()
+    }
+
+    /// Whether opening it dropped a bad last frame. Nothing tells a torn one from one that was synced,
+    /// and damaged before the mark was.
+    pub fn dropped_frame(&self) -> bool {
+        self.dropped_frame
     }
 
     pub fn keeper(&self) -> LogKeeper {

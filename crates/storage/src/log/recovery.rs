@@ -63,6 +63,8 @@ pub(super) struct Survey {
     pub damage: Option<StorageError>,
     /// Frames were synced after the last run, and nothing tells what they said.
     pub tail_is_lost: bool,
+    /// Something that may have been a frame follows the last good one.
+    pub dropped_frame: bool,
     /// The highest number in any header, or in the mark.
     highest_frame: u64,
     /// The number in the mark, or zero.
@@ -276,6 +278,7 @@ impl Survey {
         (self.highest_frame, self.marked) = (begun.max(marked), marked);
         let blank = self.last_frame.and_then(|frame| frame.blank);
         let may_go_on = blank.is_some_and(|(_, is_there)| !is_there);
+        self.dropped_frame = found < begun || may_go_on;
         let is_exact = mark.as_ref().is_some_and(|mark| mark.is_exact);
         let last_segment = self.last_frame.map_or(0, |frame| frame.segment.number);
         let reason = format!("{synced} frames were synced, and it ends after {found}");

@@ -22,6 +22,7 @@ pub mod service;
 mod staleness;
 pub mod status;
 pub mod top;
+pub mod vouch;
 pub mod watch;
 
 use std::{ffi::OsString, os::unix::ffi::OsStringExt, time::Duration};

@@ -34,8 +34,8 @@ const ANOTHER_CLUSTER: Status = Status::constant(
 const REFUSES_LOGINS: &str =
     "is up, but logs nobody in: it has no majority, is catching up, or is overloaded";
 const NOBODY_LOGS_IN: &str = "a login with a password takes a majority, so the members cannot be \
-    listed. Give them all with --endpoints to see which are up, and start the others. If they are \
-    lost for good";
+    listed. Give them all with --endpoints to see which are up, and start the others. Each says at \
+    /readyz, without a login, what it waits for. If a majority is lost for good";
 
 #[derive(clap::Args)]
 pub struct StatusArgs {

@@ -23,6 +23,7 @@ mod membership;
 mod migration;
 mod pipelines;
 mod queues;
+mod reboots;
 mod reports;
 mod runbook;
 mod serve;

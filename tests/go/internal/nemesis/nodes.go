@@ -211,17 +211,50 @@ func clockSteps(t *trial.Trial) error {
 	return strike(kill)(t)
 }
 
-// bareMajorityRestarts starts just enough of a dead cluster, and requires that to serve.
-func bareMajorityRestarts(t *trial.Trial) error {
-	var majority []*cluster.Node
-	for _, i := range t.Random.Perm(len(t.Voters))[:len(t.Voters)/2+1] {
-		majority = append(majority, t.Voters[i])
+// startOnly starts so many voters of a dead cluster.
+func startOnly(t *trial.Trial, count int) ([]*cluster.Node, error) {
+	var started []*cluster.Node
+	for _, i := range t.Random.Perm(len(t.Voters))[:count] {
+		started = append(started, t.Voters[i])
 		if err := t.Voters[i].Start(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	t.Note("start only %v", majority)
+	t.Note("start only %v", started)
+	return started, nil
+}
+
+// bareMajorityRestarts starts just enough of a killed cluster, and requires that to serve.
+func bareMajorityRestarts(t *trial.Trial) error {
+	majority, err := startOnly(t, len(t.Voters)/2+1)
+	if err != nil {
+		return err
+	}
 	return t.AwaitCommit(majority...)
+}
+
+// fewVotersBoot requires a cluster that has lost power to serve with as few voters as can rule out
+// an old disk, or else with a bare majority and the operator's word.
+func fewVotersBoot(t *trial.Trial) error {
+	voters := len(t.Voters)
+	unaided := min((voters+1)/2+1, voters)
+	count := unaided
+	if coin(t) {
+		count = voters/2 + 1
+	}
+	booted, err := startOnly(t, count)
+	if err != nil {
+		return err
+	}
+	if count < unaided {
+		t.Note("vouch for %v", booted)
+		for _, node := range booted {
+			if err := node.Vouch(); err != nil {
+				return err
+			}
+		}
+	}
+	return t.AwaitCommit(booted...)
 }
 
 func killAll(t *trial.Trial) error {
@@ -237,7 +270,7 @@ func blackout(t *trial.Trial) error {
 	if err := slowThenCut(t, t.Members()...); err != nil || coin(t) {
 		return err
 	}
-	return bareMajorityRestarts(t)
+	return fewVotersBoot(t)
 }
 
 // fsyncFails fails an fsync everywhere. A node may stop. One that retries and goes on will have

@@ -233,7 +233,8 @@ func (t *Trial) SetDisk(state disk.State, nodes ...*cluster.Node) error {
 	return errors.Join(errs...)
 }
 
-// CutPower kills the nodes together and drops, or tears, what they had not synced.
+// CutPower kills the nodes together, drops or tears what they had not synced, and deletes their
+// restart notes.
 func (t *Trial) CutPower(nodes ...*cluster.Node) error {
 	cluster.Kill(nodes...)
 	torn, atRisk := t.Random.IntN(2) == 0, 0
@@ -241,7 +242,7 @@ func (t *Trial) CutPower(nodes ...*cluster.Node) error {
 	sectors := rand.New(rand.NewPCG(t.Random.Uint64(), 0))
 	for _, node := range nodes {
 		writes, err := t.disks[node].CutPower(sectors, torn)
-		if err != nil {
+		if err = errors.Join(err, node.DeleteRestartNote()); err != nil {
 			return err
 		}
 		atRisk += writes

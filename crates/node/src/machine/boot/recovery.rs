@@ -418,5 +418,8 @@ fn for_consensus(
         tail,
         reigns,
         copied,
+        dropped_frame: log.dropped_frame(),
+        survey_state: log::survey_state(log),
+        restart_note: None,
     })
 }

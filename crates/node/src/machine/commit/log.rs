@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidewater_consensus::{Core, Entry, HardState, Position, Write};
+use bytes::{Buf, Bytes};
+use tidewater_consensus::{Core, Entry, HardState, Position, SurveyState, Write};
 use tidewater_storage::{self as storage, Log, LogReader, StorageError};
 use tidewater_wire::LogIndex;
 
 use crate::machine::{
     disk::{
-        log_identity::{POLLED_BYTES, polled_term},
+        log_identity::{NAMES_END, POLLED_BYTES, polled_term},
         log_reach::Reach,
     },
     store::Store,
@@ -17,6 +17,9 @@ use crate::machine::{
 
 /// How long after the last chunk of a snapshot its receiver may take to load it and come back.
 const SNAPSHOT_HOLD: Duration = Duration::from_secs(60);
+
+/// Where the count of writes ends in a frame's opaque bytes, and the survey's state begins.
+const WRITES_END: usize = NAMES_END + size_of::<u64>();
 
 /// Adds a write to what the next [`Log::sync`] makes durable.
 pub fn stage(log: &mut Log, write: Write) {
@@ -31,18 +34,25 @@ pub fn stage(log: &mut Log, write: Write) {
         vote,
         commit,
         polled,
+        writes,
     } = write.state;
-    let names = log
-        .hard_state()
-        .floor
-        .get(POLLED_BYTES..)
-        .unwrap_or_default();
-    let floor = Bytes::from([&polled.0.to_le_bytes(), names].concat());
+    let mut floor = log.hard_state().floor.to_vec();
+    floor.resize(floor.len().max(POLLED_BYTES), 0);
+    floor[..POLLED_BYTES].copy_from_slice(&polled.0.to_le_bytes());
+    // Without the names before them, these bytes would be read as names.
+    if floor.len() >= NAMES_END {
+        floor.resize(floor.len().max(WRITES_END), 0);
+        floor[NAMES_END..WRITES_END].copy_from_slice(&writes.to_le_bytes());
+        if let Some(survey_state) = write.survey_state {
+            floor.truncate(WRITES_END);
+            survey_state.encode(&mut floor);
+        }
+    }
     log.set_hard_state(storage::HardState {
         term,
         vote,
         commit,
-        floor,
+        floor: Bytes::from(floor),
         lost_entries: false,
     });
 }
@@ -68,12 +78,19 @@ impl Store {
 
 pub(crate) fn hard_state(log: &Log) -> HardState {
     let stored = log.hard_state();
+    let mut after_names = stored.floor.get(NAMES_END..).unwrap_or_default();
     HardState {
         term: stored.term,
         vote: stored.vote,
         commit: stored.commit,
         polled: polled_term(stored),
+        writes: after_names.try_get_u64_le().unwrap_or(0),
     }
+}
+
+pub(crate) fn survey_state(log: &Log) -> SurveyState {
+    let stored = log.hard_state().floor.get(WRITES_END..);
+    stored.and_then(SurveyState::decode).unwrap_or_default()
 }
 
 pub(crate) fn read(

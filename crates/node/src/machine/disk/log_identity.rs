@@ -21,6 +21,8 @@ pub(crate) const FILE: &str = "stamp";
 const WITNESS: &str = "birthmark";
 /// What comes before the names in a frame's opaque bytes.
 pub(crate) const POLLED_BYTES: usize = size_of::<u64>();
+/// Where the names end. The count of writes and the survey's state follow, from format 4 on.
+pub(crate) const NAMES_END: usize = POLLED_BYTES + 4 * size_of::<u64>();
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Names {
@@ -73,8 +75,11 @@ impl Names {
     /// Puts them in this and every later frame. A new incarnation has lost nothing.
     pub fn write_to(self, log: &mut Log) -> Result<(), StorageError> {
         let polled = polled_term(log.hard_state()).0.to_le_bytes();
+        let is_same = Self::in_frames(log).is_some_and(|old| old.incarnation == self.incarnation);
+        let kept = log.hard_state().floor.get(NAMES_END..).filter(|_| is_same);
+        let floor = [&polled[..], &self.encode(), kept.unwrap_or_default()].concat();
         log.set_hard_state(HardState {
-            floor: Bytes::from([&polled[..], &self.encode()].concat()),
+            floor: Bytes::from(floor),
             lost_entries: false,
             ..log.hard_state().clone()
         });

@@ -1,0 +1,134 @@
+//! Keeping the [`SurveyState`](crate::SurveyState) up to date: the peers' runs, this node's own, and
+//! whether the membership has settled.
+//!
+//! Answers and votes carry all the runs that their sender knows. Every majority includes a node that
+//! answered a clone's survey, so a candidate hears of the clone before it can win with the
+//! original's vote.
+
+use rand::RngExt;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use super::Core;
+use crate::proto::{Body, Runs};
+use crate::raft::State;
+use crate::{Event, LogDoubt, RestartNote, RunId};
+
+/// A leader's wait for the membership to settle.
+#[derive(Clone, Copy)]
+pub struct Settling {
+    term: Term,
+    version: u64,
+    /// The end of the leader's log when it knew that this version had committed.
+    last: LogIndex,
+}
+
+impl Core {
+    /// What a later process on this machine needs to continue this run. After each
+    /// [`poll`](Self::poll), store it before acting on any output: those may acknowledge the writes
+    /// that it counts. It is `None` until the log is known to be sound.
+    pub fn restart_note(&self) -> Option<RestartNote> {
+        (self.recovery.is_none() && !self.config.replica).then_some(RestartNote {
+            run: self.survey_state.own_run,
+            writes: self.durability.synced_writes,
+        })
+    }
+
+    /// Records that `peer` is in `run`. If that run has been displaced, tells the peer so instead,
+    /// and returns false.
+    pub(super) fn accept_run(&mut self, peer: NodeId, run: RunId) -> bool {
+        let latest = self.survey_state.run_of(peer);
+        if latest.displaces(run) {
+            self.count(Event::EarlierRunIgnored);
+            self.send(peer, Body::Runs(self.known_runs()));
+            return false;
+        }
+        if latest != run {
+            self.record_run(peer, run);
+        }
+        true
+    }
+
+    /// Returns whether the run is news.
+    fn record_run(&mut self, peer: NodeId, run: RunId) -> bool {
+        let is_news = run.count() > self.survey_state.run_of(peer).count()
+            && self.members.current.members.contains_key(&peer);
+        if is_news {
+            self.survey_state.peer_runs.insert(peer, run);
+            self.durability.write_survey_state();
+        }
+        is_news
+    }
+
+    pub(super) fn known_runs(&self) -> Runs {
+        let runs = self.survey_state.peer_runs.iter();
+        Runs {
+            latest: runs.map(|(peer, run)| (peer.0, run.0)).collect(),
+        }
+    }
+
+    pub(super) fn handle_runs(&mut self, runs: &Runs) {
+        if self.config.replica {
+            return;
+        }
+        for (&id, &run) in &runs.latest {
+            let (id, run) = (NodeId(id), RunId(run));
+            if id == self.config.id {
+                if run.displaces(self.survey_state.own_run) {
+                    self.begin_run_after(run);
+                }
+            } else if self.record_run(id, run) && self.raft.state() == State::Candidate {
+                // The votes so far may include one from that member's earlier run.
+                self.become_follower(self.term());
+            }
+        }
+    }
+
+    /// Another run of this log may have acknowledged what this one lacks, so it surveys afresh.
+    pub(super) fn begin_run_after(&mut self, latest: RunId) {
+        // A release before format 4 erases the count, which then starts again from one.
+        let doubt = match self.survey_state.own_run.count() {
+            1 if self.is_beginning_a_run() => LogDoubt::None,
+            _ => LogDoubt::RolledBack,
+        };
+        if doubt == LogDoubt::RolledBack {
+            tracing::warn!(
+                "a peer knows a later run of this log: the disk was rolled back, or has a clone"
+            );
+            self.count(Event::RunDisplaced);
+        }
+        let random = self.rng.random();
+        self.survey_state.begin_run_after(latest, doubt, random);
+        self.durability.write_survey_state();
+        self.survey_again();
+    }
+
+    /// The former voters may commit entries together with the change that replaces them. Once an
+    /// entry that was logged after that has committed, a majority of the new voters holds them all.
+    pub(super) fn poll_settling(&mut self) {
+        let (term, version) = (self.term(), self.members.current.version);
+        if self.is_settled() || self.leading.is_none() || !self.may_change_members() {
+            return;
+        }
+        let is_current = |wait: &Settling| (wait.term, wait.version) == (term, version);
+        let last = (self.settling.filter(is_current)).map_or(self.last_index(), |wait| wait.last);
+        self.settling = Some(Settling {
+            term,
+            version,
+            last,
+        });
+        if self.committed() > last {
+            self.note_settled(version);
+        }
+    }
+
+    pub(super) fn is_settled(&self) -> bool {
+        self.survey_state.settled_version >= self.members.current.version
+    }
+
+    pub(super) fn note_settled(&mut self, version: u64) {
+        if version > self.survey_state.settled_version {
+            self.survey_state.settled_version = version;
+            self.durability.write_survey_state();
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! What a node needs before it takes part, after a restart of its process or of its machine.
+
+use tidewater_consensus::{Event, Grounds, LogDoubt, MemberChange};
+use tidewater_wire::NodeId;
+
+use crate::cluster::*;
+use crate::members::{add, change, remove};
+use crate::recovery::write_on_a_bare_majority;
+
+/// Cuts the power of every machine, and boots only these.
+fn power_cut(cluster: &mut Cluster, booting: &[u64]) {
+    cluster.nodes.clear();
+    cluster.notes.clear();
+    cluster.in_flight.clear();
+    cluster.cut.clear();
+    booting.iter().for_each(|id| cluster.start(*id));
+}
+
+fn assert_waits(cluster: &mut Cluster) {
+    cluster.run(20 * SECOND);
+    assert_eq!(cluster.leader(), None);
+}
+
+#[test]
+fn a_rolled_back_disk_waits_for_the_machines_that_boot_late() {
+    let mut cluster = Cluster::new(5);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster.disks.insert(3, old);
+    power_cut(&mut cluster, &[3, 4, 5]);
+    assert_waits(&mut cluster);
+    let wait = cluster.core(3).survey_wait().unwrap();
+    assert_eq!((wait.answering, wait.missing), (3, 1));
+    assert_eq!(wait.absent_urls, [urls(1), urls(2)].concat());
+
+    cluster.start(2);
+    cluster.within(SECOND, Cluster::all_serve);
+    assert_eq!(cluster.payloads(3), ["a"]);
+    assert_eq!(cluster.core(3).survey_wait(), None);
+}
+
+#[test]
+fn a_power_cut_ends_by_itself_with_enough_voters_and_not_with_one_fewer() {
+    for (voters, enough) in [(3, 3), (4, 3), (5, 4), (6, 4), (7, 5)] {
+        let mut cluster = Cluster::new(voters);
+        cluster.write(1, "a");
+        let booting = Vec::from_iter((1..=voters).rev().take(enough));
+        power_cut(&mut cluster, &booting);
+        cluster.within(800 * MS, Cluster::all_serve);
+        assert_eq!(cluster.payloads(voters), ["a"]);
+        power_cut(&mut cluster, &booting[1..]);
+        assert_waits(&mut cluster);
+    }
+}
+
+#[test]
+fn three_of_four_are_enough_once_a_write_has_followed_the_last_change() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(200 * MS);
+    change(&mut cluster, 1, remove(5)).unwrap();
+    cluster.write(1, "a");
+    cluster.run(200 * MS);
+    power_cut(&mut cluster, &[2, 3, 4]);
+    cluster.within(800 * MS, Cluster::all_serve);
+}
+
+#[test]
+fn three_of_four_are_not_enough_while_a_log_holds_a_newer_change() {
+    let mut cluster = Cluster::new(4);
+    change(&mut cluster, 1, add(5, true)).unwrap();
+    cluster.start(5);
+    cluster.write(1, "before");
+    cluster.run(SECOND);
+    let (old, four_voters) = (cluster.disks[&3].clone(), cluster.membership.clone());
+    // Node 2 logs the promotion of node 5, and never hears that it has committed.
+    cluster.separate(&[1], &[4]);
+    let promotion = MemberChange::Promote { id: NodeId(5) };
+    cluster.core(1).propose_change(promotion).unwrap();
+    cluster.within(SECOND, |cluster| cluster.votes(5));
+    cluster.separate(&[1], &[2]);
+    cluster.write(1, "a");
+
+    cluster.disks.insert(3, old);
+    cluster.membership = four_voters;
+    power_cut(&mut cluster, &[2, 3, 4]);
+    assert_waits(&mut cluster);
+}
+
+#[test]
+fn a_bare_majority_goes_on_once_the_operator_has_vouched_for_each_disk() {
+    let mut cluster = Cluster::new(5);
+    write_on_a_bare_majority(&mut cluster);
+    power_cut(&mut cluster, &[3, 4, 5]);
+    for id in 3..=5 {
+        assert_waits(&mut cluster);
+        cluster.core(id).vouch();
+    }
+    cluster.within(3 * SECOND, Cluster::all_serve);
+    assert!(cluster.saw(3, Event::Passed(Grounds::Vouched)));
+    assert_eq!(cluster.payloads(5), ["a"]);
+    power_cut(&mut cluster, &[3, 4, 5]);
+    assert_waits(&mut cluster);
+}
+
+#[test]
+fn trusted_disks_go_on_with_a_bare_majority_unless_a_frame_was_dropped() {
+    let mut cluster = Cluster::new(3);
+    cluster.trusts_disks = true;
+    power_cut(&mut cluster, &[2, 3]);
+    assert!(cluster.within(4 * SECOND, Cluster::all_serve) > 3 * SECOND);
+    // The second start finds a clean log, and must remember what the first found.
+    for dropped_frame in [true, false] {
+        cluster.disks.get_mut(&2).unwrap().dropped_frame = dropped_frame;
+        power_cut(&mut cluster, &[2, 3]);
+        assert_waits(&mut cluster);
+    }
+    cluster.core(2).vouch();
+    cluster.within(3 * SECOND, Cluster::all_serve);
+}
+
+#[test]
+fn nobody_can_vouch_for_a_log_that_falls_short_of_its_note() {
+    let mut cluster = Cluster::new(5);
+    cluster.trusts_disks = true;
+    let old = write_on_a_bare_majority(&mut cluster);
+    (1..=2).for_each(|id| cluster.stop(id));
+    cluster.cut.clear();
+    cluster.disks.insert(3, old);
+    for start in [Cluster::start, Cluster::start, Cluster::reboot] {
+        start(&mut cluster, 3);
+        cluster.core(3).vouch();
+        assert_waits(&mut cluster);
+        let wait = cluster.core(3).survey_wait().unwrap();
+        assert_eq!(wait.doubt, LogDoubt::RolledBack);
+    }
+}
+
+#[test]
+fn a_process_that_never_caught_up_leaves_no_note() {
+    let mut cluster = Cluster::new(5);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster.disks.insert(3, old);
+    power_cut(&mut cluster, &[1, 2, 3, 4, 5]);
+    cluster.within(SECOND, |it| it.saw(3, Event::Passed(Grounds::Everyone)));
+    (1..=2).for_each(|id| cluster.stop(id));
+    cluster.start(3);
+    assert_waits(&mut cluster);
+}
+
+#[test]
+fn a_note_from_before_the_volume_ran_elsewhere_proves_nothing() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(10 * MS);
+    let (old, stale_note) = (cluster.disks[&3].clone(), cluster.notes[&3]);
+    cluster.reboot(3);
+    cluster.within(SECOND, Cluster::is_whole);
+    write_on_a_bare_majority(&mut cluster);
+    (1..=2).for_each(|id| cluster.stop(id));
+    cluster.cut.clear();
+    cluster.disks.insert(3, old);
+    cluster.notes.insert(3, stale_note);
+    // The peers' record of the later run is on their disks.
+    (3..=5).for_each(|id| cluster.start(id));
+    assert_waits(&mut cluster);
+    assert!(cluster.saw(3, Event::RunDisplaced));
+}
+
+/// Only one process of an incarnation can be on this network, so the original is paused meanwhile.
+#[test]
+fn an_original_elects_nobody_once_its_clone_has_taken_part() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(10 * MS);
+    let original = (cluster.nodes.remove(&3).unwrap(), cluster.disks[&3].clone());
+    // Node 4 answers the clone's survey, and node 5 never hears of it.
+    cluster.separate(&[5], &[1, 2, 3, 4]);
+    cluster.reboot(3);
+    cluster.within(SECOND, |cluster| cluster.status(3).serving);
+    write_on_a_bare_majority(&mut cluster);
+    (1..=3).for_each(|id| cluster.stop(id));
+    cluster.run(3 * SECOND);
+
+    cluster.nodes.insert(3, original.0);
+    cluster.disks.insert(3, original.1);
+    cluster.cut.clear();
+    cluster.separate(&[3], &[4]);
+    assert_waits(&mut cluster);
+    assert!(cluster.saw(5, Event::EarlierRunIgnored));
+
+    cluster.cut.clear();
+    cluster.start(2);
+    cluster.within(5 * SECOND, Cluster::is_whole);
+    assert_eq!(cluster.payloads(3), ["a"]);
+}
+
+#[test]
+fn a_late_survey_of_a_dead_run_does_not_shut_out_the_live_one() {
+    for is_rolled_back in [false, true] {
+        let mut cluster = Cluster::new(3);
+        let old = cluster.disks[&3].clone();
+        cluster.delayed.extend([(3, 1), (3, 2)]);
+        for _ in 0..3 {
+            cluster.reboot(3);
+            cluster.run(20 * MS);
+        }
+        let late = std::mem::take(&mut cluster.in_flight);
+        cluster.delayed.clear();
+        if is_rolled_back {
+            cluster.disks.insert(3, old);
+        }
+        cluster.reboot(3);
+        cluster.within(SECOND, Cluster::is_whole);
+        cluster.in_flight.extend(late);
+        cluster.run(SECOND);
+        assert_eq!(cluster.saw(3, Event::RunDisplaced), is_rolled_back);
+        cluster.stop(2);
+        cluster.write(3, "a");
+    }
+}

@@ -1,0 +1,162 @@
+//! Who may go on after processes restart, after machines do, and beside a clone.
+
+use std::{fs, path::Path, process::Command};
+
+use crate::{support::*, web_client::get};
+
+/// Waits until the node's `/readyz` has this text in it.
+async fn says(cluster: &TestCluster, node: usize, text: &str) {
+    let address = cluster.client_address(node);
+    eventually(async || get(address, "/readyz").await.1.contains(text)).await;
+}
+
+/// A node has a restart note once it is ready.
+async fn start_ready(voters: usize) -> TestCluster {
+    let cluster = TestCluster::start(voters).await;
+    for node in cluster.nodes() {
+        let address = cluster.client_address(node);
+        eventually(async || get(address, "/readyz").await.1 == "ok\n").await;
+    }
+    cluster
+}
+
+fn start(cluster: &mut TestCluster, nodes: &[usize]) {
+    for &node in nodes {
+        cluster.restart(node).unwrap();
+    }
+    cluster.wait_until_listening(PATIENCE).unwrap();
+}
+
+/// Files that exist keep their inodes, as under a block snapshot.
+fn copy_in_place(from: &Path, to: &Path) {
+    succeed(Command::new("cp").arg("-rT").args([from, to]));
+}
+
+fn delete_files_not_in(image: &Path, folder: &Path) {
+    for entry in fs::read_dir(folder).unwrap() {
+        let entry = entry.unwrap();
+        let counterpart = image.join(entry.file_name());
+        if entry.path().is_dir() {
+            delete_files_not_in(&counterpart, &entry.path());
+        } else if !counterpart.exists() {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
+fn vouch(data_dir: &Path) -> Command {
+    let mut command = tidewater(["vouch", "--data-dir"]);
+    command.arg(data_dir);
+    command
+}
+
+/// A stopped cluster of three, with a write that nodes 0 and 1 committed and node 1 has lost.
+async fn with_a_rolled_back_disk() -> TestCluster {
+    let mut cluster = start_ready(3).await;
+    let (image, data_dir) = (cluster.dir().join("image"), cluster.data_dir(1));
+    cluster.kill_together(&[1, 2]).unwrap();
+    copy_in_place(&data_dir, &image);
+    start(&mut cluster, &[1]);
+    cluster.wait_for(1).await;
+    cluster.client_of(&[1]).put("key", "value").await.unwrap();
+    cluster.kill_together(&[0, 1]).unwrap();
+    delete_files_not_in(&image, &data_dir);
+    copy_in_place(&image, &data_dir);
+    cluster
+}
+
+async fn assert_has_the_write(cluster: &TestCluster, node: usize) {
+    assert!(
+        cluster
+            .client_of(&[node])
+            .get("key")
+            .await
+            .unwrap()
+            .is_some()
+    );
+}
+
+#[tokio::test]
+async fn killed_processes_go_on_with_a_bare_majority() {
+    let mut cluster = start_ready(3).await;
+    cluster.client().put("key", "value").await.unwrap();
+    for _ in 0..2 {
+        cluster.kill_together(&[0, 1, 2]).unwrap();
+        start(&mut cluster, &[1, 2]);
+        assert_has_the_write(&cluster, 2).await;
+    }
+}
+
+#[tokio::test]
+async fn after_a_power_cut_a_bare_majority_waits_for_the_late_holder_of_a_write() {
+    let mut cluster = with_a_rolled_back_disk().await;
+    cluster.cut_power(&[0, 1, 2]).unwrap();
+    for node in [1, 2] {
+        // An image may have preserved a request that was meant for an earlier start.
+        fs::write(cluster.data_dir(node).join("vouch-request"), "").unwrap();
+    }
+    start(&mut cluster, &[1, 2]);
+    let wait = format!("2 of 3 answer (absent: {})", cluster.peer_url(0));
+    says(&cluster, 1, &wait).await;
+    let command = format!(
+        "tidewater vouch --data-dir '{}'",
+        cluster.data_dir(1).display()
+    );
+    let log = || fs::read_to_string(cluster.log_path(1)).unwrap();
+    eventually(async || log().contains(&command)).await;
+    assert!(!log().contains("has vouched"));
+
+    start(&mut cluster, &[0]);
+    assert_has_the_write(&cluster, 2).await;
+}
+
+#[tokio::test]
+async fn nobody_can_vouch_for_a_disk_that_went_back_on_a_running_machine() {
+    let mut cluster = with_a_rolled_back_disk().await;
+    start(&mut cluster, &[1, 2]);
+    says(&cluster, 1, "2 of 3 answer").await;
+    let refusal = fail(vouch(&cluster.data_dir(1)).arg("--timeout=60s"), 1);
+    assert!(refusal.contains("rolled back"), "{refusal}");
+
+    start(&mut cluster, &[0]);
+    assert_has_the_write(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn trusted_disks_come_back_from_a_power_cut_with_a_bare_majority() {
+    let mut cluster = start_ready(3).await;
+    cluster.client().put("key", "value").await.unwrap();
+    cluster.cut_power(&[0, 1, 2]).unwrap();
+    cluster.extra_flags_mut().push("--trust-disk".into());
+    start(&mut cluster, &[1, 2]);
+    assert_has_the_write(&cluster, 2).await;
+}
+
+#[tokio::test]
+async fn vouching_fails_and_leaves_no_request_unless_a_node_waits() {
+    let cluster = start_ready(1).await;
+    assert!(fail(&mut vouch(cluster.dir()), 1).contains("not a node's data folder"));
+    let refusal = fail(vouch(&cluster.data_dir(0)).arg("--timeout=500ms"), 1);
+    assert!(refusal.contains("no node is waiting"), "{refusal}");
+    assert!(!cluster.data_dir(0).join("vouch-request").exists());
+}
+
+/// The clone has its original's birthmark and URL, and no note. The other side of the partition is
+/// played by stopping it.
+#[tokio::test]
+async fn a_block_level_clone_makes_no_majority_with_one_other_voter() {
+    let mut cluster = start_ready(3).await;
+    let (original, clone) = (cluster.dir().join("original"), cluster.data_dir(1));
+    cluster.kill_together(&[0, 1]).unwrap();
+    fs::rename(&clone, &original).unwrap();
+    copy_in_place(&original, &clone);
+    fs::remove_file(clone.join("log/birthmark")).unwrap();
+    fs::hard_link(original.join("log/birthmark"), clone.join("log/birthmark")).unwrap();
+    start(&mut cluster, &[1]);
+    says(
+        &cluster,
+        1,
+        "waits for 1 more of the voters to confirm its log: 2 of 3 answer",
+    )
+    .await;
+}
