@@ -10,7 +10,7 @@ use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::{Core, MemberChange};
 use tidewater_flow::credit::Grant;
-use tidewater_state::{Auth, Proposal, Record, State, Withdrawal};
+use tidewater_state::{Auth, Proposal, Record, Rules, State, Withdrawal};
 use tidewater_storage::History;
 use tidewater_wire::{
     Ancestry, ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb,
@@ -19,7 +19,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{
     Applied, Backup, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
-    machine::{Disks, MEMBERS_CHANGED, Tuning},
+    machine::{Disks, HistoryCheck, MEMBERS_CHANGED, Tuning, UrlCheck},
     runtime::{self, Answer, Input, Shared, Threads},
 };
 
@@ -196,9 +196,12 @@ impl Node {
 
     /// Where history would start under half of the retention, this node's or the voters'. It asks the disk how full it is.
     pub fn half_retention(&self) -> Option<Revision> {
-        let shared = &self.shared;
-        let own = shared.store.half_retention(shared.config.retention);
-        own.max(shared.voter_bounds.lock().half_retention())
+        self.shared.admission.half_retention()
+    }
+
+    /// The newest rules that every member and connected replica knows. They never go back.
+    pub fn rules(&self) -> Rules {
+        self.shared.admission.rules()
     }
 
     /// Resolves when the local state holds everything that was committed before the call.
@@ -243,7 +246,7 @@ impl Node {
             checkpointed: checkpoint.index,
             trimmed,
             proposals_pending: shared.pending_writes() as u64,
-            quota_bytes: shared.quota_bytes(),
+            quota_bytes: shared.admission.quota_bytes(),
             log_bytes: store.log.bytes_after(trimmed),
             checkpoint_bytes: checkpoint.bytes,
             history_bytes: store.history.disk_bytes(),
@@ -365,7 +368,8 @@ impl Node {
     pub async fn remove_member(&self, id: NodeId) -> Result<(), Status> {
         // A refusal is applied after the change that caused it, so the next check sees that one.
         loop {
-            let checked = Some(self.shared.check_history_survives(id).await?);
+            let check = HistoryCheck::for_removal(&self.shared.store, id);
+            let checked = Some(self.shared.check_history(check).await?);
             match self.change(MemberChange::Remove { id, checked }).await {
                 Err(refusal) if refusal == MEMBERS_CHANGED => {}
                 Err(error) => return Err(error),
@@ -377,8 +381,10 @@ impl Node {
     pub async fn update_member(&self, id: NodeId, peer_urls: Vec<String>) -> Result<(), Status> {
         let peer_urls = checked(peer_urls)?;
         loop {
-            let checked = Some(self.shared.store.membership().version);
-            self.shared.check_move_is_safe(id, &peer_urls).await?;
+            let membership = self.shared.store.membership();
+            let checked = Some(membership.version);
+            let check = UrlCheck::new(&membership, id, &peer_urls);
+            self.shared.check_urls(check).await?;
             let peer_urls = peer_urls.clone();
             match self
                 .change(MemberChange::Update {
@@ -395,7 +401,8 @@ impl Node {
     }
 
     pub async fn promote_member(&self, id: NodeId) -> Result<(), Status> {
-        self.shared.check_history_arrived(id).await?;
+        let check = HistoryCheck::for_promotion(&self.shared.store, id);
+        self.shared.check_history(check).await?;
         self.change(MemberChange::Promote { id }).await?;
         self.await_saved_change().await
     }

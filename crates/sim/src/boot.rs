@@ -205,7 +205,7 @@ impl World {
         let own_note = machine.restart_note.filter(|(id, _)| *id == store.id);
         recovery.recovered.restart_note = own_note.map(|(_, note)| note);
         let seen = self.oracle.seen();
-        let mut process = Process::new(recovery, &self.settings, boot, now, seen);
+        let mut process = Process::new(recovery, &machine.config, &self.settings, boot, now, seen);
         (process.driver.core).set_profile(machine.config.profile(store.member));
         process.unloaded = unloaded;
         machine.process = Some(process);

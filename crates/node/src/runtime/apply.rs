@@ -123,7 +123,7 @@ impl Publisher<'_> {
         let (auth, keys) = (state.auth(), state.key_count());
         let revisions = (state.revision(), auth.revision(), auth.enabled());
         drop(state);
-        shared.update_terms(keys);
+        shared.admission.handle_applied(keys);
 
         let Answers { writes, reads } = self.announcer.take_answers();
         writes

@@ -4,17 +4,16 @@ mod orphans;
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use tidewater_state::{Caller, Op, Orphans, Proposal};
+use tidewater_state::{Caller, Orphans, Proposal};
 use tidewater_storage::{LogKeeper, StorageError};
-use tidewater_wire::pb;
 use tokio::sync::oneshot;
 
 use super::{Input, Shared};
 use crate::{
-    Fatal, Priority, Role,
+    Fatal, Priority,
     machine::{
         Auditor, Backfiller, Canvasser, Checkpointer, Compaction, Loader, Notary, Peers, Progress,
-        compaction_due,
+        commit::own_commands::OwnCommands,
     },
 };
 
@@ -35,23 +34,14 @@ pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
             Err(StorageError::Full(_)) => history.shed(),
             maintained => maintained?,
         }
-        let is_outgrown = shared.store.relieve_disk()?;
-        // Refusing puts cannot help a node that has been left behind already.
-        let is_serving = shared.health.borrow().serving;
-        shared
-            .room
-            .is_outgrown
-            .store(is_outgrown && is_serving, Relaxed);
+        shared.admission.relieve_disk()?;
     }
     Ok(())
 }
 
 pub fn keep_log(shared: &Shared, keeper: LogKeeper) -> Result<(), Fatal> {
     loop {
-        shared.store.measure_space()?;
-        if let Some(half) = shared.store.half_retention(shared.config.retention) {
-            shared.own_half_retention.store(half.0, Relaxed);
-        }
+        shared.admission.measure_disks()?;
         unless_full(keeper.maintain())?;
         if !shared.pause(IDLE_INTERVAL) {
             return Ok(());
@@ -190,12 +180,6 @@ pub fn diagnose(shared: &Shared) -> Result<(), Fatal> {
 /// stop or a crash ended, and the leader's compactions.
 pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
     let (store, config) = (&shared.store, &shared.config);
-    let own = pb::Member {
-        id: store.member.0,
-        name: config.name.clone(),
-        client_ur_ls: config.advertise_client_urls.clone(),
-        ..pb::Member::default()
-    };
     if let Err(error) = store.load_withdrawals() {
         tracing::warn!(%error, "the keys of Lock calls that the last stop ended may stay in line");
     }
@@ -203,21 +187,12 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
     while !shared.is_stopping() {
         let current = *health.borrow_and_update();
         let mut ops = orphans::due(shared, &mut orphans, current);
-        if current.serving
-            && current.role != Role::Replica
-            && store.state().member(store.member) != Some(&own)
-        {
-            ops.push(Op::PublishMember(own.clone()));
-        }
         if current.serving {
-            ops.extend(store.due_withdrawals());
-        }
-        if current.serving && current.role == Role::Leader {
-            let due = compaction_due(store, config.retention)?;
+            let due = OwnCommands::due(store, config, current.role)?;
             if let Some(Compaction {
                 revision,
                 outgrown_bytes: Some(budget_bytes),
-            }) = due
+            }) = due.compaction
             {
                 shared.metrics.history_cut_short.inc();
                 tracing::warn!(
@@ -226,12 +201,7 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
                     "history was cut short of its retention, because writes have filled its budget on disk; `tidewater top` shows who writes"
                 );
             }
-            ops.extend(due.map(|due| {
-                Op::Compact(pb::CompactionRequest {
-                    revision: due.revision.0,
-                    physical: false,
-                })
-            }));
+            ops.extend(due.ops);
         }
         if !ops.is_empty() {
             // Whatever did not take effect is due again next time.

@@ -6,17 +6,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_consensus::{self as consensus, Core, Membership, Message, TransferError};
+use tidewater_consensus::{self as consensus, Core, TransferError};
 use tidewater_wire::{NodeId, errors};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::{
-    Answer, Input, Shared, apply,
-    full_disks::{FullDisks, Notice},
-    log, reply,
-    restart_note::NoteFile,
-    suspends::Suspends,
-};
+use super::{Answer, Input, Shared, apply, log, reply, restart_note::NoteFile, suspends::Suspends};
 use crate::{
     Applied, Fatal, Health,
     machine::{self, Driver},
@@ -41,8 +35,6 @@ pub struct ConsensusThread {
     mesh: Mesh,
     queues: Queues,
     note_file: Option<NoteFile>,
-    voters: Vec<NodeId>,
-    full_disks: FullDisks,
     suspends: Suspends,
     effects: Vec<Effect>,
     status: consensus::Status,
@@ -60,14 +52,17 @@ impl ConsensusThread {
     ) -> Self {
         core.set_profile(shared.config.profile(shared.store.member));
         Self {
-            driver: Driver::new(core, shared.store.clone(), shared.board.clone()),
+            driver: Driver::new(
+                core,
+                shared.store.clone(),
+                shared.board.clone(),
+                shared.admission.clone(),
+            ),
             shared,
             mesh,
             queues,
             note_file,
             survey_wait: None,
-            voters: Vec::new(),
-            full_disks: FullDisks::default(),
             suspends: Suspends::default(),
             effects: Vec::new(),
             status: consensus::Status::default(),
@@ -76,7 +71,7 @@ impl ConsensusThread {
     }
 
     pub async fn run(mut self, mut inputs: UnboundedReceiver<Input>) -> Result<(), Fatal> {
-        self.dial(&self.shared.store.membership());
+        self.mesh.set_members(&self.shared.store.membership());
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         while !self.shared.is_stopping() {
             let now = self.shared.now();
@@ -112,15 +107,17 @@ impl ConsensusThread {
         match arrival {
             Arrival::Message(peer, bytes) => self.handle_message(peer, bytes),
             Arrival::Trickle(peer) => self.driver.core.handle_trickle(peer),
-            Arrival::Undialled(peer) => self.shared.note_undialled(peer),
+            Arrival::Undialled(peer) => {
+                (self.shared.undialled.lock()).handle_failure(peer, self.shared.now())
+            }
             Arrival::Up(peer) => {
                 tracing::info!(%peer, "connected to a peer");
-                self.full_disks.linked.insert(peer);
+                self.driver.set_linked(peer, true);
                 self.driver.core.set_sources(self.mesh.sources());
             }
             Arrival::Down(peer) => {
                 tracing::warn!(%peer, "lost the connection to a peer");
-                self.full_disks.linked.remove(&peer);
+                self.driver.set_linked(peer, false);
                 self.driver.core.handle_unreachable(peer);
                 self.driver.core.set_sources(self.mesh.sources());
             }
@@ -130,31 +127,9 @@ impl ConsensusThread {
     }
 
     fn handle_message(&mut self, peer: NodeId, bytes: Bytes) {
-        let now = self.shared.now();
-        if let Some(notice) = Notice::decode(&bytes) {
-            return self.full_disks.handle_notice(now, peer, notice);
+        if let Err(error) = self.driver.handle_bytes(peer, bytes, self.shared.now()) {
+            tracing::debug!(%peer, %error, "dropped a message");
         }
-        match Message::decode(bytes) {
-            Ok(message) => self.driver.handle_message(peer, message, now),
-            Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
-        }
-    }
-
-    fn share_room(&mut self, now: Duration) {
-        let (store, disks) = (&self.shared.store, &mut self.full_disks);
-        if store.is_short_of_space() && disks.is_notice_due(now) {
-            let is_outgrown = self.shared.room.is_outgrown.load(Relaxed);
-            for &peer in &disks.linked {
-                self.mesh.send(peer, Lane::Control, |out| {
-                    Notice { is_outgrown }.encode(out)
-                });
-            }
-        }
-        let forbidden = disks.forbid_puts(now, store.id, &self.voters);
-        self.shared
-            .room
-            .is_lacking_elsewhere
-            .store(forbidden, Relaxed);
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -192,11 +167,6 @@ impl ConsensusThread {
             (self.driver.core).report_sessions(self.shared.sessions.load(Relaxed));
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
-        self.share_room(now);
-        self.driver.core.report_bounds(consensus::Bounds {
-            quota_bytes: self.shared.own_quota_bytes.load(Relaxed),
-            half_retention: self.shared.own_half_retention.load(Relaxed),
-        });
         (self.driver.core).set_date(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let mut effects = std::mem::take(&mut self.effects);
         self.suspends
@@ -223,12 +193,7 @@ impl ConsensusThread {
             self.roster = core.roster().clone();
             *shared.roster.lock() = self.roster.clone();
             self.mesh.set_relays(core.relays());
-            let (membership, mut bounds) = (shared.store.membership(), shared.voter_bounds.lock());
-            let lapse = now + shared.config.election_timeout * super::bounds::REMEMBERED_TIMEOUTS;
-            bounds.learn(&self.roster, &membership, self.status.leader, lapse);
         }
-        let quota = (shared.voter_bounds.lock()).quota_bytes(shared.store.member, now);
-        shared.voters_quota_bytes.store(quota, Relaxed);
         let round_trip = core.round_trip().as_micros() as u64;
         shared.round_trip_micros.store(round_trip, Relaxed);
         let apply_lag = core.apply_lag().as_micros() as u64;
@@ -249,6 +214,9 @@ impl ConsensusThread {
                     message.encode(out);
                 });
             }
+            Effect::SendFullDisk(to, notice) => {
+                self.mesh.send(to, Lane::Control, |out| notice.encode(out))
+            }
             Effect::Write(write) => hand_over(&queues.log, log::Job::Write(write)),
             Effect::Trim(through) => hand_over(&queues.log, log::Job::Trim(through)),
             Effect::Apply(entries) => hand_over(&queues.apply, apply::Job::Entries(entries)),
@@ -265,18 +233,9 @@ impl ConsensusThread {
             Effect::FetchSnapshot(from, at_least) => {
                 *self.shared.wanted_snapshot.lock() = Some((from, at_least))
             }
-            Effect::Peers(membership) => self.dial(&membership),
+            Effect::Peers(membership) => self.mesh.set_members(&membership),
             Effect::Status(status) => self.announce(status),
         }
-    }
-
-    fn dial(&mut self, membership: &Membership) {
-        let voters = membership
-            .members
-            .iter()
-            .filter(|(_, member)| !member.learner);
-        self.voters = voters.map(|(id, _)| *id).collect();
-        self.mesh.set_members(membership);
     }
 
     fn announce(&mut self, status: consensus::Status) {

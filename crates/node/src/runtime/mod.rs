@@ -20,16 +20,13 @@
 //! | history not yet on disk | set by storage | credit is cut; then apply waits |
 //! | messages from peers, and to each | 256, and 64 MiB | sockets are not read; dropped |
 
-mod addresses;
 mod apply;
 mod background;
-mod bounds;
 mod consensus;
-mod custody;
 mod discovery;
 mod fetching;
-mod full_disks;
 mod log;
+mod member_checks;
 mod mend;
 mod restart_note;
 mod start;
@@ -39,7 +36,7 @@ mod vouching;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -49,7 +46,7 @@ use parking_lot::{Condvar, Mutex};
 pub use start::{Threads, start};
 use tidewater_consensus::{Entry, MemberChange, WriteId};
 use tidewater_flow::credit::{self, Grant};
-use tidewater_state::{Proposal, Rules};
+use tidewater_state::Proposal;
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -57,8 +54,7 @@ pub use vouching::{VouchError, vouch};
 
 use crate::{
     Applied, Fatal, Health, NodeConfig,
-    config::RESERVE_DIVISOR,
-    machine::{Board, Store},
+    machine::{Board, Store, WriteAdmission, membership::undialled::UndialledPeers},
     metrics::Metrics,
     peer::Caller,
 };
@@ -115,19 +111,9 @@ pub struct Shared {
     pub lost_disks: Mutex<Option<String>>,
     /// Set while too few voters have answered for this node to take part.
     survey_wait: Mutex<Option<tidewater_consensus::SurveyWait>>,
-    undialled: Mutex<addresses::Undialled>,
+    undialled: Mutex<UndialledPeers>,
     pub grant: Mutex<Grant>,
-    /// See [`NodeConfig::quota_with`].
-    own_quota_bytes: AtomicU64,
-    /// The least of the other voters'.
-    voters_quota_bytes: AtomicU64,
-    /// Whether sessions may go past the quota, which needs every node to read that.
-    has_reserve: AtomicBool,
-    /// See [`Store::half_retention`]. Zero if there is none.
-    own_half_retention: AtomicI64,
-    pub voter_bounds: Mutex<bounds::VoterBounds>,
-    /// The cluster's, as of the last entries applied.
-    format: AtomicU8,
+    pub admission: Arc<WriteAdmission>,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
     /// Whether many clients are starting, or waiting to.
@@ -136,7 +122,6 @@ pub struct Shared {
     /// The front end's streams of renewals.
     pub sessions: std::sync::atomic::AtomicU32,
     pub roster: Mutex<tidewater_consensus::Roster>,
-    room: full_disks::Room,
     inputs: mpsc::UnboundedSender<Input>,
     board: Arc<Board<Answer<Applied>, Answer<()>>>,
     /// The snapshot that consensus last asked for.
@@ -161,25 +146,12 @@ impl Shared {
         self.submit(proposal, None)
     }
 
-    pub fn rules(&self) -> Rules {
-        Rules::of_format(self.format.load(Relaxed))
-    }
-
     pub fn submit(
         &self,
         mut proposal: Proposal,
         overdue: Option<oneshot::Sender<()>>,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
-        // Deletes, compactions and renewals go ahead on a full disk: they are the way out.
-        let mut refused = Vec::new();
-        if self.store.is_short_of_space() || self.room.is_lacking_elsewhere.load(Relaxed) {
-            let mut places = 0..;
-            proposal.commands.retain(|command| {
-                let at = places.next().filter(|_| self.store.needs_room(&command.op));
-                refused.extend(at);
-                at.is_none()
-            });
-        }
+        let refused = self.admission.admit(&mut proposal);
         let (answer, answered) = oneshot::channel();
         let (late, answered_late) = overdue.is_some().then(oneshot::channel).unzip();
         if proposal.is_empty() {
@@ -199,12 +171,6 @@ impl Shared {
             reply(answer, Ok(applied));
             self.queue(&proposal, oneshot::channel().0, None);
         } else {
-            proposal.quota_bytes = self.quota_bytes();
-            proposal.reserve_bytes = match self.has_reserve.load(Relaxed) {
-                true => proposal.quota_bytes / RESERVE_DIVISOR,
-                false => 0,
-            };
-            proposal.rules = self.rules();
             self.queue(&proposal, answer, late);
         }
         let failed = self.metrics.proposals_failed.clone();
@@ -219,9 +185,7 @@ impl Shared {
                 }
                 (result, _) => result?,
             };
-            for at in refused {
-                applied.replies.insert(at, Err(errors::NO_SPACE));
-            }
+            refused.add_replies(&mut applied.replies);
             Ok(applied)
         }
     }
@@ -243,18 +207,6 @@ impl Shared {
             answer,
             late,
         }));
-    }
-
-    fn update_terms(&self, keys: usize) {
-        let quota = self.config.quota_with(keys);
-        self.own_quota_bytes.store(quota, Relaxed);
-        self.format.store(self.store.format(), Relaxed);
-        (self.has_reserve).store(self.store.is_past_format_1(), Relaxed);
-    }
-
-    /// The quota in force for writes that this node takes.
-    pub fn quota_bytes(&self) -> u64 {
-        (self.own_quota_bytes.load(Relaxed)).min(self.voters_quota_bytes.load(Relaxed))
     }
 
     pub fn pending_writes(&self) -> usize {
@@ -313,12 +265,5 @@ impl Shared {
             self.stop_signal.wait_for(&mut stopping, duration);
         }
         !*stopping
-    }
-}
-
-impl crate::Node {
-    /// The newest rules that every member and connected replica knows. They never go back.
-    pub fn rules(&self) -> Rules {
-        self.shared.rules()
     }
 }

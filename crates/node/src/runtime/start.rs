@@ -25,6 +25,7 @@ use crate::{
     Fatal, NodeConfig, Priority, StartError,
     machine::{
         Applier, Board, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning, Unloaded,
+        WriteAdmission,
     },
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
@@ -153,12 +154,7 @@ fn start_once(
     };
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
-        own_quota_bytes: 0.into(),
-        voters_quota_bytes: u64::MAX.into(),
-        has_reserve: false.into(),
-        own_half_retention: 0.into(),
-        voter_bounds: Mutex::default(),
-        format: 0.into(),
+        admission: Arc::new(WriteAdmission::new(store.clone(), config.clone())),
         config,
         metrics: Arc::default(),
         health: watch::Sender::default(),
@@ -178,7 +174,6 @@ fn start_once(
         peers: caller.clone(),
         sessions: 0.into(),
         roster: Mutex::default(),
-        room: Default::default(),
         inputs,
         board: Arc::new(Board::new(store.applied())),
         fetches: Default::default(),
@@ -244,7 +239,7 @@ fn start_once(
         loaded => loaded?,
     }
     let state = shared.store.state();
-    shared.update_terms(state.key_count());
+    shared.admission.handle_applied(state.key_count());
     shared.revision.send_replace(state.revision());
     shared.board.note_loaded(state.needs_ticks());
     tracing::info!(keys = state.key_count(), "loaded the checkpoint");

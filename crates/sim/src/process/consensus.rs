@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Committed, Content, Entry, Membership, Message, Role};
+use tidewater_consensus::{Committed, Content, Entry, Lane, Membership, Message, Role};
 use tidewater_node::{Fatal, machine::Effect};
 use tidewater_wire::{NodeId, errors};
 
@@ -51,9 +51,9 @@ impl World {
         let core = &mut process.driver.core;
         match input {
             Input::Message(from, bytes) => {
-                let message = Message::decode(bytes).expect("a core encoded it");
-                tracing::trace!(%from, content = ?message, "received");
-                core.handle_message(from, message, now);
+                tracing::trace!(%from, content = ?Message::decode(bytes.clone()), "received");
+                let handled = process.driver.handle_bytes(from, bytes, now);
+                handled.expect("a driver encoded it");
             }
             Input::Unreachable(peer) => core.handle_unreachable(peer),
             Input::Synced(through) => core.handle_synced(through),
@@ -94,7 +94,16 @@ impl World {
         let process = self.process(machine);
         let id = process.store.id;
         match effect {
-            Effect::Send(to, message) => self.send(machine, id, to, &message),
+            Effect::Send(to, message) => {
+                let mut bytes = Vec::with_capacity(message.encoded_len());
+                message.encode(&mut bytes);
+                self.send(machine, id, to, message.lane(), bytes.into());
+            }
+            Effect::SendFullDisk(to, notice) => {
+                let mut bytes = Vec::new();
+                notice.encode(&mut bytes);
+                self.send(machine, id, to, Lane::Control, bytes.into());
+            }
             Effect::Write(write) => {
                 let votes = write.state.vote.is_some()
                     && std::mem::replace(&mut process.voted_in, write.state.term)
@@ -155,7 +164,7 @@ impl World {
         }
     }
 
-    fn send(&mut self, machine: usize, from: NodeId, to: NodeId, message: &Message) {
+    fn send(&mut self, machine: usize, from: NodeId, to: NodeId, lane: Lane, bytes: Bytes) {
         let Some(receiver) = self
             .machines
             .iter()
@@ -163,15 +172,11 @@ impl World {
         else {
             return;
         };
-        let mut bytes = Vec::with_capacity(message.encoded_len());
-        message.encode(&mut bytes);
-        let bytes = Bytes::from(bytes);
-        let arrivals = self.network.0.lock().arrivals(
-            machine,
-            receiver,
-            (message.lane(), bytes.len()),
-            &mut self.dice,
-        );
+        let arrivals =
+            self.network
+                .0
+                .lock()
+                .arrivals(machine, receiver, (lane, bytes.len()), &mut self.dice);
         for at in arrivals.into_iter().flatten() {
             self.schedule(
                 at,

@@ -12,11 +12,12 @@ use tidewater_consensus::{
     Committed, Config, Core, Entry, MemberChange, Occupant, Position, Role, Seed, Write, WriteId,
 };
 use tidewater_flow::freshness::Slack;
-use tidewater_node::Fatal;
 use tidewater_node::machine::{
     Announcer, Answers, Applier, Auditor, Backfiller, Board, Canvasser, Checkpointer, Driver,
-    Loader, Notary, Point, Progress, Recovery, Store, Unloaded, compaction_due, stage,
+    Loader, Notary, Point, Progress, Recovery, Store, Unloaded, WriteAdmission, compaction_due,
+    stage,
 };
+use tidewater_node::{Fatal, NodeConfig};
 use tidewater_storage::{Log, StorageError};
 use tidewater_watch::Hub;
 use tidewater_wire::{LogIndex, NodeId, Revision, Term};
@@ -60,6 +61,7 @@ pub struct Process {
     pub driver: Driver<Option<Request>, Read>,
     pub slack: Slack,
     pub store: Arc<Store>,
+    pub admission: Arc<WriteAdmission>,
     pub unloaded: Option<Unloaded>,
     board: Arc<Board<Option<Request>, Read>>,
     pub hub: Hub<()>,
@@ -89,6 +91,7 @@ pub struct Process {
 impl Process {
     pub fn new(
         recovery: Recovery,
+        flags: &NodeConfig,
         settings: &Settings,
         boot: u64,
         now: Duration,
@@ -114,6 +117,7 @@ impl Process {
             limits: settings.limits,
         };
         let core = Core::new(config, recovered, now);
+        let admission = Arc::new(WriteAdmission::new(store.clone(), flags.clone()));
         let board = Arc::new(Board::new(store.applied()));
         Self {
             unloaded: None,
@@ -136,7 +140,8 @@ impl Process {
             auditor: Auditor::default(),
             notary: Notary::new(settings.layout.separate_logs),
             announcer: Announcer::new(store.clone(), board.clone()),
-            driver: Driver::new(core, store.clone(), board.clone()),
+            driver: Driver::new(core, store.clone(), board.clone(), admission.clone()),
+            admission,
             slack: Slack::default(),
             board,
             store,
@@ -376,7 +381,7 @@ impl World {
         );
         let process = self.process(machine);
         process.store.history.maintain(now)?;
-        process.store.relieve_disk()?;
+        process.admission.relieve_disk()?;
         process.canvasser.step(&process.store, &peers, now);
         let fetched = process.driver.core.status().serving
             && process.backfiller.step(&process.store, &peers, now)?;

@@ -22,9 +22,13 @@ use tidewater_consensus::{
 use tidewater_flow::sealing::Unsealed;
 use tidewater_wire::{LogIndex, NodeId, Status, errors};
 
-use super::{log::Trimmer, waiters::Waiters};
-use crate::Fatal;
-use crate::machine::{checkpoint::image::Point, store::Store};
+use super::{
+    admission::WriteAdmission, limit_exchange::LimitExchange, log::Trimmer, waiters::Waiters,
+};
+use crate::{
+    Fatal,
+    machine::{checkpoint::image::Point, space::full_disks::FullDiskNotice, store::Store},
+};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// With this many entries unapplied, the core may be holding more back.
@@ -38,6 +42,7 @@ pub struct Driver<W, R> {
     store: Arc<Store>,
     board: Arc<Board<W, R>>,
     trimmer: Trimmer,
+    limits: LimitExchange,
     outputs: Vec<Output>,
     effects: Vec<Effect<W, R>>,
     /// As last reported to the core.
@@ -51,6 +56,8 @@ pub struct Driver<W, R> {
 /// What the driver asks of the threads and sockets, in order.
 pub enum Effect<W, R> {
     Send(NodeId, Message),
+    /// Send it on the control lane.
+    SendFullDisk(NodeId, FullDiskNotice),
     Write(Write),
     Trim(LogIndex),
     /// Entries from and through these, up to so many bytes.
@@ -111,8 +118,14 @@ impl<W, R> Board<W, R> {
 }
 
 impl<W, R> Driver<W, R> {
-    pub fn new(core: Core, store: Arc<Store>, board: Arc<Board<W, R>>) -> Self {
+    pub fn new(
+        core: Core,
+        store: Arc<Store>,
+        board: Arc<Board<W, R>>,
+        admission: Arc<WriteAdmission>,
+    ) -> Self {
         Self {
+            limits: LimitExchange::new(admission, &store.membership()),
             core,
             store,
             board,
@@ -140,6 +153,30 @@ impl<W, R> Driver<W, R> {
             view.strangers().note(dialled, occupant.lineage, now);
         }
         self.core.handle_occupant(dialled, occupant);
+    }
+
+    /// Takes what a peer has sent: a consensus message, or a notice that its disk is full.
+    pub fn handle_bytes(
+        &mut self,
+        peer: NodeId,
+        bytes: Bytes,
+        now: Duration,
+    ) -> Result<(), String> {
+        if let Some(notice) = FullDiskNotice::decode(&bytes) {
+            self.limits.full_disks.handle_notice(now, peer, notice);
+            return Ok(());
+        }
+        let message = Message::decode(bytes).map_err(|error| error.to_string())?;
+        self.handle_message(peer, message, now);
+        Ok(())
+    }
+
+    /// Says whether a peer has a connection to this node. Only such a peer counts as having room.
+    pub fn set_linked(&mut self, peer: NodeId, is_linked: bool) {
+        match is_linked {
+            true => self.limits.full_disks.linked.insert(peer),
+            false => self.limits.full_disks.linked.remove(&peer),
+        };
     }
 
     /// `late` gets the outcome instead, if the write is applied after `caller` has timed out.
@@ -181,6 +218,8 @@ impl<W, R> Driver<W, R> {
 
     /// Replaces `effects`, which must be empty. Act on them even if the node must then stop.
     pub fn round(&mut self, now: Duration, effects: &mut Vec<Effect<W, R>>) -> Result<(), Fatal> {
+        let send = |peer, notice| self.effects.push(Effect::SendFullDisk(peer, notice));
+        (self.limits).before_poll(&self.store, &mut self.core, now, send);
         self.take_progress(now);
         let history = &self.store.history;
         self.core.observe_sealing(|| {
@@ -196,6 +235,7 @@ impl<W, R> Driver<W, R> {
         self.core.poll(now, &mut outputs);
         outputs.drain(..).for_each(|output| self.route(output, now));
         self.outputs = outputs;
+        self.limits.after_poll(&self.store, &self.core, now);
         if now >= self.next_sweep {
             self.sweep(now);
         }
@@ -247,6 +287,7 @@ impl<W, R> Driver<W, R> {
             }
             Output::Peers(membership) => {
                 self.store.view.learn(&membership);
+                self.limits.set_membership(&membership);
                 Effect::Peers(membership)
             }
             Output::Status(status) => {

@@ -1,4 +1,6 @@
-//! What a node does as its disk fills.
+//! What a node does as disks fill, and which quota the voters allow.
 
 pub(crate) mod ballast;
 pub(crate) mod disk_space;
+pub(crate) mod full_disks;
+pub(crate) mod voter_bounds;

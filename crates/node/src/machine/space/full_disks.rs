@@ -11,7 +11,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::AtomicBool,
     time::Duration,
 };
 
@@ -24,22 +23,13 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 /// Several heartbeats, since the consensus thread may sleep that long.
 const NOTICE_LASTS: Duration = Duration::from_secs(1);
 
-/// What the threads tell each other of room.
-#[derive(Default)]
-pub struct Room {
-    /// See [`Store::relieve_disk`](crate::machine::Store::relieve_disk).
-    pub is_outgrown: AtomicBool,
-    /// See [`FullDisks::forbid_puts`].
-    pub is_lacking_elsewhere: AtomicBool,
-}
-
 /// Says that the sender's disk is full.
 #[derive(Clone, Copy)]
-pub struct Notice {
+pub struct FullDiskNotice {
     pub is_outgrown: bool,
 }
 
-impl Notice {
+impl FullDiskNotice {
     pub fn encode(self, out: &mut impl bytes::BufMut) {
         out.put_slice(&NOTICE_PREFIX);
         out.put_u8(self.is_outgrown.into());
@@ -57,7 +47,7 @@ pub struct FullDisks {
     /// The peers with a link to this node.
     pub linked: BTreeSet<NodeId>,
     /// Each full peer's last notice, and until when it holds.
-    notices: BTreeMap<NodeId, (Notice, Duration)>,
+    notices: BTreeMap<NodeId, (FullDiskNotice, Duration)>,
     next_notice: Duration,
 }
 
@@ -71,7 +61,7 @@ impl FullDisks {
         is_due
     }
 
-    pub fn handle_notice(&mut self, now: Duration, peer: NodeId, notice: Notice) {
+    pub fn handle_notice(&mut self, now: Duration, peer: NodeId, notice: FullDiskNotice) {
         self.notices.insert(peer, (notice, now + NOTICE_LASTS));
     }
 
@@ -97,10 +87,10 @@ mod tests {
         let mut disks = FullDisks::default();
         disks.linked.extend(&voters[1..]);
         for is_outgrown in [true, false] {
-            disks.handle_notice(now, voters[1], Notice { is_outgrown });
+            disks.handle_notice(now, voters[1], FullDiskNotice { is_outgrown });
             assert_eq!(disks.forbid_puts(now, voters[0], &voters), is_outgrown);
         }
-        disks.handle_notice(now, voters[2], Notice { is_outgrown: false });
+        disks.handle_notice(now, voters[2], FullDiskNotice { is_outgrown: false });
         assert!(disks.forbid_puts(now, voters[0], &voters));
     }
 }

@@ -1,0 +1,155 @@
+//! Write admission: which commands a node proposes, and under which quota and rules.
+//!
+//! A full disk is judged here, before the log. The quota is only written into the proposal, and is
+//! enforced when that is applied, so that every node decides alike.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, Ordering::Relaxed},
+};
+
+use tidewater_consensus::Bounds;
+use tidewater_state::{Proposal, Reply, Rules};
+use tidewater_storage::StorageError;
+use tidewater_wire::{Revision, Status, errors};
+
+use crate::{NodeConfig, config::RESERVE_DIVISOR, machine::store::Store};
+
+/// The limits in force on this node. Every front-end thread reads them, so they take no lock.
+pub struct WriteAdmission {
+    store: Arc<Store>,
+    pub(super) config: NodeConfig,
+    /// See [`NodeConfig::quota_with`]. Zero until the state is loaded.
+    own_quota_bytes: AtomicU64,
+    /// The smallest quota among the other voters.
+    voters_quota_bytes: AtomicU64,
+    /// Whether sessions may go past the quota, which needs every node to read that.
+    has_reserve: AtomicBool,
+    /// The cluster's format, as of the last entries applied.
+    format: AtomicU8,
+    /// See [`Store::half_retention`]. Zero if there is none.
+    own_half_retention: AtomicI64,
+    /// The revision where history would start under half of the voters' retention, or zero.
+    voters_half_retention: AtomicI64,
+    /// Whether the store itself has filled this node's disk. See [`Store::relieve_disk`].
+    is_outgrown: AtomicBool,
+    /// Whether the other voters' disks are a reason to refuse puts here.
+    is_full_elsewhere: AtomicBool,
+}
+
+/// The positions of the commands that [`WriteAdmission::admit`] took out of a proposal.
+#[derive(Default)]
+#[must_use]
+pub struct RefusedCommands(Vec<usize>);
+
+impl RefusedCommands {
+    /// Inserts "no space" for each, so that `replies` match the commands as the caller gave them.
+    pub fn add_replies(self, replies: &mut Vec<Result<Reply, Status>>) {
+        for at in self.0 {
+            replies.insert(at, Err(errors::NO_SPACE));
+        }
+    }
+}
+
+impl WriteAdmission {
+    pub fn new(store: Arc<Store>, config: NodeConfig) -> Self {
+        Self {
+            store,
+            config,
+            own_quota_bytes: 0.into(),
+            voters_quota_bytes: u64::MAX.into(),
+            has_reserve: false.into(),
+            format: 0.into(),
+            own_half_retention: 0.into(),
+            voters_half_retention: 0.into(),
+            is_outgrown: false.into(),
+            is_full_elsewhere: false.into(),
+        }
+    }
+
+    /// Takes out the commands that a full disk forbids, and fills in the quota and the rules.
+    /// Deletes, compactions and renewals always stay: they are the way out of a full disk.
+    pub fn admit(&self, proposal: &mut Proposal) -> RefusedCommands {
+        let mut refused = Vec::new();
+        if self.store.is_short_of_space() || self.is_full_elsewhere.load(Relaxed) {
+            let mut places = 0..;
+            proposal.commands.retain(|command| {
+                let at = places.next().filter(|_| self.store.needs_room(&command.op));
+                refused.extend(at);
+                at.is_none()
+            });
+        }
+        proposal.quota_bytes = self.quota_bytes();
+        proposal.reserve_bytes = match self.has_reserve.load(Relaxed) {
+            true => proposal.quota_bytes / RESERVE_DIVISOR,
+            false => 0,
+        };
+        proposal.rules = self.rules();
+        RefusedCommands(refused)
+    }
+
+    /// The quota in force for writes that this node takes.
+    pub fn quota_bytes(&self) -> u64 {
+        (self.own_quota_bytes.load(Relaxed)).min(self.voters_quota_bytes.load(Relaxed))
+    }
+
+    /// The newest rules that every member and connected replica knows. They never go back.
+    pub fn rules(&self) -> Rules {
+        Rules::of_format(self.format.load(Relaxed))
+    }
+
+    /// Where history would start under half of the retention, this node's or the voters'. It asks
+    /// the disk how full it is.
+    pub fn half_retention(&self) -> Option<Revision> {
+        let own = self.store.half_retention(self.config.retention);
+        let voters = self.voters_half_retention.load(Relaxed);
+        own.max((voters > 0).then_some(Revision(voters)))
+    }
+
+    /// Call with the number of live keys once the state is loaded, and after entries are applied.
+    pub fn handle_applied(&self, keys: usize) {
+        let quota = self.config.quota_with(keys);
+        self.own_quota_bytes.store(quota, Relaxed);
+        self.format.store(self.store.format(), Relaxed);
+        (self.has_reserve).store(self.store.is_past_format_1(), Relaxed);
+    }
+
+    /// Measures this node's disks. Call it a few times a second.
+    pub fn measure_disks(&self) -> Result<(), StorageError> {
+        self.store.measure_space()?;
+        if let Some(half) = self.store.half_retention(self.config.retention) {
+            self.own_half_retention.store(half.0, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Drops history from a full disk, and finds out what has filled it. Call it as often as history
+    /// is maintained.
+    pub fn relieve_disk(&self) -> Result<(), StorageError> {
+        let is_outgrown = self.store.relieve_disk()?;
+        // Refusing puts cannot help a node that has been left behind already.
+        let is_serving = self.store.view.status().is_some_and(|it| it.serving);
+        self.is_outgrown.store(is_outgrown && is_serving, Relaxed);
+        Ok(())
+    }
+
+    pub(super) fn is_outgrown(&self) -> bool {
+        self.is_outgrown.load(Relaxed)
+    }
+
+    pub(super) fn own_bounds(&self) -> Bounds {
+        Bounds {
+            quota_bytes: self.own_quota_bytes.load(Relaxed),
+            half_retention: self.own_half_retention.load(Relaxed),
+        }
+    }
+
+    pub(super) fn set_voters_bounds(&self, bounds: Bounds) {
+        self.voters_quota_bytes.store(bounds.quota_bytes, Relaxed);
+        (self.voters_half_retention).store(bounds.half_retention, Relaxed);
+    }
+
+    pub(super) fn set_full_elsewhere(&self, is_full: bool) {
+        self.is_full_elsewhere.store(is_full, Relaxed);
+    }
+}

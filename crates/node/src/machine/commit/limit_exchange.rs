@@ -1,0 +1,76 @@
+//! Tells the peers of this node's quota and full disk, and passes theirs to [`WriteAdmission`].
+//!
+//! Quotas travel in the roster. A full disk cannot wait for that, and has a message of its own.
+
+use std::{sync::Arc, time::Duration};
+
+use tidewater_consensus::{Bounds, Core, Membership, Roster};
+use tidewater_wire::NodeId;
+
+use super::admission::WriteAdmission;
+use crate::machine::{
+    space::{
+        full_disks::{FullDiskNotice, FullDisks},
+        voter_bounds::{REMEMBERED_TIMEOUTS, VoterBounds},
+    },
+    store::Store,
+};
+
+pub(super) struct LimitExchange {
+    admission: Arc<WriteAdmission>,
+    pub full_disks: FullDisks,
+    voters: Vec<NodeId>,
+    bounds: VoterBounds,
+    /// The edition of the roster that `bounds` has learnt from.
+    roster: Roster,
+}
+
+impl LimitExchange {
+    pub fn new(admission: Arc<WriteAdmission>, membership: &Membership) -> Self {
+        Self {
+            admission,
+            full_disks: FullDisks::default(),
+            voters: membership.voters().collect(),
+            bounds: VoterBounds::default(),
+            roster: Roster::default(),
+        }
+    }
+
+    pub fn set_membership(&mut self, membership: &Membership) {
+        self.voters = membership.voters().collect();
+    }
+
+    /// Call before each poll of the core. `send` takes the notices for the peers.
+    pub fn before_poll(
+        &mut self,
+        store: &Store,
+        core: &mut Core,
+        now: Duration,
+        mut send: impl FnMut(NodeId, FullDiskNotice),
+    ) {
+        let disks = &mut self.full_disks;
+        if store.is_short_of_space() && disks.is_notice_due(now) {
+            let is_outgrown = self.admission.is_outgrown();
+            for &peer in &disks.linked {
+                send(peer, FullDiskNotice { is_outgrown });
+            }
+        }
+        let is_full = disks.forbid_puts(now, store.id, &self.voters);
+        self.admission.set_full_elsewhere(is_full);
+        core.report_bounds(self.admission.own_bounds());
+    }
+
+    /// Call after each poll of the core, which may have brought a new roster.
+    pub fn after_poll(&mut self, store: &Store, core: &Core, now: Duration) {
+        if !Arc::ptr_eq(&self.roster, core.roster()) {
+            self.roster = core.roster().clone();
+            let lapse = now + self.admission.config.election_timeout * REMEMBERED_TIMEOUTS;
+            let leader = store.view.status().and_then(|status| status.leader);
+            (self.bounds).learn(&self.roster, &store.membership(), leader, lapse);
+        }
+        self.admission.set_voters_bounds(Bounds {
+            quota_bytes: self.bounds.quota_bytes(store.member, now),
+            half_retention: self.bounds.half_retention().unwrap_or_default().0,
+        });
+    }
+}

@@ -1,0 +1,49 @@
+//! The commands that a node proposes by itself.
+
+use tidewater_consensus::Role;
+use tidewater_state::Op;
+use tidewater_storage::StorageError;
+use tidewater_wire::pb;
+
+use crate::{
+    NodeConfig,
+    machine::{
+        history::compaction::{Compaction, compaction_due},
+        store::Store,
+    },
+};
+
+#[derive(Default)]
+pub(crate) struct OwnCommands {
+    /// The node's name and client URLs, the withdrawals that it has inherited, and the leader's compaction.
+    pub ops: Vec<Op>,
+    /// The compaction that is among `ops`, if any.
+    pub compaction: Option<Compaction>,
+}
+
+impl OwnCommands {
+    /// What to propose now. Whatever does not take effect is due again at the next call.
+    pub fn due(store: &Store, config: &NodeConfig, role: Role) -> Result<Self, StorageError> {
+        let own = pb::Member {
+            id: store.member.0,
+            name: config.name.clone(),
+            client_ur_ls: config.advertise_client_urls.clone(),
+            ..pb::Member::default()
+        };
+        let mut due = Self::default();
+        if role != Role::Replica && store.state().member(store.member) != Some(&own) {
+            due.ops.push(Op::PublishMember(own));
+        }
+        due.ops.extend(store.due_withdrawals());
+        if role == Role::Leader {
+            due.compaction = compaction_due(store, config.retention)?;
+            due.ops.extend(due.compaction.map(|compaction| {
+                Op::Compact(pb::CompactionRequest {
+                    revision: compaction.revision.0,
+                    physical: false,
+                })
+            }));
+        }
+        Ok(due)
+    }
+}

@@ -1,0 +1,73 @@
+//! Asks the peers, all at once, for what the checks on a change of members need to know.
+
+use std::time::Duration;
+
+use tidewater_wire::{NodeId, Status};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, timeout_at},
+};
+
+use super::Shared;
+use crate::machine::{HistoryCheck, UrlCheck};
+
+/// How long a member gets to fetch the last of its history. `etcdctl` waits 5 s in all.
+const HISTORY_PATIENCE: Duration = Duration::from_secs(2);
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the voters get to answer at their peer URLs.
+const PROBE_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Shared {
+    /// Returns the version of the membership for which the check has passed.
+    pub async fn check_history(&self, mut check: HistoryCheck) -> Result<u64, Status> {
+        if check.missing(&self.store).is_none() {
+            return Ok(check.version);
+        }
+        let deadline = Instant::now() + HISTORY_PATIENCE;
+        let (answer, mut answers) = mpsc::channel(check.members.len());
+        for &member in &check.members {
+            let (store, peers, answer) = (self.store.clone(), self.peers.clone(), answer.clone());
+            tokio::task::spawn_blocking(move || {
+                let ask = || HistoryCheck::ask(&store, &peers, member);
+                while answer.blocking_send(ask()).is_ok() {
+                    std::thread::sleep(ASK_INTERVAL);
+                }
+            });
+        }
+        while check.missing(&self.store).is_some()
+            && let Ok(Some(held)) = timeout_at(deadline, answers.recv()).await
+        {
+            check.handle_answer(held);
+        }
+        check.verdict(&self.store).map(|()| check.version)
+    }
+
+    pub async fn check_urls(&self, check: UrlCheck) -> Result<(), Status> {
+        let (deadline, mut probing) = (Instant::now() + PROBE_PATIENCE, JoinSet::new());
+        for (at, probe) in check.probes.iter().cloned().enumerate() {
+            let peers = self.peers.clone();
+            probing.spawn_blocking(move || {
+                let urls = probe.urls.iter().filter_map(|url| url.parse().ok());
+                let mut found = urls.filter_map(|url| peers.describe_as_stranger(&url));
+                (at, found.any(|it| it.incarnation == probe.incarnation))
+            });
+        }
+        let mut answers = vec![None; check.probes.len()];
+        loop {
+            if let Some(verdict) = check.verdict(&answers) {
+                return verdict;
+            }
+            match timeout_at(deadline, probing.join_next()).await {
+                Ok(Some(Ok((at, has_answered)))) => answers[at] = Some(has_answered),
+                _ => (answers.iter_mut()).for_each(|answer| *answer = answer.or(Some(false))),
+            }
+        }
+    }
+
+    /// The other members that are up, and that this member cannot dial.
+    pub fn undialled_members(&self) -> Vec<NodeId> {
+        let membership = self.store.membership();
+        (self.undialled.lock()).members(&membership, self.store.member, self.now())
+    }
+}
