@@ -162,7 +162,7 @@ impl Node {
 
     /// Never falls while the node runs.
     pub fn term(&self) -> Term {
-        Term(self.shared.term.load(Relaxed))
+        Term(self.shared.consensus.term.load(Relaxed))
     }
 
     /// Queues a proposal at once, and resolves when it has been applied here. Proposals are
@@ -191,7 +191,7 @@ impl Node {
 
     /// The write credit that the leader allows.
     pub fn grant(&self) -> Grant {
-        *self.shared.grant.lock()
+        *self.shared.consensus.grant.lock()
     }
 
     /// Where history would start under half of the retention, this node's or the voters'. It asks the disk how full it is.
@@ -241,7 +241,7 @@ impl Node {
         NodeStatus {
             health,
             term: self.term(),
-            committed: LogIndex(shared.committed.load(Relaxed)).max(applied),
+            committed: LogIndex(shared.consensus.committed.load(Relaxed)).max(applied),
             applied,
             checkpointed: checkpoint.index,
             trimmed,
@@ -267,7 +267,7 @@ impl Node {
     /// Says how long renewals now wait in the front end, so that the leader can hold the lease
     /// clock. Each shard calls it about once a heartbeat.
     pub fn report_front_end(&self, lag: Duration, has_clients: bool) {
-        let mut report = self.shared.front_end.lock();
+        let mut report = self.shared.front_end.lag.lock();
         let (worst, any_clients) = report.unwrap_or_default();
         *report = Some((worst.max(lag), any_clients || has_clients));
     }
@@ -279,7 +279,7 @@ impl Node {
 
     /// Says whether many clients are starting or waiting to, so that loading gives way to them.
     pub fn report_crowd(&self, is_crowded: bool) {
-        self.shared.is_crowded.store(is_crowded, Relaxed);
+        self.shared.front_end.is_crowded.store(is_crowded, Relaxed);
     }
 
     /// If the node is [cut off](Health::cut_off): its state lacks no write that is older than this.
@@ -303,12 +303,12 @@ impl Node {
 
     /// How long the oldest committed entry that is not yet applied has waited.
     pub fn apply_lag(&self) -> Duration {
-        Duration::from_micros(self.shared.apply_lag_micros.load(Relaxed))
+        Duration::from_micros(self.shared.consensus.apply_lag_micros.load(Relaxed))
     }
 
     /// How long it now takes this node to hear from a majority. No write is quicker.
     pub fn round_trip(&self) -> Duration {
-        Duration::from_micros(self.shared.round_trip_micros.load(Relaxed))
+        Duration::from_micros(self.shared.consensus.round_trip_micros.load(Relaxed))
     }
 
     /// How long this machine's packets now stand in a queue, beyond the network's usual delay.
@@ -341,12 +341,12 @@ impl Node {
 
     /// Every member and replica that is up, as of the last second or two that had a leader.
     pub fn roster(&self) -> crate::Roster {
-        self.shared.roster.lock().clone()
+        self.shared.consensus.roster.lock().clone()
     }
 
     /// Says how many streams of renewals the front end serves, for the roster.
     pub fn report_sessions(&self, sessions: u32) {
-        self.shared.sessions.store(sessions, Relaxed);
+        self.shared.front_end.sessions.store(sessions, Relaxed);
     }
 
     pub async fn add_member(

@@ -7,11 +7,10 @@ use std::time::Duration;
 use strum::VariantArray;
 use tidewater_consensus::Role;
 use tidewater_node::machine::{
-    Call, Description, Enrolled, Enrolment, Heard, Mender, Mending, Recovery, Request, Response,
-    Step, Unloaded, recover, recover_log_first,
+    Call, Description, Enrolment, Heard, LoadOutcome, Mender, Mending, Recovery, Request, Response,
+    StartStep, Startup, Step, Unloaded,
 };
 use tidewater_node::{Fatal, StartError};
-use tidewater_storage::StorageError;
 
 use crate::dice::{MS, SECOND};
 use crate::machine::Task;
@@ -24,8 +23,7 @@ const LISTENING_TIME: Duration = Duration::from_millis(500);
 /// A node that answers its peers, but has yet to start.
 pub enum Lobby {
     Enrolling(Box<Enrolment>, Duration),
-    /// With who it is, unless it must enrol again once its log is whole.
-    Mending(Arc<Mender>, Option<Box<Enrolled>>),
+    Mending(Arc<Mender>),
 }
 
 enum LobbyCall {
@@ -37,7 +35,7 @@ impl Lobby {
     pub fn open(&self) -> Box<dyn Call> {
         Box::new(match self {
             Self::Enrolling(enrolment, _) => LobbyCall::Enrolling(enrolment.description().into()),
-            Self::Mending(mender, _) => LobbyCall::Mending(mender.clone()),
+            Self::Mending(mender) => LobbyCall::Mending(mender.clone()),
         })
     }
 }
@@ -54,12 +52,19 @@ impl Call for LobbyCall {
 impl World {
     /// The power fails after `ambush` disk operations, not counting the first syncs.
     pub fn start(&mut self, index: usize, ambush: Option<u64>) -> Result<(), Fatal> {
-        let machine = &self.machines[index];
-        if machine.lobby.is_none() && !machine.loads_first {
-            (machine.volumes.disks()?).make_durable(machine.tuning.sync_threads)?;
-        }
+        let machine = &mut self.machines[index];
+        let mut startup = match machine.startup.take() {
+            Some(startup) => startup,
+            None => Startup::begin(
+                machine.volumes.disks()?,
+                machine.config.clone(),
+                machine.tuning.clone(),
+            )?,
+        };
         machine.volumes.crash_after(ambush);
-        match self.prepare(index) {
+        let prepared = self.prepare(index, &mut startup);
+        self.machines[index].startup = prepared.is_ok().then_some(startup);
+        match prepared {
             Ok(Some((recovery, unloaded))) => self.launch(index, recovery, unloaded),
             // The peer that it asked may not have heard of it yet.
             Ok(None) | Err(StartError::NotAMember { .. }) => {
@@ -74,61 +79,40 @@ impl World {
         Ok(())
     }
 
-    /// One round of asking.
+    /// Takes the start as far as one round of asking allows.
     fn prepare(
         &mut self,
         index: usize,
+        startup: &mut Startup,
     ) -> Result<Option<(Recovery, Option<Unloaded>)>, StartError> {
-        let machine = &mut self.machines[index];
-        let (disks, tuning) = (machine.volumes.disks()?, machine.tuning.clone());
-        // The oracle begins from the first node's state.
-        let log_first = !machine.loads_first && self.oracle.is_founded();
-        let mut enrolled = match machine.lobby.take() {
-            Some(Lobby::Mending(mender, enrolled)) => {
-                let contacts = mender.contacts();
-                self.mend(index, mender, enrolled, &contacts)?
-            }
+        match self.machines[index].lobby.take() {
+            Some(Lobby::Mending(mender)) => self.mend(index, mender.contacts(), mender)?,
             Some(Lobby::Enrolling(enrolment, since)) => {
                 match enrolment.reopened(self.dice.number())? {
-                    Some(reopened) => self.enrol(index, reopened.into(), self.now)?,
-                    None => self.enrol(index, enrolment, since)?,
+                    Some(reopened) => self.enrol(index, startup, reopened.into(), self.now)?,
+                    None => self.enrol(index, startup, enrolment, since)?,
                 }
             }
-            None => {
-                let entropy = self.dice.number();
-                let enrolment = Enrolment::open(disks.clone(), &machine.config, &tuning, entropy)?;
-                self.enrol(index, enrolment.into(), self.now)?
+            None => {}
+        }
+        while self.machines[index].lobby.is_none() {
+            match startup.next_step(|| self.dice.number())? {
+                StartStep::Enrol(enrolment) => self.enrol(index, startup, enrolment, self.now)?,
+                StartStep::RepairLog(mender) => self.mend(index, Vec::new(), mender.into())?,
+                StartStep::Run(recovery, unloaded) => return Ok(Some((*recovery, unloaded))),
             }
-        };
-        while let Some(known) = enrolled {
-            let has_missed_log = known.missed_log(&disks, &tuning)?;
-            if !has_missed_log {
-                let (disks, tuning, known) = (disks.clone(), tuning.clone(), (*known).clone());
-                let recovered = match log_first {
-                    true => recover_log_first(disks, tuning, known),
-                    false => recover(disks, tuning, known).map(|recovery| (recovery, None)),
-                };
-                if !matches!(recovered, Err(StartError::Fatal(Fatal::DamagedLog(_)))) {
-                    return recovered.map(Some);
-                }
-            }
-            let mender = Mender::open(&disks, &tuning, &known)?;
-            enrolled = self.mend(
-                index,
-                mender.into(),
-                (!has_missed_log).then_some(known),
-                &[],
-            )?;
         }
         Ok(None)
     }
 
+    /// Leaves the machine in its lobby, unless it has enrolled.
     fn enrol(
         &mut self,
         index: usize,
+        startup: &mut Startup,
         mut enrolment: Box<Enrolment>,
         since: Duration,
-    ) -> Result<Option<Box<Enrolled>>, StartError> {
+    ) -> Result<(), StartError> {
         let is_first = since == self.now;
         let heard = match is_first {
             true => Heard::default(),
@@ -136,7 +120,14 @@ impl World {
         };
         let before = enrolment.description();
         match enrolment.step(&heard, self.dice.number())? {
-            Step::Ready(enrolled) => return Ok(Some(enrolled)),
+            Step::Ready(enrolled) => {
+                // The oracle begins from the first node's state.
+                if !self.oracle.is_founded() {
+                    startup.load_checkpoint_first();
+                }
+                startup.handle_enrolled(*enrolled);
+                return Ok(());
+            }
             Step::Waiting(reason) => tracing::debug!(reason),
             Step::Unanswered(error) => tracing::debug!(%error),
         }
@@ -144,29 +135,28 @@ impl World {
             self.tempt_nemesis(index);
         }
         self.machines[index].lobby = Some(Lobby::Enrolling(enrolment, since));
-        Ok(None)
+        Ok(())
     }
 
     fn mend(
         &mut self,
         index: usize,
+        contacts: Vec<String>,
         mender: Arc<Mender>,
-        enrolled: Option<Box<Enrolled>>,
-        contacts: &[String],
-    ) -> Result<Option<Box<Enrolled>>, StartError> {
+    ) -> Result<(), StartError> {
         let mut peers: Vec<_> = (contacts.iter())
             .filter_map(|url| self.call(index, url))
             .collect();
         match mender.step(&mut peers)? {
             Mending::Done => {
                 self.count("node: mended its log");
-                return Ok(enrolled);
+                return Ok(());
             }
             Mending::Busy => self.count("node: narrowed a gap with a peer's help"),
             Mending::Waiting(reason) => tracing::debug!(reason),
         }
-        self.machines[index].lobby = Some(Lobby::Mending(mender, enrolled));
-        Ok(None)
+        self.machines[index].lobby = Some(Lobby::Mending(mender));
+        Ok(())
     }
 
     fn ask_around(&self, index: usize, contacts: &[String], since: Duration) -> Heard {
@@ -206,7 +196,6 @@ impl World {
         recovery.recovered.restart_note = own_note.map(|(_, note)| note);
         let seen = self.oracle.seen();
         let mut process = Process::new(recovery, &machine.config, &self.settings, boot, now, seen);
-        (process.driver.core).set_profile(machine.config.profile(store.member));
         process.unloaded = unloaded;
         machine.process = Some(process);
         if machine.old_volumes.is_none() && self.dice.one_in(2) {
@@ -237,14 +226,14 @@ impl World {
         };
         let leads = process.driver.core.status().role == Role::Leader;
         self.coverage.add("node: led before loading", leads.into());
-        match unloaded.load() {
-            Err(Fatal::Storage(StorageError::Damaged { .. } | StorageError::NotFound(_))) => {
+        let mut startup = (self.machines[index].startup.take()).expect("it is starting");
+        match startup.load(unloaded)? {
+            LoadOutcome::StartAgain => {
                 self.count("node: started again on finding its checkpoint damaged");
                 self.crash(index, false, Duration::ZERO);
-                self.machines[index].loads_first = true;
+                self.machines[index].startup = Some(startup);
             }
-            loaded => {
-                loaded?;
+            LoadOutcome::Loaded => {
                 self.start_using_the_state(index);
             }
         }

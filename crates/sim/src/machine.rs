@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use strum::VariantArray;
 use tidewater_consensus::RestartNote;
-use tidewater_node::machine::Tuning;
+use tidewater_node::machine::{Startup, Tuning};
 use tidewater_node::{Fatal, NodeConfig};
 use tidewater_storage::{HistoryOptions, LogOptions, StorageError};
 use tidewater_wire::{NodeId, Revision};
@@ -92,8 +92,8 @@ pub struct Machine {
     pub twin: Option<usize>,
     pub found_by: [bool; MAX_MACHINES],
     pub lobby: Option<Lobby>,
-    /// It is starting for the second time, since its checkpoint proved damaged.
-    pub loads_first: bool,
+    /// Its start, until it stops or must begin anew.
+    pub startup: Option<Startup>,
     pub process: Option<Process>,
     /// How often the node has stopped itself.
     pub stops: u32,
@@ -160,7 +160,7 @@ impl Machine {
             twin: None,
             found_by: [true; MAX_MACHINES],
             lobby: None,
-            loads_first: false,
+            startup: None,
             process: None,
             stops: 0,
             id: None,
@@ -339,7 +339,7 @@ impl World {
     pub fn stop(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         machine.volumes.crash_after(Some(0));
-        (machine.lobby, machine.loads_first) = (None, false);
+        (machine.lobby, machine.startup) = (None, None);
         self.network.0.lock().hang_up(index);
         if let Some(process) = machine.process.take() {
             let is_loading = process.store.history.values().is_loading();

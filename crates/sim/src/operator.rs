@@ -6,7 +6,7 @@ use tidewater_wire::NodeId;
 
 use crate::dice::{MS, SECOND};
 use crate::machine::{MAX_MACHINES, Machine, Task, url};
-use crate::process::Input;
+use crate::process::{ELECTION_HEARTBEATS, Input};
 use crate::world::World;
 
 #[derive(Default)]
@@ -76,6 +76,8 @@ impl World {
             name: url.clone(),
             advertise_peer_urls: vec![url],
             retention,
+            heartbeat: self.settings.heartbeat,
+            election_timeout: self.settings.heartbeat * ELECTION_HEARTBEATS,
             ..config
         };
         self.add_machine(config);
@@ -171,6 +173,8 @@ impl World {
                 .filter(|machine| machine.is_replica())
             {
                 machine.config.replica_of.extend(urls[0].clone());
+                // A node that is still starting does so again, with the new flags.
+                machine.startup.take_if(|_| machine.process.is_none());
                 machine.lobby = None;
             }
         }

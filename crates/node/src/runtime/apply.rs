@@ -9,7 +9,7 @@ use tidewater_consensus::{Committed, Position, Role};
 use tidewater_wire::Revision;
 use tokio::sync::oneshot;
 
-use super::{Answer, Input, Shared, reply};
+use super::shared::{Answer, Input, Shared, reply};
 use crate::{
     Applied, Fatal,
     machine::{Announcer, Answers, Applier},

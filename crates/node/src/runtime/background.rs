@@ -8,7 +8,7 @@ use tidewater_state::{Caller, Orphans, Proposal};
 use tidewater_storage::{LogKeeper, StorageError};
 use tokio::sync::oneshot;
 
-use super::{Input, Shared};
+use super::shared::{Input, Shared};
 use crate::{
     Fatal, Priority,
     machine::{
@@ -101,7 +101,7 @@ pub fn load(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
         if !loader.step(&shared.store, peers, shared.now())? {
             shared.pause(IDLE_INTERVAL);
         } else if loader.can_wait()
-            && (shared.is_crowded.load(Relaxed) || !shared.health.borrow().serving)
+            && (shared.front_end.is_crowded.load(Relaxed) || !shared.health.borrow().serving)
         {
             shared.pause(LOADER_REST);
         }

@@ -6,11 +6,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_consensus::{self as consensus, Core, TransferError};
+use tidewater_consensus::{self as consensus, TransferError};
 use tidewater_wire::{NodeId, errors};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::{Answer, Input, Shared, apply, log, reply, restart_note::NoteFile, suspends::Suspends};
+use super::{
+    apply, log,
+    restart_note::NoteFile,
+    shared::{Answer, Input, Shared, reply},
+    suspends::Suspends,
+};
 use crate::{
     Applied, Fatal, Health,
     machine::{self, Driver},
@@ -45,19 +50,13 @@ pub struct ConsensusThread {
 impl ConsensusThread {
     pub fn new(
         shared: Arc<Shared>,
-        mut core: Core,
+        driver: Driver<Answer<Applied>, Answer<()>>,
         mesh: Mesh,
         queues: Queues,
         note_file: Option<NoteFile>,
     ) -> Self {
-        core.set_profile(shared.config.profile(shared.store.member));
         Self {
-            driver: Driver::new(
-                core,
-                shared.store.clone(),
-                shared.board.clone(),
-                shared.admission.clone(),
-            ),
+            driver,
             shared,
             mesh,
             queues,
@@ -162,9 +161,9 @@ impl ConsensusThread {
     }
 
     fn round(&mut self, now: Duration) -> Result<(), Fatal> {
-        if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
+        if let Some((lag, has_clients)) = self.shared.front_end.lag.lock().take() {
             self.driver.core.report_front_end(lag, has_clients);
-            (self.driver.core).report_sessions(self.shared.sessions.load(Relaxed));
+            (self.driver.core).report_sessions(self.shared.front_end.sessions.load(Relaxed));
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
         (self.driver.core).set_date(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
@@ -178,26 +177,21 @@ impl ConsensusThread {
         }
         let wait = self.driver.core.survey_wait();
         if wait != self.survey_wait {
-            self.shared.survey_wait.lock().clone_from(&wait);
+            self.shared.consensus.survey_wait.lock().clone_from(&wait);
             self.survey_wait = wait;
         }
         let complete_at = self.suspends.uptime_at(self.driver.core.complete_at());
-        (self.shared.complete_at_millis).store(complete_at.as_millis() as u64, Relaxed);
+        (self.shared.consensus.complete_at_millis).store(complete_at.as_millis() as u64, Relaxed);
         effects.drain(..).for_each(|effect| self.act(effect));
         self.effects = effects;
 
         let (core, shared) = (&self.driver.core, &self.shared);
-        shared.committed.store(core.committed().0, Relaxed);
-        *shared.grant.lock() = core.grant();
+        shared.consensus.publish(core);
         if !Arc::ptr_eq(&self.roster, core.roster()) {
             self.roster = core.roster().clone();
-            *shared.roster.lock() = self.roster.clone();
+            *shared.consensus.roster.lock() = self.roster.clone();
             self.mesh.set_relays(core.relays());
         }
-        let round_trip = core.round_trip().as_micros() as u64;
-        shared.round_trip_micros.store(round_trip, Relaxed);
-        let apply_lag = core.apply_lag().as_micros() as u64;
-        shared.apply_lag_micros.store(apply_lag, Relaxed);
         standing
     }
 

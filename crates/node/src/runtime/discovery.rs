@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_wire::Url;
 
-use super::Shared;
+use super::shared::Shared;
 use crate::{
     Fatal, NodeConfig, StartError,
     machine::{self, Description, Enrolled, Enrolment, Heard, Step},

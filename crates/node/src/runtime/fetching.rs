@@ -13,8 +13,8 @@ use tidewater_storage::Fill;
 use tidewater_wire::{Status, errors};
 use tokio::sync::oneshot;
 
-use super::Shared;
-use crate::Fatal;
+use super::stop_signal::StopSignal;
+use crate::{Fatal, machine::Store};
 
 /// A cloud volume takes about a millisecond for each read, and does several at once.
 pub const FETCH_THREADS: usize = 3;
@@ -67,9 +67,9 @@ impl Fetches {
     }
 }
 
-pub fn run(shared: &Shared) -> Result<(), Fatal> {
-    let (fetches, values) = (&shared.fetches, shared.store.history.values());
-    while !shared.is_stopping() {
+pub fn run(fetches: &Fetches, store: &Store, stop_signal: &StopSignal) -> Result<(), Fatal> {
+    let values = store.history.values();
+    while !stop_signal.is_raised() {
         let Some(mut fetch) = fetches.next().filter(|fetch| !fetch.done.is_closed()) else {
             continue;
         };

@@ -9,7 +9,7 @@ use tidewater_consensus::Write;
 use tidewater_storage::{Log, StorageError};
 use tidewater_wire::LogIndex;
 
-use super::{Input, Shared};
+use super::shared::{Input, Shared};
 use crate::{Fatal, machine};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);

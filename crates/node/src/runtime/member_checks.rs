@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::Shared;
+use super::shared::Shared;
 use crate::machine::{HistoryCheck, UrlCheck};
 
 /// How long a member gets to fetch the last of its history. `etcdctl` waits 5 s in all.

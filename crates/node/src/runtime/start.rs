@@ -4,28 +4,30 @@ use std::{
     io,
     sync::{Arc, mpsc},
     thread::JoinHandle,
-    time::Instant,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tidewater_consensus::{self as consensus, Core, Limits, Seed};
-use tidewater_storage::{FolderLock, LogKeeper, StorageError};
+use tidewater_consensus::{Limits, Seed};
+use tidewater_storage::{Disk, FolderLock, LogKeeper};
 use tidewater_wire::NodeId;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 use super::{
-    Shared, apply, background,
+    apply, background,
     consensus::{ConsensusThread, Queues},
     discovery::{discover, listen, parse_urls, watch_for_successor},
-    fetching, log, mend,
+    fetching, log,
+    log_repair::repair_log,
     restart_note::NoteFile,
+    shared::Shared,
     vouching,
 };
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
     machine::{
-        Applier, Board, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning, Unloaded,
-        WriteAdmission,
+        Checkpointer, Disks, Launched, LoadOutcome, Recovery, RunOptions, Session, StartStep,
+        Startup, Tuning, Unloaded,
     },
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
@@ -63,36 +65,42 @@ pub fn start(
     tuning: Tuning,
 ) -> Result<(Arc<Shared>, Threads), StartError> {
     let locks = Arc::new([disks.data.lock()?, disks.log.lock()?]);
-    disks.make_durable(tuning.sync_threads)?;
-    let attempt = |log_first| {
+    let data = disks.data.clone();
+    let mut startup = Startup::begin(disks, config.clone(), tuning)?;
+    loop {
         let locks: FolderLock = Box::new(locks.clone());
-        start_once(
-            config.clone(),
-            disks.clone(),
-            tuning.clone(),
-            locks,
-            log_first,
-        )
-    };
-    match attempt(true)? {
-        Some(started) => Ok(started),
-        None => Ok(attempt(false)?.expect("the checkpoint was dealt with first")),
+        if let Some(started) = start_once(&mut startup, config.clone(), data.clone(), locks)? {
+            return Ok(started);
+        }
     }
 }
 
-/// With `log_first`, the survey and the election run while the checkpoint is read. If that then
-/// proves damaged, this stops as a crash would, and returns `None`.
+/// Carries out the steps that come before consensus. It must not be called inside a tokio runtime.
+fn recover(
+    startup: &mut Startup,
+    config: &NodeConfig,
+    credentials: &Credentials,
+) -> Result<(Recovery, Option<Unloaded>), StartError> {
+    loop {
+        match startup.next_step(rand::random)? {
+            StartStep::Enrol(enrolment) => {
+                startup.handle_enrolled(discover(*enrolment, config, credentials.clone())?)
+            }
+            StartStep::RepairLog(repair) => repair_log(repair.into(), config, credentials.clone())?,
+            StartStep::Run(recovery, unloaded) => return Ok((*recovery, unloaded)),
+        }
+    }
+}
+
+/// Returns `None`, with its threads stopped, if the node must [start again](LoadOutcome::StartAgain).
 fn start_once(
+    startup: &mut Startup,
     config: NodeConfig,
-    disks: Disks,
-    tuning: Tuning,
+    data: Arc<dyn Disk>,
     locks: FolderLock,
-    log_first: bool,
 ) -> Result<Option<(Arc<Shared>, Threads)>, StartError> {
     parse_urls(&config.advertise_peer_urls)?;
     let sources = parse_urls(&config.replica_of)?;
-    let data = disks.data.clone();
-    let enrolment = Enrolment::open(disks.clone(), &config, &tuning, rand::random())?;
     let stranger = Credentials {
         url: config
             .advertise_peer_urls
@@ -105,93 +113,46 @@ fn start_once(
         ..Credentials::default()
     };
     // On a thread of its own, so that a caller inside a tokio runtime can start a node too.
-    let recover = || {
-        let enrolled = discover(enrolment, &config, stranger.clone())?;
-        mend::recover(
-            disks,
-            tuning,
-            enrolled,
-            &config,
-            stranger.clone(),
-            log_first,
-        )
-    };
-    let recovery = std::thread::scope(|scope| scope.spawn(recover).join());
-    let (
-        Recovery {
-            store,
-            log,
-            mut recovered,
-        },
-        unloaded,
-    ) = recovery.expect("recovery does not panic")?;
+    let recover = || recover(startup, &config, &stranger);
+    let recovered = std::thread::scope(|scope| scope.spawn(recover).join());
+    let (mut recovery, unloaded) = recovered.expect("recovery does not panic")?;
+    let store = recovery.store.clone();
 
     let caller = Caller::new(Credentials {
         cluster: store.cluster,
-        lineage: recovered.membership.lineage,
+        lineage: recovery.recovered.membership.lineage,
         id: store.id,
         member: store.member,
         ..stranger
     });
     let listeners = listen(&config, &caller.credentials)?;
-    tracing::info!(id = %store.member, incarnation = %store.id, cluster = %store.cluster, checkpoint = %store.applied(), last = %log.last().index, "recovered the data folder");
+    tracing::info!(id = %store.member, incarnation = %store.id, cluster = %store.cluster, checkpoint = %store.applied(), last = %store.log.last().index, "recovered the data folder");
 
     let note_file = open_note_file(&config, store.id);
-    recovered.restart_note = note_file.as_ref().and_then(NoteFile::note);
-    let core_config = consensus::Config {
-        id: store.id,
-        member: store.member,
+    recovery.recovered.restart_note = note_file.as_ref().and_then(NoteFile::note);
+    let run = RunOptions {
         boot: caller.credentials.boot,
         seed: Seed {
             secret: rand::random(),
             time: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
         },
-        heartbeat: config.heartbeat,
-        election_timeout: config.election_timeout,
-        replica: store.identity().replica,
-        trusts_disk: config.trusts_disk,
         limits: Limits::default(),
     };
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
-    let shared = Arc::new(Shared {
-        admission: Arc::new(WriteAdmission::new(store.clone(), config.clone())),
-        config,
-        metrics: Arc::default(),
-        health: watch::Sender::default(),
-        revision: watch::Sender::default(),
-        failure: watch::Sender::default(),
-        term: recovered.state.term.0.into(),
-        committed: store.applied().0.into(),
-        apply_lag_micros: 0.into(),
-        round_trip_micros: 0.into(),
-        complete_at_millis: 0.into(),
-        lost_disks: Mutex::default(),
-        survey_wait: Mutex::default(),
-        undialled: Mutex::default(),
-        grant: Mutex::default(),
-        front_end: Mutex::default(),
-        is_crowded: false.into(),
-        peers: caller.clone(),
-        sessions: 0.into(),
-        roster: Mutex::default(),
-        inputs,
-        board: Arc::new(Board::new(store.applied())),
-        fetches: Default::default(),
-        wanted_snapshot: Mutex::default(),
-        started: Instant::now(),
-        stopping: Mutex::new(false),
-        stop_signal: Default::default(),
-        _locks: vec![locks],
-        store: store.clone(),
-    });
+    let launched = recovery.launch(&config, run, Duration::ZERO);
+    let shared = Shared::new(config, store, &launched, caller.clone(), inputs, locks);
+    let shared = Arc::new(shared);
+    let Launched {
+        driver,
+        log,
+        applier,
+        ..
+    } = launched;
     let threads = Threads {
         shared: shared.clone(),
         prompt: Mutex::default(),
     };
     let (keeper, call_slots) = (log.keeper(), Arc::new(Semaphore::new(0)));
-
-    let core = Core::new(core_config, recovered, shared.now());
-    let applier = Applier::new(store, core.origin());
     let ((log_jobs, to_log), (fetches, to_fetch), (apply_jobs, to_apply)) =
         (mpsc::channel(), mpsc::channel(), mpsc::channel());
     let queues = Queues {
@@ -211,7 +172,7 @@ fn start_once(
         )?
     };
     let driving = runtime.spawn(
-        ConsensusThread::new(shared.clone(), core, mesh, queues, note_file).run(received_inputs),
+        ConsensusThread::new(shared.clone(), driver, mesh, queues, note_file).run(received_inputs),
     );
     let prompt = vec![
         spawn(&shared, "log", Priority::Commit, |shared| {
@@ -232,11 +193,10 @@ fn start_once(
     ];
     *threads.prompt.lock() = prompt;
 
-    match unloaded.map_or(Ok(()), Unloaded::load) {
-        Err(Fatal::Storage(StorageError::Damaged { .. } | StorageError::NotFound(_))) => {
-            return Ok(None);
-        }
-        loaded => loaded?,
+    if let Some(unloaded) = unloaded
+        && startup.load(unloaded)? == LoadOutcome::StartAgain
+    {
+        return Ok(None);
     }
     let state = shared.store.state();
     shared.admission.handle_applied(state.key_count());
@@ -291,7 +251,9 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
         background::load(shared, &values)
     })?;
     for _ in 0..fetching::FETCH_THREADS {
-        spawn(shared, "fetch", Priority::Commit, fetching::run)?;
+        spawn(shared, "fetch", Priority::Commit, |shared| {
+            fetching::run(&shared.fetches, &shared.store, &shared.stop_signal)
+        })?;
     }
     spawn(shared, "checkpoint", Priority::Upkeep, move |shared| {
         background::checkpoint(shared, checkpointer, &snapshots)

@@ -16,7 +16,7 @@ use std::{
 use tidewater_consensus::{LogDoubt, SurveyWait};
 use tidewater_storage::{Disk, StorageError};
 
-use super::{Input, Shared};
+use super::shared::{Input, Shared};
 use crate::{Fatal, machine::IDENTITY_FILE};
 
 const REQUEST: &str = "vouch-request";
@@ -83,7 +83,7 @@ pub fn vouch(data_dir: &Path, timeout: Duration) -> Result<(), VouchError> {
 pub(super) fn answer_requests(shared: &Shared, data: &dyn Disk) -> Result<(), Fatal> {
     let mut next_warning = None;
     loop {
-        let wait = shared.survey_wait.lock().clone();
+        let wait = shared.consensus.survey_wait.lock().clone();
         match (wait, next_warning) {
             (None, _) => next_warning = None,
             (Some(_), None) => match data.remove(REQUEST) {
@@ -144,7 +144,7 @@ fn explain(wait: &SurveyWait, data_dir: &Path) -> String {
 impl crate::Node {
     /// What this node waits for before it takes part, as a sentence that lacks only its subject.
     pub fn survey_wait(&self) -> Option<String> {
-        let wait = self.shared.survey_wait.lock().clone()?;
+        let wait = self.shared.consensus.survey_wait.lock().clone()?;
         Some(explain(&wait, &self.shared.config.data_dir))
     }
 }

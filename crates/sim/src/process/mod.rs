@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{
-    Committed, Config, Core, Entry, MemberChange, Occupant, Position, Role, Seed, Write, WriteId,
+    Committed, Entry, MemberChange, Occupant, Position, Role, Seed, Write, WriteId,
 };
 use tidewater_flow::freshness::Slack;
 use tidewater_node::machine::{
     Announcer, Answers, Applier, Auditor, Backfiller, Board, Canvasser, Checkpointer, Driver,
-    Loader, Notary, Point, Progress, Recovery, Store, Unloaded, WriteAdmission, compaction_due,
-    stage,
+    Launched, Loader, Notary, Point, Progress, Recovery, RunOptions, Store, Unloaded,
+    WriteAdmission, compaction_due, stage,
 };
 use tidewater_node::{Fatal, NodeConfig};
 use tidewater_storage::{Log, StorageError};
@@ -97,28 +97,22 @@ impl Process {
         now: Duration,
         seen: Revision,
     ) -> Self {
-        let Recovery {
-            store,
-            log,
-            recovered,
-        } = recovery;
-        let config = Config {
-            id: store.id,
-            member: store.member,
+        let store = recovery.store.clone();
+        let run = RunOptions {
             boot,
             seed: Seed {
                 secret: [boot as u8; 32],
                 time: Duration::ZERO,
             },
-            heartbeat: settings.heartbeat,
-            election_timeout: settings.heartbeat * ELECTION_HEARTBEATS,
-            replica: store.identity().replica,
-            trusts_disk: false,
             limits: settings.limits,
         };
-        let core = Core::new(config, recovered, now);
-        let admission = Arc::new(WriteAdmission::new(store.clone(), flags.clone()));
-        let board = Arc::new(Board::new(store.applied()));
+        let Launched {
+            driver,
+            log,
+            board,
+            admission,
+            applier,
+        } = recovery.launch(flags, run, now);
         Self {
             unloaded: None,
             hub: Hub::new(store.history.head()),
@@ -129,7 +123,7 @@ impl Process {
             log_jobs: Vec::new(),
             staged: None,
             fetches: VecDeque::new(),
-            applier: Applier::new(store.clone(), core.origin()),
+            applier,
             apply_jobs: VecDeque::new(),
             checkpointer: Checkpointer::new(store.clone()),
             wanted_snapshot: None,
@@ -140,7 +134,7 @@ impl Process {
             auditor: Auditor::default(),
             notary: Notary::new(settings.layout.separate_logs),
             announcer: Announcer::new(store.clone(), board.clone()),
-            driver: Driver::new(core, store.clone(), board.clone(), admission.clone()),
+            driver,
             admission,
             slack: Slack::default(),
             board,

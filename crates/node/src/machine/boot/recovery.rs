@@ -65,19 +65,8 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
     open(disks, tuning, enrolled, false).map(|(recovery, _)| recovery)
 }
 
-/// The same, but on an ordinary restart it returns before the checkpoint is read. A vote rests on
-/// the log alone, so to its peers this is a node that is slow to apply.
-pub fn recover_log_first(
-    disks: Disks,
-    tuning: Tuning,
-    enrolled: Enrolled,
-) -> Result<(Recovery, Option<Unloaded>), StartError> {
-    open(disks, tuning, enrolled, true)
-}
-
 impl Unloaded {
-    /// If the checkpoint is damaged, stop consensus and begin again with [`recover`].
-    pub fn load(self) -> Result<(), Fatal> {
+    pub(super) fn load(self) -> Result<(), Fatal> {
         let store = self.0;
         let missing = || StorageError::NotFound("the checkpoint".into());
         let loaded = store.shelf.load(store.tuning.load_threads)?;
@@ -95,7 +84,9 @@ impl Unloaded {
     }
 }
 
-fn open(
+/// With `log_first`, an ordinary restart returns before the checkpoint is read. To its peers the node
+/// is then one that is slow to apply.
+pub(super) fn open(
     disks: Disks,
     tuning: Tuning,
     mut enrolled: Enrolled,

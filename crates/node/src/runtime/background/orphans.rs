@@ -18,11 +18,11 @@ const WITHDRAWALS_PER_ROUND: usize = 1024;
 /// The withdrawals to propose now.
 pub fn due(shared: &Shared, orphans: &mut Orphans, health: Health) -> Vec<Op> {
     // In an outage or a restart storm, clients cannot repeat their calls. The grace starts after it.
-    if !health.serving || shared.is_crowded.load(Relaxed) {
+    if !health.serving || shared.front_end.is_crowded.load(Relaxed) {
         *orphans = Orphans::default();
         return Vec::new();
     }
-    let (own, roster) = (shared.run(), shared.roster.lock().clone());
+    let (own, roster) = (shared.run(), shared.consensus.roster.lock().clone());
     let mut listed: Vec<u64> = roster.iter().map(|node| node.profile.member).collect();
     listed.sort_unstable();
     let knows_who_is_up = health.role == Role::Leader && Listing::is_exhaustive(&roster);

@@ -1,4 +1,4 @@
-//! Recovery on the network: a node with a damaged log asks its peers, and answers them.
+//! Log repair on the network: a node with a damaged log asks its peers, and answers them.
 
 use std::{
     sync::Arc,
@@ -7,51 +7,18 @@ use std::{
 
 use tidewater_wire::Url;
 
-use super::discovery::{discover, listen, parse_urls};
+use super::discovery::{listen, parse_urls};
 use crate::{
-    Fatal, NodeConfig, StartError,
-    machine::{
-        self, Call, Disks, Enrolled, Enrolment, Mender, Mending, Recovery, Tuning, Unloaded,
-    },
+    NodeConfig, StartError,
+    machine::{Call, Mender, Mending},
     peer::{Caller, Credentials, Lobby, SLOWEST_REDIAL},
 };
 
 /// How often a node that is waiting says what for.
 const REMINDER: Duration = Duration::from_secs(10);
 
-/// [`machine::recover`] or [`machine::recover_log_first`], after any repair that the log needs. It
-/// must not be called inside a tokio runtime.
-pub fn recover(
-    disks: Disks,
-    tuning: Tuning,
-    mut enrolled: Enrolled,
-    config: &NodeConfig,
-    credentials: Credentials,
-    log_first: bool,
-) -> Result<(Recovery, Option<Unloaded>), StartError> {
-    while enrolled.missed_log(&disks, &tuning)? {
-        let mender = Mender::open(&disks, &tuning, &enrolled)?;
-        mend(Arc::new(mender), config, credentials.clone())?;
-        let enrolment = Enrolment::open(disks.clone(), config, &tuning, rand::random())?;
-        enrolled = discover(enrolment, config, credentials.clone())?;
-    }
-    let recover = || {
-        let (disks, tuning, enrolled) = (disks.clone(), tuning.clone(), enrolled.clone());
-        match log_first {
-            true => machine::recover_log_first(disks, tuning, enrolled),
-            false => Ok((machine::recover(disks, tuning, enrolled)?, None)),
-        }
-    };
-    match recover() {
-        Err(StartError::Fatal(Fatal::DamagedLog(_))) => {}
-        recovered => return recovered,
-    }
-    let mender = Mender::open(&disks, &tuning, &enrolled)?;
-    mend(Arc::new(mender), config, credentials)?;
-    recover()
-}
-
-fn mend(
+/// Returns once the log is whole. It must not be called inside a tokio runtime.
+pub fn repair_log(
     mender: Arc<Mender>,
     config: &NodeConfig,
     credentials: Credentials,

@@ -1,0 +1,48 @@
+//! Figures that pass between the consensus thread and the front end, without a message.
+
+use std::{
+    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tidewater_consensus::{Core, Roster, SurveyWait};
+use tidewater_flow::credit::Grant;
+
+/// Written by the consensus thread, as of its last round.
+#[derive(Default)]
+pub struct ConsensusGauges {
+    pub term: AtomicU64,
+    pub committed: AtomicU64,
+    pub apply_lag_micros: AtomicU64,
+    pub round_trip_micros: AtomicU64,
+    /// Everything that was committed before this [uptime](tidewater_host::uptime) has been applied.
+    pub complete_at_millis: AtomicU64,
+    pub grant: Mutex<Grant>,
+    pub roster: Mutex<Roster>,
+    /// Set while too few voters have answered for this node to take part.
+    pub survey_wait: Mutex<Option<SurveyWait>>,
+}
+
+impl ConsensusGauges {
+    /// Copies the figures that change with nearly every round.
+    pub fn publish(&self, core: &Core) {
+        self.committed.store(core.committed().0, Relaxed);
+        *self.grant.lock() = core.grant();
+        let round_trip = core.round_trip().as_micros() as u64;
+        self.round_trip_micros.store(round_trip, Relaxed);
+        let apply_lag = core.apply_lag().as_micros() as u64;
+        self.apply_lag_micros.store(apply_lag, Relaxed);
+    }
+}
+
+/// Written by the server's shards.
+#[derive(Default)]
+pub struct FrontEndGauges {
+    /// The shards' worst lag, and whether any had clients, since consensus last took it.
+    pub lag: Mutex<Option<(Duration, bool)>>,
+    /// How many streams of renewals are open.
+    pub sessions: AtomicU32,
+    /// Whether many clients are starting, or waiting to.
+    pub is_crowded: AtomicBool,
+}
