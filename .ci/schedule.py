@@ -3,7 +3,7 @@
 Standard input lists the steps, one a line: a name, a number of cores, and the steps that must pass
 first. The arguments name the steps to run, by default all; `a` also selects `a:1/2` and `a:2/2`.
 The cores come from this process's CPU affinity. A step that asks for more than that gets them all.
-A step that fails or was named prints its whole log, and any other only its tests' closing lines.
+A step that fails or was named prints its log, and any other only its tests' closing lines.
 """
 
 import os
@@ -78,6 +78,7 @@ def run(step: Step, cores: list[int]) -> Outcome:
 
     lines = log.read_text(errors="replace").splitlines()
     if status != 0:
+        lines = [line for line in lines if not line.endswith(" ... ok")]
         for what in before:
             lines.append(f"For {(after[what] - before[what]) / seconds:.0%} of the step, {what}.")
     elif not step.is_among(sys.argv[1:]):
