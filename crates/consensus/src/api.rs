@@ -318,6 +318,8 @@ pub enum Event {
     LeaseClockHeld,
     Passed(crate::Grounds),
     FloorLowered,
+    /// A recovering voter took a piece of a peer's log, since no leader came.
+    LogCopied,
     Fenced,
     RollbackProved,
     /// A peer knew a later run of this node's log.

@@ -95,6 +95,18 @@ impl Gate {
         self.answers.contains_key(&id)
     }
 
+    /// The voters whose logs reach `floor`. A history that any node's committed entries exclude has
+    /// been abandoned, and is not to be copied.
+    pub fn holders_of(&self, floor: Position, membership: &Membership) -> Vec<NodeId> {
+        let committed = || (self.answers.values()).filter_map(|(answer, _)| answer.committed);
+        let holds = |(answer, _): &(Answer, _)| {
+            Position::from(answer.last) >= floor && exclusions(answer, committed()) == 0
+        };
+        (membership.voters())
+            .filter(|id| self.answers.get(id).is_some_and(holds))
+            .collect()
+    }
+
     pub fn fence(&self) -> Option<Term> {
         self.fence
     }
@@ -272,21 +284,27 @@ impl Asker<'_> {
 /// | What a follower with a stalled disk has not synced | It has not acknowledged that, so a majority is elsewhere |
 fn claim_of(answer: &Answer, answers: &[&Answer], asker: &Asker) -> Position {
     let last = Position::from(answer.last);
-    let reigns = Reigns::from(answer.reigns.clone().unwrap_or_default());
     let own = (asker.committed).filter(|_| asker.membership.is_voter(asker.config.id));
     let committed = answers
         .iter()
         .filter_map(|other| other.committed)
         .chain(own);
-    let excludes =
-        |mark: &Mark| last > mark.position() && reigns.exclude(mark.position(), mark.nonce);
-    if committed.filter(excludes).count() >= asker.membership.majority() {
+    if exclusions(answer, committed) >= asker.membership.majority() {
         return Position::default();
     }
     let abdications = answers.iter().filter_map(|other| other.abdication);
     let of_its_leader = abdications.filter(|abdication| abdication.term == last.term.0);
     let limits = (of_its_leader.map(|abdication| abdication.reached)).chain(answer.stalled_at);
     limits.map(Position::from).fold(last, Position::min)
+}
+
+/// How many of these committed entries the answer's log goes past without holding them.
+fn exclusions(answer: &Answer, committed: impl Iterator<Item = Mark>) -> usize {
+    let last = Position::from(answer.last);
+    let reigns = Reigns::from(answer.reigns.clone().unwrap_or_default());
+    let excludes =
+        |mark: &Mark| last > mark.position() && reigns.exclude(mark.position(), mark.nonce);
+    committed.filter(excludes).count()
 }
 
 /// For how long `condition` has held without a break.

@@ -39,7 +39,7 @@ impl Message {
             Body::Raft(raft) if raft.kind == Kind::Append as i32 => Lane::Bulk,
             // A commit that overtook its entry would be ignored.
             Body::Commit(_) | Body::Forward(_) | Body::Feed(_) => Lane::Bulk,
-            Body::Roster(_) => Lane::Bulk,
+            Body::Roster(_) | Body::LogPiece(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }
@@ -71,6 +71,7 @@ impl Message {
         match &body {
             Body::Raft(raft) => check_entries(raft.index, &raft.entries)?,
             Body::Feed(feed) => check_entries(feed.after, &feed.entries)?,
+            Body::LogPiece(piece) => check_entries(piece.previous.index, &piece.entries)?,
             Body::Forward(forward) => {
                 let mut batches = forward.runs.iter().flat_map(|run| &run.batches);
                 if !batches.all(|batch| {

@@ -170,7 +170,7 @@ pub struct Change {
 pub struct Envelope {
     #[prost(
         oneof = "Body",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30, 40, 41"
     )]
     pub body: Option<Body>,
 }
@@ -219,6 +219,11 @@ pub enum Body {
     /// The padding of a [`Forward`] has come. From format 3 on.
     #[prost(message, tag = "18")]
     Passed(()),
+    /// Builds before format 4 drop this unanswered.
+    #[prost(message, tag = "40")]
+    LogRequest(LogRequest),
+    #[prost(message, tag = "41")]
+    LogPiece(LogPiece),
     /// To a node whose run has been displaced. From format 4 on.
     #[prost(message, tag = "30")]
     Runs(Runs),
@@ -554,6 +559,32 @@ pub struct Abdication {
     pub reached: Position,
 }
 
+/// A recovering voter asks for the entries after this index, whether or not they are committed.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct LogRequest {
+    #[prost(uint64, tag = "1")]
+    pub after: u64,
+}
+
+/// The reply to a [`LogRequest`]: about one message's worth of the sender's log.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct LogPiece {
+    /// The entry before `entries`.
+    #[prost(message, required, tag = "1")]
+    pub previous: Mark,
+    /// The sender's log holds nothing up to `previous`.
+    #[prost(bool, tag = "2")]
+    pub is_trimmed: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub entries: Vec<Entry>,
+    /// The last entry that the sender has synced or knows to be committed.
+    #[prost(message, required, tag = "4")]
+    pub last: Position,
+    /// The sender's commit index.
+    #[prost(uint64, tag = "5")]
+    pub commit: u64,
+}
+
 /// A replica asks for the committed entries after `after`, and acknowledges those before.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct Pull {
@@ -596,6 +627,15 @@ pub struct Feed {
     /// As in a heartbeat.
     #[prost(bool, tag = "20")]
     pub is_unheard: bool,
+}
+
+impl From<crate::Entry> for Entry {
+    fn from(entry: crate::Entry) -> Self {
+        Self {
+            term: entry.term.0,
+            data: entry.data,
+        }
+    }
 }
 
 impl From<Origin> for crate::Origin {

@@ -44,6 +44,8 @@ pub enum Scenario {
     ReplicaTiers,
     /// No faults strike, and then the cluster abandons writes that one node still holds.
     AbandonedHistory,
+    /// Rebooted voters hear of entries that only an unelectable follower holds.
+    StrandedFollowers,
 }
 
 /// What a scenario fixes.
@@ -77,6 +79,7 @@ impl Scenario {
             Self::NarrowLinks => (3, 1, &[Narrow]),
             Self::ReplicaTiers => (3, 1, &[Kill]),
             Self::AbandonedHistory => (3, 0, &[]),
+            Self::StrandedFollowers => (5, 1, &[StrandAFollower, StrandAFollower, RollBack, Chaos]),
         };
         Some(Steering {
             layout: Layout {

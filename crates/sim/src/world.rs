@@ -213,6 +213,10 @@ impl World {
             self.run_until(self.now + 2 * SECOND);
             self.check_a_lame_leader_stops_nobody();
         }
+        if self.dice.one_in(3) || self.scenario == Scenario::StrandedFollowers {
+            self.run_until(self.now + 2 * SECOND);
+            self.check_a_stranded_follower_stops_nobody();
+        }
         self.clients.stop();
         self.demand("P7: an abandoned lease did not expire", |world| {
             world.oracle.leases() == 0

@@ -32,6 +32,17 @@ fn rollbacks() {
 }
 
 #[test]
+fn stranded_followers() {
+    assert_reaches(
+        Scenario::StrandedFollowers,
+        &[
+            "consensus: LogCopied",
+            "run: progress was demanded beside a stranded follower",
+        ],
+    );
+}
+
+#[test]
 fn twins() {
     assert_reaches(
         Scenario::Twins,

@@ -127,7 +127,7 @@ impl Core {
         if !self.raft.log().holds(base) && base.index > self.committed() {
             return match self.is_excluded_by(&trimmed.reigns.into()) {
                 true => self.dispute(),
-                false => _ = self.request_snapshot(base.index),
+                false => _ = self.request_snapshot(base.index, Some(from)),
             };
         }
         if self.is_contradicted(Mark::new(base, 0), &[]) {
@@ -143,13 +143,13 @@ impl Core {
 
     /// Says whom it has asked, if it was time to. Without an upstream any member will do, so they
     /// are asked in turn: there may be no leader until this node can stand.
-    fn request_snapshot(&mut self, at_least: LogIndex) -> Option<NodeId> {
+    fn request_snapshot(&mut self, at_least: LogIndex, upstream: Option<NodeId>) -> Option<NodeId> {
         if self.now < self.delivery.next_snapshot_request {
             return None;
         }
         let turn = self.delivery.snapshot_requests;
         let nth = |peers: Vec<NodeId>, n: usize| peers.get(n % peers.len().max(1)).copied();
-        let from = match self.upstream_peer() {
+        let from = match upstream {
             Some(upstream) if turn < REQUESTS_OF_UPSTREAM || turn.is_multiple_of(2) => upstream,
             Some(upstream) => nth(self.other_voters(), turn / 2).unwrap_or(upstream),
             None => nth(self.other_members(), turn)?,
@@ -207,9 +207,14 @@ impl Core {
     /// This node's own disk lacks its checkpoint, or entries that it has yet to apply.
     fn replace_unreadable_entries(&mut self) {
         let base = self.raft.log().base();
-        if !self.vetting.is_disputed()
-            && let Some(peer) = self.request_snapshot(base.index)
-        {
+        if !self.vetting.is_disputed() {
+            self.request_snapshot_through(base, self.upstream_peer());
+        }
+    }
+
+    /// Asks for a snapshot that includes `base`, which is committed, even if there is no leader.
+    pub(super) fn request_snapshot_through(&mut self, base: Position, upstream: Option<NodeId>) {
+        if let Some(peer) = self.request_snapshot(base.index, upstream) {
             // It may hold the entries without knowing that they are committed.
             self.send(peer, Body::Commit(base.into()));
         }

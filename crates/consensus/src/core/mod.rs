@@ -10,6 +10,7 @@ mod grants;
 mod headway;
 mod leader;
 mod links;
+mod log_fetch;
 mod members;
 mod reads;
 mod recovery;
@@ -252,6 +253,8 @@ impl Core {
             Body::Survey(survey) => self.handle_survey(from, survey),
             Body::Answer(answer) => self.handle_answer(from, answer),
             Body::Runs(runs) => self.handle_runs(&runs),
+            Body::LogRequest(request) => self.handle_log_request(from, request),
+            Body::LogPiece(piece) => self.handle_log_piece(from, piece),
             Body::Members(membership) => self.handle_members(from, membership.into()),
             Body::Trimmed(trimmed) => self.handle_trimmed(from, trimmed),
             Body::Pull(pull) => self.handle_pull(from, pull),

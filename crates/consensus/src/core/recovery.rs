@@ -9,8 +9,9 @@ use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
+use super::log_fetch::LogFetch;
 use crate::gate::{Asker, Gate, Grounds, Pass};
-use crate::proto::{Abdication, Answer, Body, Standing, Survey};
+use crate::proto::{Abdication, Answer, Body, LogPiece, Standing, Survey};
 use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
 
 /// How often a node that waits to be admitted says so in its log.
@@ -22,6 +23,7 @@ pub struct Recovery {
     gate: Gate,
     floor: Option<Position>,
     passed_at: Option<Duration>,
+    fetch: LogFetch,
     copied: bool,
     meets_note: bool,
     is_vouched_for: bool,
@@ -38,6 +40,7 @@ impl Recovery {
             is_vouched_for: false,
             floor: None,
             passed_at: None,
+            fetch: LogFetch::default(),
             next_survey: Duration::ZERO,
             next_reminder: REMINDER,
         }
@@ -150,6 +153,8 @@ impl Core {
                 Some(_) => {}
             }
         }
+        let holders = self.logs_to_copy(recovery);
+        self.poll_log_fetch(&mut recovery.fetch, &holders);
         if recovery.gate.fence() != fence || self.is_due(recovery.next_survey) {
             // The first are sent while the links are still coming up.
             let heartbeat = self.config.heartbeat;
@@ -163,6 +168,26 @@ impl Core {
                 "waiting for a leader to admit this log: that takes a majority without it, every \
                  member upgraded, its peer URL leading here, and its predecessor silent"
             );
+        }
+    }
+
+    /// The voters from which this one can get a log that reaches its floor, once no leader has come.
+    fn logs_to_copy(&self, recovery: &Recovery) -> Vec<NodeId> {
+        let must_copy = self.raft.is_voter() && self.asker(recovery).is_stranded;
+        match recovery.floor {
+            Some(floor) if must_copy && self.raft.log().last() < floor => {
+                recovery.gate.holders_of(floor, &self.members.current)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn handle_log_piece(&mut self, from: NodeId, piece: LogPiece) {
+        if let Some(mut recovery) = self.recovery.take() {
+            if let Some(floor) = recovery.floor {
+                self.take_log_piece(&mut recovery.fetch, floor, from, piece);
+            }
+            self.recovery = Some(recovery);
         }
     }
 

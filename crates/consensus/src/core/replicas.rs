@@ -154,10 +154,7 @@ impl Core {
             );
         }
         feed.owes_reply = false;
-        let entries = entries.into_iter().map(|entry| proto::Entry {
-            term: entry.term.0,
-            data: entry.data,
-        });
+        let entries = entries.into_iter().map(proto::Entry::from);
         let committed = self.committed();
         let mark = (self.mark(committed.min(LogIndex(after)))).or_else(|| self.mark(committed));
         self.send(

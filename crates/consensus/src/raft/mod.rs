@@ -202,6 +202,18 @@ impl Raft {
         (self.0.raft_log).maybe_append(index, term, u64::MAX, &entries);
     }
 
+    /// Takes `entries` from another voter's log as it would a leader's append, but acknowledges
+    /// nothing. The log must hold `previous`, and `commit` is that voter's commit index.
+    pub fn append_copied(
+        &mut self,
+        previous: Position,
+        entries: Vec<proto::Entry>,
+        commit: LogIndex,
+    ) {
+        let entries = message::numbered(previous.index, entries);
+        (self.0.raft_log).maybe_append(previous.index.0, previous.term.0, commit.0, &entries);
+    }
+
     pub fn committed(&self) -> LogIndex {
         LogIndex(self.0.raft_log.committed)
     }

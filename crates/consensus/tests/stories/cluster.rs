@@ -77,6 +77,8 @@ pub struct Cluster {
     pub trusts_disks: bool,
     /// Pairs of sender and receiver whose messages are lost.
     pub cut: BTreeSet<(u64, u64)>,
+    /// Nodes whose messages on the bulk lane are lost.
+    pub loses_entries: BTreeSet<u64>,
     /// Pairs whose messages wait.
     pub delayed: BTreeSet<(u64, u64)>,
     /// Members whose URLs lead to their twins.
@@ -136,6 +138,7 @@ impl Cluster {
             notes: BTreeMap::new(),
             trusts_disks: false,
             cut: BTreeSet::new(),
+            loses_entries: BTreeSet::new(),
             delayed: BTreeSet::new(),
             moved: BTreeSet::new(),
             repeat_messages: false,
@@ -471,6 +474,8 @@ impl Cluster {
     fn perform(&mut self, id: u64, output: Output) {
         let node = self.nodes.get_mut(&id).unwrap();
         match output {
+            Output::Send { message, .. }
+                if message.lane() == Lane::Bulk && self.loses_entries.contains(&id) => {}
             Output::Send { to, message } => {
                 let mut bytes = Vec::new();
                 message.encode(&mut bytes);

@@ -9,6 +9,7 @@ mod headway;
 mod incarnations;
 mod lease_clock;
 mod links;
+mod log_fetch;
 mod mass_expiry;
 mod members;
 mod messages;

@@ -54,12 +54,14 @@ fn an_old_or_empty_disk_does_not_elect_a_node_that_missed_a_write() {
         cluster.stop(1);
         cluster.restart_with(3, if wiped { Disk::empty() } else { old });
         cluster.cut.clear();
-        // Node 2 has the write, and can tell only node 3.
+        // Node 2 has the write. It can tell only node 3 of it, and cannot send it.
+        cluster.loses_entries.insert(2);
         cluster.separate(&[2], &[4, 5]);
         cluster.run(10 * SECOND);
         assert!(wiped || cluster.saw(3, Event::VoteWithheld));
         assert!(!cluster.status(3).serving);
         cluster.cut.clear();
+        cluster.loses_entries.clear();
         cluster.within(3 * SECOND, Cluster::all_serve);
         assert_eq!(cluster.payloads(3), ["a"]);
     }
@@ -398,6 +400,7 @@ fn what_a_leader_failed_to_commit_sets_no_floor() {
         cluster.cut.retain(|(from, to)| *from != 2 && *to != 2);
         // Node 2 hears those who hold the write, and is their only way to a majority.
         cluster.separate(&[1], &[5]);
+        cluster.loses_entries.extend([1, 5]);
         cluster.reboot(2);
         cluster.write(3, "b");
         assert_eq!(cluster.payloads(3), ["a", "b"]);
@@ -440,10 +443,12 @@ fn a_write_that_a_stalled_node_shares_with_a_rolled_back_one_is_waited_for() {
         cluster.stop(rolled_back);
         cluster.run(2 * SECOND);
         cluster.cut.clear();
+        cluster.loses_entries.insert(stalled);
         cluster.restart_with(rolled_back, old);
         cluster.reboot(3);
         cluster.run(15 * SECOND);
         assert_eq!(cluster.leader(), None);
+        cluster.loses_entries.clear();
         cluster.node(stalled).disk_stalled = false;
         cluster.within(25 * SECOND, Cluster::all_serve);
         assert_eq!(cluster.payloads(3)[0], "a");
@@ -452,7 +457,7 @@ fn a_write_that_a_stalled_node_shares_with_a_rolled_back_one_is_waited_for() {
 
 /// Node 2 cannot tell this from a write that it committed with nodes 1 and 5, and has forgotten.
 #[test]
-fn a_write_that_only_a_copied_log_holds_is_waited_for_until_that_node_stops() {
+fn a_write_that_its_only_holder_cannot_send_is_waited_for_until_that_node_stops() {
     let mut cluster = Cluster::new(5);
     cluster.stop(2);
     cluster.separate(&[5], &[3, 4]);
@@ -463,6 +468,7 @@ fn a_write_that_only_a_copied_log_holds_is_waited_for_until_that_node_stops() {
         ..cluster.disks[&5].clone()
     };
     cluster.restart_with(5, copy);
+    cluster.loses_entries.insert(5);
     cluster.cut.clear();
     cluster.reboot(2);
     cluster.run(15 * SECOND);

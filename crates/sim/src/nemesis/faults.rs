@@ -144,6 +144,7 @@ impl World {
             | Fault::AllCheckpointsLost
             | Fault::AllLogsRot
             | Fault::NewDisks => struck = self.bring_disaster(fault, time),
+            Fault::StrandAFollower => struck = self.strand_a_follower(time + 3 * SECOND),
             Fault::RollBackAWitness => self.set_up_betrayal(time),
             Fault::LateBoots => self.set_up_late_boots(),
         }

@@ -50,16 +50,21 @@ impl World {
             0
         };
         let all: Vec<_> = (0..self.machines.len()).collect();
+        // Of five or more voters, one that is left out may keep a single link. It cannot be elected.
+        let mut contact = healed.last().copied().filter(|_| spare >= 2);
         for index in healed.drain(..spare) {
             tracing::info!(machine = index, "left out");
             self.count("run: a member left out while progress is demanded");
             if self.dice.one_in(2) {
                 self.crash(index, true, FOR_EVER);
             } else {
+                let contact = contact.take();
+                let out_of_reach =
+                    Vec::from_iter(all.iter().copied().filter(|it| Some(*it) != contact));
                 self.network
                     .0
                     .lock()
-                    .separate(&[index], &all, self.now + FOR_EVER);
+                    .separate(&[index], &out_of_reach, self.now + FOR_EVER);
             }
         }
         healed

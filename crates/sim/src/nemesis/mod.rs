@@ -12,6 +12,7 @@ mod late_boots;
 mod limits;
 mod losses;
 mod overload;
+mod stranding;
 mod twins;
 
 use std::time::Duration;
@@ -87,6 +88,8 @@ pub enum Fault {
     RollBackAWitness,
     /// The same in a power cut, after which the rest of that majority boots late.
     LateBoots,
+    /// The leader dies, and the follower with its last entries reaches only a voter that reboots.
+    StrandAFollower,
 }
 
 /// A reckless run has at least two of these.
@@ -137,6 +140,10 @@ pub enum Move {
         forgetful: usize,
         late: Vec<usize>,
     },
+    /// Cuts these machines off from those, for so long.
+    Separate(Vec<usize>, Vec<usize>, Duration),
+    /// Turns this machine off for so long.
+    CutPower(usize, Duration),
     /// Has the newest machine lead.
     Crown,
     Mount(usize),
@@ -223,6 +230,10 @@ impl World {
                 .time(self.nemesis.longest_gap / 64..=self.nemesis.longest_gap);
             self.schedule(self.now + gap, Event::Nemesis(Move::Random));
         }
+        self.make_move(next);
+    }
+
+    fn make_move(&mut self, next: Move) {
         match next {
             Move::Random | Move::Aimed(_) if self.now < self.nemesis.staged_until => {}
             Move::Reroute(_) | Move::EndTwins(_) if self.now < self.nemesis.staged_until => {
@@ -261,6 +272,13 @@ impl World {
                     self.move_leader_to(leader, self.machines.len() - 1);
                 }
             }
+            Move::Separate(these, those, time) => {
+                self.network
+                    .0
+                    .lock()
+                    .separate(&these, &those, self.now + time)
+            }
+            Move::CutPower(index, time) => self.crash(index, true, time),
             Move::Mount(index) => self.mount(index),
             Move::Reroute(twin) => self.reroute(twin, false),
             Move::SplitTwins(leader) => self.split_twins(leader),

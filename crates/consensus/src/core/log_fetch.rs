@@ -1,0 +1,117 @@
+//! Lets a recovering voter copy a better log from a peer, when no leader comes to send it.
+//!
+//! After a reboot a voter votes only for logs that reach its floor, and stands only once its own does.
+//! If the one log that reaches the floor is on a node that cannot be elected, there would never be a
+//! leader. The voter cannot know whether that log's last entries were committed, and need not: it
+//! copies them, and then stands with them.
+//!
+//! ```text
+//!   n1 (dead)   n2 ── n3 ── n4        n2 has an entry from n1, and reaches only n3.
+//!                      └─── n5        n3 has rebooted. It copies the entry, and is elected.
+//! ```
+//!
+//! Raft's safety rests on each voter keeping every entry that it has helped, or may yet help, to commit.
+//! So a piece is taken only from a log that is more up to date than this node's is at that moment. Such
+//! a log is the start of a leader's, and holds all of those entries. Whatever it conflicts with, that
+//! leader's own appends would have replaced, and in pieces too. The node moves to that leader's term
+//! first, and acknowledges nothing. `journal/bug-floor-that-nobody-reaches.md` has the whole argument.
+
+use std::time::Duration;
+
+use tidewater_wire::{LogIndex, NodeId};
+
+use super::Core;
+use crate::proto::{self, Body, LogPiece, LogRequest};
+use crate::{Event, Position};
+
+/// A recovering voter's progress in copying a peer's log.
+#[derive(Default)]
+pub struct LogFetch {
+    /// The peer that is being asked. `None` while there is nothing to copy.
+    holder: Option<NodeId>,
+    /// The last entry of the last piece that was taken.
+    copied: LogIndex,
+    next_request: Duration,
+    awaits_reply: bool,
+    /// Requests that got no reply. Each passes the turn to the next holder.
+    timeouts: usize,
+}
+
+impl Core {
+    /// Asks for the next piece, if it is time to. `holders` are the voters whose logs reach the floor.
+    pub(super) fn poll_log_fetch(&mut self, fetch: &mut LogFetch, holders: &[NodeId]) {
+        fetch.holder.take_if(|holder| !holders.contains(holder));
+        if holders.is_empty() || self.disk_is_backed_up() || !self.is_due(fetch.next_request) {
+            return;
+        }
+        fetch.timeouts += usize::from(std::mem::replace(&mut fetch.awaits_reply, true));
+        let holder = holders[fetch.timeouts % holders.len()];
+        if fetch.holder.replace(holder).is_none() {
+            tracing::info!(peer = %holder, "no leader has come: copying a peer's newer log");
+        }
+        fetch.next_request = self.now + self.config.election_timeout;
+        let after = fetch.copied.max(self.committed()).0;
+        self.send(holder, Body::LogRequest(LogRequest { after }));
+    }
+
+    pub(super) fn handle_log_request(&mut self, from: NodeId, request: LogRequest) {
+        if self.vetting.is_disputed() {
+            return;
+        }
+        // A lone voter leads before its term is synced, so its unsynced entries may be made again.
+        let (log, through) = (self.raft.log(), self.synced().max(self.committed()));
+        let after = LogIndex(request.after).clamp(log.base().index, through);
+        // Entries that are being read from disk are left for the next request.
+        let entries = log.read(after.next(), through).unwrap_or_default();
+        let piece = LogPiece {
+            previous: self.mark(after).expect("the log holds it"),
+            is_trimmed: after == log.base().index,
+            entries: entries.into_iter().map(proto::Entry::from).collect(),
+            last: log.position(through).expect("the log holds it").into(),
+            commit: self.committed().0,
+        };
+        self.send(from, Body::LogPiece(piece));
+    }
+
+    /// Appends the piece as far as `floor`, if its log reaches the floor and this one does not.
+    pub(super) fn take_log_piece(
+        &mut self,
+        fetch: &mut LogFetch,
+        floor: Position,
+        from: NodeId,
+        mut piece: LogPiece,
+    ) {
+        let (previous, last) = (piece.previous.position(), Position::from(piece.last));
+        if fetch.holder.is_none()
+            || self.leader().is_some()
+            || last < floor
+            || self.raft.log().last() >= floor
+            || self.is_contradicted(piece.previous, &piece.entries)
+        {
+            return;
+        }
+        fetch.awaits_reply = false;
+        fetch.next_request = self.now + self.config.heartbeat;
+        if !self.raft.log().holds(previous) {
+            // The next request starts from the commit index, where all logs agree.
+            fetch.copied = LogIndex(0);
+            if piece.is_trimmed && previous.index > self.committed() {
+                self.request_snapshot_through(previous, Some(from));
+            }
+            return;
+        }
+        if last.term > self.term() {
+            self.become_follower(last.term);
+        }
+        let below_floor = (piece.entries.iter().zip(previous.index.0 + 1..))
+            .take_while(|(entry, index)| (entry.term, *index) < (floor.term.0, floor.index.0));
+        piece.entries.truncate(below_floor.count() + 1);
+        let copied = LogIndex(previous.index.0 + piece.entries.len() as u64);
+        if copied > fetch.copied.max(previous.index) {
+            self.count(Event::LogCopied);
+            (fetch.copied, fetch.next_request) = (copied, self.now);
+        }
+        (self.raft).append_copied(previous, piece.entries, LogIndex(piece.commit));
+        self.settle();
+    }
+}

@@ -1,0 +1,227 @@
+//! A rebooted voter copies the log that sets its floor, when the node that holds it cannot be elected.
+
+use tidewater_consensus::{Event, Lane, Limits, Message};
+use tidewater_wire::{LogIndex, NodeId};
+
+use crate::cluster::*;
+use crate::pipes::{Pipe, Pipes};
+use crate::recovery::write_on_a_bare_majority;
+
+/// Five voters whose messages hold one entry each, and whose committed entries leave memory at once.
+fn cluster_with_small_messages() -> Cluster {
+    let mut cluster = Cluster::with_limits(
+        5,
+        Limits {
+            message: 100,
+            cache: 100,
+            ..Limits::default()
+        },
+    );
+    cluster.run(50 * MS);
+    cluster
+}
+
+fn write_numbers(cluster: &mut Cluster, via: u64) -> Vec<String> {
+    let numbers = Vec::from_iter((0..10).map(|number| number.to_string()));
+    for number in &numbers {
+        cluster.write(via, number);
+    }
+    cluster.run(50 * MS);
+    numbers
+}
+
+/// Node 1 dies with an entry that only node 2 has got. Node 2 then reaches only node 3, which reboots.
+fn strand_an_entry_on_node_2(cluster: &mut Cluster, text: &str) {
+    cluster.run(50 * MS);
+    cluster.stop(3);
+    cluster.separate(&[1, 2], &[4, 5]);
+    cluster.propose(1, text);
+    cluster.run(50 * MS);
+    cluster.stop(1);
+    cluster.reboot(3);
+}
+
+/// Runs until a piece of a log is on its way to node 3, and returns its place among the messages.
+fn await_piece(cluster: &mut Cluster) -> usize {
+    let find = |cluster: &Cluster| {
+        cluster.in_flight.iter().position(|(from, to, bytes)| {
+            (*from, *to) == (2, 3) && Message::decode(bytes.clone()).unwrap().lane() == Lane::Bulk
+        })
+    };
+    cluster.within(5 * SECOND, |cluster| find(cluster).is_some());
+    find(cluster).unwrap()
+}
+
+#[test]
+fn a_connected_majority_commits_beside_an_unelectable_follower() {
+    for repeat_messages in [false, true] {
+        let mut cluster = Cluster {
+            repeat_messages,
+            ..Cluster::new(5)
+        };
+        strand_an_entry_on_node_2(&mut cluster, "unknown");
+        cluster.within(4 * SECOND, |cluster| cluster.leader() == Some(3));
+        cluster.write(4, "a");
+        cluster.cut.clear();
+        cluster.reboot(1);
+        cluster.within(3 * SECOND, |cluster| {
+            (1..=5).all(|id| cluster.payloads(id) == ["unknown", "a"])
+        });
+    }
+}
+
+#[test]
+fn a_long_log_is_copied_in_pieces_or_from_a_snapshot() {
+    for is_trimmed in [false, true] {
+        let mut cluster = cluster_with_small_messages();
+        cluster.stop(3);
+        let mut expected = write_numbers(&mut cluster, 1);
+        if is_trimmed {
+            cluster.trim(2);
+        }
+        strand_an_entry_on_node_2(&mut cluster, "unknown");
+        cluster.write(4, "a");
+        expected.extend(["unknown".into(), "a".into()]);
+        assert_eq!(cluster.payloads(3), expected);
+        assert_eq!(cluster.saw(3, Event::SnapshotInstalled), is_trimmed);
+    }
+}
+
+#[test]
+fn the_snapshot_comes_from_another_voter_if_the_holder_gives_none() {
+    let mut cluster = Cluster::new(5);
+    cluster.stop(3);
+    write_numbers(&mut cluster, 1);
+    cluster.trim(2);
+    cluster.withholds_snapshots.insert(2);
+    strand_an_entry_on_node_2(&mut cluster, "unknown");
+    cluster.within(20 * SECOND, |cluster| cluster.payloads(4).len() == 11);
+}
+
+#[test]
+fn another_holder_is_asked_if_the_first_sends_nothing() {
+    let (mut cluster, large) = (Cluster::new(5), "x".repeat(4000));
+    strand_an_entry_on_node_2(&mut cluster, &large);
+    cluster.separate(&[1], &[2]);
+    cluster.reboot(1);
+    let mut pipes = Pipes::new(|from, _| match from {
+        1 => Pipe::Narrow(1400),
+        _ => Pipe::Perfect,
+    });
+    pipes.run(&mut cluster, 5 * SECOND);
+    assert!(cluster.payloads(4) == [large]);
+}
+
+/// Node 3 led the first of two terms, and kept a tail that never committed. It loses power after each
+/// number of pieces in turn.
+#[test]
+fn a_conflicting_tail_is_replaced_wherever_the_copy_is_interrupted() {
+    for pieces in 0..6 {
+        let mut cluster = cluster_with_small_messages();
+        cluster
+            .core(1)
+            .transfer_leadership(Some(NodeId(3)))
+            .unwrap();
+        cluster.run(500 * MS);
+        cluster.separate(&[3], &[1, 2, 4, 5]);
+        cluster.propose(3, "never committed");
+        cluster.run(50 * MS);
+        cluster.stop(3);
+        cluster.cut.clear();
+        let mut expected = write_numbers(&mut cluster, 1);
+        let leader = cluster.leader().unwrap();
+        cluster
+            .core(leader)
+            .transfer_leadership(Some(NodeId(1)))
+            .unwrap();
+        cluster.run(100 * MS);
+        strand_an_entry_on_node_2(&mut cluster, "unknown");
+        cluster.within(10 * SECOND, |cluster| {
+            cluster.nodes[&3].core.events().get(&Event::LogCopied) > Some(&pieces)
+        });
+        cluster.run(5 * MS);
+        let was_replaced = cluster.saw(3, Event::EntriesReplaced);
+        cluster.reboot(3);
+        expected.push("unknown".into());
+        cluster.within(10 * SECOND, |cluster| {
+            (3..=5).all(|id| cluster.payloads(id) == expected)
+        });
+        assert!(was_replaced || cluster.saw(3, Event::EntriesReplaced));
+    }
+}
+
+#[test]
+fn a_late_piece_does_not_replace_what_a_later_leader_has_committed() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(50 * MS);
+    cluster.node(1).disk_stalled = true;
+    strand_an_entry_on_node_2(&mut cluster, "never committed");
+    let at = await_piece(&mut cluster);
+    let late_piece = cluster.in_flight.remove(at);
+    // Node 2 falls silent. The others go on, with node 1, which never synced the stranded entry.
+    cluster.stop(2);
+    cluster.cut.clear();
+
+    cluster.reboot(1);
+    cluster.write(3, "a");
+    cluster.run(50 * MS);
+    // Node 3 reboots, not knowing that "a" has committed. It has a floor again, and gets no entries.
+    cluster.stop(3);
+    cluster.disks.get_mut(&3).unwrap().state.commit = LogIndex(1);
+    cluster.write(4, "b");
+    cluster.loses_entries.extend([1, 4, 5]);
+    cluster.separate(&[1], &[4, 5]);
+    cluster.separate(&[4], &[5]);
+    cluster.run(2 * SECOND);
+    let before = cluster.disks[&3].entries.clone();
+    cluster.reboot(3);
+    cluster.run(4 * SECOND);
+    cluster.in_flight.push(late_piece);
+    cluster.run(50 * MS);
+    assert_eq!(cluster.disks[&3].entries, before);
+    cluster.loses_entries.clear();
+    cluster.within(3 * SECOND, |cluster| cluster.payloads(3) == ["a", "b"]);
+    assert!(cluster.saw(3, Event::LogCopied));
+}
+
+#[test]
+fn no_log_is_copied_after_an_ordinary_power_cut() {
+    let mut cluster = Cluster::new(5);
+    strand_an_entry_on_node_2(&mut cluster, "unknown");
+    cluster.cut.clear();
+    (2..=5).for_each(|id| cluster.reboot(id));
+    cluster.within(SECOND, Cluster::all_serve);
+    assert!((2..=5).all(|id| !cluster.saw(id, Event::LogCopied)));
+}
+
+#[test]
+fn a_rolled_back_voter_gets_back_the_write_that_it_had_acknowledged() {
+    let mut cluster = Cluster::new(5);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster.stop(1);
+    cluster.restart_with(3, old);
+    cluster.cut.clear();
+    cluster.separate(&[2], &[4, 5]);
+    cluster.write(4, "b");
+    assert_eq!(cluster.payloads(4), ["a", "b"]);
+}
+
+#[test]
+fn a_log_is_copied_from_a_node_that_cannot_stand() {
+    for is_a_copy in [false, true] {
+        let mut cluster = Cluster::new(5);
+        strand_an_entry_on_node_2(&mut cluster, "unknown");
+        cluster.trim(2);
+        let disk = Disk {
+            copied: is_a_copy,
+            lacks_checkpoint: !is_a_copy,
+            ..cluster.disks[&2].clone()
+        };
+        cluster.restart_with(2, disk);
+        cluster.snapshots_stalled = true;
+        cluster.cut.clear();
+        cluster.write(4, "a");
+        assert_eq!(cluster.payloads(4), ["unknown", "a"]);
+        assert!(cluster.saw(3, Event::LogCopied));
+    }
+}
