@@ -19,8 +19,9 @@ impl World {
         let Some(wait) = self.process(index).driver.core.survey_wait() else {
             return;
         };
-        // An even number of voters needs no spare one, unless the members have just changed.
-        let needs_a_spare = wait.voters % 2 == 1 || self.oracle.membership.version > 0;
+        // An even number of voters needs no spare one, unless a log may hold a change of members.
+        let may_change = self.oracle.membership.version > 0 || self.operator.is_changing();
+        let needs_a_spare = wait.voters % 2 == 1 || may_change;
         let is_bare = needs_a_spare && wait.answering == wait.voters / 2 + 1;
         let machine = &self.machines[index];
         if is_bare && !machine.can_prove_log && !machine.may_have_forgotten {
