@@ -1,16 +1,19 @@
 //! A node's face to its clients: etcd's API over gRPC and JSON, and `tidewater serve`.
 //!
+//! Imports point down this table, and never up.
+//!
 //! | Module | Job |
 //! |---|---|
-//! | [`config`], [`tls`], `run` | From flags to a running process, and its shutdown |
-//! | `serving` | Listeners, handshakes, and the threads that drive the handlers |
-//! | `front` | Shards and connections: admission, scheduling, and rounds with the node |
+//! | `run` | From a configuration to a running process, and its shutdown |
+//! | `serving` | Accepts connections, and runs the threads that drive the handlers |
+//! | `web`, `metrics` | The JSON gateway, health checks and the page of metrics |
+//! | `api` | The handlers of etcd's calls and of the operator's |
 //! | `watches` | Delivery of changes to the watches of a shard |
-//! | `server`, `resources` | What all shards share |
-//! | `call`, `api` | One call as a handler sees it, and the handlers |
-//! | `auth`, `audit` | Who is calling, and the record of what they did |
-//! | `tenants` | The limits that each node keeps by itself: rates and watches |
-//! | `web`, `metrics`, `summary` | The JSON gateway, health checks and metrics |
+//! | `call` | One call, as a handler sees it |
+//! | `front` | Shards and connections: admission, scheduling, and rounds with the node |
+//! | `server`, `resources`, `summary` | What all shards share |
+//! | `audit`, `auth`, `tenants` | The audit stream, who is calling, and limits on their rates and watches |
+//! | `listener`, `tls`, [`config`] | Client ports, certificates and flags |
 
 mod api;
 mod audit;
@@ -21,8 +24,10 @@ mod counted;
 mod front;
 mod gauge;
 mod generation;
+mod listener;
 mod logging;
 mod metrics;
+mod numbers;
 mod pool;
 mod resources;
 mod run;

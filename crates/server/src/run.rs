@@ -20,11 +20,11 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
-    auth,
     config::{Config, ConfigError, ServeArgs, Url},
+    listener::Listener,
     logging, metrics,
     server::Server,
-    serving::{Front, Listener},
+    serving::Front,
     tls, web,
 };
 
@@ -90,7 +90,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
             tls,
         ));
     }
-    tokio::spawn(auth::extend_used_tokens(Arc::clone(&server)));
+    tokio::spawn(Arc::clone(&server).extend_used_tokens());
     tokio::spawn(metrics::measure_expiry_lag(Arc::clone(&server)));
 
     let outcome = tokio::select! {

@@ -12,17 +12,15 @@ use crate::{
     audit::Audit,
     auth::{Passwords, TokenUses},
     config::{self, Config},
-    front::{
-        clients::{Questions, rebalancing::Sessions, vanished_replicas::SeenReplicas},
-        rounds::write_queue::SharedCredit,
-    },
     generation::OwnGeneration,
-    metrics::Metrics,
-    resources::{connection_limit::ConnectionLimit, load::Load, read_workers::Workers},
+    resources::{
+        connection_limit::ConnectionLimit, load::Load, long_revisions::LongRevisions,
+        metrics_registry::Metrics, read_workers::Workers, rebalancing::Sessions,
+        vanished_replicas::SeenReplicas, write_credit::SharedCredit,
+    },
     summary::{LastSummary, Summary},
     tenants::Tenants,
     tls::{self, Verifier},
-    watches::history_reads::LongRevisions,
 };
 
 /// Each shard matches every change against its own watches, so more shards than this cost more
@@ -45,13 +43,12 @@ pub(crate) struct Server {
     pub memory: Arc<Budget>,
     pub stock: Arc<Stock>,
     pub lists: ListCache,
-    pub long_revisions: LongRevisions,
+    pub long_revisions: Arc<LongRevisions>,
     pub connection_limit: ConnectionLimit,
     pub load: Load,
-    pub questions: Questions,
     pub sessions: Sessions,
     pub seen_replicas: SeenReplicas,
-    pub workers: Workers,
+    pub workers: Arc<Workers>,
     pub credit: Arc<SharedCredit>,
     pub tenants: Tenants,
     last_summary: LastSummary,
@@ -66,6 +63,8 @@ impl Server {
         let mut metrics = Metrics::new(&node);
         let available = config::memory::available();
         let memory = Arc::new(Budget::new(Tuning::DEFAULT));
+        let workers = Arc::new(Workers::start(shards)?);
+        let long_revisions = LongRevisions::new(&memory, node.history(), &workers);
         Ok(Self {
             audit: Audit::start(&config.audit, &config.node.name, &mut metrics.registry)?,
             metrics,
@@ -77,19 +76,33 @@ impl Server {
             token_uses: TokenUses::default(),
             lists: ListCache::new(LIST_CACHE_BYTES),
             stock: Arc::new(Stock::within(config::memory::for_watches(available))),
-            long_revisions: LongRevisions::new(&memory),
+            long_revisions,
             memory,
             connection_limit: ConnectionLimit::new(config::memory::connections(available)),
             load: Load::new(shards),
-            questions: Questions::default(),
             sessions: Sessions::default(),
             seen_replicas: SeenReplicas::default(),
-            workers: Workers::start(shards)?,
+            workers,
             credit: Arc::new(SharedCredit::new()),
             tenants: Tenants::default(),
             last_summary: LastSummary::default(),
             stopping: watch::Sender::new(false),
         })
+    }
+
+    pub async fn extend_used_tokens(self: Arc<Self>) {
+        self.token_uses
+            .keep_extending(&self.node, &self.config.auth)
+            .await;
+    }
+
+    pub async fn rebalance_sessions(self: Arc<Self>) {
+        self.sessions.keep_balanced(&self.node, &self.load).await;
+    }
+
+    pub async fn track_replicas(self: Arc<Self>) {
+        let folder = self.config.node.data_dir.clone();
+        self.seen_replicas.keep_looking(&self.node, folder).await;
     }
 
     pub async fn summary(&self) -> Summary {

@@ -75,12 +75,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{
-        ServeArgs,
-        config::Config,
-        server::Server,
-        serving::{Front, Listener},
-    };
+    use crate::{ServeArgs, config::Config, listener::Listener, server::Server, serving::Front};
 
     async fn ask(address: SocketAddr, request: &str) -> String {
         let mut stream = TcpStream::connect(address).await.unwrap();

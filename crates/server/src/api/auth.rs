@@ -89,7 +89,7 @@ async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<A
         return Err(errors::AUTH_FAILED);
     }
     let life = server.config.auth.token_life();
-    let expires = Expiry::after(life, cluster_time(server));
+    let expires = Expiry::after(life, cluster_time(&server.node));
     // The revision is the one at which the hash was read, so a password that changed during the
     // check earns a token that is already dead.
     let claims = Claims {

@@ -19,7 +19,8 @@ use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
     counted::Counted,
-    front::{clients::rebalancing::MOVED, rounds::Fresh},
+    front::rounds::Fresh,
+    resources::rebalancing::MOVED,
 };
 
 /// What a renewal in progress takes.

@@ -11,9 +11,9 @@ use tidewater_wire::{
 use tokio::sync::Semaphore;
 
 use crate::{
-    API_VERSION, audit,
+    API_VERSION,
     auth::{NO_READS_WHILE_CUT_OFF, backup_role::may_back_up, stale_read_age},
-    call::{Answer, Call, Outbound},
+    call::{Answer, Call, Outbound, audit_trail},
     resources::read_workers::Length,
 };
 
@@ -189,7 +189,7 @@ async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, S
 /// Streams a backup that holds every write acknowledged before the call.
 pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Status> {
     check_right_to_back_up(call, false).await?;
-    audit::note_backup_start(call);
+    audit_trail::note_backup_start(call);
     let place = LINE.try_acquire();
     let _turn = BACKUPS.acquire().await;
     drop(place);

@@ -30,9 +30,8 @@ use tidewater_wire::{Code, Method, MethodKind, Status, errors};
 use tokio::time::sleep_until;
 
 use crate::{
-    audit,
     auth::stale_read_age,
-    call::{Answer, Call, Inbound, Outbound, Received},
+    call::{Answer, Call, Inbound, Outbound, Received, audit_trail},
     front::{
         connection::refusal,
         shard::{BRIEF_CATCH_UP, Service},
@@ -93,7 +92,7 @@ async fn serve<O: Borrow<Outbound>>(
         Some(()) = OptionFuture::from(call.deadline.map(sleep_until)) => Err(OVERDUE),
     };
     call.end_claim();
-    audit::end_call(&call, outcome.as_ref().err());
+    audit_trail::end_call(&call, outcome.as_ref().err());
     let status = match outcome {
         Ok(()) => Status::OK,
         Err(status) if status.is(&errors::REFUSED) => Status {
@@ -188,7 +187,7 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
     let admitted = intake.admit(ungranted).ok_or(errors::REFUSED)?;
     call.trail.note_request(&message);
     let answer = answer(call, message, outbound).await?;
-    audit::end_call(call, None);
+    audit_trail::end_call(call, None);
     drop((admitted, grant));
     let sending = async {
         // What a write did is told even without room, unless the client also chose what to read.

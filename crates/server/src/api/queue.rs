@@ -23,8 +23,7 @@ use tokio::{sync::oneshot, task::spawn_local};
 
 use super::{CANCELLED, OVERDUE};
 use crate::{
-    audit::AuditedWrite,
-    call::{Answer, Call, Outbound},
+    call::{Answer, Call, Outbound, audit_trail::AuditedWrite},
     front::{connection::Connection, shard::Service},
     watches::subscription::Subscription,
 };

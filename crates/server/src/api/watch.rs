@@ -12,7 +12,7 @@ use tokio::time::{Sleep, sleep};
 use super::NOT_CURRENT;
 use crate::{
     call::{Call, InHand, Inbound, Outbound},
-    front::clients::rebalancing::MOVED,
+    resources::rebalancing::MOVED,
     watches::subscription::Subscription,
 };
 

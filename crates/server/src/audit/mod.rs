@@ -7,23 +7,15 @@
 //! Known gap: a reply does not wait for its record, so a crash loses those of the last moment.
 
 mod allowance;
-mod calls;
 mod files;
 mod line;
-mod requests;
 mod stream;
-mod writes;
 
 use std::{net::SocketAddr, sync::Arc};
 
-use tidewater_state::Caller;
 use tidewater_wire::{Code, Status, errors};
 
-pub(crate) use self::{
-    calls::{Trail, end_call, note_backup_start, note_denied_watch},
-    stream::Audit,
-    writes::AuditedWrite,
-};
+pub(crate) use self::{line::Line, stream::Audit};
 use crate::auth::CERTIFICATE_ON_GATEWAY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,7 +82,7 @@ pub(crate) enum Outcome {
 
 impl Outcome {
     /// `has_begun` says that the call was allowed, and may have reached the cluster.
-    fn of(status: &Status, has_begun: bool) -> Self {
+    pub fn of(status: &Status, has_begun: bool) -> Self {
         // A message that was made for the occasion may quote the request.
         let reason = match status.message {
             std::borrow::Cow::Borrowed(constant) => constant,
@@ -125,15 +117,8 @@ impl Outcome {
         }
     }
 
-    fn is_denial(self) -> bool {
+    pub fn is_denial(self) -> bool {
         matches!(self, Self::Denied(_))
-    }
-}
-
-fn name_of(caller: &Caller) -> Option<Arc<str>> {
-    match caller {
-        Caller::Token { user, .. } | Caller::Certificate { user } => Some(Arc::clone(user)),
-        Caller::Anonymous | Caller::Server => None,
     }
 }
 

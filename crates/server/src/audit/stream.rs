@@ -31,7 +31,7 @@ const TALLY_EVERY: Duration = Duration::from_secs(5);
 const LAST_RECORDS: Duration = Duration::from_secs(2);
 
 pub(crate) struct Audit {
-    pub(super) config: AuditConfig,
+    pub config: AuditConfig,
     node: String,
     shared: Mutex<Shared>,
     changed: Condvar,
@@ -109,12 +109,7 @@ impl Audit {
     }
 
     /// False if the record was dropped.
-    pub(super) fn record(
-        &self,
-        event: &Event,
-        outcome: Outcome,
-        details: impl FnOnce(&mut Line),
-    ) -> bool {
+    pub fn record(&self, event: &Event, outcome: Outcome, details: impl FnOnce(&mut Line)) -> bool {
         if self.config.output == AuditOutput::Off {
             return true;
         }
@@ -140,7 +135,7 @@ impl Audit {
         is_kept
     }
 
-    pub(super) fn note_dropped(&self, event: &Event, records: u64) {
+    pub fn note_dropped(&self, event: &Event, records: u64) {
         self.dropped[event.kind as usize].inc_by(records);
         self.change_queue(event.kind, |queue| {
             queue.allowance.note_dropped(client_of(event), records);

@@ -23,9 +23,9 @@ use tidewater_wire::{Code, KeyRange, Status, errors};
 
 pub(crate) use passwords::Passwords;
 pub(crate) use token::{Claims, ClusterTime, Expiry};
-pub(crate) use uses::{TokenUses, extend_used_tokens};
+pub(crate) use uses::TokenUses;
 
-use crate::{config::AuthConfig, server::Server, tls};
+use crate::{config::AuthConfig, tls};
 
 const EXPOSED: Status = Status::constant(
     Code::PermissionDenied,
@@ -91,8 +91,7 @@ pub(crate) fn stale_read_age(node: &Node) -> Option<Duration> {
 }
 
 /// Takes the state's lock.
-pub(crate) fn cluster_time(server: &Server) -> ClusterTime {
-    let node = &server.node;
+pub(crate) fn cluster_time(node: &Node) -> ClusterTime {
     ClusterTime {
         cluster: node.cluster_id(),
         lease_clock: node.state().lease_clock(),

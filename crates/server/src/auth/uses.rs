@@ -6,11 +6,12 @@
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use tidewater_node::Node;
 use tidewater_state::{AuthOp, Caller, Op, Proposal};
 use tokio::{sync::Notify, time::sleep};
 
 use super::Claims;
-use crate::server::Server;
+use crate::config::AuthConfig;
 
 pub(super) const REPORTS_PER_TTL: u32 = 6;
 /// The longest pause between two writes.
@@ -33,25 +34,20 @@ impl TokenUses {
         }
         self.any.notify_one();
     }
-}
 
-/// Never returns.
-pub(crate) async fn extend_used_tokens(server: Arc<Server>) {
-    let (node, uses, ttl) = (
-        &server.node,
-        &server.token_uses,
-        server.config.auth.token_ttl,
-    );
-    loop {
-        uses.any.notified().await;
-        let tokens = mem::take(&mut *uses.reported.lock());
-        if !tokens.is_empty() {
-            let now = node.read(|state| state.lease_clock()).await;
-            let life = server.config.auth.token_life();
-            let op = Op::auth(AuthOp::extend_tokens(tokens, now, life));
-            // If it fails, the tokens are reported five more times before they end.
-            _ = node.write(Proposal::of(Caller::Server, [op])).await;
+    /// Writes the reports to the log as they come. Never returns.
+    pub async fn keep_extending(&self, node: &Node, config: &AuthConfig) {
+        loop {
+            self.any.notified().await;
+            let tokens = mem::take(&mut *self.reported.lock());
+            if !tokens.is_empty() {
+                let now = node.read(|state| state.lease_clock()).await;
+                let life = config.token_life();
+                let op = Op::auth(AuthOp::extend_tokens(tokens, now, life));
+                // If it fails, the tokens are reported five more times before they end.
+                _ = node.write(Proposal::of(Caller::Server, [op])).await;
+            }
+            sleep(MAX_PAUSE.min(config.token_ttl / REPORTS_PER_TTL)).await;
         }
-        sleep(MAX_PAUSE.min(ttl / REPORTS_PER_TTL)).await;
     }
 }

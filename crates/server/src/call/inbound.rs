@@ -13,10 +13,10 @@ use tidewater_flow::memory::Held;
 use tidewater_http2::RequestStream;
 use tidewater_wire::{Code, Status, frame::Deframer};
 
-use super::Chunk;
 use crate::front::connection::{
     Connection,
     request_body::{RequestBody, Transport},
+    send_backlog::Chunk,
 };
 
 const CUT_SHORT: Status = Status::constant(Code::InvalidArgument, "the request was cut short");

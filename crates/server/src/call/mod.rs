@@ -1,6 +1,6 @@
 //! One call, as a handler sees it, whether it came by gRPC or through the JSON gateway.
 
-mod backlog;
+pub(crate) mod audit_trail;
 mod inbound;
 mod metadata;
 mod outbound;
@@ -24,15 +24,14 @@ use tidewater_watch::Resumption;
 use tidewater_wire::{Method, Revision, Status, errors, pb};
 use tokio::time::Instant;
 
-pub(crate) use backlog::{Backlog, Backlogs, Chunk};
 pub(crate) use inbound::{Inbound, Received};
 pub(crate) use metadata::MetadataNames;
 pub(crate) use outbound::{Answer, Outbound, finish};
 pub(crate) use running::Running;
 pub(crate) use unencoded::{InHand, Piped, Unencoded};
 
+use self::audit_trail::{AuditedWrite, Trail};
 use crate::{
-    audit::{AuditedWrite, Trail},
     auth::{Shown, backup_role, cluster_time},
     front::{connection::Connection, rounds::Fresh, shard::Shard},
     resources::read_workers::Length,
@@ -160,7 +159,7 @@ impl Call {
         let found = self
             .connection
             .credentials
-            .identify(shown, auth, || cluster_time(self.server()))?;
+            .identify(shown, auth, || cluster_time(self.node()))?;
         if let Some(claims) = self.connection.credentials.take_token_to_report() {
             self.server().token_uses.report(claims);
         }
@@ -181,7 +180,7 @@ impl Call {
     fn knows_token(&self) -> bool {
         let (credentials, node) = (&self.connection.credentials, self.node());
         (self.token.as_ref()).is_none_or(|token| {
-            credentials.recognises(token, &node.auth(), || cluster_time(self.server()))
+            credentials.recognises(token, &node.auth(), || cluster_time(self.node()))
         })
     }
 

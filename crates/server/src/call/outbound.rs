@@ -21,12 +21,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    Call, Piped, Unencoded,
-    backlog::{Backlog, Chunk, SHUT_BYTES},
-    unshared::REVIEW_INTERVAL,
+use super::{Call, Piped, Unencoded, unshared::REVIEW_INTERVAL};
+use crate::front::{
+    connection::send_backlog::{Backlog, Chunk, SHUT_BYTES},
+    shard::Shard,
 };
-use crate::front::shard::Shard;
 
 /// A long message is encoded this much at a time, as the client takes it.
 const CHUNK_BYTES: usize = 128 << 10;

@@ -8,7 +8,7 @@ use tidewater_flow::memory::{Account, Held, Owed, Shared, Use};
 use tidewater_state::Change;
 use tidewater_watch::Output;
 
-use super::backlog::{Backlog, Chunk};
+use crate::front::connection::send_backlog::{Backlog, Chunk};
 
 /// Counts such events against their client.
 #[expect(dead_code, reason = "they count until they are dropped")]

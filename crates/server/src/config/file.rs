@@ -4,8 +4,8 @@ use std::{fs, path::Path};
 
 use yaml_rust2::{Yaml, YamlLoader};
 
-use super::{ConfigError, flags::Flag, settings::Setting};
-use crate::web::spelling::in_digits;
+use super::{ConfigError, flags::Flag, setting::Setting};
+use crate::numbers::in_digits;
 
 /// A name this few edits from a vital setting's is taken for a slip.
 const SLIP_EDITS: usize = 2;

@@ -10,6 +10,7 @@ mod flags;
 pub(crate) mod memory;
 mod node;
 mod security;
+mod setting;
 mod settings;
 #[cfg(test)]
 mod tests;

@@ -11,21 +11,14 @@ use std::{
 use super::{
     ConfigError, ServeArgs, file,
     flags::{Effect, Flag},
+    setting::Setting,
 };
-use crate::web::spelling::in_digits;
+use crate::numbers::in_digits;
 
 /// On the command line, an empty value for one of these is a shell's unset variable. In a file or the
 /// environment it is how etcd's samples say "the default".
 const PLACES: [&str; 4] = ["config-file", "data-dir", "initial-cluster", CLUSTER_STATE];
 const CLUSTER_STATE: &str = "initial-cluster-state";
-
-/// A value as the operator wrote it.
-pub struct Setting {
-    pub flag: Flag,
-    pub text: String,
-    /// How to name it in a message: the flag, the variable, or the key and its file.
-    pub origin: String,
-}
 
 /// The settings in force, and notices about those that are not.
 #[derive(Default)]

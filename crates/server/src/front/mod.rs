@@ -12,7 +12,7 @@
 //! | `scheduling` | Whose turn it is to be admitted, read, sent events or given memory |
 //! | `shard` | What the connections on one thread share |
 //! | `connection` | One client's socket, limits and liveness |
-//! | `clients` | All clients together: the operator's census, and rebalancing |
+//! | `clients` | A shard's clients together, for the operator's calls |
 
 pub(crate) mod clients;
 pub(crate) mod connection;

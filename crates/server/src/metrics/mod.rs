@@ -2,8 +2,6 @@
 //!
 //! Each figure is kept by the thread that it describes, and read only when Prometheus asks.
 
-mod calls;
-mod kept;
 mod limits;
 mod process;
 
@@ -21,9 +19,13 @@ use prometheus_client::{
 use tidewater_flow::Gauges;
 use tidewater_node::Role;
 
-pub(crate) use self::{calls::Calls, kept::Metrics};
-
-use crate::{gauge::Gauge, logging, resources::load::ShardLoad, server::Server, summary::Summary};
+use crate::{
+    gauge::Gauge,
+    logging,
+    resources::{call_metrics::Calls, load::ShardLoad},
+    server::Server,
+    summary::Summary,
+};
 
 /// Expiry lag is measured over this many samples, a second apart.
 const LAG_SAMPLES: usize = 10;

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_flow::Gauges;
 
-use crate::{gauge::Gauge, metrics::Calls};
+use super::call_metrics::Calls;
+use crate::gauge::Gauge;
 
 /// How often each shard shows that it is keeping up.
 pub(crate) const BEAT: Duration = Duration::from_millis(50);

@@ -20,12 +20,13 @@ use tokio::{
 
 use crate::{
     api,
-    call::{self, Call, Chunk, Inbound, MetadataNames, Outbound, Running},
+    call::{self, Call, Inbound, MetadataNames, Outbound, Running},
     front::connection::{
         Connection, HANDSHAKE_TIMEOUT, Order,
         http2_session::{Http2, Link},
         read_backpressure::CONNECTION_WINDOW,
         request_body::SHORT_REQUEST,
+        send_backlog::Chunk,
         socket::Socket,
     },
     web,

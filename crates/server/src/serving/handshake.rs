@@ -9,7 +9,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use super::{greeting, grpc, handshake_floods::Floods, listener::AcceptedSocket};
+use super::{acceptor::AcceptedSocket, greeting, grpc, handshake_floods::Floods};
 use crate::{
     audit::Outcome,
     auth::Credentials,

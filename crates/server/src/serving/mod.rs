@@ -3,25 +3,19 @@
 //! One acceptor deals connections out to shards, one thread per core. `front` has the state that
 //! those threads keep.
 
+mod acceptor;
 mod cpu_pinning;
 mod greeting;
 mod grpc;
 mod handshake;
 mod handshake_floods;
-mod listener;
 mod shard_thread;
 
 use std::{io, sync::Arc, time::Duration};
 
 use tokio::task::JoinSet;
 
-pub(crate) use listener::Listener;
-
-use crate::{
-    front::clients::{rebalancing, vanished_replicas},
-    resources::load,
-    server::Server,
-};
+use crate::{front::clients::Questions, listener::Listener, resources::load, server::Server};
 
 /// How long a stopping node waits for its clients to finish their calls and hang up.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,16 +31,21 @@ pub(crate) struct Front {
 impl Front {
     /// Starts the shards, and accepts connections on the caller's runtime.
     pub fn start(server: &Arc<Server>, listeners: Vec<Listener>) -> io::Result<Self> {
+        let questions = Questions::new(server.load.shards.len());
         let accept_queues = (0..server.load.shards.len())
-            .map(|index| shard_thread::spawn(Arc::clone(server), index))
+            .map(|index| shard_thread::spawn(Arc::clone(server), index, questions.inbox()))
             .collect::<io::Result<Arc<[_]>>>()?;
         let mut tasks = JoinSet::new();
         for listener in listeners {
-            tasks.spawn(listener.accept(Arc::clone(server), Arc::clone(&accept_queues)));
+            tasks.spawn(acceptor::run(
+                listener,
+                Arc::clone(server),
+                Arc::clone(&accept_queues),
+            ));
         }
         tasks.spawn(report_load(Arc::clone(server)));
-        tasks.spawn(rebalancing::run(Arc::clone(server)));
-        tasks.spawn(vanished_replicas::keep_looking(Arc::clone(server)));
+        tasks.spawn(Arc::clone(server).rebalance_sessions());
+        tasks.spawn(Arc::clone(server).track_replicas());
         Ok(Self {
             server: Arc::clone(server),
             tasks,

@@ -14,9 +14,13 @@ use tokio::{
     task::{spawn_local, yield_now},
 };
 
-use super::{cpu_pinning::Pinning, handshake, listener::AcceptedSocket};
+use super::{acceptor::AcceptedSocket, cpu_pinning::Pinning, handshake};
 use crate::{
-    front::{clients::Clients, connection::CHECK_EVERY, shard::Shard},
+    front::{
+        clients::{Clients, Inbox},
+        connection::CHECK_EVERY,
+        shard::Shard,
+    },
     resources::load::BEAT,
     server::Server,
     watches::{fan_out, progress_notify, watch_lag::Stragglers},
@@ -31,10 +35,13 @@ const CHECK_SLICE: usize = 64;
 const LAGGING_AFTER: Duration = Duration::from_secs(1);
 
 /// Starts the shard's thread, and returns the way in for its connections.
-pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sender<AcceptedSocket>> {
+pub(super) fn spawn(
+    server: Arc<Server>,
+    index: usize,
+    questions: Inbox,
+) -> io::Result<mpsc::Sender<AcceptedSocket>> {
     let (accepted, queue) = mpsc::channel(ACCEPT_QUEUE);
     let thread = std::thread::Builder::new().name(format!("shard-{index}"));
-    let questions = server.questions.inbox();
     thread.spawn(move || {
         Priority::Clients.apply();
         let runtime = Builder::new_current_thread()

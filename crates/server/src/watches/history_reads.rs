@@ -5,34 +5,30 @@
 //! Claims are granted in the order of a [`Line`].
 
 use std::{
-    collections::HashMap,
     rc::Rc,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tidewater_flow::memory::{Budget, Claim, Claimant, Line, Pace, Standing, Use};
+use tidewater_flow::memory::{Budget, Claim, Pace, Standing, Use};
 use tidewater_storage::{History, HistoryError, Long, Page};
 use tidewater_watch::{Fetch, LongRevision, Output, Selection};
-use tidewater_wire::{Code, Revision, Status};
-use tokio::{
-    sync::{SetOnce, oneshot},
-    task::spawn_local,
-    time::sleep,
-};
+use tidewater_wire::{Code, Status};
+use tokio::{task::spawn_local, time::sleep};
 
 use crate::{
     front::{connection::Connection, shard::Shard},
-    resources::read_workers::Length,
-    server::Server,
+    resources::{
+        long_revisions::{Failure, SharedRevision},
+        read_workers::Length,
+    },
 };
 
 /// How long a cursor waits for history that this node is still getting from its peers, before its
 /// client is sent to another node.
 const GAP_PATIENCE: Duration = Duration::from_secs(2);
 const GAP_RETRY: Duration = Duration::from_millis(100);
-const ROOM_RETRY: Duration = Duration::from_millis(20);
 /// A page while room is short, and a revision that is then too long for one.
 const SHORT_PAGE_BYTES: usize = 8 << 10;
 const LONG_WHILE_SHORT: Long = Long {
@@ -87,84 +83,6 @@ impl<T> Drop for Kept<T> {
     }
 }
 
-#[derive(Clone)]
-pub(super) enum Failure {
-    /// With the oldest start that is left.
-    Compacted(Revision),
-    Other(Status),
-}
-
-/// The long revisions that some watch is waiting for, or being sent.
-pub(crate) struct LongRevisions {
-    known: Mutex<HashMap<Key, Weak<SharedRevision>>>,
-    line: Mutex<Line<Waiter>>,
-}
-
-impl LongRevisions {
-    pub fn new(budget: &Arc<Budget>) -> Self {
-        Self {
-            known: Mutex::default(),
-            line: Mutex::new(Line::new(budget)),
-        }
-    }
-}
-
-/// A revision that is cheap to read again is shared only by readers of one pace. Otherwise slow ones
-/// would follow a prompt one into the room that is kept from them.
-type Key = (Selection, Option<Pace>);
-
-struct Waiter {
-    wanted: Weak<SharedRevision>,
-    claim: oneshot::Sender<Option<Claim>>,
-}
-
-impl Claimant for Waiter {
-    fn pace(&self) -> Option<Pace> {
-        Some(*self.wanted.upgrade()?.pace.lock())
-    }
-
-    fn answer(self, claim: Option<Claim>) {
-        drop(self.claim.send(claim));
-    }
-}
-
-pub(super) struct SharedRevision {
-    server: Arc<Server>,
-    key: Key,
-    /// The best of those who want it.
-    pace: Mutex<Pace>,
-    read: SetOnce<Result<(LongRevision, Claim), Failure>>,
-}
-
-impl SharedRevision {
-    pub fn events(&self) -> &LongRevision {
-        match self.read.get() {
-            Some(Ok((events, _))) => events,
-            _ => unreachable!("only one that has been read is fetched"),
-        }
-    }
-
-    /// Whoever wants it from now on reads it anew.
-    fn withdraw(&self) {
-        let mut known = self.server.long_revisions.known.lock();
-        if (known.get(&self.key)).is_some_and(|it| std::ptr::eq(it.as_ptr(), self)) {
-            known.remove(&self.key);
-        }
-    }
-}
-
-/// To free millions of records would hold a shard up.
-impl Drop for SharedRevision {
-    fn drop(&mut self) {
-        self.withdraw();
-        if let Some(Ok(read)) = std::mem::take(&mut self.read).into_inner()
-            && self.server.node.history().is_vast(read.0.event_count())
-        {
-            self.server.workers.discard(read);
-        }
-    }
-}
-
 pub(super) async fn read(
     connection: Rc<Connection>,
     fetch: Fetch,
@@ -190,10 +108,8 @@ pub(super) async fn read(
     // Only now has the stream's last revision been sent, and timed.
     let pace = pacer.0.lock().pace();
     let shared = join(shard, selection, pace, bytes);
-    match shared.read.wait().await {
-        Ok(_) => Ok(Fetched::Long(Arc::clone(&shared))),
-        Err(failure) => Err(failure.clone()),
-    }
+    shared.wait().await?;
+    Ok(Fetched::Long(shared))
 }
 
 fn look(history: &History, fetch: &Fetch, budget: &Arc<Budget>) -> Result<Found, HistoryError> {
@@ -226,30 +142,19 @@ fn join(
     pace: Pace,
     bytes: Option<usize>,
 ) -> Arc<SharedRevision> {
-    let key = (selection.clone(), bytes.map(|_| pace));
-    let mut known = shard.server.long_revisions.known.lock();
-    if let Some(shared) = known.get(&key).and_then(Weak::upgrade) {
-        let mut best = shared.pace.lock();
-        *best = pace.min(*best);
-        return Arc::clone(&shared);
-    }
-    let shared = Arc::new(SharedRevision {
-        server: Arc::clone(&shard.server),
-        key: key.clone(),
-        pace: Mutex::new(pace),
-        read: SetOnce::new(),
-    });
-    let (shard, wanted) = (Rc::clone(shard), Arc::downgrade(&shared));
-    known.insert(key, wanted.clone());
-    spawn_local(async move {
-        let read = read_long(&shard, selection, bytes, wanted.clone()).await;
-        if let Some(shared) = wanted.upgrade() {
-            if read.is_err() {
-                shared.withdraw();
+    let (shared, is_new) = shard
+        .server
+        .long_revisions
+        .join(&selection, pace, bytes.is_some());
+    if is_new {
+        let (shard, wanted) = (Rc::clone(shard), Arc::downgrade(&shared));
+        spawn_local(async move {
+            let read = read_long(&shard, selection, bytes, wanted.clone()).await;
+            if let Some(shared) = wanted.upgrade() {
+                shared.finish(read);
             }
-            drop(shared.read.set(read));
-        }
-    });
+        });
+    }
     shared
 }
 
@@ -264,7 +169,11 @@ async fn read_long(
         Some(bytes) => bytes,
         None => on_worker(shard, Length::Long, move |history| history.measure(&query)).await?,
     };
-    let claim = wait_for_room(&shard.server, bytes, wanted).await;
+    let claim = shard
+        .server
+        .long_revisions
+        .wait_for_room(bytes, wanted)
+        .await;
     let claim = claim.ok_or(Failure::Other(NO_ROOM))?;
     let fragment_bytes = shard.fragment_bytes();
     let read = move |history: &History| {
@@ -272,35 +181,6 @@ async fn read_long(
         Ok(LongRevision::new(&selection, page, fragment_bytes))
     };
     Ok((on_worker(shard, Length::Long, read).await?, claim))
-}
-
-async fn wait_for_room(
-    server: &Arc<Server>,
-    bytes: usize,
-    wanted: Weak<SharedRevision>,
-) -> Option<Claim> {
-    let (claim, answer) = oneshot::channel();
-    {
-        let mut line = server.long_revisions.line.lock();
-        let was_empty = line.is_empty();
-        line.join(Waiter { wanted, claim }, bytes, Instant::now());
-        if was_empty && !line.is_empty() {
-            spawn_local(serve_line(Arc::clone(server)));
-        }
-    }
-    answer.await.ok()?
-}
-
-/// Nothing announces that there is room again.
-async fn serve_line(server: Arc<Server>) {
-    loop {
-        sleep(ROOM_RETRY).await;
-        let mut line = server.long_revisions.line.lock();
-        line.serve(Instant::now());
-        if line.is_empty() {
-            return;
-        }
-    }
 }
 
 async fn on_worker<T: Send + 'static>(

@@ -12,16 +12,16 @@ use tidewater_wire::{Code, Revision, Status};
 
 use super::{
     direct_delivery::{Outlet, RulesVersion, rules_version},
-    history_reads::{self, Failure, Fetched, Pacer},
+    history_reads::{self, Fetched, Pacer},
 };
 use crate::{
-    audit::note_denied_watch,
-    call::Outbound,
+    call::{Outbound, audit_trail::note_denied_watch},
     front::{
         connection::Connection,
         scheduling::{Due, event_outbox::Reader},
         shard::Shard,
     },
+    resources::long_revisions::Failure,
 };
 
 /// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.

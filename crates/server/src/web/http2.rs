@@ -13,12 +13,10 @@ use tidewater_http2::{Accepted, End, ErrorCode, ResponseStream};
 use tokio::task::spawn_local;
 
 use super::{Body, json, route};
-use crate::{
-    call::{Backlog, Chunk},
-    front::connection::{
-        Connection,
-        request_body::{RequestBody, Transport},
-    },
+use crate::front::connection::{
+    Connection,
+    request_body::{RequestBody, Transport},
+    send_backlog::{Backlog, Chunk},
 };
 
 /// A reply goes out this much at a time, which shows whether its client is reading.

@@ -17,7 +17,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use super::{monitoring_port, probes};
-use crate::serving::Listener;
+use crate::listener::Listener;
 
 /// Connections whose first bytes are awaited at once. More stay in the kernel's queue meanwhile.
 const MAX_UNSORTED: usize = 64;

@@ -9,7 +9,7 @@ use prost_reflect::{FieldDescriptor, Kind, MessageDescriptor};
 use tidewater_wire::{Code, Status};
 
 use super::{
-    json::{write_name, write_record, write_whole},
+    json_writer::{write_name, write_record, write_whole},
     text::Draft,
 };
 

@@ -36,7 +36,7 @@ pub(super) async fn list(call: &Call, request: ClientsRequest) -> Result<Answer,
         return Err(TOO_LONG);
     }
     let _turn = CENSUSES.acquire().await;
-    let shards = ask_all(call.server(), move |clients| {
+    let shards = ask_all(move |clients| {
         let filter = filter.clone();
         async move { clients.census(filter, request.by_connection, period).await }
     });
@@ -47,7 +47,7 @@ pub(super) async fn holders(call: &Call, request: LeaseHoldersRequest) -> Result
     call.require_root(true).await?;
     let _turn = CENSUSES.acquire().await;
     let leases: Arc<[i64]> = request.leases.into();
-    let shards = ask_all(call.server(), move |clients| {
+    let shards = ask_all(move |clients| {
         let leases = Arc::clone(&leases);
         async move { clients.holders(&leases).await }
     });
@@ -81,7 +81,7 @@ pub(super) async fn kick(call: &Call, request: KickRequest) -> Result<Answer, St
     if filter == Filter::default() {
         return Err(NOBODY_NAMED);
     }
-    let kicked = ask_all(call.server(), move |clients| {
+    let kicked = ask_all(move |clients| {
         let filter = filter.clone();
         async move { clients.kick(&filter, own).await }
     });

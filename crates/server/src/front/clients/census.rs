@@ -19,7 +19,7 @@ use tidewater_wire::{
 use tokio::{task::yield_now, time::sleep};
 
 use super::{Clients, Filter, SLICE};
-use crate::front::connection::{Connection, lease_holders::Holder, usage::Client};
+use crate::front::connection::{Connection, client_identity::Client, lease_holders::Holder};
 
 /// A node's reply has at most so many rows, of about 80 bytes, and so many leases, of 16.
 const MAX_ROWS: usize = 65_536;

@@ -4,8 +4,6 @@
 //! own connections a slice at a time, so that no lock is needed and no call waits for long.
 
 mod census;
-pub(crate) mod rebalancing;
-pub(crate) mod vanished_replicas;
 
 use std::{
     cell::RefCell,
@@ -27,12 +25,11 @@ use self::census::Measurement;
 use super::{
     connection::{
         Connection,
+        client_identity::Client,
         lease_holders::{LeaseHolders, SLICE},
-        usage::Client,
     },
     shard::Shard,
 };
-use crate::server::Server;
 
 /// Questions that may wait for a shard. If more do, the oldest fails.
 const MAX_QUESTIONS: usize = 64;
@@ -47,29 +44,52 @@ pub(crate) struct Clients {
 
 type Question = Arc<dyn Fn(Rc<Clients>) -> LocalBoxFuture<'static, ()> + Send + Sync>;
 
-pub(crate) struct Questions(broadcast::Sender<Question>);
+/// The way to put a question to every shard of one node.
+#[derive(Clone)]
+pub(crate) struct Questions {
+    sender: broadcast::Sender<Question>,
+    shards: usize,
+}
 
-impl Default for Questions {
-    fn default() -> Self {
-        Self(broadcast::Sender::new(MAX_QUESTIONS))
-    }
+/// One shard's end of [`Questions`].
+pub(crate) struct Inbox {
+    receiver: broadcast::Receiver<Question>,
+    all: Questions,
+}
+
+thread_local! {
+    /// Set on each shard's thread. `Shard` cannot hold it, since a question is about the connections
+    /// that are built on the shard.
+    static QUESTIONS: RefCell<Option<Questions>> = const { RefCell::new(None) };
 }
 
 impl Questions {
+    pub fn new(shards: usize) -> Self {
+        Self {
+            sender: broadcast::Sender::new(MAX_QUESTIONS),
+            shards,
+        }
+    }
+
     /// Call it before the shard's thread is spawned, or it could miss what another shard asks.
-    pub fn inbox(&self) -> broadcast::Receiver<Question> {
-        self.0.subscribe()
+    pub fn inbox(&self) -> Inbox {
+        Inbox {
+            receiver: self.sender.subscribe(),
+            all: self.clone(),
+        }
     }
 }
 
 /// Runs `question` on each shard's thread. All of them answer, or it fails.
 pub(crate) async fn ask_all<T: Send + 'static, F: Future<Output = T> + 'static>(
-    server: &Server,
     question: impl Fn(Rc<Clients>) -> F + Send + Sync + 'static,
 ) -> Result<Vec<T>, Status> {
-    let shards = server.load.shards.len();
+    let questions = QUESTIONS
+        .with_borrow(Clone::clone)
+        .expect("calls run on shards");
+    let shards = questions.shards;
     let (sender, mut receiver) = mpsc::channel(shards);
-    let _ = server.questions.0.send(Arc::new(move |clients| {
+    let _ = questions.sender.send(Arc::new(move |clients| {
         let (answer, sender) = (question(clients), sender.clone());
         Box::pin(async move {
             tokio::select! {
@@ -87,7 +107,9 @@ pub(crate) async fn ask_all<T: Send + 'static, F: Future<Output = T> + 'static>(
 }
 
 impl Clients {
-    pub fn start(shard: &Rc<Shard>, mut questions: broadcast::Receiver<Question>) -> Rc<Self> {
+    pub fn start(shard: &Rc<Shard>, inbox: Inbox) -> Rc<Self> {
+        let Inbox { mut receiver, all } = inbox;
+        QUESTIONS.set(Some(all));
         let clients = Rc::new(Self {
             shard: Rc::clone(shard),
             connections: RefCell::default(),
@@ -98,7 +120,7 @@ impl Clients {
         let asked = Rc::clone(&clients);
         spawn_local(async move {
             loop {
-                match questions.recv().await {
+                match receiver.recv().await {
                     Ok(question) => drop(spawn_local(question(Rc::clone(&asked)))),
                     Err(RecvError::Lagged(_)) => {}
                     Err(RecvError::Closed) => return,

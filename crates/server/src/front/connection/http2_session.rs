@@ -18,8 +18,7 @@ use bytes::{Buf, Bytes};
 use tidewater_flow::memory::{Account, Held, Use};
 use tokio::{io::AsyncWrite, task::unconstrained};
 
-use super::{Connection, socket::Socket};
-use crate::call::Chunk;
+use super::{Connection, send_backlog::Chunk, socket::Socket};
 
 pub(crate) type Http2 = tidewater_http2::Connection<Chunk>;
 

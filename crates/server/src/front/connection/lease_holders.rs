@@ -15,7 +15,7 @@ use tidewater_node::Node;
 use tidewater_wire::LeaseId;
 use tokio::{task::yield_now, time::sleep};
 
-use super::usage::Client;
+use super::client_identity::Client;
 
 /// Connections or leases looked at between two passes over the shard's other work.
 pub(crate) const SLICE: usize = 128;

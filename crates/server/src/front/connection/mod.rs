@@ -11,11 +11,13 @@
 //! Pausing loses nothing, since a watch is a cursor. It keeps a dead fleet from being told about
 //! its own expiry, which is millions of events.
 
+pub(crate) mod client_identity;
 pub(crate) mod http2_session;
 pub(crate) mod lease_holders;
 pub(crate) mod read_backpressure;
 pub(crate) mod refusal;
 pub(crate) mod request_body;
+pub(crate) mod send_backlog;
 pub(crate) mod socket;
 pub(crate) mod usage;
 
@@ -34,17 +36,13 @@ use tidewater_flow::{
 use tidewater_wire::errors;
 use tokio::sync::{Notify, Semaphore};
 
+use self::send_backlog::{Backlogs, Chunk};
 use self::{http2_session::Link, read_backpressure::Intake, usage::Usage};
 use super::{
     scheduling::{connection_admission::Start, event_outbox::Outbox, memory_grants::Grants},
     shard::Shard,
 };
-use crate::{
-    audit::Outcome,
-    auth::Credentials,
-    call::{Backlogs, Chunk},
-    counted::Counted,
-};
+use crate::{audit::Outcome, auth::Credentials, counted::Counted};
 
 pub(crate) const CHECK_EVERY: Duration = Duration::from_secs(1);
 pub(super) const DEAD_AFTER: Duration = Duration::from_secs(20);

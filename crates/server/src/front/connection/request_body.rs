@@ -22,7 +22,8 @@ use tokio::{
     time::{Instant, Sleep, sleep},
 };
 
-use crate::{call::Chunk, front::scheduling::memory_grants::Grants};
+use super::send_backlog::Chunk;
+use crate::front::scheduling::memory_grants::Grants;
 
 /// The longest request that needs no grant.
 pub(crate) const SHORT_REQUEST: usize = 16 << 10;

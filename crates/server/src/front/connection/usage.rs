@@ -4,13 +4,12 @@ use std::{
     cell::{Cell, RefCell},
     net::SocketAddr,
     rc::Rc,
-    sync::Arc,
 };
 
 use tidewater_state::Caller;
 use tidewater_wire::{LeaseId, operatorpb::Traffic};
 
-use super::lease_holders::LeaseHolders;
+use super::{client_identity::Client, lease_holders::LeaseHolders};
 
 /// A proxy's connection may carry any number of users. Later ones are not listed.
 const MAX_USERS: usize = 16;
@@ -19,14 +18,6 @@ pub(crate) struct Usage {
     pub client: Rc<Client>,
     traffic: RefCell<Traffic>,
     leases: Rc<LeaseHolders>,
-}
-
-/// What stays known of a connection for as long as a lease of its own lives.
-pub(crate) struct Client {
-    pub address: SocketAddr,
-    /// Those who have called on it, in order of name.
-    pub users: RefCell<Arc<[Arc<str>]>>,
-    pub is_connected: Cell<bool>,
 }
 
 impl Usage {

@@ -21,8 +21,9 @@ use tokio::{sync::oneshot, task::spawn_local};
 use self::{
     batcher::{Batcher, Limits},
     read_index::Confirmations,
-    write_queue::{SharedCredit, WriteQueue},
+    write_queue::WriteQueue,
 };
+use crate::resources::write_credit::SharedCredit;
 
 const RENEWALS: Limits = Limits {
     // Each round is a sync on every voter, and nobody waits for a periodic renewal.

@@ -2,36 +2,13 @@
 
 use std::{cell::RefCell, sync::Arc, time::Instant};
 
-use parking_lot::Mutex;
-use tidewater_flow::{
-    credit::{self, Credit, Gauges},
-    fair_queue::{self, FairQueue, Flow},
-};
+use tidewater_flow::fair_queue::{self, FairQueue, Flow};
 use tidewater_node::Node;
 use tidewater_wire::{Status, errors};
 use tokio::sync::{Notify, oneshot};
 
 use super::batcher::{Reply, launch};
-
-/// The node's credit, which all of its shards draw on.
-pub(crate) struct SharedCredit {
-    credit: Mutex<Credit>,
-    /// A round has been taken or repaid.
-    changed: Notify,
-}
-
-impl SharedCredit {
-    pub fn new() -> Self {
-        Self {
-            credit: Mutex::new(Credit::new(credit::Tuning::DEFAULT, Instant::now())),
-            changed: Notify::new(),
-        }
-    }
-
-    pub fn gauges(&self) -> Gauges {
-        self.credit.lock().gauges()
-    }
-}
+use crate::resources::write_credit::SharedCredit;
 
 pub(super) struct WriteQueue<I, O> {
     queue: RefCell<FairQueue<(I, Reply<O>)>>,

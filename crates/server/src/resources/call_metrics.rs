@@ -50,7 +50,7 @@ impl Calls {
     }
 
     /// Adds another shard's counts to these.
-    pub(super) fn include(&self, other: &Self) {
+    pub fn include(&self, other: &Self) {
         for (ours, theirs) in self.0.iter().zip(&other.0) {
             for (ours, theirs) in ours.figures().zip(theirs.figures()) {
                 ours.add(theirs.get());

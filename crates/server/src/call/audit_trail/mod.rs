@@ -1,5 +1,8 @@
 //! Which calls are recorded as they end, and as what.
 
+mod requests;
+mod writes;
+
 use std::{cell::Cell, sync::Arc};
 
 use bytes::Bytes;
@@ -7,8 +10,12 @@ use prost::Message;
 use tidewater_state::Caller;
 use tidewater_wire::{KeyRange, Method, Status, errors, pb};
 
-use super::{Event, Kind, Outcome, name_of, requests};
-use crate::{call::Call, front::connection::Connection};
+pub(crate) use self::writes::AuditedWrite;
+use super::Call;
+use crate::{
+    audit::{Event, Kind, Outcome},
+    front::connection::Connection,
+};
 
 /// What a call's record will need.
 #[derive(Default)]
@@ -122,4 +129,11 @@ fn user_of(call: &Call, request: Option<&Bytes>) -> Option<Arc<str>> {
     let name = pb::AuthenticateRequest::decode(request?.clone()).ok()?.name;
     // A name that is no user's may be a password in the wrong field.
     call.node().auth().has_user(&name).then(|| name.into())
+}
+
+fn name_of(caller: &Caller) -> Option<Arc<str>> {
+    match caller {
+        Caller::Token { user, .. } | Caller::Certificate { user } => Some(Arc::clone(user)),
+        Caller::Anonymous | Caller::Server => None,
+    }
 }

@@ -1,15 +1,10 @@
-//! Accepts client connections and deals them out to the shards.
+//! A client port, with the socket options that its connections inherit.
 
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use socket2::{Domain, Socket, TcpKeepalive, Type};
-use tokio::{
-    io::{Interest, unix::AsyncFd},
-    sync::mpsc,
-};
+use tokio::io::{Interest, unix::AsyncFd};
 use tokio_rustls::TlsAcceptor;
-
-use crate::{resources::connection_limit::Permit, server::Server};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
@@ -31,14 +26,6 @@ pub(crate) struct Listener {
     pub tls: Option<TlsAcceptor>,
     /// Accepted before the node had started.
     pub early: VecDeque<(std::net::TcpStream, SocketAddr)>,
-}
-
-/// A connection on its way to a shard.
-pub(super) struct AcceptedSocket {
-    pub stream: std::net::TcpStream,
-    pub address: SocketAddr,
-    pub tls: Option<TlsAcceptor>,
-    pub permit: Permit,
 }
 
 impl Listener {
@@ -91,31 +78,6 @@ impl Listener {
             match self.socket.async_io(Interest::READABLE, accept).await {
                 Ok((stream, address)) => return (stream.into(), address),
                 Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
-            }
-        }
-    }
-
-    /// Accepts as fast as connections come, however busy the shards are: a full backlog would
-    /// cost each further client a second or more. The shards decide when to start on them.
-    pub(super) async fn accept(
-        mut self,
-        server: Arc<Server>,
-        accept_queues: Arc<[mpsc::Sender<AcceptedSocket>]>,
-    ) {
-        for queue in accept_queues.iter().cycle() {
-            let (stream, address) = self.next().await;
-            // Without a permit the connection is closed, so that its client tries another node.
-            let has_permit = server.connection_limit.take().is_some_and(|permit| {
-                let socket = AcceptedSocket {
-                    stream,
-                    address,
-                    tls: self.tls.clone(),
-                    permit,
-                };
-                queue.try_send(socket).is_ok()
-            });
-            if !has_permit {
-                server.load.turned_away.add(1);
             }
         }
     }

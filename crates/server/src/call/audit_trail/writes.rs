@@ -9,8 +9,12 @@ use tidewater_wire::{
     pb::{self, request_op::Request},
 };
 
-use super::{Audit, Event, Kind, Outcome, line::Line, name_of};
-use crate::{call::Call, front::rounds::Fresh};
+use super::name_of;
+use crate::{
+    audit::{Audit, Event, Kind, Line, Outcome},
+    call::Call,
+    front::rounds::Fresh,
+};
 
 /// Nesting lets one transaction write 100,000 keys, whose records would hold up its shard. The
 /// rest are counted as dropped.

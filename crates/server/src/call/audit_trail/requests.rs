@@ -10,8 +10,11 @@ use tidewater_wire::{
     pb::{self, request_op::Request},
 };
 
-use super::{Kind, line::Line, writes::requests};
-use crate::call::Call;
+use super::writes::requests;
+use crate::{
+    audit::{Kind, Line},
+    call::Call,
+};
 
 /// `None` for a call that is recorded only if it is denied. Writes are another matter: see `writes`.
 #[rustfmt::skip]

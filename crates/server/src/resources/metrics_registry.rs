@@ -12,8 +12,8 @@ use crate::{gauge::Gauge, tls};
 
 pub(crate) struct Metrics {
     pub registry: Registry,
-    pub(super) expiry_lag_ms: Gauge,
-    pub(super) started: SystemTime,
+    pub expiry_lag_ms: Gauge,
+    pub started: SystemTime,
     /// Watches that are owed an event from at least a second ago. Each shard adds its own.
     pub lagging_watches: SharedGauge,
 }

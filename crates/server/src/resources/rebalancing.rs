@@ -5,18 +5,15 @@
 //! ends, so a place in a lock's queue is kept.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use tidewater_flow::rebalance::{Rebalancer, Standing};
-use tidewater_node::Listing;
+use tidewater_node::{Listing, Node};
 use tidewater_wire::{Code, NodeId, Status};
 
-use crate::server::Server;
+use super::load::Load;
 
 pub(crate) const MOVED: Status = Status::constant(
     Code::Unavailable,
@@ -40,6 +37,26 @@ impl Sessions {
         self.streams.fetch_add(1, Relaxed);
         Seat(self)
     }
+
+    /// Decides each second how many sessions may be moved. Never returns.
+    pub async fn keep_balanced(&self, node: &Node, load: &Load) {
+        let (mut rebalancer, mut allowed) = (Rebalancer::default(), 0);
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let moved = allowed - self.to_move.swap(0, Relaxed);
+            if moved > 0 {
+                tracing::info!(moved, "sent sessions to less busy nodes");
+            }
+            node.report_sessions(self.streams.load(Relaxed));
+            // A move would wait in line behind a fleet that is starting, or for an election.
+            let is_calm = !load.is_crowded() && node.health().borrow().leader.is_some();
+            allowed = match standing(&node.roster(), node.id()).filter(|_| is_calm) {
+                Some(standing) => rebalancer.step(Instant::now(), standing, moved),
+                None => 0,
+            };
+            self.to_move.store(allowed, Relaxed);
+        }
+    }
 }
 
 impl Seat<'_> {
@@ -53,26 +70,6 @@ impl Seat<'_> {
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
         self.0.streams.fetch_sub(1, Relaxed);
-    }
-}
-
-pub(crate) async fn run(server: Arc<Server>) {
-    let (node, sessions) = (&server.node, &server.sessions);
-    let (mut rebalancer, mut allowed) = (Rebalancer::default(), 0);
-    loop {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let moved = allowed - sessions.to_move.swap(0, Relaxed);
-        if moved > 0 {
-            tracing::info!(moved, "sent sessions to less busy nodes");
-        }
-        node.report_sessions(sessions.streams.load(Relaxed));
-        // A move would wait in line behind a fleet that is starting, or for an election.
-        let is_calm = !server.load.is_crowded() && node.health().borrow().leader.is_some();
-        allowed = match standing(&node.roster(), node.id()).filter(|_| is_calm) {
-            Some(standing) => rebalancer.step(Instant::now(), standing, moved),
-            None => 0,
-        };
-        sessions.to_move.store(allowed, Relaxed);
     }
 }
 

@@ -6,18 +6,16 @@
 
 use std::{
     collections::BTreeMap,
-    path::Path,
-    sync::{Arc, mpsc},
+    path::{Path, PathBuf},
+    sync::mpsc,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use prost::Message;
-use tidewater_node::Listing;
+use tidewater_node::{Listing, Node};
 use tidewater_storage::{RealDisk, StorageError, read_small_file, write_small_file};
 use tokio::time::sleep;
-
-use crate::server::Server;
 
 /// A listing lasts for longer than this, so none is missed.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -35,23 +33,6 @@ struct Saved {
 /// Each replica by its member id, with when it was last listed.
 #[derive(Default)]
 pub(crate) struct SeenReplicas(Mutex<BTreeMap<u64, (Listing, Instant)>>);
-
-pub(crate) async fn keep_looking(server: Arc<Server>) {
-    let folder = server.config.node.data_dir.clone();
-    let saved = load(&folder).unwrap_or_else(|error| {
-        tracing::warn!(%error, "cannot read which replicas were known");
-        Saved::default()
-    });
-    server.seen_replicas.note(&saved.replicas, Instant::now());
-    // A thread of its own, which a disk that hangs can keep for ever.
-    let (lists, to_save) = mpsc::sync_channel(1);
-    std::thread::spawn(move || keep_saved(&folder, saved, &to_save));
-    loop {
-        (server.seen_replicas).note(&server.node.roster(), Instant::now());
-        let _ = lists.try_send(server.seen_replicas.to_save());
-        sleep(LOOK_EVERY).await;
-    }
-}
 
 fn load(folder: &Path) -> Result<Saved, StorageError> {
     let bytes = read_small_file(&RealDisk::read_only(folder)?, FILE)?;
@@ -75,6 +56,23 @@ fn keep_saved(folder: &Path, mut saved: Saved, lists: &mpsc::Receiver<Saved>) {
 }
 
 impl SeenReplicas {
+    /// Follows the roster, and keeps the list saved in `folder`. Never returns.
+    pub async fn keep_looking(&self, node: &Node, folder: PathBuf) {
+        let saved = load(&folder).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read which replicas were known");
+            Saved::default()
+        });
+        self.note(&saved.replicas, Instant::now());
+        // A thread of its own, which a disk that hangs can keep for ever.
+        let (lists, to_save) = mpsc::sync_channel(1);
+        std::thread::spawn(move || keep_saved(&folder, saved, &to_save));
+        loop {
+            self.note(&node.roster(), Instant::now());
+            let _ = lists.try_send(self.to_save());
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
     fn note(&self, roster: &[Listing], now: Instant) {
         let mut seen = self.0.lock();
         seen.retain(|_, (_, at)| now - *at < REMEMBERED_FOR);

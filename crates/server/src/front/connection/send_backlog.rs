@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 /// Bytes that may wait on one stream before its handler pauses.
 const STREAM_BYTES: usize = 32 << 10;
 /// The same beyond its window. Their leaving is what tells the handler that it has opened.
-pub(super) const SHUT_BYTES: usize = 1 << 10;
+pub(crate) const SHUT_BYTES: usize = 1 << 10;
 /// The same for all of a connection's replies. To work further ahead of a reader gains nothing.
 const REPLY_BYTES: usize = 4 << 20;
 /// Fewer shared bytes than this are not worth looking up, and count as each client's own.
@@ -212,7 +212,7 @@ impl Chunk {
     }
 
     /// Leaves its stream no room, however short it is.
-    pub(super) fn filling_its_stream(mut self) -> Self {
+    pub fn filling_its_stream(mut self) -> Self {
         self.charged += STREAM_BYTES;
         for backlog in self.of_connection.iter().chain([&self.of_stream]) {
             backlog.bytes.update(|queued| queued + STREAM_BYTES);

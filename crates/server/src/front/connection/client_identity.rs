@@ -1,0 +1,15 @@
+//! Who is on a connection, as the operator's calls name them.
+
+use std::{
+    cell::{Cell, RefCell},
+    net::SocketAddr,
+    sync::Arc,
+};
+
+/// What stays known of a connection for as long as a lease of its own lives.
+pub(crate) struct Client {
+    pub address: SocketAddr,
+    /// Those who have called on it, in order of name.
+    pub users: RefCell<Arc<[Arc<str>]>>,
+    pub is_connected: Cell<bool>,
+}
