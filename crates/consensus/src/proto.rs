@@ -20,7 +20,7 @@ pub struct EntryBody {
     pub seed: Option<Vec<u8>>,
     #[prost(uint64, tag = "5")]
     pub seed_time_us: u64,
-    /// The leader's wall clock. Absent in format 1, which ignores it.
+    /// The leader's wall clock. Entries of format 1 have none.
     #[prost(uint64, tag = "6")]
     pub date_s: u64,
 }
@@ -203,7 +203,6 @@ pub enum Body {
     Feed(Feed),
     #[prost(message, tag = "12")]
     Load(Load),
-    /// These and all that follow are not in format 1.
     #[prost(message, tag = "13")]
     Probe(Probe),
     #[prost(message, tag = "14")]
@@ -213,10 +212,10 @@ pub enum Body {
     Listings(Roster),
     #[prost(message, tag = "16")]
     Roster(Roster),
-    /// The leader lacks batches that this check named. From format 3 on.
+    /// The leader lacks batches that this check named.
     #[prost(message, tag = "17")]
     Missing(Check),
-    /// The padding of a [`Forward`] has come. From format 3 on.
+    /// The padding of a [`Forward`] has come.
     #[prost(message, tag = "18")]
     Passed(()),
     /// Builds before format 4 drop this unanswered.
@@ -305,11 +304,10 @@ pub struct Raft {
     /// In a request for a pre-vote, and in an append that probes.
     #[prost(message, optional, tag = "12")]
     pub reigns: Option<Reigns>,
-    /// In an append or a heartbeat. Absent in format 1.
+    /// In an append or a heartbeat.
     #[prost(message, optional, tag = "13")]
     pub grant: Option<Grant>,
-    /// In an append whose receiver is not needed for a majority, and may put off its sync. Format 1
-    /// ignores it.
+    /// In an append whose receiver is not needed for a majority, and may put off its sync.
     #[prost(bool, tag = "14")]
     pub is_spare: bool,
     /// In a heartbeat: the receiver waits for batches, and no byte of them is arriving.
@@ -333,10 +331,10 @@ pub struct Grant {
     pub nodes: u32,
     #[prost(uint64, optional, tag = "2")]
     pub rate: Option<u64>,
-    /// How many of the nodes write much. Older releases drop it.
+    /// How many of the nodes write much.
     #[prost(uint32, optional, tag = "10")]
     pub writers: Option<u32>,
-    /// How long the leader's last sync took, in tenths of a second. Older releases drop it.
+    /// How long the leader's last sync took, in tenths of a second.
     #[prost(uint32, tag = "11")]
     pub sync_time: u32,
 }
@@ -421,16 +419,15 @@ pub struct Load {
     /// By the sender's clock, which orders its reports.
     #[prost(uint64, tag = "6")]
     pub sent_ms: u64,
-    /// The newest format that the sender and all the replicas behind it know. Absent in format 1.
+    /// The newest format that the sender and all the replicas behind it know.
     #[prost(uint32, tag = "7")]
     pub format: u32,
-    /// The sender's run, whose clock starts at zero. Absent in format 1.
+    /// The sender's run, whose clock starts at zero.
     #[prost(fixed64, tag = "8")]
     pub boot: u64,
-    /// How fast the cluster may write, while the sender's sealing is behind. Absent in format 1.
+    /// How fast the cluster may write, while the sender's sealing is behind.
     #[prost(uint64, optional, tag = "9")]
     pub sealing_rate: Option<u64>,
-    /// These three are absent before format 3.
     #[prost(message, optional, tag = "20")]
     pub headway: Option<Headway>,
     /// How far the sender has applied the log.
@@ -493,9 +490,9 @@ pub struct Survey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
 pub enum Standing {
-    /// Sent in format 1 by a node that has lost its log. It must stay first: prost takes the first
-    /// variant for the default, which is left out on the wire.
-    Lost = 0,
+    /// Never sent. It must stay first: prost takes the first variant for the default, which is left
+    /// out on the wire.
+    Reserved = 0,
     /// It has restarted and has not finished its own survey, so it may have been rolled back.
     Unchecked = 1,
     Sound = 2,
@@ -522,8 +519,7 @@ pub struct Answer {
     pub acknowledged: u64,
     #[prost(message, required, tag = "8")]
     pub membership: Membership,
-    /// The version of the membership that the sender would know after a power cut. This and all that
-    /// follow are absent before format 3.
+    /// The version of the membership that the sender would know after a power cut.
     #[prost(uint64, optional, tag = "20")]
     pub saved_version: Option<u64>,
     /// From a follower whose disk has stalled: it has neither synced nor seen committed what is later.
@@ -621,7 +617,7 @@ pub struct Feed {
     /// In answer to an enquiry: the index that the source's log starts after.
     #[prost(uint64, tag = "8")]
     pub base: u64,
-    /// The leader's, passed on. Absent in format 1.
+    /// The leader's, passed on.
     #[prost(message, optional, tag = "9")]
     pub grant: Option<Grant>,
     /// As in a heartbeat.
@@ -797,7 +793,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_standing_means_what_it_did_in_format_1() {
+    fn a_standing_keeps_its_number_on_the_wire() {
         let field = |standing: Standing| {
             let answer = Answer {
                 standing: standing.into(),
@@ -809,6 +805,9 @@ mod tests {
         };
         assert_eq!(field(Standing::Unchecked), Some(1));
         assert_eq!(field(Standing::Sound), Some(2));
-        assert_eq!(Answer::decode(&[][..]).unwrap().standing(), Standing::Lost);
+        assert_eq!(
+            Answer::decode(&[][..]).unwrap().standing(),
+            Standing::Reserved
+        );
     }
 }

@@ -30,7 +30,7 @@ pub struct Grants {
     writer_since: Duration,
     writer_until: Duration,
     pub sealing: Sealing,
-    /// `None` under a leader or a source of format 1.
+    /// `None` until a leader has made a grant.
     pub latest: Option<proto::Grant>,
 }
 

@@ -79,11 +79,10 @@ impl Core {
     }
 
     /// Whether a node has long waited for its batches, while its reports have kept coming and nothing
-    /// has come of them or of their checks. Before format 3 it sends no checks.
+    /// has come of them or of their checks.
     pub(super) fn is_unheard(&self, id: NodeId) -> bool {
         let reporting = self.headway.reporting.get(&id);
-        self.checks_batches()
-            && !self.headway.forwarded_at.contains_key(&id)
+        !self.headway.forwarded_at.contains_key(&id)
             && reporting.is_some_and(|run| *run.start() + BLOCKED_AFTER <= *run.end())
             && self.loads.awaits_commit(self.now, id)
     }

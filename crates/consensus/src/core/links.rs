@@ -142,9 +142,7 @@ impl Core {
     }
 
     pub(super) fn poll_links(&mut self) {
-        let members = &self.members.current;
-        // Format 1 knows no probes.
-        let is_probing = members.is_past_format_1() && members.is_voter(self.config.id);
+        let is_probing = self.members.current.is_voter(self.config.id);
         self.links.are_bad &= is_probing;
         if !(is_probing && self.may_take_part() && self.is_due(self.links.next_beat)) {
             return;

@@ -302,7 +302,7 @@ impl Core {
         let version = match body {
             Body::Answer(answer) => {
                 let version = answer.membership.version;
-                let saved = answer.saved_version.unwrap_or(version);
+                let saved = answer.saved_version();
                 if members.current.is_voter(from) && saved >= members.current.version {
                     members.informed.insert(from);
                 } else if saved < version {

@@ -319,10 +319,7 @@ impl Core {
         let recovery = self.recovery.as_mut().expect("it is recovering");
         let is_news = went_backwards && self.survey_state.doubt != LogDoubt::RolledBack;
         let has_stale_note = went_backwards && recovery.meets_note;
-        // A node of format 1 that has lost its log keeps its id, and is no witness.
-        if answer.standing() != Standing::Lost {
-            recovery.gate.record(from, answer, self.now);
-        }
+        recovery.gate.record(from, answer, self.now);
         if is_news {
             tracing::warn!(leader = %from, "this disk lacks entries that the node has acknowledged");
             self.count(Event::RollbackProved);

@@ -7,7 +7,7 @@
 //!
 //! The leader drops the nodes that have fallen silent, and gives the replicas their places in the
 //! [tiers](crate::tiers). Nothing is logged. A new leader starts from the last roster that it was
-//! sent, so an election moves only the replicas that it must. Format 1 ignores both messages.
+//! sent, so an election moves only the replicas that it must.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

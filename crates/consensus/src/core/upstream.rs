@@ -124,11 +124,6 @@ impl Core {
         }
     }
 
-    /// Whether every node on the way to the leader knows checks.
-    pub(super) fn checks_batches(&self) -> bool {
-        self.members.current.format >= 3
-    }
-
     fn take_run(&mut self, run: Run) {
         let (in_term, max_bytes) = (run.term == self.term().0, self.config.limits.queue);
         if !(in_term
@@ -153,12 +148,9 @@ impl Core {
             // Or the former source would take the silence for a death, and hold the lease clock.
             self.send_load(former, Load::default());
         }
-        let mut patience = self.config.heartbeat * RESEND_HEARTBEATS;
-        if self.checks_batches() {
-            patience = patience.min(WAITING_GAP * 2);
-        }
+        let patience = (self.config.heartbeat * RESEND_HEARTBEATS).min(WAITING_GAP * 2);
         let is_overdue = self.upstream.pending.is_overdue(now, patience);
-        if is_overdue && !moved && peer.is_some() && self.checks_batches() {
+        if is_overdue && !moved && peer.is_some() {
             let check = self.upstream.pending.check(now);
             self.upstream.checks.push(check);
         } else if is_overdue || moved {

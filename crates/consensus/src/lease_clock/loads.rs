@@ -237,10 +237,10 @@ impl Loads {
         below.map(Census::nodes).fold(1, u32::saturating_add)
     }
 
-    /// How many of those behind it write much. An older release does not say, so all of its do.
+    /// How many of those behind it write much.
     pub fn writers_below(&self) -> u32 {
         let below = self.below.values().map(|report| &report.load);
-        let writers = below.map(|load| load.writers.unwrap_or_else(|| load.census.nodes()));
+        let writers = below.filter_map(|load| load.writers);
         writers.fold(0, u32::saturating_add)
     }
 

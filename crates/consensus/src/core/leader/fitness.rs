@@ -14,9 +14,6 @@ use crate::membership::Condition;
 
 /// A learner this close to the commit index, about a second under load, may be promoted.
 const CAUGHT_UP_ENTRIES: u64 = 1000;
-/// For how many election timeouts a stuck leader waits before it gives way to a follower of an older
-/// release, which says only that it serves.
-const BLIND_TIMEOUTS: u32 = 20;
 /// For how many a link over which a follower's writes have not come counts as blocked.
 const UNHEARD_TIMEOUTS: u32 = 5;
 
@@ -91,9 +88,10 @@ impl Core {
             return None;
         }
         let patience = |follower: &Follower| match follower.headway {
-            Some(_) if follower.applied <= self.delivery.applied => Duration::MAX,
-            Some(headway) => WAIT_UNIT * headway.longest_wait * OUTRUN_FACTOR,
-            None => self.config.election_timeout * BLIND_TIMEOUTS,
+            Some(headway) if follower.applied > self.delivery.applied => {
+                WAIT_UNIT * headway.longest_wait * OUTRUN_FACTOR
+            }
+            _ => Duration::MAX,
         };
         let ahead = (self.heard_voters())
             .filter(|(id, follower)| self.is_fit(*id) && patience(follower) <= self.apply_stall());

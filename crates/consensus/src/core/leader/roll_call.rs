@@ -80,8 +80,7 @@ impl Core {
         call: &RollCall,
         is_up: impl Fn(NodeId) -> bool,
     ) -> bool {
-        // Format 1 knows no probes.
-        if next.is_voter(self.config.id) || !self.members.current.is_past_format_1() {
+        if next.is_voter(self.config.id) {
             return true;
         }
         let up = || next.voters().filter(|id| is_up(*id));

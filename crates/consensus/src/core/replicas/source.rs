@@ -23,7 +23,7 @@ use crate::tiers::MAX_TIERS;
 use crate::{Event, Listing};
 
 /// A pull after this index only asks whether its receiver would make a good source. No log gets
-/// so far, so a node of format 1 too answers it without entries.
+/// so far.
 pub const ENQUIRY: u64 = 1 << 62;
 /// How long a source gets to make its replica current, in election timeouts.
 const SOURCE_TIMEOUTS: u32 = 2;
@@ -375,7 +375,6 @@ impl Core {
     }
 
     pub(super) fn handle_enquiry_answer(&mut self, from: NodeId, answer: &proto::Feed) {
-        // A node of format 1 says only whether it knows a leader.
         let is_ready = !answer.unready && answer.leader().is_some();
         let is_dead_end = self.is_dead_end(&answer.via) || self.feeds.contains_key(&from);
         let is_better = |source| self.better_sources(source).contains(&from);
