@@ -18,6 +18,7 @@ pub struct Config {
     /// Logged if this node turns out to be its cluster's first leader.
     pub seed: Seed,
     pub heartbeat: Duration,
+    /// At least two heartbeats. [`Timing`](crate::Timing) has all that follows from it.
     pub election_timeout: Duration,
     /// Whether this node is a replica, which follows the log without being a member.
     pub replica: bool,

@@ -26,11 +26,9 @@ use std::time::Duration;
 use tidewater_wire::{NodeId, Term};
 
 use crate::proto::{Answer, Mark, Standing};
+use crate::timing::RecoveryTiming;
 use crate::{Config, LogDoubt, Membership, Position, Reigns, SurveyWait};
 
-/// With [`Config::trusts_disk`], how long a node waits for more than a bare majority's answers, in
-/// election timeouts.
-const TRUST_TIMEOUTS: u32 = 3;
 /// How long to wait for the last answers before forcing an election, in heartbeats.
 const STRAGGLER_HEARTBEATS: u32 = 3;
 
@@ -47,6 +45,7 @@ pub struct Gate {
 /// The node that is asking.
 pub struct Asker<'a> {
     pub config: &'a Config,
+    pub timing: RecoveryTiming,
     pub membership: &'a Membership,
     pub term: Term,
     pub last: Position,
@@ -118,7 +117,7 @@ impl Gate {
             config, membership, ..
         } = *asker;
         self.answers
-            .retain(|_, (_, at)| now < *at + config.election_timeout);
+            .retain(|_, (_, at)| now < *at + asker.timing.answer_lapse);
         let answer_of = |id: NodeId| self.answers.get(&id).map(|(answer, _)| answer);
         let answers: Vec<_> = membership.voters().filter_map(answer_of).collect();
         let heard = answers.len() + usize::from(membership.is_voter(config.id));
@@ -190,7 +189,7 @@ impl Gate {
             && (asker.is_vouched_for
                 || (config.trusts_disk
                     && asker.doubt == LogDoubt::None
-                    && majority_for >= config.election_timeout * TRUST_TIMEOUTS));
+                    && majority_for >= asker.timing.trusted_disk_wait));
         let may_disturb = lasted(&mut self.enough_since, witnessed, now) >= stragglers
             || (is_vouched_for && majority_for >= stragglers);
         if !witnessed && !is_vouched_for {

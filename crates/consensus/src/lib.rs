@@ -30,6 +30,7 @@ mod reigns;
 mod roster;
 mod runs;
 mod tiers;
+mod timing;
 
 pub use crate::api::*;
 pub use crate::core::Core;
@@ -41,3 +42,4 @@ pub use crate::message::{DecodeError, Lane, Message};
 pub use crate::reigns::Reigns;
 pub use crate::roster::{Bounds, Listing, Profile, Roster};
 pub use crate::runs::{LogDoubt, RestartNote, RunId, SurveyState};
+pub use crate::timing::Timing;

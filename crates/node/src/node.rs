@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
-use tidewater_consensus::{Core, MemberChange};
+use tidewater_consensus::{MemberChange, Timing};
 use tidewater_flow::credit::Grant;
 use tidewater_state::{Auth, Proposal, Record, Rules, State, Withdrawal};
 use tidewater_storage::History;
@@ -291,7 +291,9 @@ impl Node {
     /// The state's age, if it is more than a current node's may be. Consensus does not count a
     /// pause, so a node that has just woken may have one and still be serving.
     pub fn excess_staleness(&self) -> Option<Duration> {
-        let bound = Core::current_for(self.shared.config.election_timeout);
+        let config = &self.shared.config;
+        let timing = Timing::new(config.heartbeat, config.election_timeout);
+        let bound = timing.health.current_for;
         Some(self.shared.staleness()).filter(|&age| age > bound)
     }
 

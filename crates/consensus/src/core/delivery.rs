@@ -154,7 +154,7 @@ impl Core {
             Some(upstream) => nth(self.other_voters(), turn / 2).unwrap_or(upstream),
             None => nth(self.other_members(), turn)?,
         };
-        self.delivery.next_snapshot_request = self.now + self.config.election_timeout;
+        self.delivery.next_snapshot_request = self.now + self.timing.recovery.fetch_retry;
         self.delivery.snapshot_requests += 1;
         // A node can call only the members that it knows, and these may have changed since.
         self.send(from, Body::Members((&self.members.current).into()));

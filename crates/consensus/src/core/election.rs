@@ -14,14 +14,12 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
-use super::{Core, SILENT_HEARTBEATS};
+use super::Core;
 use crate::Event;
 use crate::raft::{Kind, Message, State};
 
 /// An election waits for a sync of the pre-votes, then of the candidate's vote, then of the others.
 const SYNCS_PER_ELECTION: u32 = 3;
-/// In election timeouts. One long stall says little about the next sync.
-const MAX_WAIT_FOR_SYNCS: u32 = 20;
 
 #[derive(Default)]
 pub struct Election {
@@ -49,7 +47,7 @@ impl Core {
             ..Election::default()
         };
         // In case a message of a later term makes this node forget its leader.
-        self.election.stand_at = self.now + self.config.election_timeout;
+        self.election.stand_at = self.now + self.timing.election.leader_timeout;
     }
 
     pub(super) fn doubt_leader(&mut self, peer: NodeId) {
@@ -57,10 +55,10 @@ impl Core {
     }
 
     fn leader_times_out_at(&self) -> Duration {
-        let mut timeout = self.config.election_timeout;
-        if self.election.leader_doubted {
-            timeout = timeout.min(self.config.heartbeat * SILENT_HEARTBEATS);
-        }
+        let timeout = match self.election.leader_doubted {
+            true => self.timing.election.doubted_leader_timeout,
+            false => self.timing.election.leader_timeout,
+        };
         self.election.heard_leader_at + timeout
     }
 
@@ -118,13 +116,12 @@ impl Core {
         if !self.election.under_way {
             return Duration::ZERO;
         }
-        (self.durability.sync_time * SYNCS_PER_ELECTION)
-            .min(self.config.election_timeout * MAX_WAIT_FOR_SYNCS)
+        (self.durability.sync_time * SYNCS_PER_ELECTION).min(self.timing.health.max_wait_for_syncs)
     }
 
     /// One that cannot apply lets the others go first. It may have the only log that can win.
     fn reluctance(&self) -> Duration {
-        self.config.election_timeout * u32::from(self.is_stuck())
+        self.timing.give_way.unfit_candidate_delay * u32::from(self.is_stuck())
     }
 
     /// A node whose disk is stalled would make a poor leader, and raft-rs needs its log synced.
@@ -147,7 +144,7 @@ impl Core {
             .config
             .heartbeat
             .saturating_mul(2u32.saturating_pow(self.election.rounds + 1));
-        let wait = doubled.min(self.config.election_timeout);
+        let wait = doubled.min(self.timing.election.max_backoff);
         self.election.rounds = self.election.rounds.saturating_add(1).min(u32::BITS);
         self.election.stand_at = self.now + self.rng.random_range(wait..=wait * 2);
     }
@@ -155,7 +152,8 @@ impl Core {
     /// The leader hands over. Even this goes through a pre-vote, which recovery relies on.
     pub(super) fn take_over(&mut self, term: Term, last: LogIndex) {
         if term == self.term() && self.raft.state() == State::Follower {
-            self.election.taking_over = Some((term, self.now + self.config.election_timeout));
+            self.election.taking_over =
+                Some((term, self.now + self.timing.give_way.transfer_timeout));
             self.election.awaited = Some((last, self.now + self.config.heartbeat));
             self.poll_take_over();
         }

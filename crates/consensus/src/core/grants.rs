@@ -14,10 +14,8 @@ use super::Core;
 use super::headway::WAIT_UNIT;
 use crate::proto;
 
-/// A node writes much if it proposes this weight in an election timeout: some 40 small puts.
+/// A node writes much if it proposes this weight in one period: some 40 small puts.
 const MUCH: u64 = 16 << 10;
-/// It counts as doing so for this many more.
-const WRITER_TIMEOUTS: u32 = 2;
 /// How long it takes at most for the leader to count a writer, and for its grant to come back.
 const COUNTED_AFTER_HEARTBEATS: u32 = 5;
 /// A renewal waits for two syncs, and the most slack that it can ask for covers no slower ones.
@@ -47,8 +45,8 @@ impl Core {
 
     /// Takes the [weight](tidewater_flow::credit::weight) of writes that were proposed on credit.
     pub fn report_written(&mut self, weight: u64) {
-        let (now, timeout, grants) = (self.now, self.config.election_timeout, &mut self.grants);
-        if now >= grants.written.1 + timeout {
+        let (now, timing, grants) = (self.now, self.timing.credit, &mut self.grants);
+        if now >= grants.written.1 + timing.writer_period {
             grants.written = (0, now);
         }
         grants.written.0 += weight;
@@ -56,7 +54,7 @@ impl Core {
             if now >= grants.writer_until {
                 grants.writer_since = now;
             }
-            grants.writer_until = now + timeout * WRITER_TIMEOUTS;
+            grants.writer_until = now + timing.writer_for;
         }
     }
 

@@ -9,15 +9,9 @@ use bytes::Bytes;
 use tidewater_wire::{LogIndex, NodeId};
 
 use super::Core;
+use crate::timing::LINK_BLOCKED_AFTER;
 use crate::{Seq, proto};
 
-/// For how many election timeouts apply must stand still for the node to be stuck.
-const STUCK_TIMEOUTS: u32 = 2;
-/// For how many a long wait is remembered.
-const MEMORY_TIMEOUTS: u32 = 30;
-/// A link that brings no byte of a message for this long may be blocked, and not merely slow. It is
-/// less than it takes for a silent connection to be closed and dialled again.
-const BLOCKED_AFTER: Duration = Duration::from_secs(2);
 /// A node whose batches wait reports this often, however long its heartbeat, and checks on them half
 /// as often. Its upstream can then tell a blocked link from a gap in all that it sends.
 pub const WAITING_GAP: Duration = Duration::from_millis(250);
@@ -26,8 +20,6 @@ const REPORTING_ENDS_AFTER: Duration = WAITING_GAP.saturating_mul(3);
 /// More than a jumbo frame holds.
 static PADDING: [u8; 16 << 10] = [0; _];
 const PADDING_GAP: Duration = Duration::from_millis(500);
-/// For how many a sync or a commit must be awaited before the node reports it as a problem.
-const STALLED_TIMEOUTS: u32 = 5;
 /// The unit of [`proto::Headway::longest_wait`]. A finer one would make every report differ.
 pub const WAIT_UNIT: Duration = Duration::from_millis(100);
 
@@ -83,14 +75,14 @@ impl Core {
     pub(super) fn is_unheard(&self, id: NodeId) -> bool {
         let reporting = self.headway.reporting.get(&id);
         !self.headway.forwarded_at.contains_key(&id)
-            && reporting.is_some_and(|run| *run.start() + BLOCKED_AFTER <= *run.end())
+            && reporting.is_some_and(|run| *run.start() + LINK_BLOCKED_AFTER <= *run.end())
             && self.loads.awaits_commit(self.now, id)
     }
 
     pub(super) fn note_unheard_by(&mut self, upstream: NodeId) {
         // The news may have crossed the commit.
         let pending = &self.upstream.pending;
-        let has_waited = pending.stall(self.now) >= BLOCKED_AFTER;
+        let has_waited = pending.stall(self.now) >= LINK_BLOCKED_AFTER;
         if let Some(lost) = pending.oldest().filter(|_| has_waited && !self.is_muted()) {
             tracing::warn!(peer = %upstream, "this node's writes do not get through: is its link dropping large packets?");
             self.headway.mute = Some(Mute {
@@ -128,12 +120,12 @@ impl Core {
     /// Whether its log has long not synced, or, if it leads, nothing has committed.
     pub(super) fn is_stalled(&self) -> bool {
         let stall = self.durability.stall(self.now).max(self.commit_stall());
-        stall >= self.config.election_timeout * STALLED_TIMEOUTS
+        stall >= self.timing.health.stall_reported_after
     }
 
     /// Longer timeouts ask for patience with gaps.
     pub(super) fn blocked_after(&self) -> Duration {
-        BLOCKED_AFTER.max(self.config.election_timeout * STUCK_TIMEOUTS)
+        self.timing.health.entries_blocked_after
     }
 
     /// If the very batch that did not get through has committed, it was only late.
@@ -153,11 +145,11 @@ impl Core {
         }
         let wait = self.apply_stall().max(self.grants.sealing.wait());
         let headway = &mut self.headway;
-        (headway.forwarded_at).retain(|_, at| now < *at + BLOCKED_AFTER);
+        (headway.forwarded_at).retain(|_, at| now < *at + LINK_BLOCKED_AFTER);
         (headway.reporting).retain(|_, run| now < *run.end() + REPORTING_ENDS_AFTER);
         headway.mute.take_if(|_| self.leading.is_some());
         if now >= headway.period_ends {
-            headway.period_ends = now + self.config.election_timeout * MEMORY_TIMEOUTS / 2;
+            headway.period_ends = now + self.timing.health.apply_stall_memory / 2;
             headway.longest_waits = [Duration::ZERO, headway.longest_waits[0]];
         }
         headway.longest_waits[0] = headway.longest_waits[0].max(wait);
@@ -172,7 +164,7 @@ impl Core {
     }
 
     pub(super) fn is_stuck(&self) -> bool {
-        self.apply_stall() >= self.config.election_timeout * STUCK_TIMEOUTS
+        self.apply_stall() >= self.timing.health.apply_stuck_after
     }
 
     pub(super) fn headway(&self) -> proto::Headway {
@@ -181,7 +173,7 @@ impl Core {
             is_stuck: self.is_stuck(),
             longest_wait: recent.max(earlier).div_duration_f64(WAIT_UNIT) as u32,
             gets_nothing: self.now >= self.headway.fed_at + self.blocked_after(),
-            awaits_commit: self.is_muted() || pending.stall(self.now) >= BLOCKED_AFTER,
+            awaits_commit: self.is_muted() || pending.stall(self.now) >= LINK_BLOCKED_AFTER,
         }
     }
 }

@@ -42,10 +42,6 @@ const GOOD_BEATS: u32 = BAD_BEATS / 3;
 const LEAST_CAPACITY: f64 = 12.5e6;
 /// A full link may deliver less than its best, since it drops packets.
 const FULL_USE: f64 = 0.9;
-/// Leadership moves for this reason at most once in so many election timeouts.
-const REST_TIMEOUTS: u32 = 30;
-/// For how many election timeouts a leader that has given way does not stand.
-const ABSTAIN_TIMEOUTS: u32 = 3;
 
 #[derive(Default)]
 pub struct Links {
@@ -128,7 +124,7 @@ impl Core {
             link.well_linked_until = claim_lapses_at * u32::from(probe.is_well_linked);
             if probe.has_given_way {
                 self.links.rest_ends =
-                    (self.links.rest_ends).max(self.now + self.config.election_timeout);
+                    (self.links.rest_ends).max(self.now + self.timing.give_way.peer_cooldown_lapse);
             }
         }
     }
@@ -230,12 +226,12 @@ impl Core {
     /// it lacks entries that others have, they elect one of those after the usual timeout.
     fn give_way_to(&mut self, successor: NodeId) {
         tracing::warn!(%successor, "giving way: this node's links are much worse than another's");
-        let timeout = self.config.election_timeout;
-        self.links.own_rest_ends = self.now + timeout * REST_TIMEOUTS;
+        let timing = self.timing.give_way;
+        self.links.own_rest_ends = self.now + timing.step_down_cooldown;
         self.links.rest_ends = self.links.own_rest_ends;
         self.raft.send_timeout_now(successor);
         self.send_raft_messages();
         self.become_follower(self.term());
-        self.take_turn_after(self.now + timeout * ABSTAIN_TIMEOUTS, self.config.id);
+        self.take_turn_after(self.now + timing.abstain_for, self.config.id);
     }
 }

@@ -49,7 +49,7 @@ impl Core {
         if fetch.holder.replace(holder).is_none() {
             tracing::info!(peer = %holder, "no leader has come: copying a peer's newer log");
         }
-        fetch.next_request = self.now + self.config.election_timeout;
+        fetch.next_request = self.now + self.timing.recovery.fetch_retry;
         let after = fetch.copied.max(self.committed()).0;
         self.send(holder, Body::LogRequest(LogRequest { after }));
     }

@@ -14,11 +14,6 @@ use crate::proto::{self, Body};
 use crate::raft::State;
 use crate::{Committed, Content, Event, FORMAT, Membership, Message, Occupant, Output, Refusal};
 
-/// For how many election timeouts a majority's logs are missing before the log says so.
-const LOST_LOGS_TIMEOUTS: u32 = 3;
-/// For how many election timeouts a node that is outnumbered waits to be told of other voters.
-const STRANGERS_TIMEOUTS: u32 = 2;
-
 #[derive(Default)]
 pub struct Members {
     pub current: Membership,
@@ -148,7 +143,7 @@ impl Core {
             return;
         }
         // Copies of a majority's disks look the same, until they have all answered one another.
-        let patience = self.config.election_timeout * LOST_LOGS_TIMEOUTS;
+        let patience = self.timing.membership.lost_logs_warning_after;
         if self.now >= *self.members.next_warning.get_or_insert(self.now + patience) {
             self.members.next_warning = Some(self.now + patience * 3);
             tracing::warn!(
@@ -161,14 +156,14 @@ impl Core {
     /// Until it has replayed its log, and today's voters have had time to dial it, a node may be
     /// counting against voters of long ago. It can serve nobody meanwhile.
     pub(super) fn is_among_strangers(&self) -> bool {
-        let patience = self.config.election_timeout * STRANGERS_TIMEOUTS;
+        let patience = self.timing.membership.outnumbered_after;
         (self.now.checked_sub(patience)).is_some_and(|then| self.members.was_outnumbered_at(then))
             && (self.delivery.has_replayed() || self.delivery.delivered >= self.replayable())
     }
 
     pub(super) fn occupant_of(&self, member: NodeId) -> Option<NodeId> {
         let (id, seen_at) = self.members.occupants.get(&member)?;
-        (self.now < *seen_at + self.config.election_timeout).then_some(*id)
+        (self.now < *seen_at + self.timing.membership.sighting_lapse).then_some(*id)
     }
 
     fn note_foreign(&mut self, peer: NodeId) {

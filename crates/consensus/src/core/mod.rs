@@ -48,18 +48,17 @@ use crate::lease_clock::Loads;
 use crate::log::Log;
 use crate::proto::Body;
 use crate::raft::{Raft, State};
+use crate::timing::Timing;
 use crate::{
     ApplyTime, Committed, Config, Event, FORMAT, LogDoubt, Message, Origin, Output, Position,
     Recovered, Reigns, Role, Status, SurveyState,
 };
 
-/// A node that misses this many heartbeats has fallen silent.
-const SILENT_HEARTBEATS: u32 = 3;
-
 /// One member or replica. Give it any number of inputs, then call [`poll`](Self::poll) once.
 /// `now` is monotonic time since any fixed moment.
 pub struct Core {
     config: Config,
+    timing: Timing,
     /// The time for which this node has been awake. After a pause, what peers sent meanwhile is
     /// still in the sockets, so their silence must not be held against them.
     now: Duration,
@@ -145,7 +144,9 @@ impl Core {
             node: config.id,
             boot: config.boot,
         };
+        let timing = Timing::new(config.heartbeat, config.election_timeout);
         let mut core = Self {
+            timing,
             now: Duration::ZERO,
             callers_now: now,
             date: Duration::ZERO,
@@ -166,10 +167,7 @@ impl Core {
             settling: None,
             upstream: Upstream::new(origin, applied.term, config.limits),
             reads: Reads::default(),
-            loads: Loads::new(
-                config.heartbeat * SILENT_HEARTBEATS,
-                config.election_timeout,
-            ),
+            loads: Loads::new(&timing),
             links: Links::default(),
             grants: Grants::default(),
             source: config.replica.then(Source::default),
@@ -368,7 +366,7 @@ impl Core {
 
     fn send(&mut self, to: NodeId, mut body: Body) {
         if let Body::Load(load) = &mut body {
-            load.format = (self.least_format_within(self.config.election_timeout)).into();
+            load.format = (self.least_format_within(self.timing.membership.sighting_lapse)).into();
         }
         let message = Message {
             format: self.members.current.format,

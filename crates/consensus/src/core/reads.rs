@@ -23,10 +23,6 @@ use crate::{Output, Ticket};
 const MAX_RELAYED_READS: usize = 4096;
 /// Confirmed probes that wait for apply. Older ones would be too old to count.
 const MAX_UNAPPLIED_PROBES: usize = 32;
-/// The gap between probes, and before an unanswered request is repeated, in heartbeats.
-const PROBE_HEARTBEATS: u32 = 2;
-/// How long a node serves without a fresh confirmation, in election timeouts.
-const CURRENT_TIMEOUTS: u32 = 3;
 /// What a follower that has stopped answering costs one round.
 const ASK_THE_REST_AFTER: Duration = Duration::from_millis(2);
 
@@ -100,12 +96,7 @@ impl Core {
     pub(super) fn is_current(&self) -> bool {
         self.reads
             .current_at
-            .is_some_and(|at| self.now < at + Self::current_for(self.config.election_timeout))
-    }
-
-    /// How long a node serves without a fresh confirmation.
-    pub fn current_for(election_timeout: Duration) -> Duration {
-        election_timeout * CURRENT_TIMEOUTS
+            .is_some_and(|at| self.now < at + self.timing.health.current_for)
     }
 
     /// How long a confirmed read has waited for its entries to come and be applied. Zero once this
@@ -181,7 +172,7 @@ impl Core {
     }
 
     pub(super) fn poll_reads(&mut self) {
-        let gap = self.config.heartbeat * PROBE_HEARTBEATS;
+        let gap = self.timing.health.read_probe_gap;
         if self.reads.probe.is_none() && self.now >= self.reads.next_probe {
             self.reads.probe = Some((self.reads.issue(), self.callers_now));
             self.reads.next_probe = self.now + gap;

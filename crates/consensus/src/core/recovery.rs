@@ -16,8 +16,6 @@ use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
 
 /// How often a node that waits to be admitted says so in its log.
 const REMINDER: Duration = Duration::from_secs(10);
-/// For how many election timeouts a floor brings no leader before it is looked at more closely.
-const STRANDED_TIMEOUTS: u32 = 2;
 
 pub struct Recovery {
     gate: Gate,
@@ -108,11 +106,12 @@ impl Core {
     }
 
     fn asker(&self, recovery: &Recovery) -> Asker<'_> {
-        let patience = self.config.election_timeout * STRANDED_TIMEOUTS;
+        let patience = self.timing.recovery.stranded_after;
         Asker {
             is_stranded: (recovery.passed_at).is_some_and(|at| self.now >= at + patience),
             committed: self.mark(self.committed()),
             config: &self.config,
+            timing: self.timing.recovery,
             membership: &self.members.current,
             term: self.term(),
             last: self.raft.log().last(),
@@ -255,7 +254,7 @@ impl Core {
         };
         let leading = self.leading.is_some();
         let (committed, log) = (self.committed(), self.raft.log());
-        let is_stalled = self.durability.stall(self.now) >= self.config.election_timeout;
+        let is_stalled = self.durability.stall(self.now) >= self.timing.health.log_stalled_after;
         let stalled_at = log
             .position(self.synced().max(committed))
             .filter(|_| is_stalled && !leading);

@@ -124,7 +124,7 @@ impl Core {
 
     pub(super) fn poll_feeds(&mut self) {
         let mut feeds = std::mem::take(&mut self.feeds);
-        feeds.retain(|_, feed| self.now < feed.heard_at + self.config.election_timeout);
+        feeds.retain(|_, feed| self.now < feed.heard_at + self.timing.replica.feed_lapse);
         for (replica, feed) in &mut feeds {
             while feed.sent < self.committed() && feed.in_flight.bytes() < self.config.limits.window
             {

@@ -21,6 +21,7 @@ use super::apply_meter::ApplyMeter;
 use super::{Hold, Stretch};
 use crate::ApplyTime;
 use crate::proto::{Census, Load};
+use crate::timing::{HealthTiming, LeaseClockTiming, Timing};
 
 /// A node this far behind may be sitting on renewals that are about to be needed.
 const LAG_THAT_HOLDS: Duration = Duration::from_millis(500);
@@ -29,24 +30,12 @@ const LAG_THAT_STRETCHES: Duration = Duration::from_secs(2);
 /// It asks for this many times as long, and not for a stop: slow disks may keep every node that far
 /// behind for ever, and locks must still pass on.
 const LAGGING_STRETCH: f64 = 4.0;
-/// For how many election timeouts a node that has sent its clients away still counts as having them.
-const SHED_TIMEOUTS: u32 = 20;
-/// When several nodes fall silent together, a client may wait for each in turn before it finds a
-/// live one, and gets this many times the grace, which is the whole budget.
-const LONG_GRACES: u32 = 3;
 /// A node that needs more than this many times what most do is sick, and does not set the pace.
 const SPREAD: u32 = 3;
 /// The slowest one in this many does not set the pace either. If it then lags, its clients move.
 const LEFT_BEHIND_ONE_IN: u64 = 10;
 /// Idle nodes could take a slow one's clients, so they are counted too until there are this many.
 const LEAST_COUNTED: u32 = 5;
-
-/// A node is slow once it or its link has lagged for this many election timeouts on end.
-const SLOW_AFTER_TIMEOUTS: u32 = 1;
-/// It stays so for this many more, or it would take back its work as soon as it was rid of it.
-const SLOW_FOR_TIMEOUTS: u32 = 20;
-/// For how many a node that has lagged at all is no place to send clients to. It outlasts a listing.
-const STRAINED_FOR_TIMEOUTS: u32 = 2;
 
 /// Sums up this node and the nodes that report to it.
 #[derive(Default)]
@@ -73,8 +62,8 @@ pub struct Loads {
     below: BTreeMap<NodeId, Report>,
     /// A report older than this means that its sender has fallen silent.
     silence: Duration,
-    /// How long a silent node's clients get to move.
-    grace: Duration,
+    timing: LeaseClockTiming,
+    health: HealthTiming,
 }
 
 struct Report {
@@ -85,17 +74,18 @@ struct Report {
 }
 
 impl Loads {
-    pub fn new(silence: Duration, grace: Duration) -> Self {
+    pub fn new(timing: &Timing) -> Self {
         Self {
-            silence,
-            grace,
+            silence: timing.health.silent_after,
+            timing: timing.lease_clock,
+            health: timing.health,
             ..Self::default()
         }
     }
 
     pub fn report_own(&mut self, now: Duration, lag: Duration, has_clients: bool) {
         if has_clients {
-            self.has_clients_until = now + self.grace;
+            self.has_clients_until = now + self.timing.grace;
         }
         if lag >= LAG_THAT_HOLDS {
             self.lagging_until = now + self.silence;
@@ -143,23 +133,23 @@ impl Loads {
         self.serving = serving;
         let lags = self.apply_lag.max(self.front_end_lag).max(self.link_lag) >= LAG_THAT_HOLDS;
         if lags || self.is_busy() {
-            self.strained_until = now + self.grace * STRAINED_FOR_TIMEOUTS;
+            self.strained_until = now + self.health.strained_for;
         }
         if !serving || !lags {
             self.kept_up_at = now;
-        } else if now >= self.kept_up_at + self.grace * SLOW_AFTER_TIMEOUTS {
-            self.slow_until = now + self.grace * SLOW_FOR_TIMEOUTS;
+        } else if now >= self.kept_up_at + self.health.slow_after {
+            self.slow_until = now + self.health.slow_for;
         }
         if serving {
             let has_clients = now < self.has_clients_until;
-            self.shed_until = now + self.grace * SHED_TIMEOUTS * u32::from(has_clients);
+            self.shed_until = now + self.timing.shed_clients_count_for * u32::from(has_clients);
         }
     }
 
     /// Counted at two sources, one slow replica could pass for several. Not counted, it could make
     /// a few others pass for most. So for a while it abstains.
     pub fn note_moved(&mut self, now: Duration) {
-        self.counted_elsewhere_until = now + self.silence + self.grace;
+        self.counted_elsewhere_until = now + self.silence + self.timing.grace;
     }
 
     pub fn report(&mut self, now: Duration, from: NodeId, mut load: Load) {
@@ -202,7 +192,7 @@ impl Loads {
     /// The report for the next node up.
     pub fn sum(&mut self, now: Duration) -> Load {
         self.below
-            .retain(|_, report| now < report.at + self.silence + self.grace * LONG_GRACES);
+            .retain(|_, report| now < report.at + self.silence + self.timing.long_grace);
         let mut sum = Load {
             has_clients: now < self.has_clients_until,
             lagging: now < self.lagging_until && !self.is_excused,
@@ -217,7 +207,7 @@ impl Loads {
         for Report { load, at, .. } in self.below.values() {
             let is_missed = load.has_clients && now >= *at + self.silence;
             census.silent = census.silent.saturating_add(is_missed.into());
-            if now < *at + self.silence + self.grace {
+            if now < *at + self.silence + self.timing.grace {
                 sum.has_clients |= load.has_clients;
                 sum.lagging |= is_missed || load.lagging && now < *at + self.silence;
                 census.add(&load.census, is_missed);
@@ -344,7 +334,7 @@ mod tests {
     /// Whether a slow node counts, after reports that were sent and came at these milliseconds.
     fn counts(reports: &[(u64, u64, Stretch)]) -> bool {
         let millis = Duration::from_millis;
-        let mut loads = Loads::new(millis(300), millis(1000));
+        let mut loads = Loads::new(&Timing::new(millis(100), millis(1000)));
         let mut now = Duration::ZERO;
         for &(sent_ms, came_ms, stretch) in reports {
             let mut census = Census::default();
@@ -376,7 +366,7 @@ mod tests {
     #[test]
     fn a_late_report_from_an_earlier_run_does_not_silence_a_node() {
         let millis = Duration::from_millis;
-        let mut loads = Loads::new(millis(300), millis(1000));
+        let mut loads = Loads::new(&Timing::new(millis(100), millis(1000)));
         let report = |boot, sent_ms| Load {
             has_clients: true,
             sent_ms,

@@ -25,6 +25,7 @@ use tidewater_wire::planted::Bug;
 pub use self::loads::Loads;
 use self::stretch::Stretch;
 use crate::ApplyTime;
+use crate::timing::LeaseClockTiming;
 
 /// A longer gap between measurements means that the leader was not taking renewals.
 const MAX_ADVANCE: Duration = Duration::from_millis(200);
@@ -33,10 +34,6 @@ const MAX_ADVANCE: Duration = Duration::from_millis(200);
 const QUIET_ADVANCE: Duration = Duration::from_millis(900);
 /// How far an idle leader's logged clock may be behind the time that it has measured.
 pub const QUIET_LAG: Duration = QUIET_ADVANCE.saturating_add(Duration::from_millis(100));
-/// The budget for holds, in election timeouts.
-const BUDGET_TIMEOUTS: u32 = 3;
-/// Pacing leaves this many of them, since a node may die in the middle of an expiry.
-const RESERVE_TIMEOUTS: u32 = 2;
 /// The budget regains this fraction of the time for which the clock runs.
 const REFILL_DIVISOR: u32 = 4;
 /// The leader's own clock may be this fraction fast. NTP slews by at most half as much.
@@ -86,8 +83,8 @@ impl Hold {
 impl Stamper {
     /// A leader that has not served since it started takes over after an outage rather than a
     /// failover. The clock has stood for all of that, so clients get no further grace.
-    pub fn new(now: Duration, election_timeout: Duration, has_served: bool) -> Self {
-        let max_budget = election_timeout * BUDGET_TIMEOUTS;
+    pub fn new(now: Duration, timing: &LeaseClockTiming, has_served: bool) -> Self {
+        let max_budget = timing.hold_budget;
         let carry = if Bug::EarlyExpiry.is_planted() {
             max_budget * 2
         } else {
@@ -95,10 +92,10 @@ impl Stamper {
         };
         Self {
             stamped_at: now,
-            grace_ends: now + election_timeout * u32::from(has_served),
+            grace_ends: now + timing.grace * u32::from(has_served),
             budget: max_budget,
             max_budget,
-            reserve: election_timeout * RESERVE_TIMEOUTS,
+            reserve: timing.hold_reserve,
             carry,
             ahead: Duration::ZERO,
             runway: None,

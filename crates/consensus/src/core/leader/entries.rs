@@ -23,7 +23,7 @@ impl Core {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
         let mut own_change = self.next_own_change();
-        let stall_limit = self.config.election_timeout / 2 + self.usual_sync();
+        let stall_limit = self.timing.lease_clock.commit_stalled_after + self.usual_sync();
         // With apply stuck everywhere the log still commits, but every renewal is turned away.
         let nobody_serves = !self.some_voter_serves();
         let leading = self.lead();

@@ -14,8 +14,6 @@ use crate::membership::Condition;
 
 /// A learner this close to the commit index, about a second under load, may be promoted.
 const CAUGHT_UP_ENTRIES: u64 = 1000;
-/// For how many a link over which a follower's writes have not come counts as blocked.
-const UNHEARD_TIMEOUTS: u32 = 5;
 
 impl Core {
     pub(in crate::core) fn condition(&self, id: NodeId) -> Condition {
@@ -42,7 +40,7 @@ impl Core {
 
     /// How long after the commit a follower with a disk like this one may take to acknowledge.
     pub(super) fn sync_patience(&self) -> Duration {
-        (self.config.election_timeout).max(self.durability.sync_time * OUTRUN_FACTOR)
+        (self.timing.health.log_stalled_after).max(self.durability.sync_time * OUTRUN_FACTOR)
     }
 
     pub(super) fn note_standstills(&mut self) {
@@ -56,7 +54,7 @@ impl Core {
         let leading = self.leading.as_mut().expect("this node leads");
         for (id, follower) in &mut leading.followers {
             if unheard.contains(id) {
-                follower.unheard_until = now + self.config.election_timeout * UNHEARD_TIMEOUTS;
+                follower.unheard_until = now + self.timing.health.writes_blocked_for;
             }
             let acknowledged = self.raft.matched(*id);
             let still = follower.stands_at.filter(|(at, _)| *at == acknowledged);

@@ -98,7 +98,7 @@ impl Core {
         let leading = self.leading.as_mut().ok_or(TransferError::NotLeader)?;
         let to = to.ok_or(TransferError::NotAVoter)?;
         if to != self.config.id {
-            let ends_at = self.now + self.config.election_timeout;
+            let ends_at = self.now + self.timing.give_way.transfer_timeout;
             leading.handover = Some(Handover {
                 to,
                 ends_at,
@@ -144,7 +144,7 @@ impl Core {
                 intake: Intake::default(),
                 stamper: Stamper::new(
                     self.now,
-                    self.config.election_timeout,
+                    &self.timing.lease_clock,
                     self.reads.current_at.is_some(),
                 ),
                 pacer: Pacer::default(),
@@ -178,7 +178,7 @@ impl Core {
 
     fn heard_follower(&self, id: NodeId) -> Option<&Follower> {
         let follower = self.leading.as_ref()?.followers.get(&id)?;
-        (self.now < follower.heard_at? + self.config.election_timeout).then_some(follower)
+        (self.now < follower.heard_at? + self.timing.health.follower_timeout).then_some(follower)
     }
 
     fn hears_follower(&self, id: NodeId) -> bool {
@@ -241,7 +241,7 @@ impl Core {
             .voters()
             .filter(|id| self.condition(*id) != Condition::Down)
             .count();
-        up < members.majority() && self.now >= elected_at + self.config.election_timeout
+        up < members.majority() && self.now >= elected_at + self.timing.health.follower_timeout
     }
 
     fn note_commit(&mut self) {
@@ -261,7 +261,7 @@ impl Core {
     /// help, and the election would stop writes for several syncs.
     fn is_outrun(&mut self) -> bool {
         let stall = self.durability.stall(self.now);
-        stall >= self.config.election_timeout
+        stall >= self.timing.health.log_stalled_after
             && self.committed() > self.synced()
             && self.lead().commit_time * LOG_OUTRUN_FACTOR <= stall
     }
@@ -281,14 +281,14 @@ impl Core {
     }
 
     fn poll_handover(&mut self) {
-        let (now, timeout) = (self.now, self.config.election_timeout);
+        let now = self.now;
         if self.lead().handover.is_none()
             && now >= self.lead().next_give_way
             && let Some((event, successor, reason)) = self.reason_to_give_way()
         {
             tracing::warn!("giving way: {reason}");
             self.count(event);
-            self.lead().next_give_way = now + timeout * 3;
+            self.lead().next_give_way = now + self.timing.give_way.transfer_cooldown;
             self.transfer_leadership(self.members.current.member_of(successor))
                 .expect("it is a voter");
         }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId};
 
-use crate::core::SILENT_HEARTBEATS;
 use crate::membership::Condition;
 use crate::{Core, MemberChange, Membership, Refusal};
 
@@ -52,7 +51,7 @@ impl Core {
             true => self.condition(id),
             false => Condition::Down,
         };
-        let are_silent = now >= call.since + self.config.heartbeat * SILENT_HEARTBEATS;
+        let are_silent = now >= call.since + self.timing.health.silent_after;
         let may_answer = |id| match are_silent && is_quiet(id) {
             true => Condition::Down,
             false => self.condition(id),

@@ -19,10 +19,6 @@ use tidewater_wire::planted::Bug;
 use crate::membership::Condition;
 use crate::{Core, Event, FORMAT, Member, Membership};
 
-/// How long no older release must have been heard of, in election timeouts. A replica that has
-/// lost its source finds another sooner.
-const UPGRADE_TIMEOUTS: u32 = 3;
-
 impl Core {
     pub(super) fn next_own_change(&self) -> Option<(Event, Membership)> {
         let current = &self.members.current;
@@ -50,7 +46,7 @@ impl Core {
     /// Moves to the newest format that every member, and every replica lately heard of, knows.
     fn upgrade(&self) -> Option<(Event, Membership)> {
         let (current, leading) = (&self.members.current, self.leading.as_ref()?);
-        let quiet = self.config.election_timeout * UPGRADE_TIMEOUTS;
+        let quiet = self.timing.membership.upgrade_after;
         if current.format >= FORMAT || self.now < leading.elected_at + quiet {
             return None;
         }
@@ -139,7 +135,7 @@ impl Core {
     fn is_silent(&self, id: NodeId) -> bool {
         self.condition(id) == Condition::Down
             && (self.leading.as_ref()).is_some_and(|leading| {
-                self.now >= leading.elected_at + self.config.election_timeout
+                self.now >= leading.elected_at + self.timing.health.follower_timeout
                     || !leading.inherited.contains(&id)
             })
     }

@@ -17,7 +17,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_wire::{LogIndex, NodeId};
 
-use crate::core::{Core, SILENT_HEARTBEATS};
+use crate::core::Core;
 use crate::proto::{self, Body, Pull};
 use crate::tiers::MAX_TIERS;
 use crate::{Event, Listing};
@@ -25,14 +25,6 @@ use crate::{Event, Listing};
 /// A pull after this index only asks whether its receiver would make a good source. No log gets
 /// so far.
 pub const ENQUIRY: u64 = 1 << 62;
-/// How long a source gets to make its replica current, in election timeouts.
-const SOURCE_TIMEOUTS: u32 = 2;
-/// How long a replica stays put after a move that soon failed, at most, likewise.
-const REST_TIMEOUTS: u32 = 10;
-/// How long a source that fed too slowly is shunned, likewise. It doubles each time, up to the second.
-const SHUN_TIMEOUTS: (u32, u32) = (20, 640);
-/// How lately a node must have shown itself current, to say that it is ready.
-const READY_HEARTBEATS: u32 = SILENT_HEARTBEATS + 2;
 
 #[derive(Default)]
 pub struct Source {
@@ -196,18 +188,17 @@ impl Core {
     }
 
     fn has_failed(&self, link: &Link) -> bool {
-        let (heartbeat, timeout) = (self.config.heartbeat, self.config.election_timeout);
         let silence = if link.doubted {
-            heartbeat / 2
+            self.config.heartbeat / 2
         } else {
-            heartbeat * (SILENT_HEARTBEATS + 2)
+            self.timing.replica.source_silent_after
         };
         let heard_at = link.heard_at.unwrap_or(link.since);
         // A replica that is catching up stays put, since only this source keeps the log for it.
         let fed_at = link.fed_at.max(self.reads.current_at.unwrap_or_default());
         let useful_at = fed_at.min(link.since.max(self.reads.confirmed_at));
         self.now >= heard_at.max(self.reads.confirmed_at) + silence
-            || self.now >= useful_at + timeout * SOURCE_TIMEOUTS
+            || self.now >= useful_at + self.timing.replica.source_timeout
             || self.is_dead_end(&link.via)
             || link.hears_no_writes
     }
@@ -229,7 +220,7 @@ impl Core {
             .awaited
             .filter(|it| committed < it.index && !is_own_fault)
         {
-            Some(it) if self.now < it.since + self.config.election_timeout * SOURCE_TIMEOUTS => {
+            Some(it) if self.now < it.since + self.timing.replica.source_timeout => {
                 return;
             }
             Some(it) => next.lacking >= it.lacking,
@@ -241,15 +232,14 @@ impl Core {
     fn shun(&mut self, source: &mut Source, peer: NodeId) {
         tracing::warn!(source = %peer, "leaving a source that feeds this replica too slowly");
         self.count(Event::SourceShunned);
-        let (now, timeout) = (self.now, self.config.election_timeout);
+        let (now, timing) = (self.now, self.timing.replica);
         source
             .shunned
             .retain(|_, (until, span)| now < *until + *span);
         let doubled = source.shunned.get(&peer).map(|(_, span)| *span * 2);
-        let (least, most) = SHUN_TIMEOUTS;
         let span = doubled
             .unwrap_or_default()
-            .clamp(timeout * least, timeout * most);
+            .clamp(timing.min_shun, timing.max_shun);
         source.shunned.insert(peer, (now + span, span));
     }
 
@@ -261,7 +251,7 @@ impl Core {
             }
             source.tried.insert(link.peer);
             // A node that can answer but cannot feed would otherwise draw it back at once.
-            let rest = self.config.election_timeout * REST_TIMEOUTS;
+            let rest = self.timing.replica.move_cooldown;
             if link.by_choice && !link.doubted && self.now < link.since + rest {
                 // Replicas that made a loop by moving together must not do so again.
                 source.rests_until = self.now + rest.mul_f64(self.rng.random_range(0.5..1.0));
@@ -357,7 +347,7 @@ impl Core {
     pub(super) fn answer_enquiry(&mut self, from: NodeId) {
         let lately = self
             .now
-            .saturating_sub(self.config.heartbeat * READY_HEARTBEATS);
+            .saturating_sub(self.timing.replica.source_silent_after);
         // Until a new source has proved itself, this node does not know who feeds it.
         let linked_at = self.source.as_ref().map_or(Some(Duration::ZERO), |source| {
             let link = source.link.as_ref()?;
