@@ -121,7 +121,7 @@ impl Core {
             return;
         }
         self.note_fed();
-        if let Some(source) = &mut self.source {
+        if let Some(source) = self.role.source_mut() {
             source.note_snapshot_offer(from, self.now);
         }
         if !self.raft.log().holds(base) && base.index > self.committed() {

@@ -286,7 +286,7 @@ impl Core {
 
     fn is_write_due(&mut self, state: HardState) -> bool {
         let durability = &mut self.durability;
-        let follows = self.leading.is_none() && !self.config.replica;
+        let follows = !self.role.is_leader() && !self.config.replica;
         let is_awaited = std::mem::take(&mut durability.is_awaited) || !follows;
         // A new commit index alone is rarely worth a sync.
         let unchanged = HardState {

@@ -65,7 +65,7 @@ impl Core {
     /// Ends a heartbeat early, so that the first to stand is not ignored by those who heard the
     /// leader a moment after it did.
     pub(super) fn is_in_touch_with_leader(&self) -> bool {
-        self.leading.is_some()
+        self.role.is_leader()
             || (self.leader().is_some()
                 && self.now + self.config.heartbeat < self.leader_times_out_at())
     }
@@ -88,7 +88,7 @@ impl Core {
     }
 
     pub(super) fn poll_election(&mut self) {
-        if self.leading.is_some() || !self.may_take_part() {
+        if self.role.is_leader() || !self.may_take_part() {
             return;
         }
         self.poll_take_over();
@@ -127,7 +127,7 @@ impl Core {
     /// A node whose disk is stalled would make a poor leader, and raft-rs needs its log synced.
     fn may_stand(&self) -> bool {
         self.raft.is_voter()
-            && self.recovery.is_none()
+            && !self.role.is_recovering()
             && self.durability.is_idle()
             && self.delivery.has_replayed()
     }

@@ -53,7 +53,7 @@ impl Core {
         if self.upstream_peer() == Some(from) {
             self.note_fed();
         }
-        if let Some(source) = &mut self.source {
+        if let Some(source) = self.role.source_mut() {
             source.note_trickle(from, self.now);
         }
         self.note_forwarded(from);
@@ -147,7 +147,7 @@ impl Core {
         let headway = &mut self.headway;
         (headway.forwarded_at).retain(|_, at| now < *at + LINK_BLOCKED_AFTER);
         (headway.reporting).retain(|_, run| now < *run.end() + REPORTING_ENDS_AFTER);
-        headway.mute.take_if(|_| self.leading.is_some());
+        headway.mute.take_if(|_| self.role.is_leader());
         if now >= headway.period_ends {
             headway.period_ends = now + self.timing.health.apply_stall_memory / 2;
             headway.longest_waits = [Duration::ZERO, headway.longest_waits[0]];

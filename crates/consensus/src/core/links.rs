@@ -152,7 +152,7 @@ impl Core {
         let probe = Probe {
             unheard: unheard.collect(),
             number: self.links.sent,
-            is_well_linked: self.recovery.is_none() && is_prompt,
+            is_well_linked: !self.role.is_recovering() && is_prompt,
             has_given_way: self.now < self.links.own_rest_ends,
         };
         for voter in voters {
@@ -194,7 +194,7 @@ impl Core {
             let is_overdue = links.sent - link.answered >= OVERDUE_PROBES;
             link.overdue = link.overdue << 1 | u32::from(is_overdue);
         }
-        links.beats_in_office = match self.leading {
+        links.beats_in_office = match self.role.leading() {
             Some(_) => links.beats_in_office.saturating_add(1),
             None => 0,
         };

@@ -238,7 +238,7 @@ impl Core {
         while let Some((index, _)) = self.members.logged.front()
             && (*index <= self.committed() || self.members.logged.len() > 1)
         {
-            if self.leading.is_some() && self.raft.state() == State::Leader {
+            if self.role.is_leader() && self.raft.state() == State::Leader {
                 // The last chance to tell a member that it has been removed.
                 self.announce_commit();
             }
@@ -258,7 +258,7 @@ impl Core {
     pub(super) fn handle_members(&mut self, from: NodeId, membership: Membership) {
         self.teach_members(from, membership.version);
         // A leader that has to be told of a change has been deposed.
-        if membership.version > self.members.current.version && self.leading.is_some() {
+        if membership.version > self.members.current.version && self.role.is_leader() {
             self.become_follower(self.term());
         }
         self.adopt_members(membership);

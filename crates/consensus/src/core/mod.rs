@@ -15,6 +15,7 @@ mod members;
 mod reads;
 mod recovery;
 mod replicas;
+mod role;
 mod roll;
 mod runs;
 mod transport;
@@ -34,12 +35,12 @@ use self::durability::Durability;
 use self::election::Election;
 use self::grants::Grants;
 use self::headway::Headway;
-use self::leader::Leading;
 use self::links::Links;
 use self::members::Members;
 use self::reads::Reads;
 use self::recovery::Recovery;
-use self::replicas::{Feed, Source};
+use self::replicas::Feed;
+use self::role::RoleState;
 use self::roll::Roll;
 use self::runs::Settling;
 use self::upstream::Upstream;
@@ -77,10 +78,9 @@ pub struct Core {
     delivery: Delivery,
     election: Election,
     headway: Headway,
-    leading: Option<Leading>,
+    role: RoleState,
     /// The last term that this node has led since it started, and the entry that it inherited.
     last_reign: Option<(Term, Position)>,
-    recovery: Option<Recovery>,
     survey_state: SurveyState,
     settling: Option<Settling>,
     upstream: Upstream,
@@ -88,7 +88,6 @@ pub struct Core {
     loads: Loads,
     links: Links,
     grants: Grants,
-    source: Option<Source>,
     feeds: BTreeMap<NodeId, Feed>,
     roll: Roll,
     status: Status,
@@ -160,9 +159,11 @@ impl Core {
             delivery: Delivery::new(applied.index, commit),
             election: Election::default(),
             headway: Headway::default(),
-            leading: None,
             last_reign: None,
-            recovery: (!config.replica).then(|| Recovery::new(copied, meets_note)),
+            role: match config.replica {
+                true => RoleState::Replica(Box::default()),
+                false => RoleState::Recovering(Box::new(Recovery::new(copied, meets_note))),
+            },
             survey_state,
             settling: None,
             upstream: Upstream::new(origin, applied.term, config.limits),
@@ -170,7 +171,6 @@ impl Core {
             loads: Loads::new(&timing),
             links: Links::default(),
             grants: Grants::default(),
-            source: config.replica.then(Source::default),
             feeds: BTreeMap::new(),
             roll: Roll::default(),
             status: Status::default(),
@@ -284,7 +284,7 @@ impl Core {
 
     /// A connection to `peer` was reset or refused. Only a hint, which speeds up failover.
     pub fn handle_unreachable(&mut self, peer: NodeId) {
-        match &mut self.source {
+        match self.role.source_mut() {
             Some(source) => source.doubt(peer),
             None => self.doubt_leader(peer),
         }
@@ -300,7 +300,7 @@ impl Core {
     pub fn report_apply(&mut self, time: ApplyTime, now: Duration) {
         self.observe(now);
         self.loads.report_apply(self.now, time);
-        if let Some(leading) = &mut self.leading {
+        if let Some(leading) = self.role.leading_mut() {
             leading.stamper.note_applied(time);
         }
     }
@@ -412,7 +412,7 @@ impl Core {
             && self.reads.current_at.is_some()
             && self.leader().is_none()
             && !matches!(role, Role::Diverged | Role::Foreign);
-        let recovering = self.recovery.is_some() || lacks_vote;
+        let recovering = self.role.is_recovering() || lacks_vote;
         Status {
             role,
             term: self.term(),

@@ -199,7 +199,7 @@ impl Core {
     fn start_read_round(&mut self, timeout: Duration) {
         let target = (self.upstream_peer(), self.term());
         // A new leader does not know the commit index until an entry of its own has committed.
-        let confirms_here = self.leading.is_some() && self.raft.has_committed_in_term();
+        let confirms_here = self.role.is_leader() && self.raft.has_committed_in_term();
         if !confirms_here && (target.0.is_none() || !self.has_verdict()) {
             return;
         }

@@ -10,6 +10,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use super::log_fetch::LogFetch;
+use super::role::RoleState;
 use crate::gate::{Asker, Gate, Grounds, Pass};
 use crate::proto::{Abdication, Answer, Body, LogPiece, Standing, Survey};
 use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
@@ -48,7 +49,7 @@ impl Recovery {
 impl Core {
     /// The operator's word that this disk has lost nothing, so that a bare majority's answers will do.
     pub fn vouch(&mut self) {
-        if let Some(recovery) = &mut self.recovery {
+        if let Some(recovery) = self.role.recovery_mut() {
             recovery.is_vouched_for = true;
         }
     }
@@ -56,21 +57,21 @@ impl Core {
     /// What this node waits for, if too few voters have answered for it to take part, or to give up a
     /// floor that only an absent voter reaches.
     pub fn survey_wait(&self) -> Option<SurveyWait> {
-        let recovery = self.recovery.as_ref()?;
+        let recovery = self.role.recovery()?;
         let is_admitted = self.members.current.members.contains_key(&self.config.id);
         (is_admitted && self.leader().is_none())
             .then(|| recovery.gate.wait(&self.asker(recovery)))?
     }
 
     pub(super) fn is_beginning_a_run(&self) -> bool {
-        (self.recovery.as_ref()).is_some_and(|it| it.floor.is_none() && !it.meets_note)
+        (self.role.recovery()).is_some_and(|it| it.floor.is_none() && !it.meets_note)
     }
 
     /// Takes no more part until a new survey has passed, as after a reboot.
     pub(super) fn survey_again(&mut self) {
-        let copied = (self.recovery.as_ref()).is_some_and(|recovery| recovery.copied);
+        let copied = (self.role.recovery()).is_some_and(|recovery| recovery.copied);
         self.become_follower(self.term());
-        self.recovery = Some(Recovery::new(copied, false));
+        self.role = RoleState::Recovering(Box::new(Recovery::new(copied, false)));
     }
 
     pub(super) fn may_take_part(&self) -> bool {
@@ -78,17 +79,17 @@ impl Core {
     }
 
     pub(super) fn has_passed(&self) -> bool {
-        (self.recovery.as_ref()).is_none_or(|recovery| recovery.floor.is_some())
+        (self.role.recovery()).is_none_or(|recovery| recovery.floor.is_some())
     }
 
     pub(super) fn is_below_floor(&self, log: Position) -> bool {
-        self.recovery
-            .as_ref()
+        self.role
+            .recovery()
             .is_some_and(|recovery| Some(log) < recovery.floor)
     }
 
     pub(super) fn poll_recovery(&mut self) {
-        let Some(mut recovery) = self.recovery.take() else {
+        let Some(mut recovery) = self.role.take_recovery() else {
             return;
         };
         if self.leader().is_none() && !self.members.removed {
@@ -101,7 +102,7 @@ impl Core {
                 self.durability.write_survey_state();
             }
         } else {
-            self.recovery = Some(recovery);
+            self.role = RoleState::Recovering(recovery);
         }
     }
 
@@ -182,11 +183,11 @@ impl Core {
     }
 
     pub(super) fn handle_log_piece(&mut self, from: NodeId, piece: LogPiece) {
-        if let Some(mut recovery) = self.recovery.take() {
+        if let Some(mut recovery) = self.role.take_recovery() {
             if let Some(floor) = recovery.floor {
                 self.take_log_piece(&mut recovery.fetch, floor, from, piece);
             }
-            self.recovery = Some(recovery);
+            self.role = RoleState::Recovering(recovery);
         }
     }
 
@@ -233,7 +234,7 @@ impl Core {
             return;
         }
         // After a blackout everyone is waiting for the last to start.
-        if let Some(recovery) = &mut self.recovery
+        if let Some(recovery) = self.role.recovery_mut()
             && !recovery.gate.has_heard(from)
         {
             let soon = self.now + self.config.heartbeat / 16;
@@ -248,11 +249,11 @@ impl Core {
             self.count(Event::Fenced);
             self.become_follower(Term(survey.fence));
         }
-        let standing = match self.recovery {
+        let standing = match self.role.recovery() {
             Some(_) => Standing::Unchecked,
             None => Standing::Sound,
         };
-        let leading = self.leading.is_some();
+        let leading = self.role.is_leader();
         let (committed, log) = (self.committed(), self.raft.log());
         let is_stalled = self.durability.stall(self.now) >= self.timing.health.log_stalled_after;
         let stalled_at = log
@@ -306,7 +307,7 @@ impl Core {
         let runs = answer.runs.clone().unwrap_or_default();
         self.handle_runs(&runs);
         let answered_run = runs.latest.get(&self.config.id.0).copied().map(RunId);
-        if self.recovery.is_none()
+        if !self.role.is_recovering()
             || answered_run.is_some_and(|run| run != self.survey_state.own_run)
         {
             return;
@@ -315,7 +316,7 @@ impl Core {
         self.adopt_members(answer.membership.clone().into());
         let went_backwards =
             answer.term >= self.term().0 && LogIndex(answer.acknowledged) > self.last_index();
-        let recovery = self.recovery.as_mut().expect("it is recovering");
+        let recovery = self.role.recovery_mut().expect("it is recovering");
         let is_news = went_backwards && self.survey_state.doubt != LogDoubt::RolledBack;
         let has_stale_note = went_backwards && recovery.meets_note;
         recovery.gate.record(from, answer, self.now);

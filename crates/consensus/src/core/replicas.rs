@@ -51,7 +51,10 @@ impl Core {
             return self.handle_enquiry_answer(from, &feed);
         }
         let (now, committed) = (self.now, self.committed().0);
-        let link = self.source.as_mut().and_then(|source| source.link.as_mut());
+        let link = self
+            .role
+            .source_mut()
+            .and_then(|source| source.link.as_mut());
         let Some(link) = link.filter(|link| link.peer == from) else {
             return;
         };

@@ -88,7 +88,7 @@ impl Core {
             (self.roll.next_listing, self.roll.listed_at) = (now + period, upstream);
             self.handle_listings(self.own_listing().into_iter().collect());
         }
-        if self.leading.is_some() {
+        if self.role.is_leader() {
             // By then everyone has had time to find the new leader.
             if now >= *self.roll.next_roster.get_or_insert(now + period * 2) {
                 self.roll.next_roster = Some(now + period);
@@ -115,7 +115,7 @@ impl Core {
     }
 
     fn own_listing(&self) -> Option<Listing> {
-        let source = self.source.as_ref();
+        let source = self.role.source();
         Some(Listing {
             id: self.config.id.0,
             profile: self.roll.profile.clone()?,
@@ -176,7 +176,7 @@ impl Core {
         let roll = &mut self.roll;
         (roll.edition, roll.came_at) = ((roster.term, roster.made_ms), self.now);
         roll.roster = roster.listings.into();
-        if let Some(source) = &mut self.source {
+        if let Some(source) = self.role.source_mut() {
             let own = Listing::find(&roll.roster, self.config.id);
             source.place = own.and_then(|own| own.place).map(NodeId);
             self.loads.is_excused = own.is_some_and(|own| own.is_slow);

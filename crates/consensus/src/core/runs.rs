@@ -27,7 +27,7 @@ impl Core {
     /// [`poll`](Self::poll), store it before acting on any output: those may acknowledge the writes
     /// that it counts. It is `None` until the log is known to be sound.
     pub fn restart_note(&self) -> Option<RestartNote> {
-        (self.recovery.is_none() && !self.config.replica).then_some(RestartNote {
+        (!self.role.is_recovering() && !self.config.replica).then_some(RestartNote {
             run: self.survey_state.own_run,
             writes: self.durability.synced_writes,
         })
@@ -106,7 +106,7 @@ impl Core {
     /// entry that was logged after that has committed, a majority of the new voters holds them all.
     pub(super) fn poll_settling(&mut self) {
         let (term, version) = (self.term(), self.members.current.version);
-        if self.is_settled() || self.leading.is_none() || !self.may_change_members() {
+        if self.is_settled() || !self.role.is_leader() || !self.may_change_members() {
             return;
         }
         let is_current = |wait: &Settling| (wait.term, wait.version) == (term, version);

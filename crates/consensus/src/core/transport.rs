@@ -86,7 +86,7 @@ impl Core {
     pub(super) fn handle_commit(&mut self, from: NodeId, position: Position) {
         // Without a leader it comes from a node that needs this one to apply as far.
         if self.upstream_peer().is_none_or(|upstream| upstream == from)
-            && self.leading.is_none()
+            && !self.role.is_leader()
             && !self.vetting.is_disputed()
         {
             self.raft.commit_if_held(position);
@@ -134,7 +134,7 @@ impl Core {
                 members: self.members.current.version,
                 nonce: self.reigns.nonce(message.log.term),
                 reigns: shows_reigns.then(|| (&self.reigns).into()),
-                grant: self.grants.latest.filter(|_| self.leading.is_some()),
+                grant: self.grants.latest.filter(|_| self.role.is_leader()),
                 is_unheard: kind == Kind::Heartbeat && self.is_unheard(to),
                 is_spare: kind == Kind::Append && self.lets_rest(to),
                 run: self.survey_state.own_run.0,

@@ -73,7 +73,7 @@ impl Core {
 
     /// The next node towards the leader; `None` on the leader itself.
     pub(super) fn upstream_peer(&self) -> Option<NodeId> {
-        match &self.source {
+        match self.role.source() {
             Some(source) => source.peer(),
             None => self.leader().filter(|leader| *leader != self.config.id),
         }
@@ -90,7 +90,7 @@ impl Core {
             self.send(from, Body::Passed(()));
         }
         for mut run in forward.runs {
-            if self.leading.is_some() {
+            if self.role.is_leader() {
                 self.take_run(run);
             } else if self.may_relay(run.hops as usize) {
                 run.hops += 1;
@@ -99,7 +99,7 @@ impl Core {
             }
         }
         for mut check in forward.checks {
-            if let Some(leading) = &self.leading {
+            if let Some(leading) = self.role.leading() {
                 if check.term == self.term().0 && !leading.intake.has_taken(&check) {
                     self.send(from, Body::Missing(check));
                 }
@@ -128,8 +128,8 @@ impl Core {
         let (in_term, max_bytes) = (run.term == self.term().0, self.config.limits.queue);
         if !(in_term
             && self
-                .leading
-                .as_mut()
+                .role
+                .leading_mut()
                 .is_some_and(|leading| leading.intake.take(run, max_bytes)))
         {
             self.count(Event::BatchDropped);
@@ -143,7 +143,7 @@ impl Core {
         }
         let former = std::mem::replace(&mut self.upstream.peer, peer);
         let moved = former != peer;
-        if let Some(former) = former.filter(|_| moved && self.source.is_some()) {
+        if let Some(former) = former.filter(|_| moved && self.role.source().is_some()) {
             self.loads.note_moved(now);
             // Or the former source would take the silence for a death, and hold the lease clock.
             self.send_load(former, Load::default());
@@ -168,7 +168,7 @@ impl Core {
         let Some(peer) = peer else {
             (self.upstream.relayed, self.upstream.relayed_bytes) = (Vec::new(), 0);
             self.upstream.checks.clear();
-            while self.leading.is_some() && self.upstream.pending.can_send(term) {
+            while self.role.is_leader() && self.upstream.pending.can_send(term) {
                 let run = self.upstream.pending.next_run(now);
                 self.take_run(run);
             }
@@ -181,7 +181,7 @@ impl Core {
 
     fn report_load(&mut self, peer: NodeId, moved: bool) {
         let (recovering, age) = (
-            self.recovery.is_some(),
+            self.role.is_recovering(),
             self.now - self.upstream.reported_at,
         );
         let is_waiting = self.upstream.pending.in_flight() || self.is_muted();
@@ -224,7 +224,7 @@ impl Core {
 
     fn forward(&mut self, peer: NodeId) {
         // The leader's round gathers a voter's writes anyway. Replicas may be many, and keep the pace.
-        let only_a_voters = self.source.is_none() && self.upstream.relayed.is_empty();
+        let only_a_voters = self.role.source().is_none() && self.upstream.relayed.is_empty();
         if only_a_voters || self.upstream.pending.unsent_bytes() >= FULL_ROUND_BYTES {
             self.upstream.pacer.hurry();
         }

@@ -102,7 +102,11 @@ impl Core {
     }
 
     fn some_voter_serves(&self) -> bool {
-        let mut followers = self.leading.iter().flat_map(|leading| &leading.followers);
+        let mut followers = self
+            .role
+            .leading()
+            .into_iter()
+            .flat_map(|leading| &leading.followers);
         self.is_current()
             || followers.any(|(id, follower)| {
                 !follower.not_serving

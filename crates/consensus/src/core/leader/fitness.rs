@@ -51,7 +51,7 @@ impl Core {
                 .voters()
                 .filter(|id| self.is_unheard(*id)),
         );
-        let leading = self.leading.as_mut().expect("this node leads");
+        let leading = self.role.leading_mut().expect("this node leads");
         for (id, follower) in &mut leading.followers {
             if unheard.contains(id) {
                 follower.unheard_until = now + self.timing.health.writes_blocked_for;
@@ -98,7 +98,7 @@ impl Core {
 
     /// How long this leader's entries have waited without any being committed.
     pub(in crate::core) fn commit_stall(&self) -> Duration {
-        (self.leading.as_ref()).map_or(Duration::ZERO, |leading| self.now - leading.last_commit_at)
+        (self.role.leading()).map_or(Duration::ZERO, |leading| self.now - leading.last_commit_at)
     }
 
     /// Whether only small messages pass on links that every majority needs, as when full-sized

@@ -19,6 +19,7 @@ use self::roll_call::RollCall;
 use self::spares::Spares;
 use super::Core;
 use super::headway::WAIT_UNIT;
+use super::role::RoleState;
 use crate::batches::Intake;
 use crate::flow::{Pacer, Window};
 use crate::lease_clock::Stamper;
@@ -95,7 +96,7 @@ impl Core {
             || self.best_follower(),
             |member| self.members.current.voter_of(member),
         );
-        let leading = self.leading.as_mut().ok_or(TransferError::NotLeader)?;
+        let leading = self.role.leading_mut().ok_or(TransferError::NotLeader)?;
         let to = to.ok_or(TransferError::NotAVoter)?;
         if to != self.config.id {
             let ends_at = self.now + self.timing.give_way.transfer_timeout;
@@ -120,10 +121,10 @@ impl Core {
 
     pub(super) fn follow_role(&mut self) {
         let leads = (self.raft.state() == State::Leader).then(|| self.term());
-        if leads == self.leading.as_ref().map(|leading| leading.term) {
+        if leads == self.role.leading().map(|leading| leading.term) {
             return;
         }
-        if let Some(deposed) = self.leading.take() {
+        if let Some(deposed) = self.role.take_leading() {
             tracing::info!(term = %deposed.term, "no longer the leader");
             deposed
                 .followers
@@ -132,12 +133,16 @@ impl Core {
             self.take_turn_after(self.now + self.config.heartbeat, self.config.id);
         }
         if let Some(term) = leads {
+            assert!(
+                matches!(self.role, RoleState::Follower),
+                "only a follower stands for election"
+            );
             tracing::info!(%term, "elected leader");
             self.count(Event::Elected);
             self.hear_leader();
             let inherited = self.raft.log().position(LogIndex(self.last_index().0 - 1));
             self.last_reign = inherited.map(|inherited| (term, inherited));
-            self.leading = Some(Leading {
+            self.role = RoleState::Leader(Box::new(Leading {
                 term,
                 elected_at: self.now,
                 inherited: self.other_members(),
@@ -158,12 +163,12 @@ impl Core {
                 handover: None,
                 next_give_way: self.now,
                 roll_call: None,
-            });
+            }));
         }
     }
 
     fn lead(&mut self) -> &mut Leading {
-        self.leading.as_mut().expect("this node leads")
+        self.role.leading_mut().expect("this node leads")
     }
 
     fn follower(&mut self, id: NodeId) -> &mut Follower {
@@ -172,12 +177,12 @@ impl Core {
 
     /// `None` unless this node leads and `id` is a member.
     pub(super) fn follower_if_leading(&mut self, id: NodeId) -> Option<&mut Follower> {
-        (self.leading.is_some() && self.members.current.members.contains_key(&id))
+        (self.role.is_leader() && self.members.current.members.contains_key(&id))
             .then(|| self.follower(id))
     }
 
     fn heard_follower(&self, id: NodeId) -> Option<&Follower> {
-        let follower = self.leading.as_ref()?.followers.get(&id)?;
+        let follower = self.role.leading()?.followers.get(&id)?;
         (self.now < follower.heard_at? + self.timing.health.follower_timeout).then_some(follower)
     }
 
@@ -190,7 +195,7 @@ impl Core {
     }
 
     pub(super) fn poll_leader(&mut self) {
-        if self.leading.is_none() {
+        if !self.role.is_leader() {
             return;
         }
         if self.has_lost_majority() {
@@ -221,7 +226,11 @@ impl Core {
 
     /// A learner or a replica that falls behind holds up nobody else.
     fn renew_grant(&mut self) {
-        let followers = self.leading.iter().flat_map(|leading| &leading.followers);
+        let followers = self
+            .role
+            .leading()
+            .into_iter()
+            .flat_map(|leading| &leading.followers);
         let asked = followers.filter_map(|(&id, follower)| {
             (follower.sealing_rate)
                 .filter(|_| self.members.current.is_voter(id) && self.hears_follower(id))

@@ -68,7 +68,7 @@ impl Core {
     }
 
     pub(in crate::core) fn note_append_sent(&mut self, to: NodeId, append: &Message) {
-        let Some(leading) = &mut self.leading else {
+        let Some(leading) = self.role.leading_mut() else {
             return;
         };
         let follower = leading.followers.entry(to).or_default();
@@ -88,7 +88,7 @@ impl Core {
         if self.raft.progress(from).is_none() || beyond_the_log {
             return;
         }
-        if self.leading.is_none() || response.term != self.term() {
+        if !self.role.is_leader() || response.term != self.term() {
             return self.step(from, response);
         }
         self.follower(from).heard_at = Some(self.now);

@@ -95,7 +95,7 @@ impl Core {
 
     /// Takes a voter's probe, which covers the heartbeat before it.
     pub(in crate::core) fn note_unheard(&mut self, by: NodeId, unheard: &[u64]) {
-        if let Some(call) = self.leading.as_mut().and_then(|it| it.roll_call.as_mut())
+        if let Some(call) = self.role.leading_mut().and_then(|it| it.roll_call.as_mut())
             && self.now >= call.since + self.config.heartbeat
         {
             let heard = (self.members.current.voters()).filter(|id| !unheard.contains(&id.0));

@@ -34,8 +34,7 @@ impl Core {
     pub(in crate::core) fn lets_rest(&mut self, id: NodeId) -> bool {
         let progress = self.raft.progress(id);
         let is_spare = progress.is_some_and(|it| it.is_replicating())
-            && (self.leading.as_ref())
-                .is_some_and(|it| it.pacer.is_busy() && it.spares.includes(id));
+            && (self.role.leading()).is_some_and(|it| it.pacer.is_busy() && it.spares.includes(id));
         if let Some(follower) = self.follower_if_leading(id) {
             follower.is_resting = is_spare;
         }

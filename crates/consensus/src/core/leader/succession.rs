@@ -45,7 +45,7 @@ impl Core {
 
     /// Moves to the newest format that every member, and every replica lately heard of, knows.
     fn upgrade(&self) -> Option<(Event, Membership)> {
-        let (current, leading) = (&self.members.current, self.leading.as_ref()?);
+        let (current, leading) = (&self.members.current, self.role.leading()?);
         let quiet = self.timing.membership.upgrade_after;
         if current.format >= FORMAT || self.now < leading.elected_at + quiet {
             return None;
@@ -134,7 +134,7 @@ impl Core {
     /// For an election timeout, or since it was added, so that twins cannot evict each other in turn.
     fn is_silent(&self, id: NodeId) -> bool {
         self.condition(id) == Condition::Down
-            && (self.leading.as_ref()).is_some_and(|leading| {
+            && (self.role.leading()).is_some_and(|leading| {
                 self.now >= leading.elected_at + self.timing.health.follower_timeout
                     || !leading.inherited.contains(&id)
             })

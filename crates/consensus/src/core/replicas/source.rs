@@ -18,6 +18,7 @@ use rand::seq::IndexedRandom;
 use tidewater_wire::{LogIndex, NodeId};
 
 use crate::core::Core;
+use crate::core::role::RoleState;
 use crate::proto::{self, Body, Pull};
 use crate::tiers::MAX_TIERS;
 use crate::{Event, Listing};
@@ -121,7 +122,7 @@ impl Core {
     /// For a replica: the members or replicas to prefer as its source, of those that it is
     /// connected to now. It falls back on all members.
     pub fn set_sources(&mut self, sources: Vec<NodeId>) {
-        let Some(source) = &mut self.source else {
+        let Some(source) = self.role.source_mut() else {
             return;
         };
         // Sources become known only after the start. A member that was picked meanwhile would have
@@ -137,7 +138,7 @@ impl Core {
 
     /// The replicas to keep links to, beside those in the flags. Ask again with each new roster.
     pub fn relays(&self) -> impl Iterator<Item = &Listing> {
-        let source = self.source.as_ref().filter(|source| source.wants_place);
+        let source = self.role.source().filter(|source| source.wants_place);
         let wanted = (source.into_iter()).flat_map(|source| [source.peer(), source.place]);
         let listed = wanted.filter_map(|id| Listing::find(self.roster(), id?));
         listed.filter(|listing| listing.is_replica)
@@ -145,11 +146,11 @@ impl Core {
 
     /// The node that this replica copies from.
     pub fn source(&self) -> Option<NodeId> {
-        self.source.as_ref()?.peer()
+        self.role.source()?.peer()
     }
 
     pub(in crate::core) fn poll_source(&mut self) {
-        let Some(mut source) = self.source.take() else {
+        let Some(mut source) = self.role.take_source() else {
             return;
         };
         if (source.link.as_ref()).is_none_or(|link| self.has_failed(link)) {
@@ -174,7 +175,7 @@ impl Core {
             let rewind = std::mem::take(&mut link.rewind);
             self.pull(link.peer, self.committed().0, rewind);
         }
-        self.source = Some(source);
+        self.role = RoleState::Replica(source);
     }
 
     fn pull(&mut self, from: NodeId, after: u64, rewind: bool) {
@@ -349,7 +350,7 @@ impl Core {
             .now
             .saturating_sub(self.timing.replica.source_silent_after);
         // Until a new source has proved itself, this node does not know who feeds it.
-        let linked_at = self.source.as_ref().map_or(Some(Duration::ZERO), |source| {
+        let linked_at = self.role.source().map_or(Some(Duration::ZERO), |source| {
             let link = source.link.as_ref()?;
             link.heard_at.and(Some(link.since))
         });
@@ -371,21 +372,21 @@ impl Core {
         if is_ready
             && !is_dead_end
             && answer.base <= self.committed().0
-            && self.source.as_ref().is_some_and(is_better)
+            && self.role.source().is_some_and(is_better)
         {
             self.count(Event::SourceChanged);
-            let mut source = self.source.take().expect("it is a replica");
+            let mut source = self.role.take_source().expect("it is a replica");
             let left = source.link.replace(self.link_to(from, true));
             if let Some(left) = left.filter(|left| left.is_too_slow && !left.unready) {
                 self.shun(&mut source, left.peer);
             }
-            self.source = Some(source);
+            self.role = RoleState::Replica(source);
         }
     }
 
     /// The nodes that entries pass on their way here, nearest first.
     pub(super) fn via(&self) -> Vec<u64> {
-        let link = self.source.as_ref().and_then(|source| source.link.as_ref());
+        let link = self.role.source().and_then(|source| source.link.as_ref());
         link.map_or_else(Vec::new, |link| [&[link.peer.0], &link.via[..]].concat())
     }
 }
