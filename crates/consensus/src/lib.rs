@@ -12,7 +12,8 @@
 //! `raft` wraps raft-rs. Around it, `batches` gets each write into the log exactly once,
 //! `lease_clock` stamps the time by which leases expire, and `gate` keeps a node whose disk was
 //! rolled back from voting. A Raft id names one log, an *incarnation* of a member, and `membership`
-//! says which have a vote. Peers may fail, but are trusted not to lie.
+//! says which have a vote. `health` decides who serves and who should lead, and `timing` names every wait.
+//! Peers may fail, but are trusted not to lie.
 
 mod api;
 mod batches;
@@ -20,6 +21,7 @@ mod core;
 mod entry;
 mod flow;
 mod gate;
+mod health;
 mod lease_clock;
 mod log;
 mod membership;

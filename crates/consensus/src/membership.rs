@@ -12,6 +12,7 @@ use prost::Message as _;
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{Ancestry, NodeId};
 
+use crate::health::Condition;
 use crate::{DecodeError, proto};
 
 /// The newest format of entries and messages.
@@ -99,26 +100,6 @@ pub enum Refusal {
     /// Format 1 cannot read this one.
     #[error("the members changed meanwhile")]
     Outdated = 8,
-}
-
-/// What the leader has lately seen of a member.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Condition {
-    Down,
-    /// In touch, but no witness for a node that restarts. A majority that needed it could be left
-    /// waiting for ever.
-    Recovering,
-    /// In touch, but its log or its apply stands still while there is more for it.
-    Stuck,
-    Behind,
-    Current,
-}
-
-impl Condition {
-    /// Whether it can be counted on for a majority.
-    pub fn is_up(self) -> bool {
-        matches!(self, Self::Behind | Self::Current)
-    }
 }
 
 impl Membership {

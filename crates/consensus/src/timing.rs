@@ -38,7 +38,7 @@ pub struct ElectionTiming {
 }
 
 /// When a signal becomes a symptom, and for how long it stays one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HealthTiming {
     /// A node that has sent no load report or reply for this long has fallen silent: 0.3 s.
     pub silent_after: Duration,

@@ -120,7 +120,7 @@ impl Core {
         if self.upstream_peer() != Some(from) {
             return;
         }
-        self.note_fed();
+        self.monitors.bulk_lane.fed_at = self.now;
         if let Some(source) = self.role.source_mut() {
             source.note_snapshot_offer(from, self.now);
         }
@@ -196,7 +196,7 @@ impl Core {
         for batch in &entry.batches {
             if batch.origin == self.origin() {
                 self.upstream.pending.saw_committed(batch.seq, self.now);
-                self.note_own_commit(batch.seq);
+                self.monitors.bulk_lane.note_own_commit(batch.seq);
             }
             if let Content::Membership(membership) = &batch.content {
                 self.adopt_logged_members(entry.position.index, membership.clone());

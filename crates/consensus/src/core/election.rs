@@ -119,9 +119,11 @@ impl Core {
         (self.durability.sync_time * SYNCS_PER_ELECTION).min(self.timing.health.max_wait_for_syncs)
     }
 
-    /// One that cannot apply lets the others go first. It may have the only log that can win.
+    /// A voter that would have to give way lets the others go first.
+    /// It may have the only log that can win.
     fn reluctance(&self) -> Duration {
-        self.timing.give_way.unfit_candidate_delay * u32::from(self.is_stuck())
+        let is_unfit = self.own_health().reasons_to_give_way().next().is_some();
+        self.timing.give_way.unfit_candidate_delay * u32::from(is_unfit)
     }
 
     /// A node whose disk is stalled would make a poor leader, and raft-rs needs its log synced.

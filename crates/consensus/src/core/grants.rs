@@ -11,7 +11,7 @@ use tidewater_flow::credit::Grant;
 use tidewater_flow::sealing::{Sealing, Unsealed};
 
 use super::Core;
-use super::headway::WAIT_UNIT;
+use crate::health::WAIT_UNIT;
 use crate::proto;
 
 /// A node writes much if it proposes this weight in one period: some 40 small puts.

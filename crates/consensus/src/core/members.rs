@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId, Term, errors::LOST_MAJORITY_CURE};
 
 use super::Core;
+use crate::health::Successor;
 use crate::proto::{self, Body};
 use crate::raft::State;
 use crate::{Committed, Content, Event, FORMAT, Membership, Message, Occupant, Output, Refusal};
@@ -317,7 +318,7 @@ impl Core {
             return;
         }
         let removed = self.is_left_out_of(&membership);
-        if removed && let Some(successor) = self.best_follower() {
+        if removed && let Some(successor) = self.successor(Successor::Any) {
             self.raft.send_timeout_now(successor);
         }
         // Votes gathered so far were counted against other voters.

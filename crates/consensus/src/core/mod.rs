@@ -3,15 +3,15 @@
 //! [`Raft`] decides who leads and what is committed. Each file here drives one part of it, and calls
 //! [`settle`](Core::settle) afterwards to collect what it did.
 
+mod checkup;
 mod delivery;
 mod durability;
 mod election;
 mod grants;
-mod headway;
 mod leader;
-mod links;
 mod log_fetch;
 mod members;
+mod probes;
 mod reads;
 mod recovery;
 mod replicas;
@@ -34,8 +34,7 @@ use self::delivery::Delivery;
 use self::durability::Durability;
 use self::election::Election;
 use self::grants::Grants;
-use self::headway::Headway;
-use self::links::Links;
+use self::leader::Cooldowns;
 use self::members::Members;
 use self::reads::Reads;
 use self::recovery::Recovery;
@@ -45,6 +44,7 @@ use self::roll::Roll;
 use self::runs::Settling;
 use self::upstream::Upstream;
 use self::vetting::Vetting;
+use crate::health::{Monitors, Serve, Symptom};
 use crate::lease_clock::Loads;
 use crate::log::Log;
 use crate::proto::Body;
@@ -77,7 +77,10 @@ pub struct Core {
     durability: Durability,
     delivery: Delivery,
     election: Election,
-    headway: Headway,
+    monitors: Monitors,
+    /// When this voter next probes its links to the others.
+    next_probe: Duration,
+    cooldowns: Cooldowns,
     role: RoleState,
     /// The last term that this node has led since it started, and the entry that it inherited.
     last_reign: Option<(Term, Position)>,
@@ -86,7 +89,6 @@ pub struct Core {
     upstream: Upstream,
     reads: Reads,
     loads: Loads,
-    links: Links,
     grants: Grants,
     feeds: BTreeMap<NodeId, Feed>,
     roll: Roll,
@@ -158,7 +160,9 @@ impl Core {
             durability,
             delivery: Delivery::new(applied.index, commit),
             election: Election::default(),
-            headway: Headway::default(),
+            monitors: Monitors::default(),
+            next_probe: Duration::ZERO,
+            cooldowns: Cooldowns::default(),
             last_reign: None,
             role: match config.replica {
                 true => RoleState::Replica(Box::default()),
@@ -169,7 +173,6 @@ impl Core {
             upstream: Upstream::new(origin, applied.term, config.limits),
             reads: Reads::default(),
             loads: Loads::new(&timing),
-            links: Links::default(),
             grants: Grants::default(),
             feeds: BTreeMap::new(),
             roll: Roll::default(),
@@ -201,7 +204,7 @@ impl Core {
     pub fn poll(&mut self, now: Duration, out: &mut Vec<Output>) {
         self.observe(now);
         self.deadline = self.now + self.config.heartbeat / 2;
-        self.poll_headway();
+        self.poll_monitors();
         self.poll_recovery();
         self.poll_election();
         self.poll_source();
@@ -209,7 +212,7 @@ impl Core {
         self.poll_upstream();
         self.poll_leader();
         self.poll_settling();
-        self.poll_links();
+        self.poll_probes();
         self.poll_farewell();
         self.poll_reads();
         self.poll_feeds();
@@ -258,7 +261,7 @@ impl Core {
             Body::Pull(pull) => self.handle_pull(from, pull),
             Body::Feed(feed) => self.handle_feed(from, feed),
             Body::Probe(probe) => self.handle_probe(from, probe),
-            Body::Echo(echo) => self.handle_echo(from, echo),
+            Body::Echo(echo) => self.monitors.links.note_echo(from, echo.number),
             Body::Listings(passed) => self.handle_listings(passed.listings),
             Body::Roster(roster) => self.handle_roster(from, roster),
             Body::Load(load) => {
@@ -268,15 +271,14 @@ impl Core {
                 }
                 if let Some(follower) = self.follower_if_leading(from) {
                     follower.format = format;
-                    follower.recovering = load.recovering;
-                    follower.not_serving = load.not_serving;
+                    follower.reported = load.symptoms();
                     follower.sealing_rate = load.sealing_rate;
                     (follower.headway, follower.applied) = (load.headway, LogIndex(load.applied));
                 } else if !self.feeds.contains_key(&from) {
                     // It was held up from when its sender reported here, and would count it twice.
                     return;
                 }
-                self.note_report(from);
+                self.monitors.bulk_lane.note_report(self.now, from);
                 self.loads.report(self.now, from, load);
             }
         }
@@ -292,8 +294,11 @@ impl Core {
 
     /// Reports lapse, so send one about every heartbeat.
     pub fn report_front_end(&mut self, lag: Duration, has_clients: bool) {
-        self.loads.note_front_end_lag(lag);
-        self.loads.report_own(self.now, lag, has_clients);
+        self.monitors.lag.front_end = lag;
+        (self.monitors.lag).note_renewal_delay(self.now, lag, &self.timing.health);
+        if has_clients {
+            self.loads.note_clients(self.now);
+        }
     }
 
     /// Lets the leader end leases no faster than this node can follow. Report each entry once.
@@ -397,31 +402,22 @@ impl Core {
             State::Follower if seats.any(|(_, seat)| seat.is_entitled()) => Role::Follower,
             State::Follower => Role::Learner,
         };
-        let members = &self.members.current;
-        let seat = members.members.get(&self.config.id);
-        let lacks_vote = !self.config.replica
-            && (seat.is_none_or(|seat| seat.awaits_vote) || !self.members.has_saved_vote());
-        // Whoever sees it answer may take the next member away, and the majority with it.
-        let may_answer = !lacks_vote && !self.members.removed && !self.vetting.is_disputed();
-        let serving =
-            may_answer && self.is_current() && members.least_voters == 0 && !self.is_muted();
+        let health = self.own_health();
         // One that has a leader is behind instead, and its readers are better off on another node.
-        let cut_off = may_answer
-            && !serving
-            && members.least_voters == 0
+        let cut_off = health.serves() == Serve::StaleReads
             && self.reads.current_at.is_some()
             && self.leader().is_none()
             && !matches!(role, Role::Diverged | Role::Foreign);
-        let recovering = self.role.is_recovering() || lacks_vote;
+        let recovering = self.role.is_recovering() || self.lacks_vote();
         Status {
             role,
             term: self.term(),
             leader: self.leader().and_then(|id| self.members.member_of(id)),
-            serving,
+            serving: health.serves() > Serve::StaleReads,
             cut_off,
             recovering,
-            stalled: self.is_stalled(),
-            badly_linked: self.links.are_bad || self.loads.is_excused,
+            stalled: health.has(Symptom::LongStall),
+            badly_linked: health.sheds_sessions(),
         }
     }
 }

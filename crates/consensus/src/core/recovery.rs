@@ -12,6 +12,7 @@ use super::Core;
 use super::log_fetch::LogFetch;
 use super::role::RoleState;
 use crate::gate::{Asker, Gate, Grounds, Pass};
+use crate::health::Symptom;
 use crate::proto::{Abdication, Answer, Body, LogPiece, Standing, Survey};
 use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
 
@@ -243,7 +244,8 @@ impl Core {
         // If it was the leader, it has restarted since.
         self.doubt_leader(from);
         if let Some(follower) = self.follower_if_leading(from) {
-            (follower.recovering, follower.not_serving) = (true, true);
+            let restarted = follower.reported.with(Symptom::Recovering, true);
+            follower.reported = restarted.with(Symptom::NotCurrent, true);
         }
         if survey.fence > self.term().0 && !self.is_in_touch_with_leader() {
             self.count(Event::Fenced);

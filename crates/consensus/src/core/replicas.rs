@@ -71,7 +71,7 @@ impl Core {
                 (true, now, now + self.config.heartbeat * 2);
         }
         if feed.is_unheard {
-            self.note_unheard_by(from);
+            self.note_writes_missed_by(from);
         }
         // A term that elected nobody is forgotten if the one voter that knew it loses its disk.
         let (term, leader) = (Term(feed.term), feed.leader());
@@ -166,7 +166,7 @@ impl Core {
                 after,
                 entries: entries.collect(),
                 mark,
-                is_unheard: self.is_unheard(replica),
+                is_unheard: self.misses_writes_of(replica),
                 ..self.empty_feed()
             }),
         );

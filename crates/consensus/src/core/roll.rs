@@ -124,14 +124,14 @@ impl Core {
             wants_place: source.is_some_and(|source| source.wants_place),
             place: None,
             is_serving: self.status.serving,
-            is_slow: self.config.replica && self.loads.is_slow(self.now),
-            is_badly_linked: self.links.are_bad,
+            is_slow: self.config.replica && self.monitors.lag.is_slow(self.now),
+            is_badly_linked: self.monitors.links.are_late,
             sessions: self.roll.sessions,
             bounds: self.roll.bounds,
             // One that is starting lags too, and says nothing of the load.
             is_strained: self.config.replica
                 && self.reads.current_at.is_some()
-                && self.loads.is_strained(self.now),
+                && self.monitors.lag.is_strained(self.now),
         })
     }
 
@@ -171,7 +171,7 @@ impl Core {
             self.send(peer, Body::Roster(roster.clone()));
         }
         if roster.is_crowded {
-            self.loads.note_crowd(self.now);
+            self.monitors.lag.forgive(self.now);
         }
         let roll = &mut self.roll;
         (roll.edition, roll.came_at) = ((roster.term, roster.made_ms), self.now);
@@ -179,7 +179,7 @@ impl Core {
         if let Some(source) = self.role.source_mut() {
             let own = Listing::find(&roll.roster, self.config.id);
             source.place = own.and_then(|own| own.place).map(NodeId);
-            self.loads.is_excused = own.is_some_and(|own| own.is_slow);
+            self.monitors.lag.is_slow_replica = own.is_some_and(|own| own.is_slow);
         }
     }
 }

@@ -29,7 +29,7 @@ impl Core {
             return;
         }
         if wire.is_unheard && self.leader() == Some(from) {
-            self.note_unheard_by(from);
+            self.note_writes_missed_by(from);
         }
         let is_excluded = (wire.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
         let (kind, previous) = (message.kind, Mark::new(message.log, wire.nonce));
@@ -135,7 +135,7 @@ impl Core {
                 nonce: self.reigns.nonce(message.log.term),
                 reigns: shows_reigns.then(|| (&self.reigns).into()),
                 grant: self.grants.latest.filter(|_| self.role.is_leader()),
-                is_unheard: kind == Kind::Heartbeat && self.is_unheard(to),
+                is_unheard: kind == Kind::Heartbeat && self.misses_writes_of(to),
                 is_spare: kind == Kind::Append && self.lets_rest(to),
                 run: self.survey_state.own_run.0,
                 runs: matches!(kind, Kind::PreVote | Kind::Vote).then(|| self.known_runs()),

@@ -14,9 +14,9 @@ use prost::Message as _;
 use tidewater_wire::{NodeId, Term};
 
 use super::Core;
-use super::headway::WAITING_GAP;
 use crate::batches::Pending;
 use crate::flow::{FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
+use crate::health::WAITING_REPORT_GAP;
 use crate::proto::{Body, Check, Content, Forward, Load, Run};
 use crate::tiers::MAX_TIERS;
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
@@ -85,7 +85,7 @@ impl Core {
     }
 
     pub(super) fn handle_forward(&mut self, from: NodeId, forward: Forward) {
-        self.note_forwarded(from);
+        self.monitors.bulk_lane.note_forwarded(self.now, from);
         if !forward.padding.is_empty() {
             self.send(from, Body::Passed(()));
         }
@@ -148,7 +148,7 @@ impl Core {
             // Or the former source would take the silence for a death, and hold the lease clock.
             self.send_load(former, Load::default());
         }
-        let patience = (self.config.heartbeat * RESEND_HEARTBEATS).min(WAITING_GAP * 2);
+        let patience = (self.config.heartbeat * RESEND_HEARTBEATS).min(WAITING_REPORT_GAP * 2);
         let is_overdue = self.upstream.pending.is_overdue(now, patience);
         if is_overdue && !moved && peer.is_some() {
             let check = self.upstream.pending.check(now);
@@ -156,15 +156,7 @@ impl Core {
         } else if is_overdue || moved {
             self.upstream.pending.send_again();
         }
-        // A renewal is acknowledged only once it is applied, and many clients send no other before.
-        // But the slack allows for the sync under way and its own, however slow the disks are.
-        let queued = (self.upstream.pending.lag(now)).saturating_sub(self.usual_sync() * 2);
-        let lag = queued.max(self.read_lag());
-        self.loads.note_apply_lag(self.apply_lag());
-        self.loads
-            .note_link_lag(self.round_trip().max(self.read_lag()));
-        self.loads.report_own(now, lag, false);
-        self.loads.note_serving(now, self.is_current());
+        self.measure_lag();
         let Some(peer) = peer else {
             (self.upstream.relayed, self.upstream.relayed_bytes) = (Vec::new(), 0);
             self.upstream.checks.clear();
@@ -184,25 +176,19 @@ impl Core {
             self.role.is_recovering(),
             self.now - self.upstream.reported_at,
         );
-        let is_waiting = self.upstream.pending.in_flight() || self.is_muted();
+        let is_waiting =
+            self.upstream.pending.in_flight() || self.monitors.bulk_lane.are_own_writes_blocked();
         if is_waiting {
-            self.deadline = self.deadline.min(self.now + WAITING_GAP / 2);
+            self.deadline = self.deadline.min(self.now + WAITING_REPORT_GAP / 2);
         }
         let is_owed = moved
-            || (is_waiting && age >= WAITING_GAP)
+            || (is_waiting && age >= WAITING_REPORT_GAP)
             || recovering != self.upstream.reported.recovering
             || age >= self.config.heartbeat;
         if !is_owed && age < REPORT_GAP {
             return;
         }
-        let load = Load {
-            recovering,
-            not_serving: !self.is_current(),
-            sealing_rate: self.grants.sealing.asked_rate(),
-            headway: Some(self.headway()),
-            writers: Some(self.writers()),
-            ..self.loads.sum(self.now)
-        };
+        let load = self.own_load();
         if is_owed || load != self.upstream.reported {
             (self.upstream.reported, self.upstream.reported_at) = (load.clone(), self.now);
             self.send_load(peer, load);

@@ -20,15 +20,12 @@ use tidewater_wire::NodeId;
 use super::apply_meter::ApplyMeter;
 use super::{Hold, Stretch};
 use crate::ApplyTime;
+use crate::health::{LeaseHold, Report};
 use crate::proto::{Census, Load};
-use crate::timing::{HealthTiming, LeaseClockTiming, Timing};
+use crate::timing::{LeaseClockTiming, Timing};
 
-/// A node this far behind may be sitting on renewals that are about to be needed.
-const LAG_THAT_HOLDS: Duration = Duration::from_millis(500);
-/// A node this far behind is about to lose its clients.
-const LAG_THAT_STRETCHES: Duration = Duration::from_secs(2);
-/// It asks for this many times as long, and not for a stop: slow disks may keep every node that far
-/// behind for ever, and locks must still pass on.
+/// A node that is far behind asks for this many times as long, and not for a stop: slow disks may keep
+/// every node that far behind for ever, and locks must still pass on.
 const LAGGING_STRETCH: f64 = 4.0;
 /// A node that needs more than this many times what most do is sick, and does not set the pace.
 const SPREAD: u32 = 3;
@@ -41,32 +38,19 @@ const LEAST_COUNTED: u32 = 5;
 #[derive(Default)]
 pub struct Loads {
     has_clients_until: Duration,
-    lagging_until: Duration,
-    far_behind_until: Duration,
-    /// How long its front end was last behind, which unlike other lag is not its source's fault.
-    front_end_lag: Duration,
-    /// How long reads take to be confirmed, or their entries to come.
-    link_lag: Duration,
-    kept_up_at: Duration,
-    slow_until: Duration,
-    strained_until: Duration,
-    /// It is one of a few slow replicas. Its sessions are sent elsewhere, and the clock does not wait for it.
-    pub is_excused: bool,
-    serving: bool,
     /// Until when this node counts, if it is not serving.
     shed_until: Duration,
     /// Until then, the source that this replica has left may still be counting it.
     counted_elsewhere_until: Duration,
     apply: ApplyMeter,
     apply_lag: Duration,
-    below: BTreeMap<NodeId, Report>,
+    below: BTreeMap<NodeId, ReceivedLoad>,
     /// A report older than this means that its sender has fallen silent.
     silence: Duration,
     timing: LeaseClockTiming,
-    health: HealthTiming,
 }
 
-struct Report {
+struct ReceivedLoad {
     load: Load,
     at: Duration,
     /// When its sender's reports began.
@@ -78,69 +62,23 @@ impl Loads {
         Self {
             silence: timing.health.silent_after,
             timing: timing.lease_clock,
-            health: timing.health,
+
             ..Self::default()
         }
     }
 
-    pub fn report_own(&mut self, now: Duration, lag: Duration, has_clients: bool) {
-        if has_clients {
-            self.has_clients_until = now + self.timing.grace;
-        }
-        if lag >= LAG_THAT_HOLDS {
-            self.lagging_until = now + self.silence;
-        }
-        if lag >= LAG_THAT_STRETCHES {
-            self.far_behind_until = now + self.silence;
-        }
-    }
-
-    pub fn note_front_end_lag(&mut self, lag: Duration) {
-        self.front_end_lag = lag;
-    }
-
-    pub fn is_slow(&self, now: Duration) -> bool {
-        now < self.slow_until
-    }
-
-    pub fn is_strained(&self, now: Duration) -> bool {
-        now < self.strained_until
-    }
-
-    /// Whether its own threads are behind, so that no other source would help.
-    pub fn is_busy(&self) -> bool {
-        self.apply_lag.max(self.front_end_lag) >= LAG_THAT_HOLDS / 2
-    }
-
-    /// Many lag, so this node's lag is not held against it, now or once the others have recovered.
-    pub fn note_crowd(&mut self, now: Duration) {
-        (self.kept_up_at, self.slow_until) = (now, now);
-    }
-
-    pub fn note_link_lag(&mut self, lag: Duration) {
-        self.link_lag = lag;
+    pub fn note_clients(&mut self, now: Duration) {
+        self.has_clients_until = now + self.timing.grace;
     }
 
     pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
         self.apply.record(now, time);
     }
 
-    pub fn note_apply_lag(&mut self, lag: Duration) {
-        self.apply_lag = lag;
-    }
-
-    pub fn note_serving(&mut self, now: Duration, serving: bool) {
-        self.serving = serving;
-        let lags = self.apply_lag.max(self.front_end_lag).max(self.link_lag) >= LAG_THAT_HOLDS;
-        if lags || self.is_busy() {
-            self.strained_until = now + self.health.strained_for;
-        }
-        if !serving || !lags {
-            self.kept_up_at = now;
-        } else if now >= self.kept_up_at + self.health.slow_after {
-            self.slow_until = now + self.health.slow_for;
-        }
-        if serving {
+    /// Call it in each poll, before the loads are summed.
+    pub fn observe(&mut self, now: Duration, apply_lag: Duration, is_current: bool) {
+        self.apply_lag = apply_lag;
+        if is_current {
             let has_clients = now < self.has_clients_until;
             self.shed_until = now + self.timing.shed_clients_count_for * u32::from(has_clients);
         }
@@ -154,10 +92,10 @@ impl Loads {
 
     pub fn report(&mut self, now: Duration, from: NodeId, mut load: Load) {
         let last = self.below.get(&from);
-        let is_recent = |last: &Report| now < last.at + self.silence;
+        let is_recent = |last: &ReceivedLoad| now < last.at + self.silence;
         // One from an earlier run could look the newest, and make a live node seem to fall silent.
         let follows =
-            |last: &Report| load.boot == last.load.boot && load.sent_ms >= last.load.sent_ms;
+            |last: &ReceivedLoad| load.boot == last.load.boot && load.sent_ms >= last.load.sent_ms;
         if last.is_some_and(|last| is_recent(last) && !follows(last)) {
             return;
         }
@@ -171,7 +109,7 @@ impl Loads {
             load.census.abstain();
         }
         let at = now;
-        self.below.insert(from, Report { load, at, since });
+        self.below.insert(from, ReceivedLoad { load, at, since });
     }
 
     /// Whether `node` says that it waits for its batches.
@@ -190,21 +128,21 @@ impl Loads {
     }
 
     /// The report for the next node up.
-    pub fn sum(&mut self, now: Duration) -> Load {
+    pub fn sum(&mut self, now: Duration, own: Report) -> Load {
         self.below
             .retain(|_, report| now < report.at + self.silence + self.timing.long_grace);
         let mut sum = Load {
             has_clients: now < self.has_clients_until,
-            lagging: now < self.lagging_until && !self.is_excused,
+            lagging: own.needs(LeaseHold::StopOnBudget) && !own.needs(LeaseHold::Ignore),
             ..Load::default()
         };
         let mut census = Census::default();
-        match (self.serving, now < self.shed_until) {
-            (_, true) => census.count(self.own_stretch(now), 1),
+        match (!own.needs(LeaseHold::StopIfMost), now < self.shed_until) {
+            (_, true) => census.count(self.own_stretch(own), 1),
             (true, false) => census.idle += 1,
             (false, false) => {}
         }
-        for Report { load, at, .. } in self.below.values() {
+        for ReceivedLoad { load, at, .. } in self.below.values() {
             let is_missed = load.has_clients && now >= *at + self.silence;
             census.silent = census.silent.saturating_add(is_missed.into());
             if now < *at + self.silence + self.timing.grace {
@@ -235,28 +173,28 @@ impl Loads {
     }
 
     /// On the leader: what to do about it all.
-    pub fn hold(&mut self, now: Duration) -> Hold {
-        let sum = self.sum(now);
+    pub fn hold(&mut self, now: Duration, own: Report) -> Hold {
+        let sum = self.sum(now, own);
         let census = &sum.census;
         let most = census.what_most_need();
         // Clients or none, a leader that falls far enough behind stops logging.
-        let slowest = census.slowest().max(self.own_stretch(now));
+        let slowest = census.slowest().max(self.own_stretch(own));
         // That pace gives a lagging node's clients time enough, so the budget is kept for a death.
         let is_slow = most >= Stretch::of(LAGGING_STRETCH);
         Hold {
             pace: slowest.clamp(most, most.times(SPREAD)),
             is_free: most > Stretch::REAL_TIME,
             rescue: sum.lagging && (census.silent > 0 || !is_slow),
-            keeps_runway: self.serving,
+            keeps_runway: !own.needs(LeaseHold::StopIfMost),
         }
     }
 
-    fn own_stretch(&self, now: Duration) -> Stretch {
-        if !self.serving {
+    fn own_stretch(&self, own: Report) -> Stretch {
+        if own.needs(LeaseHold::StopIfMost) {
             Stretch::STOPPED
-        } else if self.is_excused {
+        } else if own.needs(LeaseHold::Ignore) {
             Stretch::AT_EASE
-        } else if now < self.far_behind_until {
+        } else if own.needs(LeaseHold::SlowDown) {
             Stretch::of(self.apply.need(self.apply_lag).max(1.0) * LAGGING_STRETCH)
         } else {
             Stretch::of(self.apply.need(self.apply_lag))
@@ -330,6 +268,7 @@ impl Census {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::health::Symptom;
 
     /// Whether a slow node counts, after reports that were sent and came at these milliseconds.
     fn counts(reports: &[(u64, u64, Stretch)]) -> bool {
@@ -347,7 +286,9 @@ mod tests {
             now = millis(came_ms);
             loads.report(now, NodeId(2), load);
         }
-        loads.hold(now).is_free
+        loads
+            .hold(now, Report::default().with(Symptom::NotCurrent, true))
+            .is_free
     }
 
     #[test]
@@ -378,6 +319,6 @@ mod tests {
         for at in [100, 200, 300] {
             loads.report(millis(at), NodeId(2), report(2, at));
         }
-        assert!(!loads.sum(millis(350)).lagging);
+        assert!(!loads.sum(millis(350), Report::default()).lagging);
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use prost::Message as _;
 
 use crate::flow::FULL_ROUND_BYTES;
+use crate::health::{LeaseHold, Report};
 use crate::lease_clock::Hold;
 use crate::log::weight;
 use crate::proto::{Batch, Content, EntryBody};
@@ -19,16 +20,13 @@ impl Core {
         self.date = date;
     }
 
-    pub(super) fn append_entries(&mut self) {
+    pub(super) fn append_entries(&mut self, health: Report) {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
         let mut own_change = self.next_own_change();
-        let stall_limit = self.timing.lease_clock.commit_stalled_after + self.usual_sync();
-        // With apply stuck everywhere the log still commits, but every renewal is turned away.
-        let nobody_serves = !self.some_voter_serves();
         let leading = self.lead();
         leading.uncommitted.release(committed);
-        let stalled = nobody_serves || now >= leading.last_commit_at + stall_limit;
+        let stalled = health.needs(LeaseHold::Stop);
         if leading.intake.bytes() >= 2 * FULL_ROUND_BYTES {
             leading.pacer.hurry();
         }
@@ -39,7 +37,7 @@ impl Core {
                 .pacer
                 .next_round(unfinished && !leading.pacer.allows_a_pair(now))
         } else if self.delivery.needs_ticks && !stalled {
-            self.next_tick()
+            self.next_tick(health)
         } else {
             return;
         };
@@ -61,7 +59,7 @@ impl Core {
             let hold = if stalled {
                 Hold::STALLED
             } else {
-                self.loads.hold(now)
+                self.loads.hold(now, health)
             };
             if hold.slows() {
                 self.count(Event::LeaseClockHeld);
@@ -91,28 +89,14 @@ impl Core {
     }
 
     /// Each tick is a sync on every node, which one long lease is not worth.
-    fn next_tick(&mut self) -> Duration {
+    fn next_tick(&mut self, health: Report) -> Duration {
         let (now, is_applied) = (self.now, self.delivery.applied == self.last_index());
         let stamper = &self.lead().stamper;
         if is_applied && stamper.may_defer() && now >= stamper.stamped_at() + TICK {
-            let hold = self.loads.hold(now);
+            let hold = self.loads.hold(now, health);
             self.lead().stamper.measure(now, hold);
         }
         self.lead().stamper.stamped_at() + TICK
-    }
-
-    fn some_voter_serves(&self) -> bool {
-        let mut followers = self
-            .role
-            .leading()
-            .into_iter()
-            .flat_map(|leading| &leading.followers);
-        self.is_current()
-            || followers.any(|(id, follower)| {
-                !follower.not_serving
-                    && self.members.current.is_voter(*id)
-                    && self.hears_follower(*id)
-            })
     }
 
     /// Whether the followers, the disk and the state machine are all keeping up.
@@ -120,7 +104,7 @@ impl Core {
     /// A write behind a change could commit with it, among the former voters. Of two new ones only one
     /// might then hold it, and a backup of the other would lack it.
     fn has_room(&mut self) -> bool {
-        self.lead().handover.is_none()
+        self.lead().transfer.is_none()
             && !self.members.awaits_a_pair()
             && self.lead().uncommitted.bytes() < self.config.limits.queue
             && !self.disk_is_backed_up()

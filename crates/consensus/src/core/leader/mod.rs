@@ -1,12 +1,14 @@
-//! A term as leader: what the leader knows of its followers, and when it gives way.
+//! A term as leader: what the leader knows of its followers, and its work in each poll.
 //!
 //! In each poll, `entries` logs the batches that wait and `replication` sends them on. `spares` picks
-//! the followers that need not sync them yet, and `fitness` judges whose work moves.
+//! the followers that need not sync them yet, `signals` compares the leader with them, and
+//! `give_way` moves the leadership if its health calls for that.
 
 mod entries;
-mod fitness;
+mod give_way;
 mod replication;
 mod roll_call;
+mod signals;
 mod spares;
 mod succession;
 
@@ -15,24 +17,19 @@ use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId, Term};
 
+pub use self::give_way::Cooldowns;
+use self::give_way::Transfer;
 use self::roll_call::RollCall;
 use self::spares::Spares;
 use super::Core;
-use super::headway::WAIT_UNIT;
 use super::role::RoleState;
+use crate::Event;
 use crate::batches::Intake;
 use crate::flow::{Pacer, Window};
+use crate::health::{Condition, Report, WAIT_UNIT};
 use crate::lease_clock::Stamper;
-use crate::membership::Condition;
 use crate::proto::{Grant, Headway};
 use crate::raft::{Progress, State};
-use crate::{Event, TransferError};
-
-/// Equal disks differ by up to 2, since a write may wait out the sync before its own.
-const OUTRUN_FACTOR: u32 = 4;
-/// But one write can take seven syncs: the one before it, one to end a segment, two for which the
-/// log's keeper is making a spare, two to make its own, and its frame's.
-const LOG_OUTRUN_FACTOR: u32 = 8;
 
 /// What a leader knows for one term.
 pub struct Leading {
@@ -52,9 +49,7 @@ pub struct Leading {
     /// How long the newest committed entry took, if the others committed it before this disk did.
     commit_time: Duration,
     next_heartbeat: Duration,
-    handover: Option<Handover>,
-    /// No new attempt to give way before this, so that writes flow between failed ones.
-    next_give_way: Duration,
+    transfer: Option<Transfer>,
     /// For the change of membership that is next in line.
     roll_call: Option<RollCall>,
 }
@@ -70,46 +65,18 @@ pub struct Follower {
     /// Its last append let it put off its sync.
     is_resting: bool,
     /// What it has acknowledged, and since when, while more than that is committed.
-    stands_at: Option<(LogIndex, Duration)>,
+    pub stands_at: Option<(LogIndex, Duration)>,
     /// Its batches have lately not got through. Each new connection carries a few bytes.
-    unheard_until: Duration,
+    writes_blocked_until: Duration,
     /// The rest are as it last reported.
     pub headway: Option<Headway>,
     pub applied: LogIndex,
     pub format: u8,
-    pub recovering: bool,
-    pub not_serving: bool,
+    pub reported: Report,
     pub sealing_rate: Option<u64>,
 }
 
-struct Handover {
-    to: NodeId,
-    ends_at: Duration,
-    next_ask: Duration,
-}
-
 impl Core {
-    /// `to` is a member, and `None` picks the best follower. Success shows in the status. The attempt holds up writes,
-    /// and ends after an election timeout.
-    pub fn transfer_leadership(&mut self, to: Option<NodeId>) -> Result<(), TransferError> {
-        let to = to.map_or_else(
-            || self.best_follower(),
-            |member| self.members.current.voter_of(member),
-        );
-        let leading = self.role.leading_mut().ok_or(TransferError::NotLeader)?;
-        let to = to.ok_or(TransferError::NotAVoter)?;
-        if to != self.config.id {
-            let ends_at = self.now + self.timing.give_way.transfer_timeout;
-            leading.handover = Some(Handover {
-                to,
-                ends_at,
-                next_ask: self.now,
-            });
-            self.count(Event::HandoverStarted);
-        }
-        Ok(())
-    }
-
     /// The earliest entry that a peer in touch has yet to get. Trimming it forces a snapshot.
     pub fn needed_by_peers(&self) -> Option<LogIndex> {
         let in_touch = (self.members.current.members.keys()).filter(|id| self.hears_follower(**id));
@@ -140,6 +107,7 @@ impl Core {
             tracing::info!(%term, "elected leader");
             self.count(Event::Elected);
             self.hear_leader();
+            self.cooldowns.note_elected();
             let inherited = self.raft.log().position(LogIndex(self.last_index().0 - 1));
             self.last_reign = inherited.map(|inherited| (term, inherited));
             self.role = RoleState::Leader(Box::new(Leading {
@@ -160,8 +128,7 @@ impl Core {
                 last_commit_at: self.now,
                 commit_time: Duration::ZERO,
                 next_heartbeat: self.now + self.config.heartbeat,
-                handover: None,
-                next_give_way: self.now,
+                transfer: None,
                 roll_call: None,
             }));
         }
@@ -181,7 +148,7 @@ impl Core {
             .then(|| self.follower(id))
     }
 
-    fn heard_follower(&self, id: NodeId) -> Option<&Follower> {
+    pub(super) fn heard_follower(&self, id: NodeId) -> Option<&Follower> {
         let follower = self.role.leading()?.followers.get(&id)?;
         (self.now < follower.heard_at? + self.timing.health.follower_timeout).then_some(follower)
     }
@@ -206,9 +173,11 @@ impl Core {
         self.note_commit();
         self.note_standstills();
         self.renew_grant();
-        self.poll_handover();
+        let health = self.leader_health();
+        self.give_way_if_unfit(health);
+        self.poll_transfer();
         self.choose_spares();
-        self.append_entries();
+        self.append_entries(health);
         self.replicate();
         self.call_on_spares();
         self.announce_commit();
@@ -251,69 +220,5 @@ impl Core {
             .filter(|id| self.condition(*id) != Condition::Down)
             .count();
         up < members.majority() && self.now >= elected_at + self.timing.health.follower_timeout
-    }
-
-    fn note_commit(&mut self) {
-        let (now, committed) = (self.now, self.committed());
-        let unfinished = committed < self.last_index();
-        let commit_time = self.durability.wait_of(committed, now);
-        let leading = self.lead();
-        if committed > leading.last_commit {
-            leading.commit_time = commit_time;
-        }
-        if committed > leading.last_commit || !unfinished {
-            (leading.last_commit, leading.last_commit_at) = (committed, now);
-        }
-    }
-
-    /// Whether the others commit without this disk, and much sooner. If not, moving would not
-    /// help, and the election would stop writes for several syncs.
-    fn is_outrun(&mut self) -> bool {
-        let stall = self.durability.stall(self.now);
-        stall >= self.timing.health.log_stalled_after
-            && self.committed() > self.synced()
-            && self.lead().commit_time * LOG_OUTRUN_FACTOR <= stall
-    }
-
-    /// With the voter to give way to.
-    fn reason_to_give_way(&mut self) -> Option<(Event, NodeId, &'static str)> {
-        if self.is_outrun() {
-            let reason = "the log has not synced for an election timeout";
-            return Some((Event::DiskStalled, self.best_follower()?, reason));
-        }
-        let reason = "this node has stopped applying entries, and another has not";
-        Some((
-            Event::ApplyStalled,
-            self.follower_that_outapplies()?,
-            reason,
-        ))
-    }
-
-    fn poll_handover(&mut self) {
-        let now = self.now;
-        if self.lead().handover.is_none()
-            && now >= self.lead().next_give_way
-            && let Some((event, successor, reason)) = self.reason_to_give_way()
-        {
-            tracing::warn!("giving way: {reason}");
-            self.count(event);
-            self.lead().next_give_way = now + self.timing.give_way.transfer_cooldown;
-            self.transfer_leadership(self.members.current.member_of(successor))
-                .expect("it is a voter");
-        }
-        let Some(mut handover) = self
-            .lead()
-            .handover
-            .take()
-            .filter(|handover| now < handover.ends_at)
-        else {
-            return;
-        };
-        if self.acknowledged_by(handover.to) == self.last_index() && self.is_due(handover.next_ask)
-        {
-            handover.next_ask = now + self.config.heartbeat;
-            self.raft.send_timeout_now(handover.to);
-        }
-        self.lead().handover = Some(handover);
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId};
 
-use crate::membership::Condition;
+use crate::health::Condition;
 use crate::{Core, MemberChange, Membership, Refusal};
 
 pub struct RollCall {

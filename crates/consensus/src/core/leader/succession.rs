@@ -16,7 +16,7 @@ use rand::RngExt;
 use tidewater_wire::NodeId;
 use tidewater_wire::planted::Bug;
 
-use crate::membership::Condition;
+use crate::health::Condition;
 use crate::{Core, Event, FORMAT, Member, Membership};
 
 impl Core {

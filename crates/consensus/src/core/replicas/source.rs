@@ -216,7 +216,7 @@ impl Core {
             since: self.now,
             lacking: index.0.saturating_sub(committed.0),
         };
-        let is_own_fault = self.loads.is_busy() || self.disk_is_backed_up();
+        let is_own_fault = self.monitors.lag.is_busy() || self.disk_is_backed_up();
         link.is_too_slow = match link
             .awaited
             .filter(|it| committed < it.index && !is_own_fault)

@@ -1,0 +1,151 @@
+//! Turns signals into [`Report`]s: each line here detects one [`Symptom`], and decides nothing.
+//!
+//! A node examines itself whenever it needs to. A leader also examines its followers, from their load
+//! reports and from what it sees of them itself.
+
+use tidewater_wire::NodeId;
+
+use super::Core;
+use crate::health::{Report, Symptom, WAIT_UNIT};
+use crate::proto::{Headway, Load};
+use crate::timing::LINK_BLOCKED_AFTER;
+
+/// A member this many entries behind the commit index, about a second under load, is still current.
+const CAUGHT_UP_ENTRIES: u64 = 1000;
+
+impl Core {
+    /// Brings the monitors up to date at the start of a poll.
+    pub(super) fn poll_monitors(&mut self) {
+        let (now, committed) = (self.now, self.committed());
+        let expects_entries = self.upstream_peer().is_some() && self.durability.is_idle();
+        let (apply, lane) = (&mut self.monitors.apply, &mut self.monitors.bulk_lane);
+        apply.observe(now, self.delivery.applied, committed);
+        apply.remember_waits(now, self.grants.sealing.wait(), &self.timing.health);
+        lane.forget_old(now);
+        if self.role.is_leader() {
+            lane.note_own_writes_pass();
+        }
+        if !expects_entries {
+            lane.fed_at = now;
+        }
+    }
+
+    /// Measures the lags, once this poll has delivered its entries.
+    pub(super) fn measure_lag(&mut self) {
+        let (now, read_lag, is_current) = (self.now, self.read_lag(), self.is_current());
+        // A renewal is acknowledged only once it is applied, and many clients send no other before.
+        // But the slack allows for the sync under way and its own, however slow the disks are.
+        let queued = (self.upstream.pending.lag(now)).saturating_sub(self.usual_sync() * 2);
+        self.monitors.lag.apply = self.apply_lag();
+        self.monitors.lag.link = self.round_trip().max(read_lag);
+        let (lag, timing) = (&mut self.monitors.lag, &self.timing.health);
+        lag.note_renewal_delay(now, queued.max(read_lag), timing);
+        lag.observe(now, is_current, timing);
+        self.loads.observe(now, lag.apply, is_current);
+    }
+
+    /// What any node finds in itself.
+    pub(super) fn own_health(&self) -> Report {
+        let (now, monitors, timing) = (self.now, &self.monitors, &self.timing.health);
+        let is_entitled = !self.lacks_vote()
+            && !self.members.removed
+            && !self.vetting.is_disputed()
+            && self.members.current.least_voters == 0;
+        let stall = self.durability.stall(now).max(self.commit_stall());
+        Report::default()
+            .with(Symptom::NotEntitled, !is_entitled)
+            .with(Symptom::Recovering, self.role.is_recovering())
+            .with(Symptom::NotCurrent, !self.is_current())
+            .with(
+                Symptom::ApplyStuck,
+                monitors.apply.stall(now) >= timing.apply_stuck_after,
+            )
+            .with(Symptom::LongStall, stall >= timing.stall_reported_after)
+            .with(Symptom::LinksLate, monitors.links.are_late)
+            .with(
+                Symptom::WritesBlocked,
+                monitors.bulk_lane.are_own_writes_blocked(),
+            )
+            .with(Symptom::Lagging, monitors.lag.is_lagging(now))
+            .with(Symptom::FarBehind, monitors.lag.is_far_behind(now))
+            .with(Symptom::SlowReplica, monitors.lag.is_slow_replica)
+    }
+
+    /// A member must not answer before it has its vote on disk. Whoever saw it answer might take the
+    /// next member away, and the majority with it.
+    pub(super) fn lacks_vote(&self) -> bool {
+        let seat = self.members.current.members.get(&self.config.id);
+        !self.config.replica
+            && (seat.is_none_or(|seat| seat.awaits_vote) || !self.members.has_saved_vote())
+    }
+
+    /// What a leader finds in itself in each poll.
+    pub(super) fn leader_health(&self) -> Report {
+        let stall_limit = self.timing.lease_clock.commit_stalled_after + self.usual_sync();
+        self.own_health()
+            .with(Symptom::LogOutrun, self.is_log_outrun())
+            .with(Symptom::CommitStalled, self.commit_stall() >= stall_limit)
+            .with(Symptom::NoVoterServes, !self.some_voter_serves())
+    }
+
+    /// What a leader finds in its links each time that it probes them.
+    pub(super) fn leader_link_health(&self) -> Report {
+        Report::default()
+            .with(
+                Symptom::LinksLateInOffice,
+                self.monitors.links.are_late_in_office(),
+            )
+            .with(Symptom::MajorityBlocked, self.is_majority_blocked())
+    }
+
+    /// What a leader finds in another member.
+    pub(super) fn follower_health(&self, id: NodeId) -> Report {
+        let Some(follower) = self.heard_follower(id) else {
+            return Report::default().with(Symptom::Silent, true);
+        };
+        let acknowledged = self.acknowledged_by(id).0;
+        let is_behind = acknowledged == 0 || acknowledged + CAUGHT_UP_ENTRIES < self.committed().0;
+        let is_too_long = |(_, since)| self.now >= since + self.sync_patience();
+        (follower.reported).with(Symptom::Behind, is_behind).with(
+            Symptom::LogStuck,
+            follower.stands_at.is_some_and(is_too_long),
+        )
+    }
+
+    /// This node's load report, which carries its health to its upstream.
+    pub(super) fn own_load(&mut self) -> Load {
+        let (now, health, monitors) = (self.now, self.own_health(), &self.monitors);
+        let headway = Headway {
+            is_stuck: health.has(Symptom::ApplyStuck),
+            longest_wait: monitors
+                .apply
+                .longest_recent_wait()
+                .div_duration_f64(WAIT_UNIT) as u32,
+            gets_nothing: now
+                >= monitors.bulk_lane.fed_at + self.timing.health.entries_blocked_after,
+            awaits_commit: health.has(Symptom::WritesBlocked)
+                || self.upstream.pending.stall(now) >= LINK_BLOCKED_AFTER,
+        };
+        Load {
+            recovering: health.has(Symptom::Recovering),
+            not_serving: health.has(Symptom::NotCurrent),
+            sealing_rate: self.grants.sealing.asked_rate(),
+            headway: Some(headway),
+            writers: Some(self.writers()),
+            ..self.loads.sum(now, health)
+        }
+    }
+}
+
+impl Load {
+    /// The symptoms that the sender has found in itself.
+    pub(super) fn symptoms(&self) -> Report {
+        Report::default()
+            .with(Symptom::Recovering, self.recovering)
+            .with(Symptom::NotCurrent, self.not_serving)
+            .with(
+                Symptom::ApplyStuck,
+                self.headway.is_some_and(|headway| headway.is_stuck),
+            )
+    }
+}

@@ -1,0 +1,141 @@
+//! The one path by which a leader that still hears a majority gives up the job.
+//!
+//! The health table names the method and the kind of successor. This file checks the method's
+//! cooldown, picks the successor, and moves the leadership. An operator's transfer skips the first two.
+
+use std::time::Duration;
+
+use tidewater_wire::NodeId;
+
+use crate::health::{Method, Report, Successor};
+use crate::timing::GiveWayTiming;
+use crate::{Core, Event, TransferError};
+
+/// A leadership transfer under way. The leader logs nothing meanwhile.
+pub struct Transfer {
+    to: NodeId,
+    ends_at: Duration,
+    next_ask: Duration,
+}
+
+/// When a leader may next give way unasked, by each method.
+#[derive(Default)]
+pub struct Cooldowns {
+    /// Lets writes flow between failed transfers. It does not outlast a term.
+    next_transfer: Duration,
+    /// Counts from any voter's step-down, since bad links may come with the job.
+    next_step_down: Duration,
+    /// The end of the cooldown that this node's own step-down began. Its probes tell the others.
+    own_step_down_until: Duration,
+}
+
+impl Cooldowns {
+    pub fn note_elected(&mut self) {
+        self.next_transfer = Duration::ZERO;
+    }
+
+    pub fn note_peer_stepped_down(&mut self, now: Duration, timing: &GiveWayTiming) {
+        self.next_step_down = self.next_step_down.max(now + timing.peer_cooldown_lapse);
+    }
+
+    pub fn has_lately_stepped_down(&self, now: Duration) -> bool {
+        now < self.own_step_down_until
+    }
+}
+
+impl Core {
+    /// `to` is a member, and `None` picks the best follower. Success shows in the status. The attempt
+    /// holds up writes, and ends after an election timeout.
+    pub fn transfer_leadership(&mut self, to: Option<NodeId>) -> Result<(), TransferError> {
+        if !self.role.is_leader() {
+            return Err(TransferError::NotLeader);
+        }
+        let to = match to {
+            Some(member) => self.members.current.voter_of(member),
+            None => self.successor(Successor::Any),
+        };
+        let to = to.ok_or(TransferError::NotAVoter)?;
+        if to != self.config.id {
+            self.start_transfer(to);
+        }
+        Ok(())
+    }
+
+    /// Acts on the first of this leader's symptoms that calls for giving way, and has a successor.
+    pub(in crate::core) fn give_way_if_unfit(&mut self, health: Report) {
+        for reason in health.reasons_to_give_way() {
+            let is_allowed = match reason.method {
+                Method::Transfer => {
+                    self.lead().transfer.is_none() && self.now >= self.cooldowns.next_transfer
+                }
+                Method::StepDown => self.now >= self.cooldowns.next_step_down,
+            };
+            if is_allowed && let Some(successor) = self.successor(reason.successor) {
+                tracing::warn!(%successor, "giving way: {}", reason.reason);
+                self.count(reason.event);
+                return self.give_way(reason.method, successor);
+            }
+        }
+    }
+
+    /// The fittest voter of this kind, and among equals the one with the longest log.
+    pub(in crate::core) fn successor(&self, kind: Successor) -> Option<NodeId> {
+        let fitness = |id: &NodeId| {
+            (
+                self.follower_health(*id).is_fit_to_lead(),
+                self.acknowledged_by(*id),
+            )
+        };
+        let heard = self.heard_voters().map(|(id, _)| id);
+        match kind {
+            Successor::Any => heard.max_by_key(fitness),
+            Successor::AppliesFaster => heard
+                .filter(|id| self.applies_faster(*id))
+                .max_by_key(fitness),
+            Successor::WellLinked => {
+                (self.monitors.links.well_linked_peers(self.now)).max_by_key(fitness)
+            }
+        }
+    }
+
+    fn give_way(&mut self, method: Method, successor: NodeId) {
+        let (now, timing) = (self.now, self.timing.give_way);
+        match method {
+            Method::Transfer => {
+                self.cooldowns.next_transfer = now + timing.transfer_cooldown;
+                self.start_transfer(successor);
+            }
+            Method::StepDown => {
+                self.cooldowns.next_step_down = now + timing.step_down_cooldown;
+                self.cooldowns.own_step_down_until = self.cooldowns.next_step_down;
+                self.raft.send_timeout_now(successor);
+                self.send_raft_messages();
+                self.become_follower(self.term());
+                self.take_turn_after(now + timing.abstain_for, self.config.id);
+            }
+        }
+    }
+
+    fn start_transfer(&mut self, to: NodeId) {
+        self.count(Event::HandoverStarted);
+        self.lead().transfer = Some(Transfer {
+            to,
+            ends_at: self.now + self.timing.give_way.transfer_timeout,
+            next_ask: self.now,
+        });
+    }
+
+    /// Tells the successor to stand once it has the whole log, and again each heartbeat.
+    pub(super) fn poll_transfer(&mut self) {
+        let now = self.now;
+        let Some(mut transfer) = self.lead().transfer.take().filter(|it| now < it.ends_at) else {
+            return;
+        };
+        if self.acknowledged_by(transfer.to) == self.last_index() && self.is_due(transfer.next_ask)
+        {
+            transfer.next_ask = now + self.config.heartbeat;
+            self.raft.send_timeout_now(transfer.to);
+        }
+        self.lead().transfer = Some(transfer);
+    }
+}

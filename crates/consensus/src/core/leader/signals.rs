@@ -1,0 +1,114 @@
+//! The health signals that only a leader has, since they compare it with its followers.
+//!
+//! Load slows every node, and must cause no election. So a leader holds a wait against itself only if
+//! it is several times as long as a follower's, and against a link only if nothing at all passes.
+
+use std::time::Duration;
+
+use tidewater_wire::NodeId;
+
+use super::Follower;
+use crate::Core;
+use crate::health::{Condition, Serve, WAIT_UNIT};
+
+/// Equal disks differ by up to 2, since a write may wait out the sync before its own.
+const OUTRUN_FACTOR: u32 = 4;
+/// One write to the log can take seven syncs: the one before it, one to end a segment, two for which
+/// the log's keeper is making a spare, two to make its own, and its frame's.
+const LOG_OUTRUN_FACTOR: u32 = 8;
+
+impl Core {
+    /// What a member counts for in a change of membership.
+    pub(in crate::core) fn condition(&self, id: NodeId) -> Condition {
+        match id == self.config.id {
+            true => Condition::Current,
+            false => self.follower_health(id).condition(),
+        }
+    }
+
+    pub(super) fn heard_voters(&self) -> impl Iterator<Item = (NodeId, &Follower)> {
+        (self.members.current.voters()).filter_map(|id| Some((id, self.heard_follower(id)?)))
+    }
+
+    pub(super) fn note_commit(&mut self) {
+        let (now, committed) = (self.now, self.committed());
+        let unfinished = committed < self.last_index();
+        let commit_time = self.durability.wait_of(committed, now);
+        let leading = self.lead();
+        if committed > leading.last_commit {
+            leading.commit_time = commit_time;
+        }
+        if committed > leading.last_commit || !unfinished {
+            (leading.last_commit, leading.last_commit_at) = (committed, now);
+        }
+    }
+
+    /// Notes which followers acknowledge nothing new, and whose writes do not arrive.
+    pub(super) fn note_standstills(&mut self) {
+        let (now, committed) = (self.now, self.committed());
+        let blocked =
+            Vec::from_iter((self.members.current.voters()).filter(|id| self.misses_writes_of(*id)));
+        let leading = self.role.leading_mut().expect("this node leads");
+        for (id, follower) in &mut leading.followers {
+            if blocked.contains(id) {
+                follower.writes_blocked_until = now + self.timing.health.writes_blocked_for;
+            }
+            let acknowledged = self.raft.matched(*id);
+            let still = follower.stands_at.filter(|(at, _)| *at == acknowledged);
+            follower.stands_at =
+                still.or((acknowledged < committed).then_some((acknowledged, now)));
+        }
+    }
+
+    /// How long after the commit a follower with a disk like this one may take to acknowledge.
+    pub(in crate::core) fn sync_patience(&self) -> Duration {
+        (self.timing.health.log_stalled_after).max(self.durability.sync_time * OUTRUN_FACTOR)
+    }
+
+    /// How long this leader's entries have waited without any being committed. Zero on other nodes.
+    pub(in crate::core) fn commit_stall(&self) -> Duration {
+        (self.role.leading()).map_or(Duration::ZERO, |leading| self.now - leading.last_commit_at)
+    }
+
+    /// Whether the others commit without this disk, and much sooner. If not, moving would not
+    /// help, and the election would stop writes for several syncs.
+    pub(in crate::core) fn is_log_outrun(&self) -> bool {
+        let stall = self.durability.stall(self.now);
+        stall >= self.timing.health.log_stalled_after
+            && self.committed() > self.synced()
+            && (self.role.leading()).is_some_and(|it| it.commit_time * LOG_OUTRUN_FACTOR <= stall)
+    }
+
+    /// Whether a fit voter has applied what this node is stuck at, and has not lately waited nearly as long.
+    pub(super) fn applies_faster(&self, id: NodeId) -> bool {
+        let own_stall = self.monitors.apply.stall(self.now);
+        let ahead = self
+            .heard_follower(id)
+            .filter(|it| it.applied > self.delivery.applied);
+        let headway = ahead.and_then(|follower| follower.headway);
+        headway.is_some_and(|it| WAIT_UNIT * it.longest_wait * OUTRUN_FACTOR <= own_stall)
+            && self.follower_health(id).is_fit_to_lead()
+    }
+
+    pub(in crate::core) fn some_voter_serves(&self) -> bool {
+        self.is_current()
+            || (self.heard_voters())
+                .any(|(_, follower)| follower.reported.serves() > Serve::StaleReads)
+    }
+
+    /// Whether only small messages pass on links that every majority needs, as when full-sized
+    /// packets are dropped.
+    pub(in crate::core) fn is_majority_blocked(&self) -> bool {
+        let has_stalled = self.commit_stall() >= self.timing.health.entries_blocked_after;
+        let (mut open, mut blocked) = (1, 0);
+        for (id, follower) in self.heard_voters() {
+            let gets_nothing = follower.headway.is_some_and(|headway| headway.gets_nothing);
+            let lacks_entries = has_stalled && self.acknowledged_by(id) < self.last_index();
+            match (gets_nothing && lacks_entries) || self.now < follower.writes_blocked_until {
+                true => blocked += 1,
+                false => open += 1,
+            }
+        }
+        blocked > 0 && open < self.members.current.majority()
+    }
+}

@@ -1,0 +1,102 @@
+//! The messages that test links: probes between voters, and padding on a bulk lane that seems blocked.
+
+use bytes::Bytes;
+use tidewater_wire::NodeId;
+
+use super::Core;
+use crate::proto::{Body, Forward, Probe};
+use crate::timing::LINK_BLOCKED_AFTER;
+
+/// Padding is larger than a jumbo frame.
+static PADDING: [u8; 16 << 10] = [0; _];
+
+impl Core {
+    /// Takes the bytes that this node has written to all its sockets since it started.
+    pub fn report_sent(&mut self, bytes: u64) {
+        self.monitors.links.note_sent(bytes);
+    }
+
+    /// Another piece has come of a message on the bulk lane that is taking long.
+    pub fn handle_trickle(&mut self, from: NodeId) {
+        if self.upstream_peer() == Some(from) {
+            self.monitors.bulk_lane.fed_at = self.now;
+        }
+        if let Some(source) = self.role.source_mut() {
+            source.note_trickle(from, self.now);
+        }
+        self.monitors.bulk_lane.note_forwarded(self.now, from);
+    }
+
+    pub(super) fn handle_probe(&mut self, from: NodeId, probe: Probe) {
+        self.note_unheard(from, &probe.unheard);
+        let links = &mut self.monitors.links;
+        links.note_claim(from, probe.is_well_linked, self.now, self.config.heartbeat);
+        if probe.has_given_way && links.is_probing(from) {
+            self.cooldowns
+                .note_peer_stepped_down(self.now, &self.timing.give_way);
+        }
+        self.send(from, Body::Echo(probe));
+    }
+
+    /// Once a heartbeat, a voter probes the others and judges its links.
+    pub(super) fn poll_probes(&mut self) {
+        let is_probing = self.members.current.is_voter(self.config.id);
+        self.monitors.links.are_late &= is_probing;
+        if !(is_probing && self.may_take_part() && self.is_due(self.next_probe)) {
+            return;
+        }
+        let (voters, heartbeat) = (self.other_voters(), self.config.heartbeat);
+        self.next_probe = self.now + heartbeat;
+        let links = &mut self.monitors.links;
+        let number = links.beat(self.callers_now, heartbeat, &voters, self.role.is_leader());
+        links.compare_with_peers(self.now);
+        let probe = Probe {
+            number,
+            unheard: links.take_unheard().map(|id| id.0).collect(),
+            is_well_linked: !self.role.is_recovering() && links.are_prompt(),
+            has_given_way: self.cooldowns.has_lately_stepped_down(self.now),
+        };
+        for voter in voters {
+            self.send(voter, Body::Probe(probe.clone()));
+        }
+        if self.role.is_leader() {
+            self.give_way_if_unfit(self.leader_link_health());
+        }
+    }
+
+    /// Whether a node that reports here waits for batches of which no byte arrives.
+    pub(super) fn misses_writes_of(&self, id: NodeId) -> bool {
+        self.monitors.bulk_lane.hears_only_reports_from(id)
+            && self.loads.awaits_commit(self.now, id)
+    }
+
+    /// The upstream says that this node's batches do not arrive.
+    pub(super) fn note_writes_missed_by(&mut self, upstream: NodeId) {
+        let (pending, lane) = (&self.upstream.pending, &mut self.monitors.bulk_lane);
+        // The news may have crossed the commit.
+        if let Some(lost) = pending.oldest()
+            && pending.stall(self.now) >= LINK_BLOCKED_AFTER
+            && !lane.are_own_writes_blocked()
+        {
+            tracing::warn!(peer = %upstream, "this node's writes do not get through: is its link dropping large packets?");
+            lane.note_own_writes_blocked(self.now, lost);
+        }
+    }
+
+    pub(super) fn send_padding(&mut self, upstream: NodeId) {
+        let oldest = self.upstream.pending.oldest();
+        if self.monitors.bulk_lane.take_padding_turn(self.now, oldest) {
+            let forward = Forward {
+                padding: Bytes::from_static(&PADDING),
+                ..Forward::default()
+            };
+            self.send(upstream, Body::Forward(forward));
+        }
+    }
+
+    pub(super) fn handle_passed(&mut self, from: NodeId) {
+        if self.upstream_peer() == Some(from) {
+            self.monitors.bulk_lane.note_own_writes_pass();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! How late this node's front end, apply thread and link to its upstream are running.
+
+use std::time::Duration;
+
+use crate::timing::HealthTiming;
+
+/// A node this far behind may be sitting on renewals that are about to be needed.
+const LAGGING: Duration = Duration::from_millis(500);
+/// A node this far behind is about to lose its clients.
+const FAR_BEHIND: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct LagMonitor {
+    /// How long requests last waited in the front end.
+    pub front_end: Duration,
+    /// How long the oldest delivered entry has waited to be applied.
+    pub apply: Duration,
+    /// How long reads take to be confirmed, or their entries to come.
+    pub link: Duration,
+    /// The leader has found this replica slow while most others are not.
+    pub is_slow_replica: bool,
+    lagging_until: Duration,
+    far_behind_until: Duration,
+    /// When the node last did not lag.
+    kept_up_at: Duration,
+    slow_until: Duration,
+    strained_until: Duration,
+}
+
+impl LagMonitor {
+    /// Takes how long a renewal would now be held up at one point on its way through this node.
+    pub fn note_renewal_delay(&mut self, now: Duration, delay: Duration, timing: &HealthTiming) {
+        if delay >= LAGGING {
+            self.lagging_until = now + timing.silent_after;
+        }
+        if delay >= FAR_BEHIND {
+            self.far_behind_until = now + timing.silent_after;
+        }
+    }
+
+    /// Judges the three lags as they now stand.
+    pub fn observe(&mut self, now: Duration, is_current: bool, timing: &HealthTiming) {
+        let lags = self.apply.max(self.front_end).max(self.link) >= LAGGING;
+        if lags || self.is_busy() {
+            self.strained_until = now + timing.strained_for;
+        }
+        if !is_current || !lags {
+            self.kept_up_at = now;
+        } else if now >= self.kept_up_at + timing.slow_after {
+            self.slow_until = now + timing.slow_for;
+        }
+    }
+
+    /// Many nodes lag, so this one's lag is not held against it, now or once the others have recovered.
+    pub fn forgive(&mut self, now: Duration) {
+        (self.kept_up_at, self.slow_until) = (now, now);
+    }
+
+    pub fn is_lagging(&self, now: Duration) -> bool {
+        now < self.lagging_until
+    }
+
+    pub fn is_far_behind(&self, now: Duration) -> bool {
+        now < self.far_behind_until
+    }
+
+    /// Whether it has lately lagged for a long time. The leader compares that between replicas.
+    pub fn is_slow(&self, now: Duration) -> bool {
+        now < self.slow_until
+    }
+
+    /// Whether it has lately lagged at all.
+    pub fn is_strained(&self, now: Duration) -> bool {
+        now < self.strained_until
+    }
+
+    /// Whether its own threads are behind, so that no other source would help.
+    pub fn is_busy(&self) -> bool {
+        self.apply.max(self.front_end) >= LAGGING / 2
+    }
+}
