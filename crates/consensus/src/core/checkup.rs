@@ -49,7 +49,7 @@ impl Core {
         let (now, monitors, timing) = (self.now, &self.monitors, &self.timing.health);
         let is_entitled = !self.lacks_vote()
             && !self.members.removed
-            && !self.vetting.is_disputed()
+            && !self.divergence.is_disputed()
             && self.members.current.least_voters == 0;
         let stall = self.durability.stall(now).max(self.commit_stall());
         Report::default()

@@ -207,7 +207,7 @@ impl Core {
     /// This node's own disk lacks its checkpoint, or entries that it has yet to apply.
     fn replace_unreadable_entries(&mut self) {
         let base = self.raft.log().base();
-        if !self.vetting.is_disputed() {
+        if !self.divergence.is_disputed() {
             self.request_snapshot_through(base, self.upstream_peer());
         }
     }

@@ -55,7 +55,7 @@ impl Core {
     }
 
     pub(super) fn handle_log_request(&mut self, from: NodeId, request: LogRequest) {
-        if self.vetting.is_disputed() {
+        if self.divergence.is_disputed() {
             return;
         }
         // A lone voter leads before its term is synced, so its unsynced entries may be made again.

@@ -5,8 +5,10 @@
 
 mod checkup;
 mod delivery;
+mod divergence;
 mod durability;
 mod election;
+mod gossip;
 mod grants;
 mod leader;
 mod log_fetch;
@@ -16,11 +18,9 @@ mod reads;
 mod recovery;
 mod replicas;
 mod role;
-mod roll;
 mod runs;
 mod transport;
 mod upstream;
-mod vetting;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,8 +31,10 @@ use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use self::delivery::Delivery;
+use self::divergence::DivergenceCheck;
 use self::durability::Durability;
 use self::election::Election;
+use self::gossip::TopologyGossip;
 use self::grants::Grants;
 use self::leader::Cooldowns;
 use self::members::Members;
@@ -40,10 +42,8 @@ use self::reads::Reads;
 use self::recovery::Recovery;
 use self::replicas::Feed;
 use self::role::RoleState;
-use self::roll::Roll;
 use self::runs::Settling;
 use self::upstream::Upstream;
-use self::vetting::Vetting;
 use crate::health::{Monitors, Serve, Symptom};
 use crate::lease_clock::Loads;
 use crate::log::Log;
@@ -73,7 +73,7 @@ pub struct Core {
     raft: Raft,
     members: Members,
     reigns: Reigns,
-    vetting: Vetting,
+    divergence: DivergenceCheck,
     durability: Durability,
     delivery: Delivery,
     election: Election,
@@ -91,7 +91,7 @@ pub struct Core {
     loads: Loads,
     grants: Grants,
     feeds: BTreeMap<NodeId, Feed>,
-    roll: Roll,
+    gossip: TopologyGossip,
     status: Status,
     events: BTreeMap<Event, u64>,
     out: Vec<Output>,
@@ -156,7 +156,7 @@ impl Core {
             raft,
             members: Members::saved_at(membership.version),
             reigns,
-            vetting: Vetting::default(),
+            divergence: DivergenceCheck::default(),
             durability,
             delivery: Delivery::new(applied.index, commit),
             election: Election::default(),
@@ -175,7 +175,7 @@ impl Core {
             loads: Loads::new(&timing),
             grants: Grants::default(),
             feeds: BTreeMap::new(),
-            roll: Roll::default(),
+            gossip: TopologyGossip::default(),
             status: Status::default(),
             events: BTreeMap::new(),
             out: Vec::new(),
@@ -216,7 +216,7 @@ impl Core {
         self.poll_farewell();
         self.poll_reads();
         self.poll_feeds();
-        self.poll_roll();
+        self.poll_gossip();
         self.poll_durability();
         self.members.note_synced(self.durability.synced_commit);
         let status = self.current_status();
@@ -234,7 +234,7 @@ impl Core {
 
     pub fn handle_message(&mut self, from: NodeId, message: Message, now: Duration) {
         self.observe(now);
-        if from == self.config.id || self.vetting.diverged {
+        if from == self.config.id || self.divergence.diverged {
             return;
         }
         if !self.admits(from, &message) {
@@ -306,7 +306,7 @@ impl Core {
         self.observe(now);
         self.loads.report_apply(self.now, time);
         if let Some(leading) = self.role.leading_mut() {
-            leading.stamper.note_applied(time);
+            leading.lease_clock.note_applied(time);
         }
     }
 
@@ -388,7 +388,7 @@ impl Core {
     fn current_status(&self) -> Status {
         let mut seats = self.members.current.incarnations(self.config.member);
         let role = match self.raft.state() {
-            _ if self.vetting.diverged => Role::Diverged,
+            _ if self.divergence.diverged => Role::Diverged,
             _ if self.is_among_strangers() => Role::Foreign,
             _ if self.config.replica => Role::Replica,
             _ if self.members.may_leave() => {

@@ -93,7 +93,9 @@ impl Core {
         }
         // A source that is behind, in an earlier term, shows nothing about the entries beyond.
         let is_telling = |mark: proto::Mark| mark.index >= committed || mark.term == feed.term;
-        if feed.mark.is_none_or(is_telling) && !(self.has_verdict() && self.vetting.is_disputed()) {
+        if feed.mark.is_none_or(is_telling)
+            && !(self.has_verdict() && self.divergence.is_disputed())
+        {
             self.agree();
         }
         if after_gap || self.disk_is_backed_up() {

@@ -87,7 +87,7 @@ impl Core {
         // Without a leader it comes from a node that needs this one to apply as far.
         if self.upstream_peer().is_none_or(|upstream| upstream == from)
             && !self.role.is_leader()
-            && !self.vetting.is_disputed()
+            && !self.divergence.is_disputed()
         {
             self.raft.commit_if_held(position);
             self.settle();

@@ -40,7 +40,7 @@ const REFILL_DIVISOR: u32 = 4;
 const DRIFT_DIVISOR: u32 = 1000;
 
 /// The leader's side, for one term.
-pub struct Stamper {
+pub struct LeaseClock {
     stamped_at: Duration,
     grace_ends: Duration,
     budget: Duration,
@@ -80,7 +80,7 @@ impl Hold {
     }
 }
 
-impl Stamper {
+impl LeaseClock {
     /// A leader that has not served since it started takes over after an outage rather than a
     /// failover. The clock has stood for all of that, so clients get no further grace.
     pub fn new(now: Duration, timing: &LeaseClockTiming, has_served: bool) -> Self {

@@ -64,7 +64,7 @@ impl Core {
             if hold.slows() {
                 self.count(Event::LeaseClockHeld);
             }
-            body.advance_ms = self.lead().stamper.stamp(now, hold);
+            body.advance_ms = self.lead().lease_clock.stamp(now, hold);
             body.date_s = self.date.as_secs();
             let data = body.encode_to_vec();
             let (index, bytes) = (self.last_index().next(), weight(&data));
@@ -91,12 +91,12 @@ impl Core {
     /// Each tick is a sync on every node, which one long lease is not worth.
     fn next_tick(&mut self, health: Report) -> Duration {
         let (now, is_applied) = (self.now, self.delivery.applied == self.last_index());
-        let stamper = &self.lead().stamper;
-        if is_applied && stamper.may_defer() && now >= stamper.stamped_at() + TICK {
+        let lease_clock = &self.lead().lease_clock;
+        if is_applied && lease_clock.may_defer() && now >= lease_clock.stamped_at() + TICK {
             let hold = self.loads.hold(now, health);
-            self.lead().stamper.measure(now, hold);
+            self.lead().lease_clock.measure(now, hold);
         }
-        self.lead().stamper.stamped_at() + TICK
+        self.lead().lease_clock.stamped_at() + TICK
     }
 
     /// Whether the followers, the disk and the state machine are all keeping up.

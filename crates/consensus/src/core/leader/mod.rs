@@ -27,7 +27,7 @@ use crate::Event;
 use crate::batches::Intake;
 use crate::flow::{Pacer, Window};
 use crate::health::{Condition, Report, WAIT_UNIT};
-use crate::lease_clock::Stamper;
+use crate::lease_clock::LeaseClock;
 use crate::proto::{Grant, Headway};
 use crate::raft::{Progress, State};
 
@@ -38,7 +38,7 @@ pub struct Leading {
     /// The incarnations that were members by then.
     inherited: Vec<NodeId>,
     pub intake: Intake,
-    pub stamper: Stamper,
+    pub lease_clock: LeaseClock,
     pacer: Pacer,
     spares: Spares,
     followers: BTreeMap<NodeId, Follower>,
@@ -115,7 +115,7 @@ impl Core {
                 elected_at: self.now,
                 inherited: self.other_members(),
                 intake: Intake::default(),
-                stamper: Stamper::new(
+                lease_clock: LeaseClock::new(
                     self.now,
                     &self.timing.lease_clock,
                     self.reads.current_at.is_some(),

@@ -27,7 +27,7 @@ const LAPSE_PERIODS: u32 = 3;
 const FEW: usize = 4;
 
 #[derive(Default)]
-pub struct Roll {
+pub struct TopologyGossip {
     /// A node without one is not listed.
     profile: Option<Profile>,
     sessions: u32,
@@ -48,24 +48,24 @@ pub struct Roll {
 impl Core {
     /// Has this node listed in the roster.
     pub fn set_profile(&mut self, profile: Profile) {
-        self.roll.profile = Some(profile);
+        self.gossip.profile = Some(profile);
     }
 
     pub fn report_sessions(&mut self, sessions: u32) {
-        self.roll.sessions = sessions;
+        self.gossip.sessions = sessions;
     }
 
     pub fn report_bounds(&mut self, bounds: Bounds) {
-        self.roll.bounds = Some(bounds);
+        self.gossip.bounds = Some(bounds);
     }
 
     /// Each new edition is a new allocation.
     pub fn roster(&self) -> &Roster {
-        &self.roll.roster
+        &self.gossip.roster
     }
 
     pub(super) fn handle_listings(&mut self, listings: Vec<Listing>) {
-        let heard = &mut self.roll.heard;
+        let heard = &mut self.gossip.heard;
         for listing in listings {
             if heard.len() < MAX_LISTINGS || heard.contains_key(&listing.id) {
                 heard.insert(listing.id, (listing, self.now));
@@ -75,33 +75,33 @@ impl Core {
 
     pub(super) fn handle_roster(&mut self, from: NodeId, roster: proto::Roster) {
         // A term that elected nobody may be used again, so an old edition does not bar others for ever.
-        let is_news = (roster.term, roster.made_ms) > self.roll.edition
-            || self.now >= self.roll.came_at + self.roll_period() * LAPSE_PERIODS;
+        let is_news = (roster.term, roster.made_ms) > self.gossip.edition
+            || self.now >= self.gossip.came_at + self.gossip_period() * LAPSE_PERIODS;
         if is_news && self.upstream_peer() == Some(from) {
             self.adopt_roster(roster, Vec::new());
         }
     }
 
-    pub(super) fn poll_roll(&mut self) {
-        let (now, period, upstream) = (self.now, self.roll_period(), self.upstream_peer());
-        if now >= self.roll.next_listing || upstream != self.roll.listed_at {
-            (self.roll.next_listing, self.roll.listed_at) = (now + period, upstream);
+    pub(super) fn poll_gossip(&mut self) {
+        let (now, period, upstream) = (self.now, self.gossip_period(), self.upstream_peer());
+        if now >= self.gossip.next_listing || upstream != self.gossip.listed_at {
+            (self.gossip.next_listing, self.gossip.listed_at) = (now + period, upstream);
             self.handle_listings(self.own_listing().into_iter().collect());
         }
         if self.role.is_leader() {
             // By then everyone has had time to find the new leader.
-            if now >= *self.roll.next_roster.get_or_insert(now + period * 2) {
-                self.roll.next_roster = Some(now + period);
+            if now >= *self.gossip.next_roster.get_or_insert(now + period * 2) {
+                self.gossip.next_roster = Some(now + period);
                 self.make_roster();
             }
-        } else if self.roll.next_roster.take().is_some() {
-            self.roll.heard.clear();
+        } else if self.gossip.next_roster.take().is_some() {
+            self.gossip.heard.clear();
         } else if let Some(upstream) = upstream
-            && !self.roll.heard.is_empty()
-            && now >= self.roll.next_relay
+            && !self.gossip.heard.is_empty()
+            && now >= self.gossip.next_relay
         {
-            self.roll.next_relay = now + self.config.heartbeat;
-            let heard = std::mem::take(&mut self.roll.heard).into_values();
+            self.gossip.next_relay = now + self.config.heartbeat;
+            let heard = std::mem::take(&mut self.gossip.heard).into_values();
             let listings = proto::Roster {
                 listings: heard.map(|(listing, _)| listing).collect(),
                 ..proto::Roster::default()
@@ -110,7 +110,7 @@ impl Core {
         }
     }
 
-    fn roll_period(&self) -> Duration {
+    fn gossip_period(&self) -> Duration {
         self.config.heartbeat * PERIOD_HEARTBEATS
     }
 
@@ -118,7 +118,7 @@ impl Core {
         let source = self.role.source();
         Some(Listing {
             id: self.config.id.0,
-            profile: self.roll.profile.clone()?,
+            profile: self.gossip.profile.clone()?,
             is_replica: self.config.replica,
             source: source.and_then(|source| Some(source.peer()?.0)),
             wants_place: source.is_some_and(|source| source.wants_place),
@@ -126,8 +126,8 @@ impl Core {
             is_serving: self.status.serving,
             is_slow: self.config.replica && self.monitors.lag.is_slow(self.now),
             is_badly_linked: self.monitors.links.are_late,
-            sessions: self.roll.sessions,
-            bounds: self.roll.bounds,
+            sessions: self.gossip.sessions,
+            bounds: self.gossip.bounds,
             // One that is starting lags too, and says nothing of the load.
             is_strained: self.config.replica
                 && self.reads.current_at.is_some()
@@ -136,8 +136,8 @@ impl Core {
     }
 
     fn make_roster(&mut self) {
-        let (now, lapse) = (self.now, self.roll_period() * LAPSE_PERIODS);
-        let Roll { heard, roster, .. } = &mut self.roll;
+        let (now, lapse) = (self.now, self.gossip_period() * LAPSE_PERIODS);
+        let TopologyGossip { heard, roster, .. } = &mut self.gossip;
         heard.retain(|_, (_, at)| now < *at + lapse);
         let slow = heard
             .values()
@@ -173,7 +173,7 @@ impl Core {
         if roster.is_crowded {
             self.monitors.lag.forgive(self.now);
         }
-        let roll = &mut self.roll;
+        let roll = &mut self.gossip;
         (roll.edition, roll.came_at) = ((roster.term, roster.made_ms), self.now);
         roll.roster = roster.listings.into();
         if let Some(source) = self.role.source_mut() {

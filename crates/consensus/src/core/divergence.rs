@@ -16,7 +16,7 @@ use crate::proto::{self, EntryBody, Mark};
 use crate::{Event, Position, Reigns, Ticket};
 
 #[derive(Default)]
-pub struct Vetting {
+pub struct DivergenceCheck {
     /// The upstream and term that the verdict is about.
     against: (Option<NodeId>, Term),
     /// If they contradicted this node: the read that will settle who is right.
@@ -24,7 +24,7 @@ pub struct Vetting {
     pub diverged: bool,
 }
 
-impl Vetting {
+impl DivergenceCheck {
     pub fn is_disputed(&self) -> bool {
         self.dispute.is_some()
     }
@@ -45,7 +45,7 @@ impl Core {
         };
         let data = bytes::Bytes::from(prost::Message::encode_to_vec(&body));
         self.raft.set_first_entry(&data);
-        self.vetting.dispute = None;
+        self.divergence.dispute = None;
     }
 
     /// Names the entry at `index`, which the log holds, for another node to compare.
@@ -100,27 +100,27 @@ impl Core {
     }
 
     pub(super) fn agree(&mut self) {
-        (self.vetting.against, self.vetting.dispute) = (self.upstream_in_term(), None);
+        (self.divergence.against, self.divergence.dispute) = (self.upstream_in_term(), None);
     }
 
     pub(super) fn dispute(&mut self) {
-        if !self.has_verdict() || self.vetting.dispute.is_none() {
+        if !self.has_verdict() || self.divergence.dispute.is_none() {
             tracing::warn!(term = %self.term(), "the leader's log contradicts what this node has committed");
-            self.vetting.against = self.upstream_in_term();
-            self.vetting.dispute = Some(self.reads.issue());
+            self.divergence.against = self.upstream_in_term();
+            self.divergence.dispute = Some(self.reads.issue());
         }
     }
 
     pub(super) fn has_verdict(&self) -> bool {
-        self.vetting.against == self.upstream_in_term() || Bug::UncheckedHistory.is_planted()
+        self.divergence.against == self.upstream_in_term() || Bug::UncheckedHistory.is_planted()
     }
 
     /// Whether a confirmation of the reads up to `through` may be acted on.
     pub(super) fn accepts_confirmation(&mut self, through: Ticket) -> bool {
-        let Some(dispute) = self.vetting.dispute else {
+        let Some(dispute) = self.divergence.dispute else {
             return true;
         };
-        if through >= dispute && !std::mem::replace(&mut self.vetting.diverged, true) {
+        if through >= dispute && !std::mem::replace(&mut self.divergence.diverged, true) {
             self.count(Event::Diverged);
         }
         false
