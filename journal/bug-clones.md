@@ -1,5 +1,7 @@
 # A block-level clone gave two majorities (members-12, K6)
 
+What this entry calls impossible has since been fixed: see [bare-majority.md](bare-majority.md).
+
 **Found by** a review of the known limits (K6), and a test of membership on real processes (members-12).
 
 **How it showed.** The network was split into {n1, n2} and {n3, a clone of n2}. Both sides let a client create the same key.

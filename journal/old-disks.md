@@ -1,5 +1,7 @@
 # Letting a node with an old or empty disk back in
 
+The timed pass below has since been removed: see [bare-majority.md](bare-majority.md).
+
 ## The problem
 
 A rolled-back disk looks healthy. The starting design: at every start ask the peers for their terms and last entries, go on with three answers of four, vote only in later terms and for logs as good as the best reported, and go ahead after a bounded wait if there is no evidence. Writing out the argument showed five holes in that. `docs/guarantees.md` has the result.

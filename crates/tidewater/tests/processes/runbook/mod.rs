@@ -55,7 +55,7 @@ fn it_names_only_alerts_that_exist_and_has_no_section_that_is_not_played() {
     for name in PAGE.split('`').filter(|it| it.starts_with("Tidewater")) {
         assert!(ALERTS.contains(&format!("alert: {name}\n")), "{name}");
     }
-    assert_eq!(PAGE.matches("\n## ").count(), 5);
+    assert_eq!(PAGE.matches("\n## ").count(), 6);
 }
 
 #[tokio::test]
@@ -210,6 +210,31 @@ async fn a_leadership_that_flapped() {
             .run(&["get", "boss/", "--prefix"])
             .contains("host-1")
     );
+}
+
+#[tokio::test]
+async fn a_wait_after_a_power_cut() {
+    let mut cluster = TestCluster::start(3).await;
+    let mut operator = Operator::at("A wait after a power cut", &cluster);
+    cluster.run(&["put", "colour", "teal"]);
+    cluster.cut_power(&[0, 1, 2]).unwrap();
+    for node in [0, 1] {
+        cluster.restart(node).unwrap();
+    }
+    let both_wait = |status: &str| {
+        let wait = "waits for 1 more of the voters to confirm its log";
+        status.matches(wait).count() == 2 && status.contains("tidewater vouch --data-dir")
+    };
+    operator.step().run_until(false, both_wait).await;
+    operator.step();
+    for node in [0, 1] {
+        operator.set("data_dir", cluster.data_dir(node).display());
+        operator
+            .run_until(true, |said| said.contains("vouched"))
+            .await;
+    }
+    operator.set("key", "colour").step();
+    operator.run_until(true, |said| said.contains("teal")).await;
 }
 
 #[tokio::test]

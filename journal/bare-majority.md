@@ -1,0 +1,70 @@
+# A bare majority never passes the survey by time (K1, K6)
+
+## The problem
+
+A node that had heard from a bare majority for 3 s took part. The known issues called the resulting loss incurable, and it looked rare. It was not: machines seldom boot within 3 s of each other, so after a power cut the first three of five took that pass as a rule.
+
+Five voters were killed just after a write that three had synced. One of the three lost it, by a rollback in place or by one damaged byte in its last frame. The other two booted 8 s late. In 6 runs of 6 the write was lost, its revision was used again, and no node stopped. A block-level clone used the same pass to make a second majority (K6).
+
+Three rebooted voters of five cannot tell this from a harmless power cut. So either P8 or P9 gives way there, and now it is P8.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A longer timer | Loses the write when a machine is later still |
+| No timer, and only sound nodes are witnesses | After a power cut nobody is sound, so one dark machine would stop the cluster |
+| No timer, and every answer counts | Four of five pass in 0.4 s. But a process that is killed beside two dead voters waits for ever |
+| A mark of a clean stop, or a count of starts, on the disk | Goes back with the disk |
+| **No timer, every answer counts, and a note in memory** | Chosen |
+
+Counting every answer assumes one old disk. The old rule covered two, but only if the fifth node answered within 3 s.
+
+## The note
+
+**What it holds.** My first idea was the term and the last synced entry. But a new leader may replace a follower's tail with entries of a lower term, so the last entry can fall on a good disk, and a kill between that sync and the note would look like a rollback. The log counts its writes instead. The count sits in each frame's opaque bytes, so it costs no sync.
+
+**Stale notes.** A volume may run on another machine, or under an older build, and come back rolled back. So the note also names a *run*, which begins at each start without a note. An older build erases the run from the log as it starts. A run on another machine is known to the peers.
+
+**Where.** `/dev/shm` needs no root, and a pod's survives its containers. The shipped unit has `RemoveIPC`, which empties it at each stop, so the unit uses a preserved `RuntimeDirectory`. A replaced pod loses the note, and only a host's folder would keep it, which the `restricted` policy forbids. A second volume would be allowed, but a snapshot could roll both back together. The file is named after the data folder's inode, so a clone on the same machine does not find it.
+
+**Cost.** One `pwrite` of 24 bytes for each sync: 0.68 µs in a loop of a million. A mapping would save that, and need unsafe code. Each frame grows by 90 bytes with five voters, and frames are padded to 4 KiB.
+
+## Runs
+
+Peers sync the latest run of each member, and ignore earlier ones. Three things were not obvious.
+
+- **A record at the witnesses is not enough.** With five voters, a candidate that never heard of the clone can win with the original's vote and a witness's. So votes carry the records. Without that, `an_original_elects_nobody_once_its_clone_has_taken_part` fails.
+- **A dead run's late survey could shut out the live one.** A node syncs its run before it announces it, so only a rollback can make a dead run the higher one. The live node is then told, and surveys again.
+- **Records must go with their members.** At first a peer kept that of a retired incarnation and never updated it, so that log dropped every answer when it came back. An existing story caught it.
+
+## Even sizes
+
+Half of an even number of voters meet every majority that the asker was part of. I expected it to be enough that no answering log holds a newer change of members. The last change matters too: the former voters can commit later entries together with it, and half of the new voters may hold the change and lack those. So a membership has to *settle* first, by the commit of an entry that its leader logged after it knew of the change. Heartbeats spread that, and the log stores it. A second, empty change of members would have proved the same, but other rules count versions.
+
+## The operator's word
+
+A waiting cluster logs nobody in, and a node's own access rules may be what was rolled back. So `tidewater vouch` is no call. It creates a file in the data folder, and whoever can do that could replace the log. It holds for one process of one node. `--trust-disk` brings back the timer, except for a log that has dropped a bad last frame. Neither counts for a log that is known to be old. The log stores both doubts until it has caught up, since a second start would find it clean.
+
+## Results
+
+From the start of the processes to the first commit, with an empty store: the range of 10 runs on 4 cores of a busy machine. The new build was a debug one, and `d0e4c37` a release.
+
+| Case | `d0e4c37` | Now |
+|---|---|---|
+| Power cut, all five back | 0.09 to 0.13 s | 0.09 to 0.13 s |
+| Power cut, four of five | 3.09 to 3.20 s | 0.39 to 0.47 s |
+| Power cut, four of six | Not run | 0.41 to 0.49 s |
+| Power cut, three of four | Not run | 0.39 to 0.50 s |
+| All killed, three of five | 3.10 to 3.18 s | 0.39 to 0.51 s |
+| Power cut, three of five | As when killed | Waits |
+
+The late boots lost nothing in 12 variants: a damaged frame or an image, with the notes or without, late or together or with the leader dark.
+
+The simulator used to ease all faults 1.5 election timeouts after a silent rollback, which is why it never found this. It no longer does, and it catches the old rule as the planted bug `timed-pass`.
+
+## Left open
+
+- Two disks that are rolled back silently in one power cut.
+- A clone or a snapshot of a machine with its memory.
+- A process that is killed before it has caught up leaves no note. That includes a founder's first few milliseconds.
