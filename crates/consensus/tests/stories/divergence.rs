@@ -1,6 +1,6 @@
 //! After a write has been lost, the node that still has it neither serves it nor loses it.
 
-use tidewater_consensus::Role;
+use tidewater_consensus::{Event, Role};
 
 use crate::cluster::*;
 
@@ -110,4 +110,23 @@ fn an_abandoned_history_in_a_later_term_sets_no_floor_after_a_blackout() {
     cluster.write(2, "later");
     assert_eq!(cluster.payloads(2), ["kept", "later"]);
     cluster.within(SECOND, |cluster| cluster.status(1).role == Role::Diverged);
+}
+
+/// Only node 3 knows that the kept history committed, which is too few to lower node 2's floor.
+#[test]
+fn an_abandoned_history_is_not_copied_over_the_kept_one() {
+    let mut cluster = Cluster::new(3);
+    lose_a_write(&mut cluster, 3);
+    cluster.run(500 * MS);
+    (2..=3).for_each(|id| cluster.stop(id));
+    let kept = cluster.disks[&2].entries.clone();
+    cluster.disks.get_mut(&2).unwrap().state.commit.0 = 1;
+    // Node 1 lacks its checkpoint, and so cannot stand.
+    let abandoned = cluster.disks.get_mut(&1).unwrap();
+    (abandoned.trimmed, abandoned.lacks_checkpoint) = (1, true);
+    cluster.snapshots_stalled = true;
+    (1..=3).for_each(|id| cluster.reboot(id));
+    cluster.run(10 * SECOND);
+    assert_eq!(cluster.disks[&2].entries, kept);
+    assert!(cluster.saw(2, Event::VoteWithheld));
 }
