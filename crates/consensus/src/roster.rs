@@ -39,10 +39,10 @@ pub struct Listing {
     pub source: Option<u64>,
     /// A replica that was given the voters, and leaves the choice of its source to the leader.
     #[prost(bool, tag = "5")]
-    pub wants_place: bool,
+    pub wants_assignment: bool,
     /// The leader's choice.
     #[prost(fixed64, optional, tag = "6")]
-    pub place: Option<u64>,
+    pub assigned_source: Option<u64>,
     #[prost(bool, tag = "7")]
     pub is_serving: bool,
     /// It has lately been unable to keep up. The leader leaves this set only if few are.

@@ -43,7 +43,7 @@ pub fn arrange(roster: &mut [Listing], leader: NodeId) {
         tier.retain(|&id| Listing::find(roster, NodeId(id)).is_some_and(Listing::is_fit));
     }
     for listing in roster {
-        listing.place = tree.places.get(&listing.id).copied();
+        listing.assigned_source = tree.places.get(&listing.id).copied();
     }
 }
 
@@ -68,12 +68,17 @@ struct Tree {
 impl Tree {
     fn new(roster: &[Listing]) -> Self {
         let mut tree = Self::default();
-        let source_of = |replica: &Listing| replica.place.or(replica.source).unwrap_or_default();
+        let source_of = |replica: &Listing| {
+            replica
+                .assigned_source
+                .or(replica.source)
+                .unwrap_or_default()
+        };
         let mut fed = BTreeMap::<u64, usize>::new();
         let mut free = Vec::new();
         for replica in roster.iter().filter(|listing| listing.is_replica) {
             *fed.entry(source_of(replica)).or_default() += 1;
-            match replica.wants_place {
+            match replica.wants_assignment {
                 true => free.push(replica),
                 false => *tree.pinned.entry(source_of(replica)).or_default() += 1,
             }
@@ -149,7 +154,7 @@ mod tests {
         let listing = |id| Listing {
             id,
             is_replica: id > 5,
-            wants_place: id > 5,
+            wants_assignment: id > 5,
             source: (id > 5).then_some(2),
             is_serving: true,
             ..Listing::default()
@@ -164,12 +169,18 @@ mod tests {
         let before = roster.to_vec();
         arrange(roster, LEADER);
         let pairs = before.iter().zip(roster);
-        pairs.filter(|(old, new)| old.place != new.place).count()
+        pairs
+            .filter(|(old, new)| old.assigned_source != new.assigned_source)
+            .count()
     }
 
     /// The size of each tier. Checks that its sources share it evenly, and that the leader has none.
     fn tiers(roster: &[Listing]) -> Vec<usize> {
-        let below = |source: u64| roster.iter().filter(move |node| node.place == Some(source));
+        let below = |source: u64| {
+            roster
+                .iter()
+                .filter(move |node| node.assigned_source == Some(source))
+        };
         assert_eq!(below(LEADER.0).count(), 0);
         let mut tier: Vec<_> = roster[1..].iter().filter(|node| !node.is_replica).collect();
         let mut sizes = Vec::new();
@@ -216,15 +227,15 @@ mod tests {
         let mut roster = arranged(100);
         let slow = roster
             .iter()
-            .position(|node| node.place == Some(3))
+            .position(|node| node.assigned_source == Some(3))
             .unwrap();
         roster[slow].is_slow = true;
         rearrange(&mut roster);
-        assert_eq!(roster[slow].place, Some(3));
+        assert_eq!(roster[slow].assigned_source, Some(3));
         assert!(
             roster
                 .iter()
-                .all(|node| node.place != Some(roster[slow].id))
+                .all(|node| node.assigned_source != Some(roster[slow].id))
         );
         assert_eq!(tiers(&roster), [16, 30, 54]);
     }
@@ -233,14 +244,18 @@ mod tests {
     fn replicas_that_name_their_source_use_up_its_room() {
         let mut roster = arranged(16);
         for replica in &mut roster[5..9] {
-            (replica.wants_place, replica.place) = (false, None);
+            (replica.wants_assignment, replica.assigned_source) = (false, None);
         }
         rearrange(&mut roster);
-        assert!(roster[..9].iter().all(|node| node.place.is_none()));
+        assert!(
+            roster[..9]
+                .iter()
+                .all(|node| node.assigned_source.is_none())
+        );
         assert!(
             roster[9..]
                 .iter()
-                .all(|node| matches!(node.place, Some(3..=5)))
+                .all(|node| matches!(node.assigned_source, Some(3..=5)))
         );
     }
 
@@ -249,7 +264,9 @@ mod tests {
         let mut roster = arranged(6);
         roster.drain(1..5);
         rearrange(&mut roster);
-        let first = roster.iter().filter(|node| node.place == Some(LEADER.0));
+        let first = roster
+            .iter()
+            .filter(|node| node.assigned_source == Some(LEADER.0));
         assert_eq!(first.count(), MEMBER_FAN_OUT);
     }
 }

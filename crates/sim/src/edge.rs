@@ -52,7 +52,7 @@ impl World {
             let (id, source) = (replica.store.id, replica.driver.core.source()?);
             for machine in machines() {
                 let listing = Listing::find(machine.process.as_ref()?.driver.core.roster(), id)?;
-                match listing.place {
+                match listing.assigned_source {
                     Some(place) if place != source.0 => return None,
                     Some(_) => places.insert(id, source),
                     None => None,

@@ -121,8 +121,8 @@ impl Core {
             profile: self.gossip.profile.clone()?,
             is_replica: self.config.replica,
             source: source.and_then(|source| Some(source.peer()?.0)),
-            wants_place: source.is_some_and(|source| source.wants_place),
-            place: None,
+            wants_assignment: source.is_some_and(|source| source.wants_assignment),
+            assigned_source: None,
             is_serving: self.status.serving,
             is_slow: self.config.replica && self.monitors.lag.is_slow(self.now),
             is_badly_linked: self.monitors.links.are_late,
@@ -146,8 +146,8 @@ impl Core {
         let few_are_slow = slow.count() * FEW <= replicas.count();
         let mut listings: Vec<_> = (heard.values())
             .map(|(listing, _)| Listing {
-                place: Listing::find(roster, NodeId(listing.id))
-                    .and_then(|former| former.place.filter(|_| listing.wants_place)),
+                assigned_source: Listing::find(roster, NodeId(listing.id))
+                    .and_then(|former| former.assigned_source.filter(|_| listing.wants_assignment)),
                 is_slow: listing.is_slow && few_are_slow,
                 ..listing.clone()
             })
@@ -178,7 +178,7 @@ impl Core {
         roll.roster = roster.listings.into();
         if let Some(source) = self.role.source_mut() {
             let own = Listing::find(&roll.roster, self.config.id);
-            source.place = own.and_then(|own| own.place).map(NodeId);
+            source.assigned_source = own.and_then(|own| own.assigned_source).map(NodeId);
             self.monitors.lag.is_slow_replica = own.is_some_and(|own| own.is_slow);
         }
     }

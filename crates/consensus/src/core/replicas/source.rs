@@ -31,8 +31,8 @@ pub const ENQUIRY: u64 = 1 << 62;
 pub struct Source {
     preferred: Vec<NodeId>,
     /// Those have included a majority of the voters, so the operator has chosen no tier for it.
-    pub wants_place: bool,
-    pub place: Option<NodeId>,
+    pub wants_assignment: bool,
+    pub assigned_source: Option<NodeId>,
     /// Those that have failed since one last worked.
     tried: BTreeSet<NodeId>,
     pub(super) link: Option<Link>,
@@ -77,7 +77,7 @@ struct Awaited {
 /// From the best source to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    Place,
+    Assigned,
     Preferred,
     StandIn,
     Leader,
@@ -132,14 +132,15 @@ impl Core {
         }
         let members = &self.members.current;
         let voters = sources.iter().filter(|id| members.is_voter(**id));
-        source.wants_place |= voters.count() >= members.majority();
+        source.wants_assignment |= voters.count() >= members.majority();
         source.preferred = sources;
     }
 
     /// The replicas to keep links to, beside those in the flags. Ask again with each new roster.
     pub fn relays(&self) -> impl Iterator<Item = &Listing> {
-        let source = self.role.source().filter(|source| source.wants_place);
-        let wanted = (source.into_iter()).flat_map(|source| [source.peer(), source.place]);
+        let source = self.role.source().filter(|source| source.wants_assignment);
+        let wanted =
+            (source.into_iter()).flat_map(|source| [source.peer(), source.assigned_source]);
         let listed = wanted.filter_map(|id| Listing::find(self.roster(), id?));
         listed.filter(|listing| listing.is_replica)
     }
@@ -259,7 +260,7 @@ impl Core {
                 source.rests_from = Some(link.peer);
             }
         }
-        source.place = None;
+        source.assigned_source = None;
         let mut untried = self.ranked_sources(source);
         untried.retain(|(_, id)| !source.tried.contains(id));
         let best = untried.iter().map(|(rank, _)| *rank).min();
@@ -293,9 +294,9 @@ impl Core {
 
     fn rank(&self, source: &Source, id: NodeId) -> Rank {
         // A replica that fed it until now will do, until its new place is ready.
-        let was_place = source.wants_place && self.members.current.member_of(id).is_none();
-        if Some(id) == source.place {
-            Rank::Place
+        let was_place = source.wants_assignment && self.members.current.member_of(id).is_none();
+        if Some(id) == source.assigned_source {
+            Rank::Assigned
         } else if Some(id) == self.leader() {
             Rank::Leader
         } else if was_place || source.preferred.contains(&id) {
@@ -307,7 +308,7 @@ impl Core {
 
     fn ranked_sources(&self, source: &Source) -> Vec<(Rank, NodeId)> {
         let members = self.members.current.members.keys();
-        let named = source.preferred.iter().chain(&source.place);
+        let named = source.preferred.iter().chain(&source.assigned_source);
         let known: BTreeSet<_> = named.chain(members).copied().collect();
         let others = known.into_iter().filter(|id| *id != self.config.id);
         others.map(|id| (self.rank(source, id), id)).collect()
@@ -320,9 +321,11 @@ impl Core {
         };
         let is_late = link.heard_at.is_none() && self.now >= link.since + self.config.heartbeat;
         let present = self.rank(source, link.peer);
-        let best = source.place.map_or(Rank::Preferred, |_| Rank::Place);
+        let best = source
+            .assigned_source
+            .map_or(Rank::Preferred, |_| Rank::Assigned);
         let rests = self.now < source.rests_until
-            && (source.place.is_none() || source.place == source.rests_from);
+            && (source.assigned_source.is_none() || source.assigned_source == source.rests_from);
         let must_beat = match link.unready || is_late {
             _ if link.is_too_slow => Rank::Leader,
             true if self.is_current() => Rank::Leader,
