@@ -148,7 +148,16 @@ def write_as(cluster: Cluster, user: str) -> None:
 
 
 def write_what_the_rules_decide(cluster: Cluster) -> None:
-    """Logs a transaction that formats 1 and 2 refuse for the quota, and that later formats apply."""
+    """Logs transactions whose outcomes differ between formats, and must not change in a replay."""
+    # etcd's Mutex finds the key of a Lock call. Only format 3 then writes that key again.
+    under_lock = {"key": b64("/logged/lock/"), "range_end": b64("/logged/lock0")}
+    holder = cluster.call("kv/range", under_lock)["kvs"][0]
+    is_absent = {"key": holder["key"], "target": "CREATE", "create_revision": 0}
+    take = {"request_put": {"key": holder["key"], "lease": holder["lease"]}}
+    cluster.call("kv/txn", {"compare": [is_absent], "success": [take]})
+    assert (cluster.call("kv/range", under_lock)["kvs"] != [holder]) == (cluster.number == 3)
+
+    # Formats 1 and 2 refuse this exchange for the quota, and later formats apply it.
     large = "x" * (QUOTA_BYTES * 3 // 5)
     cluster.put("/large/old", large)
     delete = {"request_delete_range": {"key": b64("/large/old")}}
