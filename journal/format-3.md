@@ -18,5 +18,5 @@ cluster with them, and its logs must replay as they did.
 
 It costs 3 bytes a proposal.
 
-Tests: `TestRollingUpgradeFromEachRelease`, `TestTheFormatFollowsTheOldestBuild`,
+Tests: `TestRollingUpgradeFromTheLastRelease`, `TestTheFormatFollowsTheOldestBuild`,
 `formats::an_upgraded_folder_is_closed_to_older_builds`, `a_proposal_names_no_rules_until_the_cluster_is_in_format_3`.
