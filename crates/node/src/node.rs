@@ -146,11 +146,6 @@ impl Node {
         self.shared.store.member
     }
 
-    /// Whether every member and connected replica knows format 2 or a later one. Once true it stays so.
-    pub fn is_past_format_1(&self) -> bool {
-        self.shared.store.is_past_format_1()
-    }
-
     /// Where the cluster came from, if it was restored.
     pub fn ancestry(&self) -> Option<Ancestry> {
         self.shared.store.identity().membership.ancestry

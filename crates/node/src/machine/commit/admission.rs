@@ -23,8 +23,6 @@ pub struct WriteAdmission {
     own_quota_bytes: AtomicU64,
     /// The smallest quota among the other voters.
     voters_quota_bytes: AtomicU64,
-    /// Whether sessions may go past the quota, which needs every node to read that.
-    has_reserve: AtomicBool,
     /// The cluster's format, as of the last entries applied.
     format: AtomicU8,
     /// See [`Store::half_retention`]. Zero if there is none.
@@ -58,7 +56,6 @@ impl WriteAdmission {
             config,
             own_quota_bytes: 0.into(),
             voters_quota_bytes: u64::MAX.into(),
-            has_reserve: false.into(),
             format: 0.into(),
             own_half_retention: 0.into(),
             voters_half_retention: 0.into(),
@@ -80,10 +77,7 @@ impl WriteAdmission {
             });
         }
         proposal.quota_bytes = self.quota_bytes();
-        proposal.reserve_bytes = match self.has_reserve.load(Relaxed) {
-            true => proposal.quota_bytes / RESERVE_DIVISOR,
-            false => 0,
-        };
+        proposal.reserve_bytes = proposal.quota_bytes / RESERVE_DIVISOR;
         proposal.rules = self.rules();
         RefusedCommands(refused)
     }
@@ -111,7 +105,6 @@ impl WriteAdmission {
         let quota = self.config.quota_with(keys);
         self.own_quota_bytes.store(quota, Relaxed);
         self.format.store(self.store.format(), Relaxed);
-        (self.has_reserve).store(self.store.is_past_format_1(), Relaxed);
     }
 
     /// Measures this node's disks. Call it a few times a second.
