@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_node::{
-    Node,
-    machine::{Backfiller, Call, Peers, Progress},
+    Node, NodeConfig,
+    machine::{Backfiller, Call, Peers, Progress, compaction_due},
 };
 use tidewater_storage::{Disk, Gap, HistoryError, Query};
 use tidewater_wire::{KeyRange, NodeId, Revision, Status, errors};
@@ -46,9 +46,10 @@ async fn add_cramped(cluster: &mut Cluster, name: &str, learner: bool) -> NodeId
     let id = cluster.node(0).add_member(member.urls(), learner).await;
     member.start();
     eventually("it serves", || member.node().status().health.serving).await;
+    let seated_by = member.node().status().committed;
     cluster.members.push(member);
-    // Until its vote counts.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    let all_know = || cluster.running().all(|it| it.status().applied >= seated_by);
+    eventually("every node has applied the newcomer's seat", all_know).await;
     id.unwrap()
 }
 
@@ -305,6 +306,23 @@ impl Manual {
         backfiller.step(&self.store, peers, now).unwrap();
         self.store.awaits_history()
     }
+}
+
+#[tokio::test]
+async fn history_is_never_given_up_while_a_member_is_silent() {
+    let holder = Manual::filled(3).await;
+    let [node, second, third] = [(); 3].map(|()| holder.without_history());
+    let (gaps, backfiller) = (node.store.history.gaps(), &mut Backfiller::default());
+    let mut is_given_up_after = |seconds: std::ops::Range<u64>, last: Peer| {
+        let peers = node.among([second.peer(), last]);
+        for second in seconds {
+            node.awaits_after(backfiller, &peers, second);
+        }
+        let compaction = compaction_due(&node.store, NodeConfig::default().retention);
+        compaction.unwrap().is_some() || node.store.history.gaps() != gaps
+    };
+    assert!(!is_given_up_after(0..3600, Peer(None)));
+    assert!(is_given_up_after(3600..3700, third.peer()));
 }
 
 #[tokio::test]

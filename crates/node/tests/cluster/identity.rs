@@ -513,6 +513,7 @@ async fn a_copy_waits_for_the_originals_and_returns_as_a_new_incarnation_of_its_
     cluster.members[2].disk = copy;
     cluster.members[1].start();
     let starting = cluster.members[2].begin();
+    cluster.members[2].wait_until_listening().await;
     tokio::time::sleep(cluster.members[2].config.election_timeout * 5).await;
     assert!(!starting.is_finished() && cluster.node(1).status().health.leader.is_none());
 

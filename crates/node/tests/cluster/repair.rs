@@ -164,6 +164,9 @@ async fn assert_damaged_wait(cluster: &mut Cluster, damaged: usize) {
     let (damaged, whole) = cluster.members.split_at_mut(damaged);
     let starts: Vec<_> = damaged.iter().map(Member::begin).collect();
     whole.iter_mut().for_each(Member::start);
+    for member in &*damaged {
+        member.wait_until_listening().await;
+    }
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert!(!starts.iter().any(|it| it.is_finished()) && !damaged.iter().any(has_set_aside));
 }
@@ -212,11 +215,15 @@ async fn a_lost_tail_is_not_replaced_by_a_log_that_has_gone_back() {
 #[tokio::test]
 async fn a_tail_that_cannot_be_read_for_a_while_outlasts_a_peer_that_went_back_within_its_term() {
     let mut cluster = Cluster::start_members(2, keep_whole_log).await;
-    // The notes of the logs' reach are written by then, and the first page is full.
+    // These fill the first page of each log.
     for _ in 0..KEYS {
         put(cluster.node(1), "early").await;
-        tokio::time::sleep(Duration::from_millis(20)).await;
     }
+    let has_note = |member: &Member| member.disk.open("log-reach").is_ok();
+    eventually("each log's reach is noted", || {
+        cluster.members.iter().all(has_note)
+    })
+    .await;
     let early = cluster.members[1].disk.image();
     for number in 0..KEYS {
         put(cluster.node(0), &key(number)).await;
@@ -233,6 +240,7 @@ async fn a_tail_that_cannot_be_read_for_a_while_outlasts_a_peer_that_went_back_w
 
     let start = cluster.members[0].begin();
     cluster.members[1].start();
+    cluster.members[0].wait_until_listening().await;
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert!(!start.is_finished());
     disk.make_readable();
@@ -250,13 +258,14 @@ async fn a_lost_tail_costs_the_incarnation() {
     lose_tail(&disk);
     let files = disk.files();
 
-    std::thread::scope(|scope| {
-        let starting = scope.spawn(|| damaged.start());
-        others[0].start();
-        std::thread::sleep(Duration::from_secs(1));
-        assert!(!starting.is_finished() && disk.files() == files);
-        others[1].start();
-    });
+    let starting = damaged.begin();
+    others[0].start();
+    damaged.wait_until_listening().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!starting.is_finished() && disk.files() == files);
+    others[1].start();
+    eventually("it starts", || starting.is_finished()).await;
+    damaged.node = Some(starting.join().unwrap().unwrap());
     cluster.assert_holds("key", KEYS).await;
     assert_ne!(stamp(&cluster.members[0]), old_stamp);
     eventually("what was set aside has been replaced", || {
@@ -502,9 +511,7 @@ async fn volumes_that_cannot_be_read_at_a_start_cost_no_vote() {
             starts.push(member.begin());
         }
         for member in &cluster.members {
-            let address = member.urls()[0].replace("http://", "");
-            let listens = || std::net::TcpStream::connect(&address).is_ok();
-            eventually("it has given up on its disk, and asks its peers", listens).await;
+            member.wait_until_listening().await;
         }
         (cluster.members.iter()).for_each(|member| member.disk.make_readable());
         eventually("all start", || starts.iter().all(|it| it.is_finished())).await;

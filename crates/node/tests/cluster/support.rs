@@ -103,9 +103,18 @@ impl Member {
         std::thread::spawn(move || Node::start_on(config, disks, tuning))
     }
 
+    /// A node listens once it has read its folders and begun to ask its peers. A test that watches
+    /// for what must not happen starts its clock here, so that a slow start cannot make it pass.
+    pub async fn wait_until_listening(&self) {
+        let address = self.urls()[0].replace("http://", "");
+        let listens = || std::net::TcpStream::connect(&address).is_ok();
+        eventually("the node listens for its peers", listens).await;
+    }
+
     /// Shows that it finds no place for itself, and saves none.
     pub async fn assert_waits(&self) -> std::thread::JoinHandle<Result<Node, StartError>> {
         let starting = self.begin();
+        self.wait_until_listening().await;
         tokio::time::sleep(Duration::from_secs(2)).await;
         assert!(!starting.is_finished());
         assert!(!self.disk.files().iter().any(|(name, _)| name == "identity"));
