@@ -8,8 +8,16 @@
 
 **Fix.** The mark counts for nothing in a replica's log of that format. A replica acknowledges nothing, and its term and index rank it.
 
-**Cost (fix-2).** A 0.1.0 replica that was stopped in its first catch-up is now saved without a word, as 0.1.0 saved it. Its files cannot tell, but its term and index are low.
-
-**Left (fix-5).** Once this build has started on such a folder without reaching a voter, the mark passes for real again, and the backup needs `--accept-loss`. No fix was tried.
-
 **Test.** `TestReplicasFolderFromEachReleaseIsBackedUp`.
+
+## What that fix left (fix-2, fix-5)
+
+**How it showed.** A 0.1.0 replica that was stopped in its first catch-up was saved without a word (fix-2). And once a newer build had started on a whole one without reaching a voter, the backup needed `--accept-loss` (fix-5).
+
+**Cause.** The mark means "unknown". Salvage read it as "whole", and a start as "incomplete".
+
+**Fix.** The identity file has that third state, `may_be_incomplete`, until the replica has served. Its backup succeeds with a warning. A refusal would bring back operator-62, since the files of a half-filled replica and of a whole one with fewer writes are the same.
+
+A real loss sets the same mark in the same unstamped log. It is told apart by the damaged segments that it sets aside, and is refused.
+
+**Tests.** The two `old_logs::a_replicas_…` in `crates/node/tests/cluster`.

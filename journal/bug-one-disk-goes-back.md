@@ -48,9 +48,20 @@ Tests: `apart::a_lone_voter_refuses_an_old_copy_of_its_log_and_goes_on_with_the_
 
 **Tests.** `node::apart`, and the seeds in `crates/sim/tests/seeds.rs`. The simulator deals both faults again.
 
-## Without `--wal-dir`, an old copy of `log/` still passes (fix-3, open)
+## Without `--wal-dir`, an old copy of `log/` passed (fix-3)
 
-**Found by** a test of `f5fbfa8` on real processes. A lone voter notes its log's reach only as it starts and at each checkpoint, so a copy from after the last passes, and then supersedes the original.
+**Found by** a test of `f5fbfa8` on real processes. A lone voter noted its log's reach only as it started and at each checkpoint, so a copy from after the last passed, and then superseded the original.
 
-**Tried.** With a last note at a clean stop, the copy was refused. But the original was then refused too, since the copy had been paired with the folder first, and two tests of `backup --from-data-dir` failed.
-That leaves the operator with no log that starts, so it was not kept. Pairing would have to wait for the check.
+**Tried first.** With a last note at a clean stop, the copy was refused. But the original was then refused too, since the copy had been paired with the folder first, and two tests of `backup --from-data-dir` failed. That left the operator with no log that starts, so it was not kept.
+
+**Fix.** The check now comes before the start changes either folder, and a clean stop notes the log's exact reach. After a crash no note is exact: even with `--wal-dir` it is up to half a second old. So the file `log-in-use` names the log from a start until a clean stop. A lone voter that finds it beside another log refuses that log, and a backup wants `--accept-loss`.
+
+The operator's word is to delete that file. A flag was considered, but it would stay in a unit file and vouch for every later copy. The file holds its own birthmark, so a copy of both folders still starts. It also holds the log's, because a log with a damaged stamp passes for a copy, and must not be refused.
+
+Of the two failing tests, one imitated an older build's folder and had kept the note, which no such build writes. The other showed that salvage compared the note with only the later of the log and the checkpoint. A log has gone back only if neither reaches the note.
+
+**Cost.** One small synced write at a clean stop and one at the next start. None at a start after a crash, since the file is there already.
+
+**What is left.** After a crash, a log that is overwritten in place keeps its birthmark, and is noticed only if it is behind the last note. On a full disk `log-in-use` may not be written.
+
+**Tests.** `old_logs::after_a_clean_stop_…` and `old_logs::after_a_crash_…`.

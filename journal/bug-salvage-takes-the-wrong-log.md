@@ -31,20 +31,27 @@ every upgrade. In between, a sealed segment of history is a sign that shows only
 `a_log_that_the_node_has_left_behind_is_refused` with `a_log_that_an_older_build_left_behind_is_refused_too`,
 `a_log_that_an_older_builds_checkpoint_has_outrun_is_refused` and `a_log_that_an_older_builds_history_has_outrun_is_not_taken_for_a_whole_backup`.
 
-## What that check misses, and what it costs (operator-61, operator-71, operator-73, open)
+## What that check missed, and what it cost (operator-61, operator-71, operator-73)
 
 **Found by** a test of the operator's tools on real processes.
 
-| Find | Case | Result | Script in `tests/known-bugs` |
-|---|---|---|---|
-| operator-61 | Every voter of a 0.1.0 cluster starts on its leftover log | The writes after the checkpoint are lost | `outrun_log_is_served.py` |
-| operator-73 | The same with 76c9deb, if most folders once tried this build and so have a count | The same | `outrun_log_is_served.py back` |
-| operator-71 | A log of 76c9deb was only late, and the upgrade comes with one other voter down | It loses its vote, and nothing commits until that voter is back. 76c9deb served | `late_log_passes_for_a_leftover.py` |
+| Find | Case | Result |
+|---|---|---|
+| operator-61 | Every voter of a 0.1.0 cluster starts on its leftover log | The writes after the checkpoint are lost |
+| operator-73 | The same with 76c9deb, if most folders once tried this build and so have a count | The same |
+| operator-71 | A log of 76c9deb was only late, and the upgrade comes with one other voter down | It loses its vote, and nothing commits until that voter is back. 76c9deb served |
 
 **Cause.** One folder cannot tell a late log from a leftover. Only the number of such logs can, and each node decides alone.
 
 **Tried.** Every outrun log kept its incarnation, and was marked as doubtful, like a copy. Both 61 and 71 still showed. A doubtful node passes once every voter
-has answered, sound or not, so three leftovers served. And it takes no bare majority's word, so the late one still waited. A fix must have nodes tell each other
-that their logs are outrun, and wait only if most are. That changes the peer protocol and the survey, and was not tried.
+has answered, sound or not, so three leftovers served. And it takes no bare majority's word, so the late one still waited.
 
-The check stays, since operator-71 costs only availability, and without the check a cluster of 76c9deb loses writes as in operator-61.
+**Fix.** Each node's description says whether its log is whole, and a node with an outrun log asks for those before it starts. `enrolment/outrun.rs` has the table. It waits if another log is in doubt too, unless the whole ones are in every majority. As the only one in doubt it keeps its incarnation when the majority needs it. A count of moves no longer clears a folder below format 3, since an older build may have run on it since.
+
+The survey's answers were the first idea, and the wrong place. By the survey, the node has paired the leftover with its data folder and reset it to the checkpoint. That destroys the evidence, and supersedes the right log. In enrolment it has changed nothing, so adding the flag is the whole cure.
+
+Applying the rule to folders of every format was rejected. Two late logs of five beside one whole one would then wait, after nothing but crashes and slow disks, and from format 3 on the count of moves tells a leftover anyway. The simulator runs only the newest format, so it does not reach this rule.
+
+**What is left.** Two leftovers of five that cannot reach each other as they start each pass for the only one. That is two old disks, and the survey allows for one.
+
+**Tests.** The four with `outrun` in their names in `crates/node/tests/cluster/old_logs.rs`.

@@ -27,7 +27,7 @@ use tidewater_wire::{ClusterId, Generation, LogIndex, Term};
 use crate::{
     NodeConfig, StartError,
     founding::refuse_unfinished,
-    machine::{Disks, Image, salvage, salvage_what_is_intact},
+    machine::{Disks, Image, salvage_what_is_intact},
 };
 
 /// How every backup starts.
@@ -88,23 +88,26 @@ struct Reader<R> {
 }
 
 impl Backup {
-    /// All that a stopped node's folders hold; see [`salvage`]. With `accept_loss`, it may come with
-    /// the reason why it lacks some of what they once held.
+    /// All that a stopped node's folders hold, and warnings for the operator. It may lack some of what
+    /// they once held only with `accept_loss`. See [`salvage`](crate::machine::salvage).
     pub fn of_stopped_node(
         config: &NodeConfig,
         accept_loss: bool,
-    ) -> Result<(Self, Option<String>), StartError> {
+    ) -> Result<(Self, Vec<String>), StartError> {
         refuse_unfinished(&config.data_dir)?;
         let data = RealDisk::read_only(&config.data_dir)?;
         let disks = match config.separate_wal_dir().map(RealDisk::read_only) {
             Some(log) => Disks { data, log: log? },
             None => Disks::new(data)?,
         };
-        let (image, loss) = match accept_loss {
-            true => salvage_what_is_intact(disks).map(|found| (found.image, found.loss))?,
-            false => (salvage(disks)?, None),
-        };
-        Ok((Self::new(image, SystemTime::now()), loss))
+        let mut found = salvage_what_is_intact(disks)?;
+        if !accept_loss {
+            found = found.unless_lossy()?;
+        }
+        let lacks = |loss| format!("this backup lacks writes that the node once held: {loss}");
+        let warnings = [found.loss.map(lacks), found.doubt.map(String::from)];
+        let backup = Self::new(found.image, SystemTime::now());
+        Ok((backup, warnings.into_iter().flatten().collect()))
     }
 
     pub fn new(Image { point, mut state }: Image, taken_at: SystemTime) -> Self {

@@ -123,8 +123,10 @@ impl Store {
     }
 
     pub fn description(&self) -> Description {
+        let identity = self.identity();
         Description {
-            identity: self.identity(),
+            has_whole_log: !identity.incomplete,
+            identity,
             incarnation: self.id,
             stage: match self.view.status().and_then(|status| status.leader) {
                 Some(_) => Stage::Led,

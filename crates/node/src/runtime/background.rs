@@ -12,7 +12,7 @@ use super::shared::{Input, Shared};
 use crate::{
     Fatal, Priority,
     machine::{
-        Auditor, Backfiller, Canvasser, Checkpointer, Compaction, Loader, Notary, Peers, Progress,
+        Auditor, Backfiller, Canvasser, Checkpointer, Compaction, Loader, Peers, Progress,
         commit::own_commands::OwnCommands,
     },
 };
@@ -22,7 +22,6 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// After each 256 KiB that is loaded while the node or a crowd of clients is starting. That leaves
 /// them most of the disk, and of the core that loading takes. See `journal/power-cut.md`.
 const LOADER_REST: Duration = Duration::from_millis(10);
-const NOTE_INTERVAL: Duration = Duration::from_millis(500);
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(2);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -125,14 +124,6 @@ pub fn canvass(shared: &Shared) -> Result<(), Fatal> {
     let mut canvasser = Canvasser::default();
     while shared.pause(IDLE_INTERVAL) {
         canvasser.step(&shared.store, &shared.peers, shared.now());
-    }
-    Ok(())
-}
-
-pub fn keep_notes(shared: &Shared) -> Result<(), Fatal> {
-    let mut notary = Notary::new(shared.config.separate_wal_dir().is_some());
-    while shared.pause(NOTE_INTERVAL) {
-        unless_full(notary.step(&shared.store))?;
     }
     Ok(())
 }

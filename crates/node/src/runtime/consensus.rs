@@ -32,6 +32,7 @@ pub struct Queues {
     pub log: Sender<log::Job>,
     pub fetch: Sender<log::Fetch>,
     pub apply: Sender<apply::Job>,
+    pub notary: Sender<()>,
 }
 
 pub struct ConsensusThread {
@@ -228,7 +229,10 @@ impl ConsensusThread {
                 *self.shared.wanted_snapshot.lock() = Some((from, at_least))
             }
             Effect::Peers(membership) => self.mesh.set_members(&membership),
-            Effect::Status(status) => self.announce(status),
+            Effect::Status(status) => {
+                hand_over(&queues.notary, ());
+                self.announce(status);
+            }
         }
     }
 

@@ -29,6 +29,7 @@ mod gauges;
 mod log;
 mod log_repair;
 mod member_checks;
+mod notary;
 mod restart_note;
 mod shared;
 mod start;

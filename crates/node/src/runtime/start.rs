@@ -19,6 +19,7 @@ use super::{
     discovery::{discover, listen, parse_urls, watch_for_successor},
     fetching, log,
     log_repair::repair_log,
+    notary,
     restart_note::NoteFile,
     shared::Shared,
     vouching,
@@ -155,7 +156,9 @@ fn start_once(
     let (keeper, call_slots) = (log.keeper(), Arc::new(Semaphore::new(0)));
     let ((log_jobs, to_log), (fetches, to_fetch), (apply_jobs, to_apply)) =
         (mpsc::channel(), mpsc::channel(), mpsc::channel());
+    let (notary_wakes, to_notary) = mpsc::channel();
     let queues = Queues {
+        notary: notary_wakes.clone(),
         log: log_jobs,
         fetch: fetches,
         apply: apply_jobs,
@@ -176,6 +179,7 @@ fn start_once(
     );
     let prompt = vec![
         spawn(&shared, "log", Priority::Commit, |shared| {
+            let _until_the_last_sync = notary_wakes;
             log::write(shared, log, to_log)
         })?,
         spawn(&shared, "log-reader", Priority::Commit, |shared| {
@@ -212,7 +216,10 @@ fn start_once(
     let applying = spawn(&shared, "apply", Priority::Commit, |shared| {
         apply::run(shared, applier, to_apply)
     })?;
-    threads.prompt.lock().push(applying);
+    let recording = spawn(&shared, "notary", Priority::Upkeep, |shared| {
+        notary::run(shared, to_notary)
+    })?;
+    threads.prompt.lock().extend([applying, recording]);
     Ok(Some((shared, threads)))
 }
 
@@ -262,7 +269,6 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
         background::backfill(shared, &history)
     })?;
     spawn(shared, "canvass", Priority::Background, background::canvass)?;
-    spawn(shared, "notary", Priority::Upkeep, background::keep_notes)?;
     spawn(shared, "successor", Priority::Upkeep, watch_for_successor)?;
     spawn(shared, "audit", Priority::Background, move |shared| {
         background::audit(shared, &hashes)

@@ -1,19 +1,27 @@
 //! A log and a data folder of which one alone goes back in time.
 
 use std::{
-    net::TcpListener,
+    io,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
+use prost::Message;
 use tidewater_consensus::Status;
 use tidewater_node::{
     Fatal, NodeConfig, StartError,
     machine::{
-        Disks, Enrolment, Heard, Notary, Recovery, Step, Tuning, recover, salvage_what_is_intact,
+        Disks, Enrolment, Heard, Notary, Recovery, Request, Step, Tuning, recover,
+        salvage_what_is_intact,
     },
 };
 use tidewater_storage::{Entry, HardState, Log, MemDisk, read_small_file};
 use tidewater_wire::Term;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::Notify,
+};
 
 use crate::identity::{Founders, lone_config};
 use crate::support::*;
@@ -58,6 +66,7 @@ fn append(log: &mut Log) {
     });
 }
 
+/// Starts a node, lets it `write`, and stops it cleanly. Returns its disk from before the write.
 fn change(disk: &MemDisk, config: &NodeConfig, write: impl FnOnce(&mut Log)) -> MemDisk {
     let Recovery { store, mut log, .. } = start(disk, disk, config).unwrap();
     let before = disk.image();
@@ -67,7 +76,7 @@ fn change(disk: &MemDisk, config: &NodeConfig, write: impl FnOnce(&mut Log)) -> 
         recovering: false,
         ..Status::default()
     });
-    Notary::new(true).step(&store).unwrap();
+    Notary::new(true).close(&store).unwrap();
     before
 }
 
@@ -109,7 +118,7 @@ fn a_lone_voter_refuses_an_old_copy_of_its_log_and_goes_on_with_the_original() {
         let error = start(&disk, &old, &config).err().expect("it stops");
         assert!(error.to_string().contains("gone back in time"), "{error}");
     }
-    start(&disk, &disk, &config).unwrap();
+    change(&disk, &config, |_| ());
     start(&disk, &disk.noticed_copy(), &config).unwrap();
 }
 
@@ -174,45 +183,65 @@ async fn a_node_on_what_may_be_a_bare_mount_point_keeps_the_log_that_its_volume_
     }
 }
 
-/// An audit of hashes waits 3 s for a silent peer, every 6 s.
+/// The peer never finishes an answer, so a note that waited for one would stand still for ever.
 #[tokio::test]
 async fn the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent() {
     let mut cluster = Cluster::start_with(3, |config| config.wal_dir = Some("wal".into())).await;
-    cluster.members[2].stop().await;
-    let address = cluster.members[2].urls()[0].replace("http://", "");
-    // A busy machine can hold the note up too, but not in every try.
-    for _ in 0..20 {
-        // Each try has its own, since calls fail sooner once a listener's queue is full.
-        let mut silent = None;
-        eventually("the address is free", || {
-            silent = TcpListener::bind(&address).ok();
-            silent.is_some()
-        })
-        .await;
-        if notes_keep_up(&cluster).await {
-            return;
+    let silent = &mut cluster.members[2];
+    silent.stop().await;
+    silent.config.listen_peer_urls = vec![fresh_url()];
+    silent.start();
+    let [front, back] = [&silent.urls()[0], &silent.config.listen_peer_urls[0]]
+        .map(|url| url.replace("http://", ""));
+    let is_free = || std::net::TcpListener::bind(&front).is_ok();
+    eventually("the address is free", is_free).await;
+    let listener = TcpListener::bind(front).await.unwrap();
+    let audit_is_stuck = Arc::new(Notify::new());
+    let on_audit = audit_is_stuck.clone();
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            tokio::spawn(greet_and_stall(caller, back.clone(), on_audit.clone()));
         }
+    });
+    let stuck = tokio::time::timeout(PATIENCE, audit_is_stuck.notified());
+    stuck
+        .await
+        .expect("a node asks the silent one for its hash");
+
+    for member in cluster.members[..2].iter().cycle().take(6) {
+        let note = || read_small_file(&member.disk.disk(), "log-reach").unwrap();
+        let before = note();
+        put(member.node(), "key").await;
+        eventually("the note follows the log", || note() != before).await;
     }
-    panic!("the note stands still");
 }
 
-/// Whether the first two nodes note their logs without a long gap, through 10 s of writes.
-async fn notes_keep_up(cluster: &Cluster) -> bool {
-    put(cluster.node(0), "key").await;
-    let began = Instant::now();
-    let mut notes = [(); 2].map(|()| (None, began));
-    while began.elapsed() < Duration::from_secs(10) {
-        put(cluster.node(0), "key").await;
-        for (member, (note, changed)) in cluster.members.iter().zip(&mut notes) {
-            if changed.elapsed() > Duration::from_millis(2500) {
-                return false;
-            }
-            let now = read_small_file(&member.disk.disk(), "log-reach").unwrap();
-            if now != *note {
-                (*note, *changed) = (now, Instant::now());
-            }
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
+/// Relays the greetings between `caller` and the node at `address`. Then it sends an endless frame,
+/// a byte at a time, so that the caller's reads never time out.
+async fn greet_and_stall(
+    mut caller: TcpStream,
+    address: String,
+    on_audit: Arc<Notify>,
+) -> io::Result<()> {
+    let mut callee = TcpStream::connect(address).await?;
+    callee.write_all(&read_frame(&mut caller).await?).await?;
+    caller.write_all(&read_frame(&mut callee).await?).await?;
+    let request = Request::decode(&read_frame(&mut caller).await?[9..]);
+    if format!("{request:?}").contains("Hash(") {
+        on_audit.notify_one();
     }
-    true
+    caller.write_u32_le(1 << 20).await?;
+    let mut drip = tokio::time::interval(Duration::from_millis(100));
+    loop {
+        drip.tick().await;
+        caller.write_u8(0).await?;
+    }
+}
+
+/// One frame of the peer protocol: 4 bytes of length, 4 of checksum, 1 of kind, and the body.
+async fn read_frame(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let length = stream.read_u32_le().await?;
+    let mut rest = vec![0; 4 + length as usize];
+    stream.read_exact(&mut rest).await?;
+    Ok([&length.to_le_bytes(), &rest[..]].concat())
 }

@@ -1,12 +1,14 @@
 //! Whole nodes, from the outside.
 
 mod apart;
+mod early_stop;
 mod expiry;
 mod history;
 mod identity;
 mod loading;
 mod manual;
 mod membership;
+mod old_logs;
 mod recovery;
 mod repair;
 mod resuming;

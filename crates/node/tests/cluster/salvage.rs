@@ -62,6 +62,7 @@ async fn with_leftover_log(
     let mut member = cluster.members.remove(0);
     member.stop().await;
     member.disk.remove("log-moves").unwrap();
+    member.disk.remove("log-reach").unwrap();
     leftover.remove("log/log-moves").unwrap();
     let (data, log) = (member.disk.disk(), leftover.folder("log").unwrap());
     (member, Disks { data, log })

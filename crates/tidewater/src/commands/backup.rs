@@ -186,9 +186,9 @@ impl BackupArgs {
             wal_dir: self.wal_dir.clone(),
             ..NodeConfig::default()
         };
-        let (mut backup, loss) = Backup::of_stopped_node(&config, self.accept_loss)?;
-        if let Some(loss) = loss {
-            eprintln!("warning: this backup lacks writes that the node once held: {loss}");
+        let (mut backup, warnings) = Backup::of_stopped_node(&config, self.accept_loss)?;
+        for warning in warnings {
+            eprintln!("warning: {warning}");
         }
         Ok(backup.try_for_each(|piece| append(&piece))?)
     }

@@ -1,5 +1,7 @@
 //! Facts about the Raft log that wait in memory until they are saved to a small file.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use parking_lot::Mutex;
 
 use crate::machine::disk::{log_identity::Stamp, log_reach::Reach};
@@ -8,6 +10,7 @@ use crate::machine::disk::{log_identity::Stamp, log_reach::Reach};
 pub(crate) struct LogFacts {
     reach: Mutex<Reach>,
     stamp_once_sound: Mutex<Option<Stamp>>,
+    is_marked_as_behind: AtomicBool,
 }
 
 impl LogFacts {
@@ -23,6 +26,16 @@ impl LogFacts {
     /// Whether the log is a copy that has kept its incarnation, and has no stamp of its own yet.
     pub fn is_unproven_copy(&self) -> bool {
         self.stamp_once_sound.lock().is_some()
+    }
+
+    /// Whether the folders say that the log is incomplete, a copy or rolled back. The node answers no
+    /// client until the [`Notary`](crate::machine::Notary) has recorded that it has caught up.
+    pub fn is_marked_as_behind(&self) -> bool {
+        self.is_marked_as_behind.load(SeqCst)
+    }
+
+    pub(super) fn set_marked_as_behind(&self, is_marked: bool) {
+        self.is_marked_as_behind.store(is_marked, SeqCst);
     }
 
     /// The stamp to save for a copied log, once this node may vote again.

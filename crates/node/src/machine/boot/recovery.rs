@@ -24,7 +24,10 @@ use tidewater_state::State;
 use tidewater_storage::{self as storage, HardState, History, Log, StorageError};
 use tidewater_wire::{LogIndex, NodeId, planted::Bug};
 
-use super::enrolment::{Enrolled, Tenure};
+use super::{
+    enrolment::{Enrolled, Tenure},
+    split_disks::check_sole_log,
+};
 use crate::{
     Fatal, StartError,
     machine::{
@@ -153,18 +156,30 @@ pub(super) fn open(
         return Err(Fatal::ForeignLog("cluster").into());
     }
     // A new incarnation cannot get its vote back in format 1, and there the log may only be late.
-    let may_end = identity.is_alone() || !enrolled.may_be_format_1();
-    let is_outrun = may_end && disks.is_log_outrun(log.last().index, applied.index)?;
+    let may_end = identity.is_alone() || !(enrolled.may_be_format_1() || enrolled.allows_outrun);
+    let is_outrun = is_examined
+        && disks.is_log_outrun(log.last().index, applied.index, point.membership.format)?;
     if is_examined
         && !is_blank
-        && (is_outrun || disks.is_log_superseded(enrolled.stamp.names.incarnation)?)
+        && ((is_outrun && may_end) || disks.is_log_superseded(enrolled.stamp.names.incarnation)?)
     {
         tolerate(&identity, SUPERSEDED)?;
         (enrolled.tenure, identity.incomplete) = (Tenure::Ended, true);
     }
+    if identity.is_alone()
+        && !identity.replica
+        && matches!(enrolled.tenure, Tenure::Kept | Tenure::KeptByCopy)
+    {
+        let is_copy = enrolled.tenure == Tenure::KeptByCopy;
+        check_sole_log(&disks, &log, &identity, is_copy)?;
+    }
     // Before the new stamp hides the loss.
     let joins_empty = !enrolled.is_saved && log.last().index == LogIndex(0);
-    identity.incomplete |= is_blank || joins_empty || log.hard_state().lost_entries;
+    let is_mark_idle = is_loss_mark_idle(&disks, &identity, log.hard_state())?;
+    let has_lost_entries = log.hard_state().lost_entries && !is_mark_idle;
+    identity.incomplete |= is_blank || joins_empty || has_lost_entries;
+    identity.incomplete |= is_outrun || enrolled.allows_outrun;
+    identity.may_be_incomplete |= is_mark_idle;
     if !enrolled.is_saved || identity != enrolled.identity {
         identity.save(&disks.data)?;
     }
@@ -215,10 +230,24 @@ pub(super) fn open(
     };
     if is_examined {
         recovery.weigh_folders()?;
-        // Only now, or a copy that is refused would supersede its original.
         recovery.store.disks.pair(id, is_copy)?;
+        recovery.store.disks.mark_log_in_use()?;
     }
     Ok((recovery, unloaded))
+}
+
+/// Whether the log's mark of lost entries says nothing. 0.1.0 gave every new log that mark, and only
+/// a member ever cleared it. A real loss also leaves the damaged segments set aside.
+pub(super) fn is_loss_mark_idle(
+    disks: &Disks,
+    identity: &Identity,
+    state: &HardState,
+) -> Result<bool, StorageError> {
+    let is_set_aside = |name: &String| name.ends_with(".log.damaged");
+    Ok(state.lost_entries
+        && identity.replica
+        && Names::in_state(state).is_none()
+        && !disks.log.list()?.iter().any(is_set_aside))
 }
 
 /// From the checkpoint on, or else all of it.

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use tidewater_consensus::{Committed, Membership, Origin};
 use tidewater_state::{Caller, Command, Op, State, Terms};
 use tidewater_storage::{DamagedLog, Overlay, Position, StorageError};
-use tidewater_wire::pb;
+use tidewater_wire::{LogIndex, pb};
 
 use super::{
     enrolment::Enrolled,
     log_repair::position,
-    recovery::{Recovery, recover},
+    recovery::{Recovery, is_loss_mark_idle, recover},
     split_disks::GONE_BACK,
 };
 use crate::{
@@ -35,25 +35,38 @@ use crate::{
 const READ_BYTES: usize = 8 << 20;
 const NOT_CAUGHT_UP: &str = "it had yet to catch up after a loss";
 const LEFT_BEHIND: &str = "the node has since run with another log, so check --wal-dir";
+const COPY_AFTER_CRASH: &str =
+    "the log is a copy, and the node did not stop cleanly, so the copy may lack its last writes";
+const MAY_NOT_HAVE_CAUGHT_UP: &str = "this replica last served on 0.1.0, which did not record whether \
+     it had caught up, so the backup may lack writes: compare its term and index with the other \
+     survivors'";
 
 pub struct Salvaged {
     pub image: Image,
     /// Why the image may lack writes that the node once held.
     pub loss: Option<String>,
+    /// Why the node itself may never have held every write. This is no reason to refuse the image.
+    pub doubt: Option<&'static str>,
 }
 
 /// Applies the whole log, and not only what the node knew to be committed: the rest may well have
 /// been acknowledged by others, and none of it was refused. So the result can seed a new cluster,
 /// but must never be served as the old one.
 pub fn salvage(disks: Disks) -> Result<Image, StartError> {
-    let Salvaged { image, loss } = salvage_what_is_intact(disks)?;
-    match loss {
-        None => Ok(image),
-        Some(loss) => Err(unusable(&format!(
-            "has lost writes, and reaches only revision {}: {loss}. Back up another \
-             member's folder, or add --accept-loss to save that much",
-            image.state.revision()
-        ))),
+    Ok(salvage_what_is_intact(disks)?.unless_lossy()?.image)
+}
+
+impl Salvaged {
+    /// Refuses an image that has a [`loss`](Self::loss).
+    pub fn unless_lossy(self) -> Result<Self, StartError> {
+        match &self.loss {
+            None => Ok(self),
+            Some(loss) => Err(unusable(&format!(
+                "has lost writes, and reaches only revision {}: {loss}. Back up another \
+                 member's folder, or add --accept-loss to save that much",
+                self.image.state.revision()
+            ))),
+        }
     }
 }
 
@@ -69,6 +82,7 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
     let (point, unused) = find_checkpoint(&Shelf::open(&disks.data)?, &log, &tuning)?;
     let covered = point.as_ref().map(position).unwrap_or_default();
+    let format = point.as_ref().map_or(0, |point| point.membership.format);
     let identity = match Identity::load(&disks.data) {
         // The state needs only the cluster's id, and the lineage that lease ids are drawn from.
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
@@ -85,10 +99,9 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
         }
         loaded => loaded?.ok_or_else(|| unusable("belongs to no node"))?,
     };
-    let is_outrun = disks.is_log_outrun(*log.indexes().end(), covered.index)?;
+    let is_outrun = disks.is_log_outrun(*log.indexes().end(), covered.index, format)?;
     let is_old = disks.is_of_an_older_build()?;
-    // 0.1.0 marks every new log so, and only a member ever clears the mark.
-    let is_mark_idle = identity.replica && Names::in_state(log.hard_state()).is_none();
+    let is_mark_idle = is_loss_mark_idle(&disks, &identity, log.hard_state())?;
     log.skip_to_checkpoint(covered);
     let loss = match log.damage() {
         Some(damage) if !log.is_whole() => Some(damage.to_string()),
@@ -97,6 +110,9 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
             Some(LEFT_BEHIND.into())
         }
         _ if has_gone_back(&disks, &log, covered)? => Some(GONE_BACK.into()),
+        _ if *log.indexes().end() > LogIndex(0) && disks.has_crashed_with_another_log()? => {
+            Some(COPY_AFTER_CRASH.into())
+        }
         _ => unused,
     };
     if log.damage().is_some() {
@@ -124,15 +140,15 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
         false => None,
     };
     // Its vote shows that it had caught up, even if the identity file has yet to say so.
-    let is_behind =
-        !is_mark_idle && store.identity().incomplete && !store.membership().is_voter(store.id);
+    let is_behind = store.identity().incomplete && !store.membership().is_voter(store.id);
     let loss = loss.or(is_behind.then(|| NOT_CAUGHT_UP.into()));
     let mut image = store.capture();
     let has_later_history = is_old && store.history.newest_sealed() > image.state.revision();
     let loss = loss.or((has_later_history && stopped.is_none()).then(|| LEFT_BEHIND.into()));
     let losses = [loss, stopped, leave_out_damaged(&mut image.state)];
     let loss = (losses.into_iter().flatten()).reduce(|all, next| format!("{all}; {next}"));
-    Ok(Salvaged { image, loss })
+    let doubt = (store.identity().may_be_incomplete).then_some(MAY_NOT_HAVE_CAUGHT_UP);
+    Ok(Salvaged { image, loss, doubt })
 }
 
 /// Where the checkpoint to start from stands, if there is one, and why a later one is of no use.
@@ -156,9 +172,9 @@ fn has_gone_back(disks: &Disks, log: &DamagedLog, covered: Position) -> Result<b
     let Some(names) = Names::in_state(log.hard_state()) else {
         return Ok(false);
     };
-    let last = std::cmp::max_by_key(log.last(), covered, |end| (end.term, end.index));
     let noted = Reach::noted(&disks.data, names.incarnation)?;
-    Ok(noted.shows_rollback(log.hard_state().term, last))
+    let falls_short = |end| noted.shows_rollback(log.hard_state().term, end);
+    Ok(falls_short(log.last()) && falls_short(covered))
 }
 
 /// Whether the data folder has a log of its own that went further than the one that was named.

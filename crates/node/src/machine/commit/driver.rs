@@ -47,6 +47,8 @@ pub struct Driver<W, R> {
     effects: Vec<Effect<W, R>>,
     /// As last reported to the core.
     applied: Option<LogIndex>,
+    /// The core's status says that it answers clients, and the last [`Effect::Status`] did not.
+    is_status_withheld: bool,
     next_sweep: Duration,
     removed_at: Option<Duration>,
     /// Whether the core's last status named a leader.
@@ -133,6 +135,7 @@ impl<W, R> Driver<W, R> {
             outputs: Vec::new(),
             effects: Vec::new(),
             applied: None,
+            is_status_withheld: false,
             next_sweep: Duration::ZERO,
             removed_at: None,
             has_leader: false,
@@ -211,6 +214,11 @@ impl<W, R> Driver<W, R> {
         is_wanted.then_some(position)
     }
 
+    /// The status that the front end acts on.
+    pub fn status(&self) -> consensus::Status {
+        self.for_clients(self.core.status())
+    }
+
     /// When [`Driver::round`] is next due, if no input comes first.
     pub fn next_deadline(&self) -> Duration {
         self.core.next_deadline().min(self.next_sweep)
@@ -235,6 +243,9 @@ impl<W, R> Driver<W, R> {
         self.core.poll(now, &mut outputs);
         outputs.drain(..).for_each(|output| self.route(output, now));
         self.outputs = outputs;
+        if self.is_status_withheld && !self.store.log_facts.is_marked_as_behind() {
+            self.route(Output::Status(self.core.status()), now);
+        }
         self.limits.after_poll(&self.store, &self.core, now);
         if now >= self.next_sweep {
             self.sweep(now);
@@ -296,10 +307,22 @@ impl<W, R> Driver<W, R> {
                 }
                 self.has_leader = status.leader.is_some();
                 self.store.view.set_status(status);
-                Effect::Status(status)
+                let announced = self.for_clients(status);
+                self.is_status_withheld = announced != status;
+                Effect::Status(announced)
             }
         };
         self.effects.push(effect);
+    }
+
+    /// A node answers no client while its folders still say that it is behind.
+    fn for_clients(&self, status: consensus::Status) -> consensus::Status {
+        let may_answer = !self.store.log_facts.is_marked_as_behind();
+        consensus::Status {
+            serving: status.serving && may_answer,
+            cut_off: status.cut_off && may_answer,
+            ..status
+        }
     }
 
     fn answer_reads(&mut self, callers: Vec<R>, result: Result<(), Status>) {

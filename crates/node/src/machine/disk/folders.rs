@@ -17,6 +17,8 @@ pub(crate) const CHECKPOINT_FOLDER: &str = "checkpoints";
 pub(crate) const HISTORY_FOLDER: &str = "history";
 pub(crate) const DELTA_FOLDER: &str = "deltas";
 const MOVES_FILE: &str = "log-moves";
+/// Every build that can open a folder of this format counts the moves of its log.
+const FORMAT_THAT_COUNTS_MOVES: u8 = 3;
 
 /// The data folder, and the folder of the Raft log.
 #[derive(Clone)]
@@ -140,14 +142,21 @@ impl Disks {
         })
     }
 
-    /// Whether an older build, which counts no moves, has written a checkpoint beyond the log's end.
+    /// Whether an older build, which counts no moves, may have checkpointed beyond the log's end.
     /// A crash can leave that too, but never on a majority, and so never on a sole voter.
     pub(crate) fn is_log_outrun(
         &self,
         last: LogIndex,
         checkpointed: LogIndex,
+        format: u8,
     ) -> Result<bool, StorageError> {
-        Ok(LogIndex(0) < last && last < checkpointed && self.is_of_an_older_build()?)
+        Ok(LogIndex(0) < last && last < checkpointed && self.may_have_moved_unrecorded(format)?)
+    }
+
+    /// Whether the last build to run on these folders, of that `format`, may have counted no moves.
+    /// A count proves nothing in an older format, since the node may have been downgraded since.
+    pub(crate) fn may_have_moved_unrecorded(&self, format: u8) -> Result<bool, StorageError> {
+        Ok(format < FORMAT_THAT_COUNTS_MOVES || self.is_of_an_older_build()?)
     }
 
     pub(crate) fn is_of_an_older_build(&self) -> Result<bool, StorageError> {

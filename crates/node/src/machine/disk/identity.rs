@@ -33,6 +33,9 @@ pub struct Identity {
     pub diverged: bool,
     /// Its log was new or damaged, and it has not caught up since.
     pub incomplete: bool,
+    /// It was a replica of 0.1.0, which did not record whether it had caught up, and it has not
+    /// served since.
+    pub may_be_incomplete: bool,
     /// The data folder was found empty beside a used log, so it may be a bare mount point. The log
     /// is not trimmed against its checkpoints, which the real volume would hide.
     pub provisional: bool,
@@ -61,6 +64,8 @@ struct Encoded {
     name: String,
     #[prost(bool, tag = "9")]
     incomplete: bool,
+    #[prost(bool, tag = "20")]
+    may_be_incomplete: bool,
     #[prost(bool, tag = "10")]
     provisional: bool,
     #[prost(fixed64, optional, tag = "11")]
@@ -186,6 +191,7 @@ impl Identity {
             replica,
             diverged: false,
             incomplete: false,
+            may_be_incomplete: false,
             provisional: false,
             yields_to: None,
             ..self
@@ -281,6 +287,7 @@ impl Identity {
             replica: self.replica,
             diverged: self.diverged,
             incomplete: self.incomplete,
+            may_be_incomplete: self.may_be_incomplete,
             provisional: self.provisional,
             yields_to: self.yields_to.map(|cluster| cluster.0),
             ignored_successors: self.ignored_successors.iter().map(|it| it.0).collect(),
@@ -300,6 +307,7 @@ impl Identity {
             replica: encoded.replica,
             diverged: encoded.diverged,
             incomplete: encoded.incomplete,
+            may_be_incomplete: encoded.may_be_incomplete,
             provisional: encoded.provisional,
             yields_to: encoded.yields_to.map(ClusterId),
             ignored_successors: (encoded.ignored_successors.into_iter().map(ClusterId)).collect(),

@@ -138,10 +138,7 @@ impl Stamp {
 
     /// Whether another folder may hold this log too, or a later state of it.
     pub fn is_copied(&self, disk: &Arc<dyn Disk>) -> Result<bool, StorageError> {
-        match disk.open(WITNESS) {
-            Err(StorageError::NotFound(_)) => Ok(true),
-            opened => Ok(!opened?.birthmark()?.matches(self.birthmark)),
-        }
+        Ok(!log_birthmark(disk)?.is_some_and(|found| found.matches(self.birthmark)))
     }
 
     /// `None` if the file is missing or damaged.
@@ -181,4 +178,12 @@ impl Stamp {
 /// The pre-vote term, which a frame's opaque bytes begin with.
 pub(crate) fn polled_term(state: &HardState) -> Term {
     Term((&state.floor[..]).try_get_u64_le().unwrap_or(0))
+}
+
+/// The birthmark that tells the log in this folder from its copies. `None` if it was never stamped.
+pub(super) fn log_birthmark(disk: &Arc<dyn Disk>) -> Result<Option<Birthmark>, StorageError> {
+    match disk.open(WITNESS) {
+        Err(StorageError::NotFound(_)) => Ok(None),
+        opened => opened?.birthmark().map(Some),
+    }
 }

@@ -3,4 +3,5 @@
 pub(crate) mod folders;
 pub(crate) mod identity;
 pub(crate) mod log_identity;
+pub(crate) mod log_in_use;
 pub(crate) mod log_reach;

@@ -13,6 +13,9 @@ pub struct Description {
     pub stage: Stage,
     /// Its log is a copy, which it has not yet shown to be current.
     pub copied: bool,
+    /// Nothing in its folders suggests that its log has lost entries. Builds before format 4 never
+    /// say so.
+    pub has_whole_log: bool,
     /// Of a founder: a hash of its `--initial-cluster` and token.
     pub flags: u64,
     /// Of a founder: it was restored or imported.
@@ -44,6 +47,8 @@ struct Encoded {
     stage: i32,
     #[prost(bool, tag = "102")]
     copied: bool,
+    #[prost(bool, tag = "120")]
+    has_whole_log: bool,
     #[prost(fixed64, tag = "103")]
     flags: u64,
     #[prost(bool, tag = "104")]
@@ -82,6 +87,7 @@ impl Description {
             incarnation: Some(self.incarnation.0),
             stage: self.stage.into(),
             copied: self.copied,
+            has_whole_log: self.has_whole_log,
             flags: self.flags,
             has_data: self.has_data,
             founders_seen: self.founders_seen,
@@ -98,6 +104,7 @@ impl Description {
             incarnation: NodeId(encoded.incarnation()),
             stage: Stage::try_from(encoded.stage).unwrap_or(Stage::Searching),
             copied: encoded.copied,
+            has_whole_log: encoded.has_whole_log,
             flags: encoded.flags,
             has_data: encoded.has_data,
             founders_seen: encoded.founders_seen,

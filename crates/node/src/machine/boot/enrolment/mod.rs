@@ -10,6 +10,7 @@
 
 mod claims;
 mod founding;
+mod outrun;
 mod resuming;
 mod successor;
 
@@ -41,6 +42,8 @@ pub struct Enrolment {
     /// The default if the log has none.
     stamp: Stamp,
     copied: bool,
+    /// The log is [`outrun`], so the node must ask its peers before it uses it.
+    is_outrun: bool,
     /// The data folder is empty, though a cluster has used the log.
     is_bare: bool,
     /// See [`Description::run`].
@@ -91,6 +94,8 @@ pub struct Enrolled {
     pub(crate) is_saved: bool,
     pub(crate) stamp: Stamp,
     pub(crate) tenure: Tenure,
+    /// The log is [`outrun`], and `tenure` already allows for that.
+    pub(crate) allows_outrun: bool,
     /// For use if the log cannot keep its incarnation.
     pub(crate) spare: NodeId,
 }
@@ -114,6 +119,7 @@ impl Enrolled {
             is_saved: true,
             stamp: Stamp::default(),
             tenure: Tenure::Unexamined,
+            allows_outrun: false,
         }
     }
 
@@ -184,6 +190,7 @@ impl Enrolment {
         };
         let mut enrolment = Self {
             copied: names != Names::default() && stamp.is_copied(&disks.log)?,
+            is_outrun: goal == Goal::Resume && outrun::is_outrun(&disks, &identity, tuning)?,
             is_bare: is_empty && usage == Usage::Used,
             run: entropy.max(1),
             founders_seen: None,
@@ -255,6 +262,9 @@ impl Enrolment {
             incarnation: self.incarnation(),
             stage,
             copied: self.copied,
+            has_whole_log: self.goal == Goal::Resume
+                && !self.is_outrun
+                && !self.identity.incomplete,
             flags,
             has_data,
             run: self.run,
@@ -377,6 +387,7 @@ impl Enrolment {
             is_saved: self.goal == Goal::Resume,
             stamp: self.stamp.clone(),
             tenure,
+            allows_outrun: self.is_outrun,
             spare: NodeId(entropy.max(1)),
         }))
     }

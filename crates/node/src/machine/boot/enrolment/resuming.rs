@@ -9,12 +9,13 @@
 //! | Is not at its member's peer URLs | Asks there and asks the voters, since it may be a clone |
 //! | Has a log that only format 1 has written | Asks a majority whether the cluster has left that format. The log is then a copy |
 //! | Has a copy of a log | Asks whether a majority can do without that incarnation |
+//! | Has an [`outrun`] log | Asks whether the other voters have whole logs |
 //! | Is a replica | Asks its sources whether they are of its cluster |
 
 use tidewater_consensus::Membership;
 use tidewater_wire::NodeId;
 
-use super::{Enrolment, Goal, Heard, Step, Tenure};
+use super::{Enrolment, Goal, Heard, Step, Tenure, outrun};
 use crate::{
     Fatal, StartError,
     machine::{
@@ -111,6 +112,7 @@ impl Enrolment {
             true => self.judge_copy(&answers),
             false => self.judge_original(&answers),
         };
+        let verdict = verdict.and_then(|tenure| self.judge_outrun(tenure, &answers));
         let tenure = match verdict {
             Ok(tenure) => tenure,
             Err(reason) => return Ok(Step::Waiting(reason)),
@@ -180,6 +182,20 @@ impl Enrolment {
             );
         }
         Ok(Tenure::Kept)
+    }
+
+    fn judge_outrun(&self, tenure: Tenure, answers: &Answers) -> Result<Tenure, String> {
+        if !self.is_outrun {
+            return Ok(tenure);
+        }
+        let (own, answer_of) = (self.incarnation(), |voter| answers.of(voter));
+        outrun::judge(
+            tenure,
+            own,
+            answers.membership(),
+            answer_of,
+            answers.complete,
+        )
     }
 
     /// A copy may be old, and its original may be running, so it is a stranger to Raft. But if the

@@ -1,0 +1,111 @@
+//! Records in the folders what the next start, or a backup from them, must know about the log.
+//!
+//! | Fact | Is recorded |
+//! |---|---|
+//! | A new, copied or rolled-back log has caught up | Before the node answers a client, since whoever sees it ready may stop it |
+//! | How far the log reaches | Now and then, and exactly at a clean stop |
+//! | A data folder that was found empty is the real one | Once enough has been written beside it |
+
+use tidewater_storage::StorageError;
+use tidewater_wire::LogIndex;
+
+use crate::{
+    Fatal,
+    machine::{disk::log_reach::Reach, store::Store},
+};
+
+/// A data folder that so many bytes of log have been written beside is taken for the real one.
+const MOST_HELD_BYTES: u64 = 2 << 30;
+
+/// The job that records those facts. It must never wait for a peer: the note of the log's reach
+/// matters most while one is silent.
+#[derive(Default)]
+pub struct Notary {
+    /// Whether each step notes the log's reach. Without `--wal-dir` the log is seldom on a disk of its
+    /// own, and a note at each checkpoint is enough.
+    is_eager: bool,
+    noted: Reach,
+    checkpointed: LogIndex,
+}
+
+impl Notary {
+    pub fn new(has_wal_dir: bool) -> Self {
+        Self {
+            is_eager: has_wal_dir,
+            ..Self::default()
+        }
+    }
+
+    /// Call at each [`Effect::Status`](crate::machine::Effect::Status), and about twice a second.
+    /// Returns whether the [`Driver`](crate::machine::Driver) was waiting for this, and needs a round.
+    pub fn step(&mut self, store: &Store) -> Result<bool, Fatal> {
+        let status = store.view.status();
+        let has_caught_up = store.log_facts.is_marked_as_behind()
+            && status.is_some_and(|status| status.serving && !status.recovering);
+        match self.record(store) {
+            // The next step tries again. The node must serve meanwhile, since deletions make room.
+            Err(StorageError::Full(_)) => {}
+            recorded => recorded?,
+        }
+        if has_caught_up {
+            store.log_facts.set_marked_as_behind(false);
+        }
+        Ok(has_caught_up)
+    }
+
+    /// Call at a clean stop, after the log's last sync.
+    pub fn close(&mut self, store: &Store) -> Result<(), Fatal> {
+        self.is_eager = true;
+        self.step(store)?;
+        if self.noted == store.log_facts.reach() {
+            store.disks.mark_log_closed()?;
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, store: &Store) -> Result<(), StorageError> {
+        let status = store.view.status();
+        if status.is_some_and(|status| !status.recovering) {
+            // The reach comes first, since a copy's note of its log may be from later than the log.
+            self.note_reach(store)?;
+            adopt_copy(store)?;
+        }
+        let is_current = status.is_some_and(|status| status.serving);
+        store.save_identity(|identity| {
+            identity.incomplete &= !is_current;
+            identity.may_be_incomplete &= !is_current;
+        })?;
+        end_hold_on_log(store)
+    }
+
+    fn note_reach(&mut self, store: &Store) -> Result<(), StorageError> {
+        let (reach, checkpointed) = (store.log_facts.reach(), store.checkpoint.index());
+        let is_due =
+            self.is_eager || self.noted == Reach::default() || checkpointed != self.checkpointed;
+        if is_due && reach != self.noted {
+            reach.save(&store.disks.data, store.id)?;
+            (self.noted, self.checkpointed) = (reach, checkpointed);
+        }
+        Ok(())
+    }
+}
+
+/// A copied log that has caught up is as good as its original.
+fn adopt_copy(store: &Store) -> Result<(), StorageError> {
+    if let Some(stamp) = store.log_facts.stamp_once_sound() {
+        stamp.save(&store.disks.log)?;
+        store.log_facts.set_stamp_once_sound(None);
+    }
+    Ok(())
+}
+
+fn end_hold_on_log(store: &Store) -> Result<(), StorageError> {
+    let held = store.log.bytes_after(store.log.base().index);
+    if store.log_holds.is_whole_log_held()
+        && held > MOST_HELD_BYTES.min(store.disks.log.available_bytes()?)
+    {
+        store.save_identity(|identity| identity.provisional = false)?;
+        store.log_holds.hold_whole_log(false);
+    }
+    Ok(())
+}

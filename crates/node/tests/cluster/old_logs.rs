@@ -1,0 +1,276 @@
+//! Logs that may be older than the one that their node last ran with.
+
+use tidewater_node::machine::{
+    self, Description, Disks, Enrolment, Heard, Identity, Recovery, Salvaged, Stage, Step,
+};
+use tidewater_storage::{Disk, HardState, Log, MemDisk};
+
+use crate::support::*;
+
+fn disks(member: &Member) -> Disks {
+    Disks::new(member.disk.disk()).unwrap()
+}
+
+fn open(member: &Member) -> Enrolment {
+    Enrolment::open(disks(member), &member.config, &member.tuning, 1).unwrap()
+}
+
+/// What the stopped member would tell its peers as it starts.
+fn answer(member: &Member) -> Description {
+    let answer = Description::decode(&open(member).description().encode()).unwrap();
+    Description { run: 0, ..answer }
+}
+
+/// Starts the member without its threads. The error says what it waits for.
+fn recover(member: &Member, answers: Vec<Description>) -> Result<Recovery, String> {
+    let heard = Heard {
+        contacts: answers,
+        complete: true,
+        ..Heard::default()
+    };
+    match open(member).step(&heard, 2).unwrap() {
+        Step::Ready(enrolled) => {
+            Ok(machine::recover(disks(member), member.tuning.clone(), *enrolled).unwrap())
+        }
+        Step::Waiting(reason) => Err(reason),
+        Step::Unanswered(error) => panic!("{error}"),
+    }
+}
+
+fn salvage(disks: Disks) -> Salvaged {
+    machine::salvage_what_is_intact(disks).unwrap()
+}
+
+fn set_format(member: &Member, format: u8) {
+    let mut identity = Identity::load(&member.disk.disk()).unwrap().unwrap();
+    identity.membership.format = format;
+    identity.save(&member.disk.disk()).unwrap();
+}
+
+/// Rolls the log back to that of an `old` image, in place, so that it does not show as a copy.
+pub fn roll_back_log(disk: &MemDisk, old: &MemDisk) {
+    let stays = ["log/birthmark", "log/log-moves"];
+    let old = old.image();
+    stays.iter().for_each(|path| old.remove(path).unwrap());
+    for (path, _) in disk.files() {
+        if path.starts_with("log/") && !stays.contains(&path.as_str()) {
+            disk.remove(&path).unwrap();
+        }
+    }
+    copy_files(&old, "log/", disk, "log/");
+}
+
+fn contents(disk: &MemDisk) -> Vec<(String, Vec<u8>)> {
+    let read = |(path, size): (String, u64)| {
+        let bytes = disk.open(&path).unwrap().read(0, size as usize).unwrap();
+        (path, bytes)
+    };
+    disk.files().into_iter().map(read).collect()
+}
+
+/// Stopped voters with folders of that `format`. The logs of the first `outrun` end before their
+/// checkpoints. The folders keep their count of moves, as those of a downgraded node do.
+async fn with_outrun_logs(voters: usize, outrun: usize, format: u8) -> Vec<Member> {
+    let mut cluster = Cluster::start(voters).await;
+    let mut leftovers = Vec::new();
+    for member in &mut cluster.members {
+        member.stop().await;
+        leftovers.push(member.disk.image());
+    }
+    cluster.start_all();
+    put(cluster.node(0), "past every leftover").await;
+    cluster.fill("later", 1).await;
+    for (number, member) in cluster.members.iter_mut().enumerate() {
+        member.stop().await;
+        set_format(member, format);
+        member.disk.remove("log-reach").unwrap();
+        if number < outrun {
+            roll_back_log(&member.disk, &leftovers[number]);
+        }
+    }
+    cluster.members
+}
+
+#[tokio::test]
+async fn voters_wait_and_change_nothing_if_most_logs_are_outrun() {
+    for (outrun, format) in [(3, 1), (3, 2), (2, 2)] {
+        let members = with_outrun_logs(3, outrun, format).await;
+        let before = contents(&members[0].disk);
+        let answers = members[1..].iter().map(answer).collect();
+        let reason = recover(&members[0], answers).err().expect("it waits");
+        assert!(reason.contains("--wal-dir"), "{reason}");
+        assert!(contents(&members[0].disk) == before);
+    }
+}
+
+#[tokio::test]
+async fn the_only_outrun_log_keeps_its_vote_if_the_majority_needs_it() {
+    let members = with_outrun_logs(3, 1, 2).await;
+    let late = &members[0];
+    for path in ["log-moves", "log/log-moves"] {
+        late.disk.remove(path).unwrap();
+    }
+    let incarnation = answer(late).incarnation;
+    assert!(recover(late, Vec::new()).is_err());
+    let of_an_older_build = Description {
+        has_whole_log: false,
+        ..answer(&members[1])
+    };
+    assert!(recover(late, vec![of_an_older_build]).is_err());
+    let recovery = recover(late, vec![answer(&members[1])]).unwrap();
+    assert_eq!(recovery.store.id, incarnation);
+    assert!(!recovery.recovered.copied);
+}
+
+#[tokio::test]
+async fn an_outrun_log_becomes_a_new_incarnation_beside_a_whole_majority() {
+    let members = with_outrun_logs(3, 1, 2).await;
+    let incarnation = answer(&members[0]).incarnation;
+    let answers = members[1..].iter().map(answer).collect();
+    assert_ne!(recover(&members[0], answers).unwrap().store.id, incarnation);
+}
+
+#[tokio::test]
+async fn an_outrun_log_that_has_started_is_no_witness_for_a_second_one() {
+    let members = with_outrun_logs(3, 2, 2).await;
+    let whole = answer(&members[2]);
+    let first = recover(&members[0], vec![whole.clone()]).unwrap();
+    let running = first.store.description();
+    assert_eq!(running.stage, Stage::Leaderless);
+    drop(first);
+    for first in [running, answer(&members[0])] {
+        assert!(recover(&members[1], vec![first, whole.clone()]).is_err());
+    }
+}
+
+/// A running sole voter, and a copy of its folder that lacks the key `late`.
+async fn with_old_copy() -> (Member, MemDisk) {
+    let member = Cluster::start(1).await.members.remove(0);
+    put(member.node(), "early").await;
+    let copy = member.disk.noticed_copy();
+    put(member.node(), "late").await;
+    (member, copy)
+}
+
+fn with_log(data: &MemDisk, log: &MemDisk) -> Disks {
+    Disks {
+        data: data.disk(),
+        log: log.folder("log").unwrap(),
+    }
+}
+
+/// Why a sole voter does not start on these folders.
+fn refusal(member: &Member, disks: Disks) -> Option<String> {
+    let heard = Heard {
+        complete: true,
+        ..Heard::default()
+    };
+    let opened = Enrolment::open(disks.clone(), &member.config, &member.tuning, 1);
+    let Ok(Step::Ready(enrolled)) = opened.unwrap().step(&heard, 2) else {
+        panic!("a sole voter has nobody to wait for");
+    };
+    let error = machine::recover(disks, member.tuning.clone(), *enrolled).err();
+    error.map(|error| error.to_string())
+}
+
+#[tokio::test]
+async fn after_a_clean_stop_a_sole_voter_takes_only_a_current_copy_of_its_log() {
+    let (mut member, old) = with_old_copy().await;
+    member.stop().await;
+    let (data, before) = (&member.disk, contents(&member.disk));
+    let reason = refusal(&member, with_log(data, &old)).expect("it stops");
+    assert!(reason.contains("gone back in time"), "{reason}");
+    assert!(salvage(with_log(data, &old)).loss.is_some());
+    assert!(contents(data) == before);
+
+    let current = data.noticed_copy();
+    assert_eq!(salvage(with_log(data, &current)).loss, None);
+    assert_eq!(refusal(&member, with_log(&data.image(), &current)), None);
+    member.start();
+    member.node().confirm().await.unwrap();
+    assert!(member.node().state().get(b"late").is_some());
+}
+
+#[tokio::test]
+async fn after_a_crash_a_sole_voter_takes_a_copy_of_its_log_only_on_the_operators_word() {
+    let (member, old) = with_old_copy().await;
+    let crashed = member.disk.image();
+    let (current, before) = (crashed.noticed_copy(), contents(&crashed));
+    for copy in [&old, &current] {
+        let reason = refusal(&member, with_log(&crashed, copy)).expect("it stops");
+        assert!(reason.contains("delete the file `log-in-use`"), "{reason}");
+        assert!(salvage(with_log(&crashed, copy)).loss.is_some());
+    }
+    assert!(contents(&crashed) == before);
+
+    let without_stamp = crashed.image();
+    without_stamp.damage("log/stamp", 24, 8);
+    for whole in [crashed.image(), crashed.noticed_copy(), without_stamp] {
+        assert_eq!(refusal(&member, with_log(&whole, &whole)), None);
+    }
+    crashed.remove("log-in-use").unwrap();
+    for _ in 0..2 {
+        assert_eq!(refusal(&member, with_log(&crashed, &current)), None);
+    }
+}
+
+/// A voter, and a stopped replica of it whose log is as 0.1.0 left it: unstamped, and marked as
+/// having lost entries.
+async fn with_replica_of_format_1() -> (Cluster, Member) {
+    let cluster = Cluster::start(1).await;
+    put(cluster.node(0), "first write").await;
+    let mut replica = Member::new("replica");
+    replica.config.replica_of = cluster.members[0].urls();
+    serve_and_stop(&mut replica).await;
+    set_format(&replica, 1);
+    for path in ["log/stamp", "log/log-moves", "log-moves", "log-reach"] {
+        replica.disk.remove(path).unwrap();
+    }
+    let mut log = Log::open(disks(&replica).log, replica.tuning.log).unwrap();
+    log.set_hard_state(HardState {
+        floor: Default::default(),
+        lost_entries: true,
+        ..log.hard_state().clone()
+    });
+    log.sync().unwrap();
+    (cluster, replica)
+}
+
+async fn serve_and_stop(member: &mut Member) {
+    member.start();
+    eventually("it serves", || member.node().status().health.serving).await;
+    member.stop().await;
+}
+
+#[tokio::test]
+async fn a_replicas_folder_of_format_1_is_saved_with_a_warning_until_it_has_served() {
+    let (_cluster, mut replica) = with_replica_of_format_1().await;
+    for _ in 0..3 {
+        let found = salvage(disks(&replica));
+        assert_eq!(found.loss, None);
+        assert!(found.doubt.unwrap().contains("may lack writes"));
+        assert!(found.image.state.get(b"first write").is_some());
+        // A start that reaches no voter.
+        recover(&replica, Vec::new()).unwrap();
+    }
+    serve_and_stop(&mut replica).await;
+    let found = salvage(disks(&replica));
+    assert_eq!((found.loss, found.doubt), (None, None));
+}
+
+#[tokio::test]
+async fn a_replicas_log_of_format_1_that_really_lost_entries_is_refused() {
+    let (mut cluster, mut replica) = with_replica_of_format_1().await;
+    cluster.members[0].stop().await;
+    let (path, at) = find(&replica.disk, "log/", "first write").unwrap();
+    replica.disk.damage(&path, at, 1);
+    replica.start();
+    replica.stop().await;
+    assert!(
+        Identity::load(&replica.disk.disk())
+            .unwrap()
+            .unwrap()
+            .incomplete
+    );
+    assert!(machine::salvage(disks(&replica)).is_err());
+}
