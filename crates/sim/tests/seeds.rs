@@ -2,31 +2,26 @@
 
 use tidewater_sim::{Scenario, run_seed, run_seeds};
 
-/// Paths that the seeds must reach, or their passing would say little.
-const RARE_PATHS: [&str; 58] = [
+/// Paths that the seeds must reach, or their passing would say little. A path that fewer than
+/// 25 of them reach belongs in `rare_paths.rs`, since any change reshuffles the seeds.
+const PATHS: &[&str] = &[
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",
     "consensus: ApplyStalled",
     "consensus: BatchesRetagged",
-    "consensus: DiskStalled",
-    "consensus: Dismissed",
     "consensus: EntriesReplaced",
     "consensus: FetchedFromDisk",
     "consensus: FollowerWentBackwards",
-    "consensus: LinkBlocked",
     "consensus: MembersChanged",
-    "consensus: Passed(Fence)",
     "consensus: Passed(RestartNote)",
     "consensus: Passed(Vouched)",
     "consensus: Promoted",
     "consensus: Retired",
-    "consensus: RollbackProved",
     "consensus: RunDisplaced",
     "consensus: SnapshotInstalled",
     "consensus: SourceChanged",
     "consensus: SparesCalled",
-    "consensus: VoteWithheld",
     "fault: AllCheckpointsLost",
     "fault: AllVolumesLate",
     "fault: CopyBack",
@@ -34,42 +29,30 @@ const RARE_PATHS: [&str; 58] = [
     "fault: LoseValues",
     "fault: Migrate",
     "fault: NewDisks",
-    "node: apply waited for a damaged value",
     "node: crashed while loading",
     "node: crashed while merging",
-    "node: damaged values repaired by a peer",
-    "fault: RestoreAgain",
-    "node: disk full in Log",
     "node: history fetched from a peer",
     "node: led before loading",
     "node: narrowed a gap with a peer's help",
     "node: power failed inside Checkpoint",
-    "node: power failed inside History",
-    "node: refused another cluster's folder",
     "node: started again on finding its checkpoint damaged",
     "node: stopped after a failed sync",
     "node: stopped as diverged",
-    "node: stopped once replaced",
-    "run: a fault took the last copy of a write",
     "run: a rolled-back disk with late boots",
-    "run: gaps in three logs at once",
-    "run: load without faults",
     "run: progress was demanded beside a lame leader",
     "run: reckless, and the cluster goes on",
     "run: reckless, and the cluster waits",
-    "run: replicas settled in two tiers",
     "run: the bound on late expiry was checked",
-    "run: twins were split at a change of voters",
     "watch: compacted",
     "watch: read from disk",
 ];
 
 #[test]
-fn every_promise_holds_and_the_rare_paths_run() {
+fn every_promise_holds_and_the_common_paths_run() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let report = run_seeds(Scenario::Random, 0..600, threads);
     assert!(report.failures.is_empty(), "{report}");
-    for path in RARE_PATHS {
+    for &path in PATHS {
         assert!(
             report.coverage.contains_key(path),
             "no seed reached {path}:\n{report}"
