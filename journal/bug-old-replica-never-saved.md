@@ -8,8 +8,6 @@
 
 **Fix.** The mark counts for nothing in a replica's log of that format. A replica acknowledges nothing, and its term and index rank it.
 
-**Test.** `TestReplicasFolderFromEachReleaseIsBackedUp`.
-
 ## What that fix left (fix-2, fix-5)
 
 **How it showed.** A 0.1.0 replica that was stopped in its first catch-up was saved without a word (fix-2). And once a newer build had started on a whole one without reaching a voter, the backup needed `--accept-loss` (fix-5).
