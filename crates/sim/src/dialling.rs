@@ -73,6 +73,7 @@ impl World {
         for (dialled, seat) in store.membership().members {
             let callee = self.reach(index, &seat.peer_urls[0]);
             let running = callee.and_then(|callee| self.machines[callee].process.as_ref());
+            let is_linked = dialled != store.id && running.is_some_and(|it| it.store.id == dialled);
             if let Some(found) = running.map(|process| &process.store)
                 && ![found.id, store.id].contains(&dialled)
                 && found.id != store.id
@@ -84,6 +85,7 @@ impl World {
                 };
                 self.give(index, Input::Occupied(dialled, occupant));
             }
+            self.process(index).driver.set_linked(dialled, is_linked);
         }
         if self.process(index).driver.core.status().role == Role::Foreign {
             let diallers = self.diallers(index);

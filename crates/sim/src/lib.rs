@@ -12,6 +12,7 @@
 //! | `network`, `dialling` | messages and calls between them |
 //! | `nemesis`, `leftovers`, `operator` | faults, and changes of membership |
 //! | `scenario` | fixed layouts and kinds of fault, which make a rare path likely |
+//! | `space`, `member_checks` | the checks on quotas, on full disks and on changes of members |
 //! | `copies` | the check that no node destroys the only copy of a write |
 //! | `clients`, `watchers` | the load, and the checks on each answer |
 //! | `oracle` | the one true log and history, which every answer must agree with |
@@ -28,6 +29,7 @@ mod edge;
 mod fork;
 mod leftovers;
 mod machine;
+mod member_checks;
 mod nemesis;
 mod network;
 mod operator;
@@ -35,6 +37,7 @@ mod oracle;
 mod process;
 mod report;
 mod scenario;
+mod space;
 mod volumes;
 mod vouching;
 mod watchers;

@@ -87,6 +87,7 @@ impl World {
         let (index, volumes) = (self.machines.len(), self.blank_volumes());
         self.machines
             .push(Machine::new(config, volumes, &mut self.dice));
+        self.limit_space(index);
         self.wake_within(index, Task::Start, 200 * MS);
         index
     }
@@ -99,6 +100,8 @@ impl World {
         let members = self.oracle.membership.members.clone();
         let member = self.dice.pick(&members.into_values().collect::<Vec<_>>());
         let id = member.id;
+        // Few removals are asked for, so the check on one runs every time.
+        self.check_change(machine, &MemberChange::Remove { id, checked: None });
         let operator = &mut self.operator;
         let change = match self.dice.below(4) {
             _ if !member.is_entitled() => MemberChange::Promote { id },
@@ -117,7 +120,10 @@ impl World {
                 return self.add_member(machine, learner);
             }
         };
-        self.ask_for(machine, change);
+        // A check that passed a moment ago might fail now, so consensus must cope with either.
+        if self.check_change(machine, &change) || self.dice.one_in(2) {
+            self.ask_for(machine, change);
+        }
     }
 
     pub fn add_a_voter(&mut self) {

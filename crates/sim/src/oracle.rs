@@ -16,6 +16,9 @@ use tidewater_wire::{ClusterId, KeyRange, LeaseId, LogIndex, NodeId, Revision, T
 /// The most that a monotonic clock which jumps forward may take off a lease.
 const JUMP_ALLOWANCE: Duration = Duration::from_millis(200);
 
+/// The most that a key or a lease counts against the quota, beyond its own bytes.
+const MOST_OVERHEAD_BYTES: u64 = 256;
+
 /// The entry that a restored checkpoint stands for.
 pub const RESTORED_ENTRY: Position = Position {
     term: Term(1),
@@ -45,6 +48,8 @@ pub struct Oracle {
     /// Every payload is unique, so these say what became of each request.
     applied: BTreeSet<Bytes>,
     refused: BTreeSet<Bytes>,
+    /// The payloads that were applied when they might not fit within their quota.
+    near_quota: BTreeSet<Bytes>,
     seen: Revision,
     live: BTreeSet<LeaseId>,
     /// Until when each lease has been promised, with when that was asked for, and when it expired.
@@ -256,6 +261,11 @@ impl Oracle {
         );
         let proposal = Proposal::decode(payload.clone()).expect("a client encoded it");
         let terms = proposal.terms();
+        let most_added =
+            payload.len() as u64 + MOST_OVERHEAD_BYTES * proposal.commands.len() as u64;
+        if self.state.live_bytes() + most_added > terms.quota_bytes {
+            self.near_quota.insert(payload.clone());
+        }
         for lease in proposal.renewals {
             self.state.renew(lease, terms.slack);
         }
@@ -265,9 +275,22 @@ impl Oracle {
                 Op::LeaseRevoke(revoke) => _ = self.live.remove(&LeaseId(revoke.id)),
                 _ => {}
             }
+            let limit = match &command.op {
+                Op::Put(put) if put.lease == 0 => terms.quota_bytes,
+                _ => terms.quota_bytes + terms.reserve_bytes,
+            };
+            let before = self.state.live_bytes();
             // A command that fails, such as a put under a lease that has ended, changes nothing.
             let _ = self.state.apply(command, terms, false, changes);
+            assert!(
+                self.state.live_bytes() <= before.max(limit),
+                "the store grew past its quota"
+            );
         }
+    }
+
+    pub fn was_near_quota(&self, payload: &Bytes) -> bool {
+        self.near_quota.contains(payload)
     }
 
     pub fn note_refused(&mut self, payload: Bytes) {

@@ -38,6 +38,10 @@ pub enum Scenario {
     LeaderlessRestarts,
     /// Disks stall, fill up and fail to sync.
     FailingDisks,
+    /// Each node has a different small quota, and disks fill up.
+    LittleSpace,
+    /// Members are removed, promoted and moved while others are away or lack history.
+    MemberChanges,
     /// Links lose their large packets.
     NarrowLinks,
     /// Many replicas arrange themselves in tiers, while nodes are killed.
@@ -76,6 +80,8 @@ impl Scenario {
             Self::PowerFailures => (3, 2, &[Ambush, Ambush, Blackout]),
             Self::LeaderlessRestarts => (5, 2, &[Depose, PowerLoss]),
             Self::FailingDisks => (3, 2, &[StallDisk, FullDisk, FailSync]),
+            Self::LittleSpace => (3, 1, &[FullDisk, Kill, Isolate, ChangeMembership]),
+            Self::MemberChanges => (3, 3, &[ChangeMembership, ChangeMembership, Isolate, Wipe]),
             Self::NarrowLinks => (3, 1, &[Narrow]),
             Self::ReplicaTiers => (3, 1, &[Kill]),
             Self::AbandonedHistory => (3, 0, &[]),

@@ -235,6 +235,9 @@ impl World {
         });
 
         self.demand_tiers();
+        if self.scenario == Scenario::LittleSpace {
+            self.check_space_limits();
+        }
         self.check_a_slow_minority_is_bounded();
         if self.oracle.membership.voters().count() > 2
             && (self.dice.one_in(6) || self.scenario == Scenario::AbandonedHistory)

@@ -129,3 +129,23 @@ fn replica_tiers() {
 fn abandoned_history() {
     assert_reaches(Scenario::AbandonedHistory, &["run: load without faults"]);
 }
+
+#[test]
+fn quotas_and_full_disks_stop_only_the_writes_that_they_should() {
+    let paths = [
+        "client: write refused at the quota",
+        "client: write refused for a full disk",
+        "run: quotas and full disks were checked",
+    ];
+    assert_reaches(Scenario::LittleSpace, &paths);
+}
+
+#[test]
+fn a_change_of_members_is_refused_only_if_it_would_do_harm() {
+    let paths = [
+        "operator: removal refused for lack of history",
+        "operator: promotion refused for lack of history",
+        "operator: a wrong peer URL refused",
+    ];
+    assert_reaches(Scenario::MemberChanges, &paths);
+}

@@ -18,16 +18,21 @@ use crate::world::World;
 impl World {
     pub fn refuse(&mut self, request: Request) {
         self.count("client: write refused");
-        self.oracle.note_refused(request.proposal.encode());
+        self.oracle.note_refused(request.payload());
     }
 
-    pub fn answer_write(&mut self, machine: usize, request: Request, applied: Applied) {
+    pub fn answer_write(&mut self, machine: usize, request: Request, mut applied: Applied) {
+        let is_near_quota = self.oracle.was_near_quota(&request.payload());
         let Request {
+            refused,
             intent,
             round,
             seen,
             ..
         } = request;
+        refused.add_replies(&mut applied.replies);
+        let lacks_room =
+            matches!(applied.replies.first(), Some(Err(it)) if it.is(&errors::NO_SPACE));
         let (at, sent_at, now) = (applied.revision, round.proposed, self.now);
         self.process(machine).slack.end_round(round, now);
         tracing::debug!(%at, ?sent_at, "answered a write");
@@ -45,6 +50,18 @@ impl World {
             self.oracle.note_seen(at);
         }
         match intent {
+            Intent::Probe => self.clients.probe = Some(!lacks_room),
+            Intent::Put(..) | Intent::Grant(..) | Intent::Fenced(_) if lacks_room => {
+                self.count("client: write refused at the quota");
+                assert!(is_near_quota, "a write was refused well below the quota");
+                if let Intent::Put(put, _) = intent {
+                    let stored = self.record_at(&put.key, at);
+                    assert!(
+                        stored.is_none_or(|record| record.value() != put.value),
+                        "P3: a put that the quota refused is in history"
+                    );
+                }
+            }
             Intent::Put(put, expected) => {
                 let before = if succeeded { at.previous() } else { at };
                 let should_succeed =

@@ -1,5 +1,6 @@
 //! The load: puts, reads and compactions, and sessions that queue for one lock.
 
+mod admission;
 mod checks;
 mod lock_calls;
 mod tenant;
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_flow::freshness::AckDeadline;
+use tidewater_node::machine::RefusedCommands;
 use tidewater_state::{Caller, Op, Proposal};
 use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
 use tidewater_wire::{LeaseId, Revision, pb};
@@ -33,6 +35,8 @@ pub struct Clients {
     /// The last holder of the lock that a fenced write has proved: its revision and token.
     last_fenced: (Revision, Revision),
     lost_sessions: u64,
+    /// Whether the last probe found room, once it has been answered.
+    probe: Option<bool>,
     lock_calls: lock_calls::LockCalls,
 }
 
@@ -47,6 +51,8 @@ struct Session {
 /// A write on its way.
 pub struct Request {
     pub proposal: Proposal,
+    number: u64,
+    refused: RefusedCommands,
     intent: Intent,
     round: AckDeadline,
     seen: Revision,
@@ -58,6 +64,8 @@ enum Intent {
     Grant(usize, LeaseId),
     Renew(usize, LeaseId),
     Fenced(Revision),
+    /// Finds out whether a node has room for a write.
+    Probe,
     LockCall(lock_calls::Step),
     Other,
 }
@@ -220,13 +228,12 @@ impl World {
 
     fn write(&mut self, machine: usize, mut proposal: Proposal, intent: Intent) {
         self.clients.requests += 1;
-        // A quota that is never reached, and makes every payload unique.
-        proposal.quota_bytes = (1 << 40) + self.clients.requests;
         let round = self.begin_round(machine);
         proposal.slack = round.slack;
-        proposal.rules = tidewater_state::Rules::Format4;
         let request = Request {
             proposal,
+            number: self.clients.requests,
+            refused: RefusedCommands::default(),
             intent,
             round,
             seen: self.oracle.seen(),

@@ -68,24 +68,32 @@ impl World {
                     self.wake_within(machine, Task::Apply, 50 * MS);
                 }
             }
-            Input::Write(request) => {
-                let (leads, store) = (core.status().role == Role::Leader, &process.store);
-                let early =
-                    tidewater_node::machine::planted_renewal(store, || leads, &request.proposal);
-                let payload = request.proposal.encode();
-                match early {
-                    Some(applied) => {
-                        process.driver.write(payload, None, None, now);
-                        self.answer_write(machine, request, applied);
-                    }
-                    None => process.driver.write(payload, Some(request), None, now),
-                }
-            }
+            Input::Write(request) => self.propose(machine, request, now),
             Input::Read(read) => process.driver.read(1, read, now),
             // The operator learns the outcome from the log, and does not mind a refusal.
             Input::Change(change) => process.driver.change_members(change, None, now),
             Input::Transfer(to) => _ = core.transfer_leadership(to),
             Input::Lag(lag) => core.report_front_end(lag, true),
+        }
+    }
+
+    fn propose(&mut self, machine: usize, request: Request, now: Duration) {
+        let Some(request) = self.admit(machine, request) else {
+            return;
+        };
+        let process = self.process(machine);
+        let (leads, store) = (
+            process.driver.core.status().role == Role::Leader,
+            &process.store,
+        );
+        let early = tidewater_node::machine::planted_renewal(store, || leads, &request.proposal);
+        let payload = request.payload();
+        match early {
+            Some(applied) => {
+                process.driver.write(payload, None, None, now);
+                self.answer_write(machine, request, applied);
+            }
+            None => process.driver.write(payload, Some(request), None, now),
         }
     }
 

@@ -144,6 +144,7 @@ impl Process {
 
     /// Makes what the real node makes only once it has its state.
     pub fn note_loaded(&mut self) {
+        (self.admission).handle_applied(self.store.state().key_count());
         self.board.note_loaded(self.store.state().needs_ticks());
         self.checkpointer = Checkpointer::new(self.store.clone());
         self.hub = Hub::new(self.store.history.head());
@@ -286,6 +287,8 @@ impl World {
                 self.oracle.check_state(&store);
             }
         }
+        let keys = store.state().key_count();
+        self.process(machine).admission.handle_applied(keys);
         let Answers { writes, reads } = self.process(machine).announcer.take_answers();
         for (request, result) in writes {
             if let Some(request) = request {
@@ -374,6 +377,7 @@ impl World {
             self.machines[machine].clock.read(self.now),
         );
         let process = self.process(machine);
+        process.admission.measure_disks()?;
         process.store.history.maintain(now)?;
         process.admission.relieve_disk()?;
         process.canvasser.step(&process.store, &peers, now);
