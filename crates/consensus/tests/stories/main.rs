@@ -4,6 +4,7 @@ mod batches;
 mod cluster;
 mod divergence;
 mod elections;
+mod expiry_bounds;
 mod grants;
 mod headway;
 mod incarnations;
