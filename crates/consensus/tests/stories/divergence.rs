@@ -125,7 +125,8 @@ fn an_abandoned_history_is_not_copied_over_the_kept_one() {
     let abandoned = cluster.disks.get_mut(&1).unwrap();
     (abandoned.trimmed, abandoned.lacks_checkpoint) = (1, true);
     cluster.snapshots_stalled = true;
-    (1..=3).for_each(|id| cluster.reboot(id));
+    (1..=2).for_each(|id| cluster.reboot(id));
+    cluster.start(3);
     cluster.run(10 * SECOND);
     assert_eq!(cluster.disks[&2].entries, kept);
     assert!(cluster.saw(2, Event::VoteWithheld));
