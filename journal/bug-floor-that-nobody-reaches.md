@@ -34,6 +34,8 @@ The voter moves to term U first, so no earlier leader gets another acknowledgeme
 
 A history that any answering node's committed entries exclude is not copied, so that an abandoned history overwrites nothing.
 
+**Measured** on five debug processes on a busy machine, from the voter's start to the first commit: 2.5 s in three runs, where it had never come. With 200 MB to catch up by snapshot it took 4.6 s. With the dead leader and the two other voters on `d0e4c37`, 2.5 and 4.1 s.
+
 **What is left.** The voter waits, as before, while no holder can send the entries: its link drops large packets, or it runs `d0e4c37`, which ignores the request. Stopping that holder ends the wait, given one more voter or the operator's word.
 
 ## Tests

@@ -24,6 +24,9 @@ use super::Core;
 use crate::proto::{self, Body, LogPiece, LogRequest};
 use crate::{Event, Position};
 
+/// The node warns once for this many requests that brought nothing.
+const TIMEOUTS_PER_WARNING: usize = 10;
+
 /// A recovering voter's progress in copying a peer's log.
 #[derive(Default)]
 pub struct LogFetch {
@@ -44,7 +47,14 @@ impl Core {
         if holders.is_empty() || self.disk_is_backed_up() || !self.is_due(fetch.next_request) {
             return;
         }
-        fetch.timeouts += usize::from(std::mem::replace(&mut fetch.awaits_reply, true));
+        if std::mem::replace(&mut fetch.awaits_reply, true) {
+            fetch.timeouts += 1;
+            if let Some(peer) = fetch.holder
+                && fetch.timeouts.is_multiple_of(TIMEOUTS_PER_WARNING)
+            {
+                tracing::warn!(%peer, "a peer has entries that this node needs before it can vote, and does not send them: reconnect or upgrade that peer");
+            }
+        }
         let holder = holders[fetch.timeouts % holders.len()];
         if fetch.holder.replace(holder).is_none() {
             tracing::info!(peer = %holder, "no leader has come: copying a peer's newer log");
