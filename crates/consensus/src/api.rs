@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
-use crate::{Committed, LogDoubt, Membership, Message, Reigns, RestartNote, Seed, SurveyState};
+use crate::{Committed, LogDoubt, Membership, Message, RestartNote, Seed, SurveyState, TermNonces};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -101,7 +101,7 @@ pub struct Recovered {
     /// At least every entry of the log after both `state.commit` and `applied`, up to its end.
     pub tail: Vec<Entry>,
     /// Those of the checkpoint, and then those of the log after it.
-    pub reigns: Reigns,
+    pub term_nonces: TermNonces,
     /// The log is a copy that may be old, so it never goes ahead on a bare majority's answers.
     pub copied: bool,
     /// Opening the log dropped a bad last frame.

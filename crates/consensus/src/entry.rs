@@ -16,7 +16,7 @@ pub struct Committed {
     /// Since 1970 by the leader's wall clock, in whole seconds. Only for people to read.
     pub date: Option<Duration>,
     pub batches: Vec<Batch>,
-    /// Random in a leader's first entry, and zero in the rest. See [`Reigns`](crate::Reigns).
+    /// Random in a leader's first entry, and zero in the rest. See [`TermNonces`](crate::TermNonces).
     pub nonce: u64,
     /// Only in a lineage's first entry.
     pub seed: Option<Seed>,

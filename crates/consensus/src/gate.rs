@@ -27,7 +27,7 @@ use tidewater_wire::{NodeId, Term};
 
 use crate::proto::{Answer, Mark, Standing};
 use crate::timing::RecoveryTiming;
-use crate::{Config, LogDoubt, Membership, Position, Reigns, SurveyWait};
+use crate::{Config, LogDoubt, Membership, Position, SurveyWait, TermNonces};
 
 /// How long to wait for the last answers before forcing an election, in heartbeats.
 const STRAGGLER_HEARTBEATS: u32 = 3;
@@ -300,9 +300,9 @@ fn claim_of(answer: &Answer, answers: &[&Answer], asker: &Asker) -> Position {
 /// How many of these committed entries the answer's log goes past without holding them.
 fn exclusions(answer: &Answer, committed: impl Iterator<Item = Mark>) -> usize {
     let last = Position::from(answer.last);
-    let reigns = Reigns::from(answer.reigns.clone().unwrap_or_default());
+    let term_nonces = TermNonces::from(answer.term_nonces.clone().unwrap_or_default());
     let excludes =
-        |mark: &Mark| last > mark.position() && reigns.exclude(mark.position(), mark.nonce);
+        |mark: &Mark| last > mark.position() && term_nonces.exclude(mark.position(), mark.nonce);
     committed.filter(excludes).count()
 }
 

@@ -88,7 +88,7 @@ impl Mark {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct Reigns {
+pub struct TermNonces {
     #[prost(message, repeated, tag = "1")]
     pub firsts: Vec<Mark>,
 }
@@ -101,7 +101,7 @@ pub struct Trimmed {
     #[prost(uint64, tag = "2")]
     pub index: u64,
     #[prost(message, required, tag = "3")]
-    pub reigns: Reigns,
+    pub term_nonces: TermNonces,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -303,7 +303,7 @@ pub struct Raft {
     pub nonce: u64,
     /// In a request for a pre-vote, and in an append that probes.
     #[prost(message, optional, tag = "12")]
-    pub reigns: Option<Reigns>,
+    pub term_nonces: Option<TermNonces>,
     /// In an append or a heartbeat.
     #[prost(message, optional, tag = "13")]
     pub grant: Option<Grant>,
@@ -530,7 +530,7 @@ pub struct Answer {
     #[prost(message, optional, tag = "23")]
     pub committed: Option<Mark>,
     #[prost(message, optional, tag = "24")]
-    pub reigns: Option<Reigns>,
+    pub term_nonces: Option<TermNonces>,
     /// This and the next three are absent before format 4.
     #[prost(message, optional, tag = "30")]
     pub runs: Option<Runs>,

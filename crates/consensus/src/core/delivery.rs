@@ -9,7 +9,7 @@ use super::Core;
 use crate::flow::Window;
 use crate::log::{Log, Unreadable, weight};
 use crate::proto::{Body, Mark, Trimmed};
-use crate::{Committed, Content, Event, Membership, Output, Position, Reigns};
+use crate::{Committed, Content, Event, Membership, Output, Position, TermNonces};
 
 /// How often a snapshot is asked of the upstream alone. After that the voters get every other turn.
 const REQUESTS_OF_UPSTREAM: usize = 3;
@@ -78,7 +78,7 @@ impl Core {
         &mut self,
         position: Position,
         membership: Membership,
-        reigns: Reigns,
+        term_nonces: TermNonces,
     ) -> bool {
         if position.index <= self.delivery.delivered {
             return false;
@@ -91,9 +91,9 @@ impl Core {
                 .reset_log(Log::empty_after(position, self.config.limits));
             self.durability.reset_to(position);
             self.members.forget_logged();
-            self.reigns = Reigns::default();
+            self.term_nonces = TermNonces::default();
         }
-        self.reigns.rebase(reigns, position);
+        self.term_nonces.rebase(term_nonces, position);
         self.raft.commit_to(position.index);
         self.delivery.delivered = position.index;
         (self.delivery.delivered_at).push_back((position.index, self.now));
@@ -125,7 +125,7 @@ impl Core {
             source.note_snapshot_offer(from, self.now);
         }
         if !self.raft.log().holds(base) && base.index > self.committed() {
-            return match self.is_excluded_by(&trimmed.reigns.into()) {
+            return match self.is_excluded_by(&trimmed.term_nonces.into()) {
                 true => self.dispute(),
                 false => _ = self.request_snapshot(base.index, Some(from)),
             };

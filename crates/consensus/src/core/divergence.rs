@@ -13,7 +13,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::proto::{self, EntryBody, Mark};
-use crate::{Event, Position, Reigns, Ticket};
+use crate::{Event, Position, TermNonces, Ticket};
 
 #[derive(Default)]
 pub struct DivergenceCheck {
@@ -35,7 +35,7 @@ impl Core {
     pub(super) fn sign_first_entry(&mut self) {
         let members = &self.members.current;
         let begins_lineage =
-            members.is_past_format_1() && members.version == 0 && self.reigns.is_empty();
+            members.is_past_format_1() && members.version == 0 && self.term_nonces.is_empty();
         let seed = begins_lineage.then_some(self.config.seed);
         let body = EntryBody {
             nonce: self.rng.random_range(1..=u64::MAX),
@@ -51,7 +51,7 @@ impl Core {
     /// Names the entry at `index`, which the log holds, for another node to compare.
     pub(super) fn mark(&self, index: LogIndex) -> Option<Mark> {
         let position = self.raft.log().position(index)?;
-        Some(Mark::new(position, self.reigns.nonce(position.term)))
+        Some(Mark::new(position, self.term_nonces.nonce(position.term)))
     }
 
     pub(super) fn trimmed(&self) -> proto::Body {
@@ -59,7 +59,7 @@ impl Core {
         proto::Body::Trimmed(proto::Trimmed {
             term: term.0,
             index: index.0,
-            reigns: (&self.reigns).into(),
+            term_nonces: (&self.term_nonces).into(),
         })
     }
 
@@ -76,17 +76,17 @@ impl Core {
             && (self.contradicts(previous) || marks.any(|mark| self.contradicts(mark)))
     }
 
-    /// The same for a log of which only the reigns are known.
-    pub(super) fn is_excluded_by(&self, reigns: &Reigns) -> bool {
+    /// The same for a log of which only the term nonces are known.
+    pub(super) fn is_excluded_by(&self, term_nonces: &TermNonces) -> bool {
         let committed = self.committed_position();
         !Bug::UncheckedHistory.is_planted()
-            && reigns.exclude(committed, self.reigns.nonce(committed.term))
+            && term_nonces.exclude(committed, self.term_nonces.nonce(committed.term))
     }
 
     fn contradicts(&self, mark: Mark) -> bool {
         let (theirs, committed, log) =
             (mark.position(), self.committed_position(), self.raft.log());
-        self.reigns.has_rival(theirs.term, mark.nonce)
+        self.term_nonces.has_rival(theirs.term, mark.nonce)
             || match log.position(theirs.index) {
                 _ if theirs.index > committed.index => theirs.term < committed.term,
                 Some(ours) => ours != theirs,

@@ -217,7 +217,7 @@ impl Core {
             durability.bytes += weight(&entry.data);
             durability.unwritten_bytes += weight(&entry.data);
             let content = Committed::decode(&entry).expect("entries are checked on arrival");
-            self.reigns.note(content.position, content.nonce);
+            self.term_nonces.note(content.position, content.nonce);
             self.members.note_logged(content);
             self.raft.log_mut().append(entry);
         }

@@ -52,7 +52,7 @@ use crate::raft::{Raft, State};
 use crate::timing::Timing;
 use crate::{
     ApplyTime, Committed, Config, Event, FORMAT, LogDoubt, Message, Origin, Output, Position,
-    Recovered, Reigns, Role, Status, SurveyState,
+    Recovered, Role, Status, SurveyState, TermNonces,
 };
 
 /// One member or replica. Give it any number of inputs, then call [`poll`](Self::poll) once.
@@ -72,7 +72,7 @@ pub struct Core {
     rng: Xoshiro256PlusPlus,
     raft: Raft,
     members: Members,
-    reigns: Reigns,
+    term_nonces: TermNonces,
     divergence: DivergenceCheck,
     durability: Durability,
     delivery: Delivery,
@@ -83,7 +83,7 @@ pub struct Core {
     cooldowns: Cooldowns,
     role: RoleState,
     /// The last term that this node has led since it started, and the entry that it inherited.
-    last_reign: Option<(Term, Position)>,
+    last_led: Option<(Term, Position)>,
     survey_state: SurveyState,
     settling: Option<Settling>,
     upstream: Upstream,
@@ -106,7 +106,7 @@ impl Core {
             base,
             terms,
             tail,
-            mut reigns,
+            mut term_nonces,
             copied,
             dropped_frame,
             mut survey_state,
@@ -118,7 +118,7 @@ impl Core {
         let must_reset = !lacks_checkpoint && !log.holds(applied);
         if must_reset {
             log = Log::empty_after(applied, config.limits);
-            reigns.forget_after(applied.index);
+            term_nonces.forget_after(applied.index);
         }
         let last = log.last();
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.boot);
@@ -155,7 +155,7 @@ impl Core {
             rng,
             raft,
             members: Members::saved_at(membership.version),
-            reigns,
+            term_nonces,
             divergence: DivergenceCheck::default(),
             durability,
             delivery: Delivery::new(applied.index, commit),
@@ -163,7 +163,7 @@ impl Core {
             monitors: Monitors::default(),
             next_probe: Duration::ZERO,
             cooldowns: Cooldowns::default(),
-            last_reign: None,
+            last_led: None,
             role: match config.replica {
                 true => RoleState::Replica(Box::default()),
                 false => RoleState::Recovering(Box::new(Recovery::new(copied, meets_note))),

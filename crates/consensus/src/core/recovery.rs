@@ -262,7 +262,7 @@ impl Core {
             .position(self.synced().max(committed))
             .filter(|_| is_stalled && !leading);
         let abdication = self
-            .last_reign
+            .last_led
             .filter(|_| !leading)
             .map(|(term, inherited)| Abdication {
                 term: term.0,
@@ -277,7 +277,7 @@ impl Core {
             stalled_at: stalled_at.map(Into::into),
             abdication,
             committed: self.mark(committed),
-            reigns: Some((&self.reigns).into()),
+            term_nonces: Some((&self.term_nonces).into()),
             boot: survey.boot,
             term: self.term().0,
             polled: self.durability.polled.0,

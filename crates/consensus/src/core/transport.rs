@@ -31,7 +31,8 @@ impl Core {
         if wire.is_unheard && self.leader() == Some(from) {
             self.note_writes_missed_by(from);
         }
-        let is_excluded = (wire.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
+        let is_excluded =
+            (wire.term_nonces).is_some_and(|term_nonces| self.is_excluded_by(&term_nonces.into()));
         let (kind, previous) = (message.kind, Mark::new(message.log, wire.nonce));
         let is_contradicted = kind == Kind::Append
             && message.term >= self.term()
@@ -71,7 +72,8 @@ impl Core {
             }
             Kind::PreVoteRequest | Kind::VoteRequest => {
                 // An abandoned history may end in a later term than the one that was kept.
-                let is_rival = is_excluded || self.reigns.has_rival(message.log.term, wire.nonce);
+                let is_rival =
+                    is_excluded || self.term_nonces.has_rival(message.log.term, wire.nonce);
                 if !self.teach_members(from, wire.members) && !is_rival {
                     self.handle_vote_request(from, message);
                 }
@@ -127,13 +129,13 @@ impl Core {
                 _ => false,
             };
             // A probe may name only entries that the follower has trimmed, and so cannot compare.
-            let shows_reigns = kind == Kind::PreVoteRequest
+            let shows_term_nonces = kind == Kind::PreVoteRequest
                 || (kind == Kind::Append
                     && self.raft.progress(to).is_some_and(Progress::is_probing));
             let body = Body::Raft(proto::Raft {
                 members: self.members.current.version,
-                nonce: self.reigns.nonce(message.log.term),
-                reigns: shows_reigns.then(|| (&self.reigns).into()),
+                nonce: self.term_nonces.nonce(message.log.term),
+                term_nonces: shows_term_nonces.then(|| (&self.term_nonces).into()),
                 grant: self.grants.latest.filter(|_| self.role.is_leader()),
                 is_unheard: kind == Kind::Heartbeat && self.misses_writes_of(to),
                 is_spare: kind == Kind::Append && self.lets_rest(to),

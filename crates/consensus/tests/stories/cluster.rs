@@ -105,12 +105,12 @@ fn decode(entries: &[Entry]) -> Vec<Committed> {
     decoded.map(Result::unwrap).collect()
 }
 
-fn reigns(entries: &[Committed]) -> Reigns {
-    let mut reigns = Reigns::default();
+fn term_nonces(entries: &[Committed]) -> TermNonces {
+    let mut term_nonces = TermNonces::default();
     for entry in entries {
-        reigns.note(entry.position, entry.nonce);
+        term_nonces.note(entry.position, entry.nonce);
     }
-    reigns
+    term_nonces
 }
 
 impl Cluster {
@@ -223,7 +223,7 @@ impl Cluster {
                 .filter(|entry| entry.index > disk.state.commit)
                 .cloned()
                 .collect(),
-            reigns: reigns(&decode(&disk.entries)),
+            term_nonces: term_nonces(&decode(&disk.entries)),
             copied: disk.copied,
             dropped_frame: disk.dropped_frame,
             survey_state: disk.survey_state.clone(),
@@ -511,8 +511,11 @@ impl Cluster {
                 let entries = self.disks[&peer].entries[..at_least.0 as usize].to_vec();
                 let (applied, node) = (decode(&entries), self.nodes.get_mut(&id).unwrap());
                 let position = applied[applied.len() - 1].position;
-                if (node.core).handle_snapshot(position, self.membership.clone(), reigns(&applied))
-                {
+                if (node.core).handle_snapshot(
+                    position,
+                    self.membership.clone(),
+                    term_nonces(&applied),
+                ) {
                     node.applied = applied;
                     node.core.handle_applied(at_least, true);
                     let disk = self.disks.get_mut(&id).unwrap();

@@ -109,7 +109,7 @@ impl Core {
             self.hear_leader();
             self.cooldowns.note_elected();
             let inherited = self.raft.log().position(LogIndex(self.last_index().0 - 1));
-            self.last_reign = inherited.map(|inherited| (term, inherited));
+            self.last_led = inherited.map(|inherited| (term, inherited));
             self.role = RoleState::Leader(Box::new(Leading {
                 term,
                 elected_at: self.now,

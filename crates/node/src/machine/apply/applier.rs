@@ -157,7 +157,7 @@ impl Applier {
                 let _ = fill_skipped(&store.history, writer.state.skipped());
             }
         }
-        point.reigns.note_next(entry.position, entry.nonce);
+        point.term_nonces.note_next(entry.position, entry.nonce);
         writer.state.advance_clock(entry.advance);
         writer.state.set_date(entry.date);
         let renewals = proposals.iter().flat_map(|proposal| &proposal.renewals);

@@ -256,7 +256,7 @@ fn open_log(disks: &Disks, tuning: &Tuning, checkpoint: Option<&Point>) -> Resul
     let (disk, options) = (disks.log.clone(), tuning.log);
     let opened = match checkpoint {
         Some(point) => {
-            let starts: Vec<_> = point.reigns.term_starts().map(stored).collect();
+            let starts: Vec<_> = point.term_nonces.term_starts().map(stored).collect();
             Log::open_from(disk, options, stored(point.position), &starts)
         }
         None => Log::open(disk, options),
@@ -410,9 +410,9 @@ fn for_consensus(
             .next();
     }
     let (base, terms) = (log.base(), log::term_ends(&reader));
-    let mut reigns = point.reigns.clone();
+    let mut term_nonces = point.term_nonces.clone();
     if base.index > point.position.index {
-        reigns = Default::default();
+        term_nonces = Default::default();
     }
     let firsts = [base.index]
         .into_iter()
@@ -422,7 +422,7 @@ fn for_consensus(
             for entry in log::read(&reader, first, first, usize::MAX)? {
                 let entry = Committed::decode(&entry)
                     .map_err(|error| Fatal::unreadable(format!("log entry {first}"), error))?;
-                reigns.note(entry.position, entry.nonce);
+                term_nonces.note(entry.position, entry.nonce);
             }
         }
     }
@@ -436,7 +436,7 @@ fn for_consensus(
         },
         terms,
         tail,
-        reigns,
+        term_nonces,
         copied,
         dropped_frame: log.dropped_frame(),
         survey_state: log::survey_state(log),

@@ -1,7 +1,7 @@
 //! The whole state at one log entry: what a checkpoint, a snapshot and a backup all hold.
 
 use prost::Message;
-use tidewater_consensus::{Membership, Position, Reigns};
+use tidewater_consensus::{Membership, Position, TermNonces};
 use tidewater_state::State;
 use tidewater_wire::{ClusterId, LogIndex, Term};
 
@@ -21,7 +21,7 @@ pub struct Point {
     pub cluster: ClusterId,
     pub position: Position,
     pub membership: Membership,
-    pub reigns: Reigns,
+    pub term_nonces: TermNonces,
     /// What replaying the whole log up to here would cost. Equal on all nodes.
     pub work: u64,
 }
@@ -39,7 +39,7 @@ struct Encoded {
     #[prost(uint64, tag = "5")]
     work: u64,
     #[prost(bytes, tag = "6")]
-    reigns: Vec<u8>,
+    term_nonces: Vec<u8>,
 }
 
 impl Point {
@@ -50,7 +50,7 @@ impl Point {
             term: self.position.term.0,
             membership: self.membership.encode(),
             work: self.work,
-            reigns: self.reigns.encode(),
+            term_nonces: self.term_nonces.encode(),
         };
         encoded.encode_to_vec()
     }
@@ -67,7 +67,7 @@ impl Point {
             membership: Membership::decode(&encoded.membership)
                 .map_err(|error| Fatal::unreadable(WHAT, error))?,
             work: encoded.work,
-            reigns: Reigns::decode(&encoded.reigns)
+            term_nonces: TermNonces::decode(&encoded.term_nonces)
                 .map_err(|error| Fatal::unreadable(WHAT, error))?,
         })
     }

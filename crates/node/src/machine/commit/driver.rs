@@ -209,7 +209,7 @@ impl<W, R> Driver<W, R> {
     /// A peer's checkpoint is durable. Returns what to install, unless it is no longer wanted.
     pub fn offer_snapshot(&mut self, point: Point) -> Option<Position> {
         let position = point.position;
-        let is_wanted = (self.core).handle_snapshot(position, point.membership, point.reigns);
+        let is_wanted = (self.core).handle_snapshot(position, point.membership, point.term_nonces);
         self.store.apply.allow_skip_to(position);
         is_wanted.then_some(position)
     }

@@ -10,13 +10,13 @@ use tidewater_wire::{LogIndex, Term};
 use crate::{DecodeError, Position, proto};
 
 /// About 6 KiB in a checkpoint. A node that was away for more elections is compared by term alone.
-const MAX_REIGNS: usize = 256;
+const MAX_TERMS: usize = 256;
 
 /// The latest leaders' first entries, oldest first, with none left out between them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Reigns(Vec<(Position, u64)>);
+pub struct TermNonces(Vec<(Position, u64)>);
 
-impl Reigns {
+impl TermNonces {
     /// Takes note of an entry, which replaces any at or after its index.
     pub fn note(&mut self, position: Position, nonce: u64) {
         self.forget_after(LogIndex(position.index.0 - 1));
@@ -44,15 +44,15 @@ impl Reigns {
 
     fn push(&mut self, position: Position, nonce: u64) {
         self.0.push((position, nonce));
-        self.0.drain(..self.0.len().saturating_sub(MAX_REIGNS));
+        self.0.drain(..self.0.len().saturating_sub(MAX_TERMS));
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        proto::Reigns::from(self).encode_to_vec()
+        proto::TermNonces::from(self).encode_to_vec()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Ok(proto::Reigns::decode(bytes)?.into())
+        Ok(proto::TermNonces::decode(bytes)?.into())
     }
 
     pub(crate) fn forget_after(&mut self, index: LogIndex) {
@@ -66,8 +66,8 @@ impl Reigns {
     /// Zero if it is not known.
     pub(crate) fn nonce(&self, term: Term) -> u64 {
         let mut recent = self.0.iter().rev();
-        let reign = recent.find(|(first, _)| first.term <= term);
-        reign
+        let start = recent.find(|(first, _)| first.term <= term);
+        start
             .filter(|(first, _)| first.term == term)
             .map_or(0, |(_, nonce)| *nonce)
     }
@@ -77,7 +77,7 @@ impl Reigns {
         nonce != 0 && ![0, nonce].contains(&self.nonce(term))
     }
 
-    /// Whether a log with these reigns, which goes past this entry, certainly does not hold it.
+    /// Whether a log with these term nonces, which goes past this entry, certainly does not hold it.
     pub(crate) fn exclude(&self, entry: Position, nonce: u64) -> bool {
         let is_out_of_order = |(first, _): &(Position, u64)| {
             (first.term <= entry.term) != (first.index <= entry.index)
@@ -87,7 +87,7 @@ impl Reigns {
             || (nonce != 0 && reaches_back && self.nonce(entry.term) != nonce)
     }
 
-    /// Puts a snapshot's reigns in place of those up to its position.
+    /// Puts a snapshot's term nonces in place of those up to its position.
     pub(crate) fn rebase(&mut self, snapshot: Self, position: Position) {
         let later = std::mem::replace(self, snapshot).0.into_iter();
         for (first, nonce) in later.filter(|(first, _)| first.index > position.index) {
@@ -96,9 +96,9 @@ impl Reigns {
     }
 }
 
-impl From<&Reigns> for proto::Reigns {
-    fn from(reigns: &Reigns) -> Self {
-        let marks = reigns.0.iter();
+impl From<&TermNonces> for proto::TermNonces {
+    fn from(term_nonces: &TermNonces) -> Self {
+        let marks = term_nonces.0.iter();
         Self {
             firsts: marks
                 .map(|(first, nonce)| proto::Mark::new(*first, *nonce))
@@ -107,9 +107,9 @@ impl From<&Reigns> for proto::Reigns {
     }
 }
 
-impl From<proto::Reigns> for Reigns {
-    fn from(reigns: proto::Reigns) -> Self {
-        let marks = reigns.firsts.into_iter();
+impl From<proto::TermNonces> for TermNonces {
+    fn from(term_nonces: proto::TermNonces) -> Self {
+        let marks = term_nonces.firsts.into_iter();
         Self(marks.map(|mark| (mark.position(), mark.nonce)).collect())
     }
 }
@@ -120,16 +120,16 @@ mod tests {
 
     #[test]
     fn term_starts_include_leaders_of_format_1() {
-        let mut reigns = Reigns::default();
+        let mut term_nonces = TermNonces::default();
         let entries = [(1, 0), (2, 7), (2, 0), (4, 0), (4, 0), (5, 9)];
         for (index, (term, nonce)) in (1..).zip(entries) {
             let (index, term) = (LogIndex(index), Term(term));
-            reigns.note_next(Position { term, index }, nonce);
+            term_nonces.note_next(Position { term, index }, nonce);
         }
-        let starts = reigns
+        let starts = term_nonces
             .term_starts()
             .map(|first| (first.term.0, first.index.0));
         assert!(starts.eq([(2, 2), (4, 4), (5, 6)]));
-        assert!(!reigns.has_rival(Term(4), 3));
+        assert!(!term_nonces.has_rival(Term(4), 3));
     }
 }
