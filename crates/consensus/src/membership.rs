@@ -137,7 +137,7 @@ impl Membership {
     }
 
     /// Each member once, by its id.
-    pub fn roster(&self) -> BTreeMap<NodeId, &Member> {
+    pub fn by_member(&self) -> BTreeMap<NodeId, &Member> {
         self.members.values().map(|seat| (seat.id, seat)).collect()
     }
 
@@ -178,7 +178,7 @@ impl Membership {
                 if self.has_member(id) {
                     return Err(Refusal::IdExists);
                 }
-                if self.roster().len() >= MAX_MEMBERS {
+                if self.by_member().len() >= MAX_MEMBERS {
                     return Err(Refusal::TooManyMembers);
                 }
                 // Its id holds the place of the incarnation that its first start will draw.
@@ -193,7 +193,7 @@ impl Membership {
                 // As in etcd, a voter is not added if it would be needed before it has started,
                 // except the second, which cannot start sooner.
                 let entitled = next
-                    .roster()
+                    .by_member()
                     .values()
                     .filter(|seat| seat.is_entitled())
                     .count();

@@ -39,7 +39,7 @@ impl Message {
             Body::Raft(raft) if raft.kind == Kind::Append as i32 => Lane::Bulk,
             // A commit that overtook its entry would be ignored.
             Body::Commit(_) | Body::Forward(_) | Body::Feed(_) => Lane::Bulk,
-            Body::Roster(_) | Body::LogPiece(_) => Lane::Bulk,
+            Body::Topology(_) | Body::LogPiece(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }

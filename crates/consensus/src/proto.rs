@@ -209,9 +209,9 @@ pub enum Body {
     Echo(Probe),
     /// On their way to the leader.
     #[prost(message, tag = "15")]
-    Listings(Roster),
+    Listings(Topology),
     #[prost(message, tag = "16")]
-    Roster(Roster),
+    Topology(Topology),
     /// The leader lacks batches that this check named.
     #[prost(message, tag = "17")]
     Missing(Check),
@@ -229,7 +229,7 @@ pub enum Body {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct Roster {
+pub struct Topology {
     #[prost(message, repeated, tag = "1")]
     pub listings: Vec<crate::Listing>,
     /// Of the leader that made it, and by its clock.

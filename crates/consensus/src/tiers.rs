@@ -28,10 +28,10 @@ pub const MAX_TIERS: usize = 8;
 
 /// Sets the `place` of each replica that wants one, starting from the places that they have. Those
 /// that are left over when no fit node has room get none, and stay with the source that they have.
-pub fn arrange(roster: &mut [Listing], leader: NodeId) {
-    let mut tree = Tree::new(roster);
+pub fn arrange(topology: &mut [Listing], leader: NodeId) {
+    let mut tree = Tree::new(topology);
     let fit = |listing: &&Listing| listing.is_fit();
-    let members = roster.iter().filter(|listing| !listing.is_replica);
+    let members = topology.iter().filter(|listing| !listing.is_replica);
     let mut tier: Vec<u64> = members.filter(fit).map(|member| member.id).collect();
     if tier.len() > 1 {
         tier.retain(|&id| id != leader.0);
@@ -40,9 +40,9 @@ pub fn arrange(roster: &mut [Listing], leader: NodeId) {
     for _ in 0..MAX_TIERS {
         tier = tree.fill_below(&tier, fan_out);
         fan_out = REPLICA_FAN_OUT;
-        tier.retain(|&id| Listing::find(roster, NodeId(id)).is_some_and(Listing::is_fit));
+        tier.retain(|&id| Listing::find(topology, NodeId(id)).is_some_and(Listing::is_fit));
     }
-    for listing in roster {
+    for listing in topology {
         listing.assigned_source = tree.places.get(&listing.id).copied();
     }
 }
@@ -66,7 +66,7 @@ struct Tree {
 }
 
 impl Tree {
-    fn new(roster: &[Listing]) -> Self {
+    fn new(topology: &[Listing]) -> Self {
         let mut tree = Self::default();
         let source_of = |replica: &Listing| {
             replica
@@ -76,7 +76,7 @@ impl Tree {
         };
         let mut fed = BTreeMap::<u64, usize>::new();
         let mut free = Vec::new();
-        for replica in roster.iter().filter(|listing| listing.is_replica) {
+        for replica in topology.iter().filter(|listing| listing.is_replica) {
             *fed.entry(source_of(replica)).or_default() += 1;
             match replica.wants_assignment {
                 true => free.push(replica),
@@ -91,7 +91,7 @@ impl Tree {
             let siblings = tree.former.entry(source).or_default();
             let seat = siblings.len() + tree.pinned.get(&source).unwrap_or(&0);
             siblings.push_back(replica.id);
-            let is_settled = Listing::find(roster, NodeId(source))
+            let is_settled = Listing::find(topology, NodeId(source))
                 .is_some_and(|source| source.is_fit() && seat < fan_out_of(source));
             let order = (!replica.is_fit(), is_settled, feeds(replica), Reverse(seat));
             movers.push((order, replica.id));
@@ -159,30 +159,33 @@ mod tests {
             is_serving: true,
             ..Listing::default()
         };
-        let mut roster: Vec<_> = (1..=5 + replicas).map(listing).collect();
-        arrange(&mut roster, LEADER);
-        roster
+        let mut topology: Vec<_> = (1..=5 + replicas).map(listing).collect();
+        arrange(&mut topology, LEADER);
+        topology
     }
 
     /// How many replicas get another place.
-    fn rearrange(roster: &mut [Listing]) -> usize {
-        let before = roster.to_vec();
-        arrange(roster, LEADER);
-        let pairs = before.iter().zip(roster);
+    fn rearrange(topology: &mut [Listing]) -> usize {
+        let before = topology.to_vec();
+        arrange(topology, LEADER);
+        let pairs = before.iter().zip(topology);
         pairs
             .filter(|(old, new)| old.assigned_source != new.assigned_source)
             .count()
     }
 
     /// The size of each tier. Checks that its sources share it evenly, and that the leader has none.
-    fn tiers(roster: &[Listing]) -> Vec<usize> {
+    fn tiers(topology: &[Listing]) -> Vec<usize> {
         let below = |source: u64| {
-            roster
+            topology
                 .iter()
                 .filter(move |node| node.assigned_source == Some(source))
         };
         assert_eq!(below(LEADER.0).count(), 0);
-        let mut tier: Vec<_> = roster[1..].iter().filter(|node| !node.is_replica).collect();
+        let mut tier: Vec<_> = topology[1..]
+            .iter()
+            .filter(|node| !node.is_replica)
+            .collect();
         let mut sizes = Vec::new();
         loop {
             tier.retain(|node| node.is_fit());
@@ -208,52 +211,52 @@ mod tests {
     fn losses_move_few_and_then_nothing_moves() {
         for seed in 0..300 {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-            let mut roster = arranged(rng.random_range(1..150));
-            let before = roster.len();
-            roster.retain(|node| node.id <= 2 || !rng.random_ratio(1, 5));
-            let (lost, moved) = (before - roster.len(), rearrange(&mut roster));
+            let mut topology = arranged(rng.random_range(1..150));
+            let before = topology.len();
+            topology.retain(|node| node.id <= 2 || !rng.random_ratio(1, 5));
+            let (lost, moved) = (before - topology.len(), rearrange(&mut topology));
             assert!(
                 moved <= lost * 2 * MEMBER_FAN_OUT,
                 "{seed}: {moved} for {lost}"
             );
-            let replicas = roster.iter().filter(|node| node.is_replica).count();
-            assert_eq!(tiers(&roster).iter().sum::<usize>(), replicas);
-            assert_eq!(rearrange(&mut roster), 0, "{seed}");
+            let replicas = topology.iter().filter(|node| node.is_replica).count();
+            assert_eq!(tiers(&topology).iter().sum::<usize>(), replicas);
+            assert_eq!(rearrange(&mut topology), 0, "{seed}");
         }
     }
 
     #[test]
     fn a_slow_replica_stays_and_loses_those_that_it_fed() {
-        let mut roster = arranged(100);
-        let slow = roster
+        let mut topology = arranged(100);
+        let slow = topology
             .iter()
             .position(|node| node.assigned_source == Some(3))
             .unwrap();
-        roster[slow].is_slow = true;
-        rearrange(&mut roster);
-        assert_eq!(roster[slow].assigned_source, Some(3));
+        topology[slow].is_slow = true;
+        rearrange(&mut topology);
+        assert_eq!(topology[slow].assigned_source, Some(3));
         assert!(
-            roster
+            topology
                 .iter()
-                .all(|node| node.assigned_source != Some(roster[slow].id))
+                .all(|node| node.assigned_source != Some(topology[slow].id))
         );
-        assert_eq!(tiers(&roster), [16, 30, 54]);
+        assert_eq!(tiers(&topology), [16, 30, 54]);
     }
 
     #[test]
     fn replicas_that_name_their_source_use_up_its_room() {
-        let mut roster = arranged(16);
-        for replica in &mut roster[5..9] {
+        let mut topology = arranged(16);
+        for replica in &mut topology[5..9] {
             (replica.wants_assignment, replica.assigned_source) = (false, None);
         }
-        rearrange(&mut roster);
+        rearrange(&mut topology);
         assert!(
-            roster[..9]
+            topology[..9]
                 .iter()
                 .all(|node| node.assigned_source.is_none())
         );
         assert!(
-            roster[9..]
+            topology[9..]
                 .iter()
                 .all(|node| matches!(node.assigned_source, Some(3..=5)))
         );
@@ -261,10 +264,10 @@ mod tests {
 
     #[test]
     fn a_lone_voter_feeds_the_first_tier() {
-        let mut roster = arranged(6);
-        roster.drain(1..5);
-        rearrange(&mut roster);
-        let first = roster
+        let mut topology = arranged(6);
+        topology.drain(1..5);
+        rearrange(&mut topology);
+        let first = topology
             .iter()
             .filter(|node| node.assigned_source == Some(LEADER.0));
         assert_eq!(first.count(), MEMBER_FAN_OUT);

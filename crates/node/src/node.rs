@@ -325,7 +325,7 @@ impl Node {
 
     fn members_named_in(&self, state: &State) -> Vec<pb::Member> {
         let membership = self.shared.store.membership();
-        let members = membership.roster().into_iter();
+        let members = membership.by_member().into_iter();
         members
             .map(|(id, member)| pb::Member {
                 id: id.0,
@@ -337,11 +337,11 @@ impl Node {
     }
 
     /// Every member and replica that is up, as of the last second or two that had a leader.
-    pub fn roster(&self) -> crate::Roster {
-        self.shared.consensus.roster.lock().clone()
+    pub fn topology(&self) -> crate::Topology {
+        self.shared.consensus.topology.lock().clone()
     }
 
-    /// Says how many streams of renewals the front end serves, for the roster.
+    /// Says how many streams of renewals the front end serves, for the topology.
     pub fn report_sessions(&self, sessions: u32) {
         self.shared.front_end.sessions.store(sessions, Relaxed);
     }

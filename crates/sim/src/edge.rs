@@ -43,7 +43,7 @@ impl World {
         }
     }
 
-    /// If every replica is in every node's roster, and copies from the place that it has there.
+    /// If every replica is in every node's topology, and copies from the place that it has there.
     fn settled_places(&self) -> Option<BTreeMap<NodeId, NodeId>> {
         let machines = || self.machines.iter().filter(|machine| !machine.retired);
         let mut places = BTreeMap::new();
@@ -51,7 +51,7 @@ impl World {
             let replica = replica.process.as_ref()?;
             let (id, source) = (replica.store.id, replica.driver.core.source()?);
             for machine in machines() {
-                let listing = Listing::find(machine.process.as_ref()?.driver.core.roster(), id)?;
+                let listing = Listing::find(machine.process.as_ref()?.driver.core.topology(), id)?;
                 match listing.assigned_source {
                     Some(place) if place != source.0 => return None,
                     Some(_) => places.insert(id, source),

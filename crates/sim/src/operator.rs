@@ -160,7 +160,7 @@ impl World {
         self.operator.version = membership.version;
         self.operator.accepted = self.oracle.changes_accepted;
         let urls: Vec<_> = membership
-            .roster()
+            .by_member()
             .values()
             .map(|member| member.peer_urls.clone())
             .collect();

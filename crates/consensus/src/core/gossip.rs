@@ -1,12 +1,12 @@
-//! How every node comes to hold the same [`Roster`].
+//! How every node comes to hold the same [`Topology`].
 //!
 //! ```text
 //!   leader ── follower ── replica ── replica      listings flow left, merged on the way;
-//!                                                 the roster flows right, twice a second
+//!                                                 the topology flows right, twice a second
 //! ```
 //!
 //! The leader drops the nodes that have fallen silent, and gives the replicas their places in the
-//! [tiers](crate::tiers). Nothing is logged. A new leader starts from the last roster that it was
+//! [tiers](crate::tiers). Nothing is logged. A new leader starts from the last topology that it was
 //! sent, so an election moves only the replicas that it must.
 
 use std::collections::BTreeMap;
@@ -16,10 +16,10 @@ use tidewater_wire::NodeId;
 
 use super::Core;
 use crate::proto::{self, Body};
-use crate::roster::MAX_LISTINGS;
-use crate::{Bounds, Listing, Profile, Roster, tiers};
+use crate::topology::MAX_LISTINGS;
+use crate::{Bounds, Listing, Profile, Topology, tiers};
 
-/// The gap between a node's listings, and between rosters.
+/// The gap between a node's listings, and between topologies.
 const PERIOD_HEARTBEATS: u32 = 5;
 /// The leader drops a node that it has not heard of for this many periods.
 const LAPSE_PERIODS: u32 = 3;
@@ -38,15 +38,15 @@ pub struct TopologyGossip {
     heard: BTreeMap<u64, (Listing, Duration)>,
     next_relay: Duration,
     /// `None` unless this node leads.
-    next_roster: Option<Duration>,
-    roster: Roster,
-    /// The roster's term and its time on that leader's clock, and when it came.
+    next_topology: Option<Duration>,
+    topology: Topology,
+    /// The topology's term and its time on that leader's clock, and when it came.
     edition: (u64, u64),
     came_at: Duration,
 }
 
 impl Core {
-    /// Has this node listed in the roster.
+    /// Has this node listed in the topology.
     pub fn set_profile(&mut self, profile: Profile) {
         self.gossip.profile = Some(profile);
     }
@@ -60,8 +60,8 @@ impl Core {
     }
 
     /// Each new edition is a new allocation.
-    pub fn roster(&self) -> &Roster {
-        &self.gossip.roster
+    pub fn topology(&self) -> &Topology {
+        &self.gossip.topology
     }
 
     pub(super) fn handle_listings(&mut self, listings: Vec<Listing>) {
@@ -73,12 +73,12 @@ impl Core {
         }
     }
 
-    pub(super) fn handle_roster(&mut self, from: NodeId, roster: proto::Roster) {
+    pub(super) fn handle_topology(&mut self, from: NodeId, topology: proto::Topology) {
         // A term that elected nobody may be used again, so an old edition does not bar others for ever.
-        let is_news = (roster.term, roster.made_ms) > self.gossip.edition
+        let is_news = (topology.term, topology.made_ms) > self.gossip.edition
             || self.now >= self.gossip.came_at + self.gossip_period() * LAPSE_PERIODS;
         if is_news && self.upstream_peer() == Some(from) {
-            self.adopt_roster(roster, Vec::new());
+            self.adopt_topology(topology, Vec::new());
         }
     }
 
@@ -90,11 +90,11 @@ impl Core {
         }
         if self.role.is_leader() {
             // By then everyone has had time to find the new leader.
-            if now >= *self.gossip.next_roster.get_or_insert(now + period * 2) {
-                self.gossip.next_roster = Some(now + period);
-                self.make_roster();
+            if now >= *self.gossip.next_topology.get_or_insert(now + period * 2) {
+                self.gossip.next_topology = Some(now + period);
+                self.make_topology();
             }
-        } else if self.gossip.next_roster.take().is_some() {
+        } else if self.gossip.next_topology.take().is_some() {
             self.gossip.heard.clear();
         } else if let Some(upstream) = upstream
             && !self.gossip.heard.is_empty()
@@ -102,9 +102,9 @@ impl Core {
         {
             self.gossip.next_relay = now + self.config.heartbeat;
             let heard = std::mem::take(&mut self.gossip.heard).into_values();
-            let listings = proto::Roster {
+            let listings = proto::Topology {
                 listings: heard.map(|(listing, _)| listing).collect(),
-                ..proto::Roster::default()
+                ..proto::Topology::default()
             };
             self.send(upstream, Body::Listings(listings));
         }
@@ -135,9 +135,11 @@ impl Core {
         })
     }
 
-    fn make_roster(&mut self) {
+    fn make_topology(&mut self) {
         let (now, lapse) = (self.now, self.gossip_period() * LAPSE_PERIODS);
-        let TopologyGossip { heard, roster, .. } = &mut self.gossip;
+        let TopologyGossip {
+            heard, topology, ..
+        } = &mut self.gossip;
         heard.retain(|_, (_, at)| now < *at + lapse);
         let slow = heard
             .values()
@@ -146,7 +148,7 @@ impl Core {
         let few_are_slow = slow.count() * FEW <= replicas.count();
         let mut listings: Vec<_> = (heard.values())
             .map(|(listing, _)| Listing {
-                assigned_source: Listing::find(roster, NodeId(listing.id))
+                assigned_source: Listing::find(topology, NodeId(listing.id))
                     .and_then(|former| former.assigned_source.filter(|_| listing.wants_assignment)),
                 is_slow: listing.is_slow && few_are_slow,
                 ..listing.clone()
@@ -156,28 +158,28 @@ impl Core {
             return;
         }
         tiers::arrange(&mut listings, self.config.id);
-        let roster = proto::Roster {
+        let topology = proto::Topology {
             listings,
             term: self.term().0,
             made_ms: now.as_millis() as u64,
             is_crowded: !few_are_slow,
         };
-        self.adopt_roster(roster, self.other_members());
+        self.adopt_topology(topology, self.other_members());
     }
 
-    fn adopt_roster(&mut self, roster: proto::Roster, mut pass_to: Vec<NodeId>) {
+    fn adopt_topology(&mut self, topology: proto::Topology, mut pass_to: Vec<NodeId>) {
         pass_to.extend(self.feeds.keys());
         for peer in pass_to {
-            self.send(peer, Body::Roster(roster.clone()));
+            self.send(peer, Body::Topology(topology.clone()));
         }
-        if roster.is_crowded {
+        if topology.is_crowded {
             self.monitors.lag.forgive(self.now);
         }
         let roll = &mut self.gossip;
-        (roll.edition, roll.came_at) = ((roster.term, roster.made_ms), self.now);
-        roll.roster = roster.listings.into();
+        (roll.edition, roll.came_at) = ((topology.term, topology.made_ms), self.now);
+        roll.topology = topology.listings.into();
         if let Some(source) = self.role.source_mut() {
-            let own = Listing::find(&roll.roster, self.config.id);
+            let own = Listing::find(&roll.topology, self.config.id);
             source.assigned_source = own.and_then(|own| own.assigned_source).map(NodeId);
             self.monitors.lag.is_slow_replica = own.is_some_and(|own| own.is_slow);
         }

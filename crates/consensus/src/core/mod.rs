@@ -263,7 +263,7 @@ impl Core {
             Body::Probe(probe) => self.handle_probe(from, probe),
             Body::Echo(echo) => self.monitors.links.note_echo(from, echo.number),
             Body::Listings(passed) => self.handle_listings(passed.listings),
-            Body::Roster(roster) => self.handle_roster(from, roster),
+            Body::Topology(topology) => self.handle_topology(from, topology),
             Body::Load(load) => {
                 let format = load.format.try_into().unwrap_or(u8::MAX).max(1);
                 if format < FORMAT {

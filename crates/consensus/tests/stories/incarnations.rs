@@ -31,7 +31,7 @@ fn a_wiped_member_is_admitted_then_its_predecessor_retired_and_only_then_promote
     cluster.run(MS);
     cluster.within(2 * SECOND, Cluster::is_whole);
     assert_eq!(sizes(&cluster), [(3, 1), (2, 1), (3, 0)]);
-    assert_eq!(cluster.membership.roster().len(), 3);
+    assert_eq!(cluster.membership.by_member().len(), 3);
     cluster.stop(1);
     cluster.write(3, "b");
     assert_eq!(cluster.payloads(3), ["a", "b"]);

@@ -126,8 +126,8 @@ fn a_badly_linked_voter_is_listed_as_such() {
     let (mut cluster, mut network) = (Cluster::with_edge(0), Network::new(FAULTS[0], 0));
     cluster.run(4 * SECOND);
     network.run(&mut cluster, 6 * SECOND, |_, from| from == 4);
-    let roster = cluster.core(2).roster();
-    let bad = roster.iter().filter(|listing| listing.is_badly_linked);
+    let topology = cluster.core(2).topology();
+    let bad = topology.iter().filter(|listing| listing.is_badly_linked);
     assert_eq!(Vec::from_iter(bad.map(|listing| listing.id)), [4]);
 }
 

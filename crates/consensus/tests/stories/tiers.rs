@@ -63,7 +63,7 @@ fn a_hundred_replicas_form_tiers_and_mend_them_when_the_leader_and_a_fifth_die()
     let moves = cluster.moves();
     cluster.run(2 * SECOND);
     assert_eq!(cluster.moves(), moves);
-    let has_all = |node: &Node| node.core.roster().len() == 105;
+    let has_all = |node: &Node| node.core.topology().len() == 105;
     assert!(cluster.nodes.values().all(has_all));
 
     let dead: Vec<_> = cluster.replicas().step_by(5).chain([1]).collect();
@@ -78,7 +78,7 @@ fn a_hundred_replicas_form_tiers_and_mend_them_when_the_leader_and_a_fifth_die()
     cluster.run(3 * SECOND);
     assert_eq!(cluster.tiers(), [12, 24, 44]);
     assert!((cluster.replicas()).all(|id| !cluster.saw(id, Event::SnapshotInstalled)));
-    assert_eq!(cluster.core(REPLICA + 1).roster().len(), 84);
+    assert_eq!(cluster.core(REPLICA + 1).topology().len(), 84);
 }
 
 #[test]
@@ -102,7 +102,7 @@ fn a_replica_that_names_another_stays_with_it_and_is_listed() {
     cluster.separate(&[pinned], &[1, 2, 3, 4, 5]);
     cluster.run(3 * SECOND);
     assert_eq!(cluster.source(pinned), Some(REPLICA));
-    assert_eq!(cluster.core(REPLICA + 1).roster().len(), 8);
+    assert_eq!(cluster.core(REPLICA + 1).topology().len(), 8);
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub struct ConsensusThread {
     effects: Vec<Effect>,
     status: consensus::Status,
     survey_wait: Option<consensus::SurveyWait>,
-    roster: consensus::Roster,
+    topology: consensus::Topology,
 }
 
 impl ConsensusThread {
@@ -66,7 +66,7 @@ impl ConsensusThread {
             suspends: Suspends::default(),
             effects: Vec::new(),
             status: consensus::Status::default(),
-            roster: consensus::Roster::default(),
+            topology: consensus::Topology::default(),
         }
     }
 
@@ -188,9 +188,9 @@ impl ConsensusThread {
 
         let (core, shared) = (&self.driver.core, &self.shared);
         shared.consensus.publish(core);
-        if !Arc::ptr_eq(&self.roster, core.roster()) {
-            self.roster = core.roster().clone();
-            *shared.consensus.roster.lock() = self.roster.clone();
+        if !Arc::ptr_eq(&self.topology, core.topology()) {
+            self.topology = core.topology().clone();
+            *shared.consensus.topology.lock() = self.topology.clone();
             self.mesh.set_relays(core.relays());
         }
         standing

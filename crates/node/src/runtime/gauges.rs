@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_consensus::{Core, Roster, SurveyWait};
+use tidewater_consensus::{Core, SurveyWait, Topology};
 use tidewater_flow::credit::Grant;
 
 /// Written by the consensus thread, as of its last round.
@@ -19,7 +19,7 @@ pub struct ConsensusGauges {
     /// Everything that was committed before this [uptime](tidewater_host::uptime) has been applied.
     pub complete_at_millis: AtomicU64,
     pub grant: Mutex<Grant>,
-    pub roster: Mutex<Roster>,
+    pub topology: Mutex<Topology>,
     /// Set while too few voters have answered for this node to take part.
     pub survey_wait: Mutex<Option<SurveyWait>>,
 }

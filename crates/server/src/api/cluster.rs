@@ -15,20 +15,20 @@ pub(super) async fn list(call: &Call, request: pb::NodeListRequest) -> Result<An
     })
     .await?;
     let (header, mut members) = current(call);
-    let roster = call.node().roster();
+    let topology = call.node().topology();
     if request.replicas {
-        members.extend(replicas(&roster, request.most_replicas));
+        members.extend(replicas(&topology, request.most_replicas));
     }
     if request.vanished {
-        let vanished = call.server().seen_replicas.missing_from(&roster);
+        let vanished = call.server().seen_replicas.missing_from(&topology);
         members.extend(replicas(&vanished, 0));
     }
     Ok(pb::MemberListResponse { header, members }.into())
 }
 
-fn replicas(roster: &[Listing], most: u32) -> impl Iterator<Item = pb::Member> {
-    let all = roster.iter().filter(|listing| listing.is_replica);
-    let chosen = match (most as usize).min(roster.len()) {
+fn replicas(topology: &[Listing], most: u32) -> impl Iterator<Item = pb::Member> {
+    let all = topology.iter().filter(|listing| listing.is_replica);
+    let chosen = match (most as usize).min(topology.len()) {
         0 => all.collect(),
         most => (all.filter(|replica| replica.is_fit())).sample(&mut rand::rng(), most),
     };

@@ -124,9 +124,9 @@ fn problems(status: &NodeStatus, staleness: Option<Duration>) -> impl Iterator<I
 
 /// The name of the node that a replica copies from.
 fn source_of(node: &Node) -> Option<String> {
-    let roster = node.roster();
-    let own = (roster.iter()).find(|listing| listing.profile.member == node.id().0)?;
-    let source = roster
+    let topology = node.topology();
+    let own = (topology.iter()).find(|listing| listing.profile.member == node.id().0)?;
+    let source = topology
         .iter()
         .find(|listing| Some(listing.id) == own.source)?;
     Some(source.profile.name.clone())

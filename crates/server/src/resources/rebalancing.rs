@@ -50,7 +50,7 @@ impl Sessions {
             node.report_sessions(self.streams.load(Relaxed));
             // A move would wait in line behind a fleet that is starting, or for an election.
             let is_calm = !load.is_crowded() && node.health().borrow().leader.is_some();
-            allowed = match standing(&node.roster(), node.id()).filter(|_| is_calm) {
+            allowed = match standing(&node.topology(), node.id()).filter(|_| is_calm) {
                 Some(standing) => rebalancer.step(Instant::now(), standing, moved),
                 None => 0,
             };
@@ -74,9 +74,9 @@ impl Drop for Seat<'_> {
 }
 
 /// Replicas are compared with replicas and members with members, since a fleet is given one or the other.
-/// This node's count is taken from the roster too, or it would be newer than the rest.
-fn standing(roster: &[Listing], member: NodeId) -> Option<Standing> {
-    let fit = || (roster.iter()).filter(|listing| listing.is_fit() && !listing.is_badly_linked);
+/// This node's count is taken from the topology too, or it would be newer than the rest.
+fn standing(topology: &[Listing], member: NodeId) -> Option<Standing> {
+    let fit = || (topology.iter()).filter(|listing| listing.is_fit() && !listing.is_badly_linked);
     let own = fit().find(|listing| listing.profile.member == member.0)?;
     let alike = || fit().filter(|other| other.is_replica == own.is_replica);
     Some(Standing {
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn a_voter_that_sends_its_sessions_away_has_no_share_to_be_sent_back() {
-        let roster = [(1, 1000), (2, 1000), (3, 0)].map(|(member, sessions)| {
+        let topology = [(1, 1000), (2, 1000), (3, 0)].map(|(member, sessions)| {
             let mut listing = Listing {
                 is_serving: true,
                 is_badly_linked: sessions == 0,
@@ -102,7 +102,7 @@ mod tests {
             listing.profile.member = member;
             listing
         });
-        let own = standing(&roster, NodeId(1)).unwrap();
+        let own = standing(&topology, NodeId(1)).unwrap();
         assert_eq!((own.all_sessions, own.nodes), (2000, 2));
     }
 }

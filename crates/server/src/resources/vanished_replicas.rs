@@ -1,6 +1,6 @@
-//! The replicas that have lately left the roster.
+//! The replicas that have lately left the topology.
 //!
-//! The roster drops a replica within seconds of its falling silent. One that is only paused or cut
+//! The topology drops a replica within seconds of its falling silent. One that is only paused or cut
 //! off still has its clients, and an operator who looks for those must be told of it. The list is kept
 //! in the data folder too, or a restart would forget those that were silent at the time.
 
@@ -56,7 +56,7 @@ fn keep_saved(folder: &Path, mut saved: Saved, lists: &mpsc::Receiver<Saved>) {
 }
 
 impl SeenReplicas {
-    /// Follows the roster, and keeps the list saved in `folder`. Never returns.
+    /// Follows the topology, and keeps the list saved in `folder`. Never returns.
     pub async fn keep_looking(&self, node: &Node, folder: PathBuf) {
         let saved = load(&folder).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read which replicas were known");
@@ -67,16 +67,16 @@ impl SeenReplicas {
         let (lists, to_save) = mpsc::sync_channel(1);
         std::thread::spawn(move || keep_saved(&folder, saved, &to_save));
         loop {
-            self.note(&node.roster(), Instant::now());
+            self.note(&node.topology(), Instant::now());
             let _ = lists.try_send(self.to_save());
             sleep(LOOK_EVERY).await;
         }
     }
 
-    fn note(&self, roster: &[Listing], now: Instant) {
+    fn note(&self, topology: &[Listing], now: Instant) {
         let mut seen = self.0.lock();
         seen.retain(|_, (_, at)| now - *at < REMEMBERED_FOR);
-        for replica in roster.iter().filter(|listing| listing.is_replica) {
+        for replica in topology.iter().filter(|listing| listing.is_replica) {
             seen.insert(replica.profile.member, (replica.clone(), now));
         }
     }
@@ -92,8 +92,8 @@ impl SeenReplicas {
         }
     }
 
-    pub fn missing_from(&self, roster: &[Listing]) -> Vec<Listing> {
-        let is_listed = |id: u64| roster.iter().any(|listing| listing.profile.member == id);
+    pub fn missing_from(&self, topology: &[Listing]) -> Vec<Listing> {
+        let is_listed = |id: u64| topology.iter().any(|listing| listing.profile.member == id);
         let seen = self.0.lock();
         let missing = seen.iter().filter(|(id, _)| !is_listed(**id));
         missing.map(|(_, (replica, _))| replica.clone()).collect()
@@ -107,14 +107,14 @@ mod tests {
     #[test]
     fn a_replica_is_missed_for_a_while() {
         let (seen, began) = (SeenReplicas::default(), Instant::now());
-        let roster = [Listing {
+        let topology = [Listing {
             is_replica: true,
             ..Listing::default()
         }];
-        seen.note(&roster, began);
-        assert!(seen.missing_from(&roster).is_empty());
+        seen.note(&topology, began);
+        assert!(seen.missing_from(&topology).is_empty());
         seen.note(&[], began + REMEMBERED_FOR / 2);
-        assert_eq!(seen.missing_from(&[]), roster);
+        assert_eq!(seen.missing_from(&[]), topology);
         seen.note(&[], began + REMEMBERED_FOR);
         assert!(seen.missing_from(&[]).is_empty());
     }

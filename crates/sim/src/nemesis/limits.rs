@@ -14,8 +14,8 @@ use crate::world::World;
 impl World {
     /// How many members may be lost, whichever way a change of membership goes.
     fn tolerance(&self) -> usize {
-        let roster = self.oracle.membership.roster().into_values();
-        let entitled = roster.filter(|member| member.is_entitled()).count();
+        let members = self.oracle.membership.by_member().into_values();
+        let entitled = members.filter(|member| member.is_entitled()).count();
         entitled.saturating_sub(1 + usize::from(self.operator.is_changing())) / 2
     }
 

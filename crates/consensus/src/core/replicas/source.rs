@@ -136,12 +136,12 @@ impl Core {
         source.preferred = sources;
     }
 
-    /// The replicas to keep links to, beside those in the flags. Ask again with each new roster.
+    /// The replicas to keep links to, beside those in the flags. Ask again with each new topology.
     pub fn relays(&self) -> impl Iterator<Item = &Listing> {
         let source = self.role.source().filter(|source| source.wants_assignment);
         let wanted =
             (source.into_iter()).flat_map(|source| [source.peer(), source.assigned_source]);
-        let listed = wanted.filter_map(|id| Listing::find(self.roster(), id?));
+        let listed = wanted.filter_map(|id| Listing::find(self.topology(), id?));
         listed.filter(|listing| listing.is_replica)
     }
 

@@ -1,10 +1,10 @@
 //! Tells the peers of this node's quota and full disk, and passes theirs to [`WriteAdmission`].
 //!
-//! Quotas travel in the roster. A full disk cannot wait for that, and has a message of its own.
+//! Quotas travel in the topology. A full disk cannot wait for that, and has a message of its own.
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_consensus::{Bounds, Core, Membership, Roster};
+use tidewater_consensus::{Bounds, Core, Membership, Topology};
 use tidewater_wire::NodeId;
 
 use super::admission::WriteAdmission;
@@ -21,8 +21,8 @@ pub(super) struct LimitExchange {
     pub full_disks: FullDisks,
     voters: Vec<NodeId>,
     bounds: VoterBounds,
-    /// The edition of the roster that `bounds` has learnt from.
-    roster: Roster,
+    /// The edition of the topology that `bounds` has learnt from.
+    topology: Topology,
 }
 
 impl LimitExchange {
@@ -32,7 +32,7 @@ impl LimitExchange {
             full_disks: FullDisks::default(),
             voters: membership.voters().collect(),
             bounds: VoterBounds::default(),
-            roster: Roster::default(),
+            topology: Topology::default(),
         }
     }
 
@@ -60,13 +60,13 @@ impl LimitExchange {
         core.report_bounds(self.admission.own_bounds());
     }
 
-    /// Call after each poll of the core, which may have brought a new roster.
+    /// Call after each poll of the core, which may have brought a new topology.
     pub fn after_poll(&mut self, store: &Store, core: &Core, now: Duration) {
-        if !Arc::ptr_eq(&self.roster, core.roster()) {
-            self.roster = core.roster().clone();
+        if !Arc::ptr_eq(&self.topology, core.topology()) {
+            self.topology = core.topology().clone();
             let lapse = now + self.admission.config.election_timeout * REMEMBERED_TIMEOUTS;
             let leader = store.view.status().and_then(|status| status.leader);
-            (self.bounds).learn(&self.roster, &store.membership(), leader, lapse);
+            (self.bounds).learn(&self.topology, &store.membership(), leader, lapse);
         }
         self.admission.set_voters_bounds(Bounds {
             quota_bytes: self.bounds.quota_bytes(store.member, now),

@@ -251,7 +251,7 @@ impl Identity {
     }
 
     pub(crate) fn urls_of_others(&self) -> Vec<String> {
-        let members = self.membership.roster().into_values();
+        let members = self.membership.by_member().into_values();
         let others = members.filter(|member| member.id != self.id);
         others.flat_map(|member| member.peer_urls.clone()).collect()
     }

@@ -23,7 +23,7 @@ const MIN_BUDGET_BYTES: u64 = 256 << 20;
 /// But on a small disk, history can insist on only this part of it.
 const MIN_BUDGET_DIVISOR: u64 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The longest that it takes to tell every quiet watch of a revision, by way of the roster.
+/// The longest that it takes to tell every quiet watch of a revision, by way of the topology.
 const NOTICE_TIME: Duration = Duration::from_secs(5);
 const STATE_PATIENCE: Duration = Duration::from_millis(5);
 const DATES_FILE: &str = "dates";

@@ -1,4 +1,4 @@
-//! What the voters' flags, memory and disks allow, as the roster tells it.
+//! What the voters' flags, memory and disks allow, as the topology tells it.
 //!
 //! Every voter holds every write, so each node judges writes by the least of their quotas. And the
 //! voters decide on compaction, so each node warns quiet watches by their retention.
@@ -25,14 +25,14 @@ impl VoterBounds {
     /// The quota of a voter that is newly missed holds until `lapse`.
     pub fn learn(
         &mut self,
-        roster: &[Listing],
+        topology: &[Listing],
         membership: &Membership,
         leader: Option<NodeId>,
         lapse: Duration,
     ) {
         let is_voter = |member: NodeId| membership.voter_of(member).is_some();
         let (mut halves, mut leaders) = (Vec::new(), 0);
-        for listing in roster {
+        for listing in topology {
             let member = NodeId(listing.profile.member);
             match listing.bounds.filter(|_| is_voter(member)) {
                 None => _ = self.quotas.remove(&member),
@@ -47,7 +47,7 @@ impl VoterBounds {
                 }
             }
         }
-        let is_listed = |member: NodeId| roster.iter().any(|it| it.profile.member == member.0);
+        let is_listed = |member: NodeId| topology.iter().any(|it| it.profile.member == member.0);
         self.quotas.retain(|member, _| is_voter(*member));
         let missed = self.quotas.keys().filter(|member| !is_listed(**member));
         let lapse_of = |member: &NodeId| (*member, *self.lapses.get(member).unwrap_or(&lapse));
@@ -84,8 +84,8 @@ mod tests {
         listing.profile.member = id.0;
         listing.bounds.get_or_insert_default().quota_bytes = 1000;
         let (mut bounds, at) = (VoterBounds::default(), Duration::from_secs);
-        let mut quota_at = |roster: &[Listing], now| {
-            bounds.learn(roster, &membership, None, at(now + 15));
+        let mut quota_at = |topology: &[Listing], now| {
+            bounds.learn(topology, &membership, None, at(now + 15));
             bounds.quota_bytes(NodeId(0), at(now))
         };
         let listed = [listing];

@@ -22,10 +22,10 @@ pub fn due(shared: &Shared, orphans: &mut Orphans, health: Health) -> Vec<Op> {
         *orphans = Orphans::default();
         return Vec::new();
     }
-    let (own, roster) = (shared.run(), shared.consensus.roster.lock().clone());
-    let mut listed: Vec<u64> = roster.iter().map(|node| node.profile.member).collect();
+    let (own, topology) = (shared.run(), shared.consensus.topology.lock().clone());
+    let mut listed: Vec<u64> = topology.iter().map(|node| node.profile.member).collect();
     listed.sort_unstable();
-    let knows_who_is_up = health.role == Role::Leader && Listing::is_exhaustive(&roster);
+    let knows_who_is_up = health.role == Role::Leader && Listing::is_exhaustive(&topology);
     let has_ended = |run: NodeRun| match run.member == own.member {
         true => run != own,
         false => knows_who_is_up && listed.binary_search(&run.member).is_err(),

@@ -8,7 +8,7 @@ use tidewater_wire::NodeId;
 pub const MAX_LISTINGS: usize = 1024;
 
 /// In order of id. It is only advice, and may be a second or two old, or older without a leader.
-pub type Roster = Arc<[Listing]>;
+pub type Topology = Arc<[Listing]>;
 
 /// How others find a node.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
@@ -78,13 +78,13 @@ impl Listing {
         self.is_serving && !self.is_slow
     }
 
-    /// Whether `roster` has been made and had room for every node, so that any other was silent.
-    pub fn is_exhaustive(roster: &[Self]) -> bool {
-        (1..MAX_LISTINGS).contains(&roster.len())
+    /// Whether `topology` has been made and had room for every node, so that any other was silent.
+    pub fn is_exhaustive(topology: &[Self]) -> bool {
+        (1..MAX_LISTINGS).contains(&topology.len())
     }
 
-    pub fn find(roster: &[Self], id: NodeId) -> Option<&Self> {
-        let at = roster.binary_search_by_key(&id.0, |listing| listing.id);
-        at.ok().map(|at| &roster[at])
+    pub fn find(topology: &[Self], id: NodeId) -> Option<&Self> {
+        let at = topology.binary_search_by_key(&id.0, |listing| listing.id);
+        at.ok().map(|at| &topology[at])
     }
 }
