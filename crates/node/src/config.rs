@@ -11,7 +11,7 @@ use std::{
 use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
 use tidewater_consensus::Profile;
 use tidewater_storage::RealDisk;
-use tidewater_wire::{ClusterId, NodeId};
+use tidewater_wire::{ClusterId, NodeId, Url};
 
 use crate::{
     StartError,
@@ -35,6 +35,8 @@ pub struct NodeConfig {
     pub initial_cluster: Vec<(String, Vec<String>)>,
     /// Join a running cluster after `member add`, and never found one.
     pub cluster_state_existing: bool,
+    /// The operator's word that an empty folder is a first start, even for a lone founder on a network.
+    pub cluster_state_new: bool,
     /// The operator's word that a member which is not at its peer URLs is no clone.
     pub has_moved: bool,
     /// The operator's word that this cluster, which was restored from the node's, does not replace it.
@@ -73,6 +75,7 @@ impl Default for NodeConfig {
             advertise_client_urls: vec!["http://127.0.0.1:2379".into()],
             initial_cluster: Vec::new(),
             cluster_state_existing: false,
+            cluster_state_new: false,
             has_moved: false,
             ignore_successor: None,
             trusts_disk: false,
@@ -118,6 +121,23 @@ impl NodeConfig {
     /// Whether an empty node has to find a running cluster.
     pub(crate) fn must_join(&self) -> bool {
         self.cluster_state_existing || !self.replica_of.is_empty()
+    }
+
+    /// Whether the node listens at each of its peer URLs itself, on loopback, so that no other
+    /// machine can be its peer.
+    pub(crate) fn is_on_loopback(&self) -> bool {
+        let parse = |url: &String| url.parse::<Url>().ok();
+        let is_bound = |url: &Url| {
+            let mut bound = self.listen_peer_urls.iter().filter_map(parse);
+            bound.any(|own| own.socket_addr() == url.socket_addr())
+        };
+        (self.advertise_peer_urls.iter().map(parse))
+            .all(|url| url.is_some_and(|url| url.is_loopback() && is_bound(&url)))
+    }
+
+    /// Whether the flags name no other node, though other machines may have joined this one.
+    pub(crate) fn is_lone_founder_on_a_network(&self) -> bool {
+        self.contact_urls().is_empty() && !self.is_on_loopback()
     }
 
     /// What the node tells the others of itself. It is kept short, since every node holds them all.

@@ -146,9 +146,22 @@ impl Node {
         self.shared.store.member
     }
 
+    /// Lets a node that is started with these settings found a cluster, once.
+    pub fn init(config: &NodeConfig) -> Result<(), StartError> {
+        crate::machine::init(&config.open_disks()?, config, rand::random())
+    }
+
+    /// Whether this node's flags would found a second cluster, if it lost its data and were cut off.
+    pub fn would_found_again(&self) -> bool {
+        let config = &self.shared.config;
+        config.cluster_state_new
+            && config.is_lone_founder_on_a_network()
+            && !self.shared.store.other_voters().is_empty()
+    }
+
     /// Where the cluster came from, if it was restored.
     pub fn ancestry(&self) -> Option<Ancestry> {
-        self.shared.store.identity().membership.ancestry
+        self.shared.store.membership().ancestry
     }
 
     pub fn cluster_id(&self) -> ClusterId {

@@ -39,6 +39,7 @@ impl World {
                 url(self.machines.len()),
                 NodeConfig {
                     initial_cluster: initial_cluster.clone(),
+                    cluster_state_new: true,
                     ..NodeConfig::default()
                 },
             );

@@ -37,6 +37,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 enum Command {
     /// Run one node
     Serve(tidewater_server::ServeArgs),
+    /// Let an empty data folder found a new cluster, once
+    Init(found::InitArgs),
     /// Rehearse a power blip, or another workload, and check every answer
     Drill(Box<tidewater_drill::DrillArgs>),
     /// Run a whole cluster on this machine until Ctrl-C
@@ -104,6 +106,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Serve(args) => tidewater_server::serve(args).map(|()| ExitCode::SUCCESS),
+        Command::Init(args) => found::init(&args),
         Command::Drill(args) => tidewater_drill::run(*args),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Get(args) => block_on(keys::get(args)),

@@ -39,7 +39,7 @@ pub use apply::applied_state::AppliedState;
 pub use apply::applier::{Applied, Applier, MEMBERS_CHANGED, Outcome};
 pub use apply::audit::Auditor;
 pub use apply::planted::planted_renewal;
-pub use boot::enrolment::{Enrolled, Enrolment, Heard, Step};
+pub use boot::enrolment::{Enrolled, Enrolment, Heard, Step, init::init};
 pub use boot::launch::{Launched, RunOptions};
 pub use boot::log_repair::{Mender, Mending};
 pub use boot::notary::Notary;

@@ -43,7 +43,7 @@ pub fn discover(
         move |request| shown.lock().answer(request)
     })?;
     let (caller, started) = (Caller::new(credentials.clone()), Instant::now());
-    let listening = listening_time(&enrolment, config)?;
+    let listening = listening_time(&enrolment, config);
     lobby.listen_for(listening);
     let mut next_reminder = listening + SLOWEST_REDIAL * 2;
     loop {
@@ -123,25 +123,13 @@ pub fn watch_for_successor(shared: &Shared) -> Result<(), Fatal> {
 
 /// How long members get to dial this node. On a network, an attempt made before it was up has to
 /// time out first.
-fn listening_time(enrolment: &Enrolment, config: &NodeConfig) -> Result<Duration, StartError> {
-    let bound = parse_urls(&config.listen_peer_urls)?;
-    let is_local = |url: &Url| {
-        url.is_loopback()
-            && bound
-                .iter()
-                .any(|own| own.socket_addr() == url.socket_addr())
-    };
+fn listening_time(enrolment: &Enrolment, config: &NodeConfig) -> Duration {
     let redials = SLOWEST_REDIAL * 2;
-    Ok(
-        match parse_urls(&config.advertise_peer_urls)?
-            .iter()
-            .all(is_local)
-        {
-            true => redials,
-            false if enrolment.founds_alone() => LONE_FOUNDER_LISTENS,
-            false => CONNECT_TIMEOUT + redials,
-        },
-    )
+    match config.is_on_loopback() {
+        true => redials,
+        false if enrolment.founds_alone() => LONE_FOUNDER_LISTENS,
+        false => CONNECT_TIMEOUT + redials,
+    }
 }
 
 /// The first of the `wanted` URLs that was asked in vain.
@@ -198,11 +186,12 @@ mod tests {
                 name: advertised.into(),
                 advertise_peer_urls: vec![advertised.into()],
                 initial_cluster: members.map(|url| (url.into(), vec![url.into()])).collect(),
+                cluster_state_new: true,
                 ..NodeConfig::default()
             };
             let disks = Disks::new(MemDisk::new().disk()).unwrap();
             let enrolment = Enrolment::open(disks, &config, &Tuning::default(), 1).unwrap();
-            listening_time(&enrolment, &config).unwrap().as_millis()
+            listening_time(&enrolment, &config).as_millis()
         };
         assert_eq!(millis("http://localhost:2380", &[]), 500);
         assert_eq!(millis("http://a:2380", &["http://b:2380"]), 1500);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_node::{
     Fatal, Founding, NodeConfig, Role, StartError,
-    machine::{Description, Disks, Enrolment, Heard, Identity, Step, Tuning, recover},
+    machine::{Description, Disks, Enrolment, Heard, Identity, Step, Tuning, init, recover},
 };
 use tidewater_storage::{Entry, Log, MemDisk};
 use tidewater_wire::{LogIndex, Term};
@@ -279,7 +279,39 @@ fn enrol_alone(data: &MemDisk, log: &MemDisk) -> (Disks, Result<Step, StartError
 pub fn lone_config() -> NodeConfig {
     let mut config = Founders::config(0);
     config.initial_cluster.retain(|(name, _)| name == "0");
+    config.cluster_state_new = true;
     config
+}
+
+#[test]
+fn a_lone_founder_on_a_network_founds_once_for_each_init() {
+    let config = NodeConfig {
+        cluster_state_new: false,
+        ..lone_config()
+    };
+    let heard = Heard {
+        complete: true,
+        ..Heard::default()
+    };
+    let disk = MemDisk::new();
+    let disks = || Disks::new(disk.disk()).unwrap();
+    let step = || {
+        disk.power_loss(1);
+        let mut node = Enrolment::open(disks(), &config, &Tuning::default(), 1).unwrap();
+        node.step(&heard, 2).unwrap()
+    };
+    let is_marked = || disk.files().iter().any(|(name, _)| name == "may-found");
+    assert!(matches!(step(), Step::Unanswered(why) if why.to_string().contains("tidewater init")));
+    for _ in 0..2 {
+        init(&disks(), &config, 3).unwrap();
+    }
+    assert!(is_marked());
+    assert!(matches!(step(), Step::Ready(_)));
+    assert!(matches!(
+        init(&disks(), &config, 4),
+        Err(StartError::NotEmpty(_))
+    ));
+    assert!(!is_marked());
 }
 
 pub fn restored_folder(config: &NodeConfig) -> MemDisk {

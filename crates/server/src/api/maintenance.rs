@@ -91,6 +91,8 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
             format: FORMAT.into(),
             members: members.unwrap_or_default(),
             source: source_of(node).unwrap_or_default(),
+            would_found_again: node.would_found_again(),
+            predecessor: node.ancestry().map_or(0, |it| it.predecessor.0),
         }),
     };
     Ok(response.into())

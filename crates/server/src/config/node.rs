@@ -94,6 +94,10 @@ pub fn read(
         .map(|bytes| bytes.try_into().unwrap_or(i64::MAX as u64));
     let data_dir = data_dir(settings)?;
     let texts = |urls: &[Url]| urls.iter().map(Url::to_string).collect();
+    let exists = settings.choice(
+        "initial-cluster-state",
+        &[("new", false), ("existing", true)],
+    )?;
     let config = NodeConfig {
         name: name(settings).to_owned(),
         retention: retention(settings)?,
@@ -109,12 +113,8 @@ pub fn read(
             .iter()
             .map(|(name, urls)| (name.clone(), texts(urls)))
             .collect(),
-        cluster_state_existing: settings
-            .choice(
-                "initial-cluster-state",
-                &[("new", false), ("existing", true)],
-            )?
-            .unwrap_or(false),
+        cluster_state_existing: exists == Some(true),
+        cluster_state_new: exists == Some(false),
         has_moved: settings.is_on("member-moved")?,
         ignore_successor: settings.get("ignore-successor", |text| {
             let id = u64::from_str_radix(text, 16).map(ClusterId);

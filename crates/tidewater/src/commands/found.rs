@@ -1,4 +1,4 @@
-//! `import` and `restore`, which each make one member's data folder.
+//! `init`, `import` and `restore`, which each make one member's data folder.
 
 use std::{
     path::PathBuf,
@@ -10,7 +10,7 @@ use anyhow::Context;
 use clap::Arg;
 use tidewater_client::Revision;
 use tidewater_migrate::{Founded, ImportOptions, Progress, RestoreOptions};
-use tidewater_node::NodeConfig;
+use tidewater_node::{Node, NodeConfig};
 use tidewater_server::config::{Config, ServeArgs};
 
 use super::backup::{contents_json, contents_text};
@@ -56,6 +56,14 @@ struct Member {
 }
 
 #[derive(clap::Args)]
+pub struct InitArgs {
+    #[command(flatten)]
+    member: Member,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
 pub struct ImportArgs {
     #[command(flatten)]
     found: FoundArgs,
@@ -79,6 +87,27 @@ pub struct RestoreArgs {
 fn hide_unless_shown(arg: Arg) -> Arg {
     let hidden = !SHOWN.contains(&arg.get_id().as_str());
     arg.hide(hidden)
+}
+
+impl Member {
+    fn config(&self) -> anyhow::Result<NodeConfig> {
+        let (config, notices) = Config::load_node(&self.flags)?;
+        for notice in notices {
+            eprintln!("warning: {notice}");
+        }
+        Ok(config)
+    }
+}
+
+pub fn init(args: &InitArgs) -> anyhow::Result<ExitCode> {
+    let config = args.member.config()?;
+    Node::init(&config)?;
+    let folder = config.data_dir.display().to_string();
+    args.format.confirm(
+        || format!("{folder} is ready for `tidewater serve` to found a new cluster"),
+        || serde_json::json!({ "data_dir": folder }),
+    );
+    Ok(ExitCode::SUCCESS)
 }
 
 pub async fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
@@ -118,10 +147,7 @@ impl FoundArgs {
         + Send
         + 'static,
     ) -> anyhow::Result<ExitCode> {
-        let (config, notices) = Config::load_node(&self.member.flags)?;
-        for notice in notices {
-            eprintln!("warning: {notice}");
-        }
+        let config = self.member.config()?;
         let folder = config.data_dir.display().to_string();
         let founded = progress::run(move |progress| job(&config, progress))
             .await

@@ -9,7 +9,7 @@ use tidewater_client::{
     Client, Error, LeaseId,
     transport::Endpoint,
     wire::{
-        Code, Method, NodeId, Status,
+        ClusterId, Code, Method, NodeId, Status,
         errors::{self, LOST_MAJORITY_CURE},
         pb,
     },
@@ -31,6 +31,8 @@ const ANOTHER_CLUSTER: Status = Status::constant(
     Code::Unavailable,
     "a node of another cluster answers at its URL",
 );
+const WOULD_FOUND_AGAIN: &str = "would found a second cluster if it lost its data: restart it \
+    without --initial-cluster-state new";
 const REFUSES_LOGINS: &str =
     "is up, but logs nobody in: it has no majority, is catching up, or is overloaded";
 const NOBODY_LOGS_IN: &str = "a login with a password takes a majority, so the members cannot be \
@@ -86,6 +88,8 @@ struct Node {
     oldest_revision: Option<i64>,
     history_seconds: Option<u64>,
     grants_held_seconds: Option<u64>,
+    /// The cluster that this node's was restored from.
+    predecessor: Option<String>,
     problems: Vec<String>,
 }
 
@@ -345,6 +349,9 @@ impl Node {
         if quota > 0 && quota - used < LARGEST_WRITE_BYTES.min(quota / 10) {
             problems.push(format!("the quota is full ({used} of {quota} bytes): delete keys, or raise --quota-backend-bytes"));
         }
+        if extra.is_some_and(|node| node.would_found_again) {
+            problems.push(WOULD_FOUND_AGAIN.into());
+        }
         let build = extra.filter(|node| node.format > 0);
         Self {
             version: build.map(|node| node.version.clone()),
@@ -372,6 +379,8 @@ impl Node {
                 .map(|node| node.oldest_revision_age_seconds.unsigned_abs())
                 .filter(|&seconds| seconds > 0),
             grants_held_seconds: extra.map(|node| node.grants_held_seconds),
+            predecessor: (extra.filter(|node| node.predecessor != 0))
+                .map(|node| ClusterId(node.predecessor).to_string()),
             problems,
         }
     }

@@ -4,12 +4,13 @@
 //! |---|---|
 //! | An identity and a log | [Resumes](resuming): at once, unless they may be out of date |
 //! | Anything else that a cluster has used | Asks its peers, and never founds |
-//! | Nothing, or a restore or an import | Joins its cluster if that has a leader, or takes part in [`founding`] |
+//! | Nothing, or a restore or an import | Joins its cluster if that has a leader, or takes part in [`founding`] if it [may](init) |
 //! | Parts of two clusters or two members, or the mark of a divergence | Stops, changing nothing |
 //! | A cluster that has a [`successor`], or a restore beside a live cluster | Stops, and keeps its data |
 
 mod claims;
 mod founding;
+pub(crate) mod init;
 mod outrun;
 mod resuming;
 mod successor;
@@ -46,6 +47,8 @@ pub struct Enrolment {
     is_outrun: bool,
     /// The data folder is empty, though a cluster has used the log.
     is_bare: bool,
+    /// The folders are unused, and the node would found a cluster alone if it had been told to.
+    needs_init: bool,
     /// See [`Description::run`].
     run: u64,
     /// See [`Description::founders_seen`].
@@ -168,6 +171,7 @@ impl Enrolment {
             }
         }
         let is_empty = saved.is_none() && !identity_damaged && !holds_data(&disks)?;
+        let mut needs_init = false;
         let (goal, identity) = match saved {
             Some(saved) if saved.is_founded() => (Goal::Resume, saved),
             Some(restored) => {
@@ -178,12 +182,17 @@ impl Enrolment {
                 let used = usage != Usage::Unused || !is_empty;
                 let trace = find_trace(&disks, &stamp, logged)?;
                 let join = Goal::Join { trace };
-                match config.must_join() {
+                let is_marked = init::is_marked(&disks)?;
+                match config.must_join() && !(is_marked && config.replica_of.is_empty()) {
                     true => (join, Identity::default()),
                     false => {
                         let identity = Identity::founder(config, 0)?;
                         let found = founding::goal(&identity, false);
-                        (if used { join } else { found }, identity)
+                        needs_init = !used
+                            && !is_marked
+                            && !config.cluster_state_new
+                            && config.is_lone_founder_on_a_network();
+                        (if used || needs_init { join } else { found }, identity)
                     }
                 }
             }
@@ -192,6 +201,7 @@ impl Enrolment {
             copied: names != Names::default() && stamp.is_copied(&disks.log)?,
             is_outrun: goal == Goal::Resume && outrun::is_outrun(&disks, &identity, tuning)?,
             is_bare: is_empty && usage == Usage::Used,
+            needs_init,
             run: entropy.max(1),
             founders_seen: None,
             awaited_cluster: None,
@@ -276,7 +286,13 @@ impl Enrolment {
     pub fn step(&mut self, heard: &Heard, entropy: u64) -> Result<Step, StartError> {
         match self.goal {
             Goal::Resume => self.resume(heard, entropy),
-            Goal::Found { flags, has_data } => self.found(heard, flags, has_data, entropy),
+            Goal::Found { flags, has_data } => {
+                let step = self.found(heard, flags, has_data, entropy)?;
+                if let Step::Ready(_) = step {
+                    init::use_up(&self.disks)?;
+                }
+                Ok(step)
+            }
             Goal::Join { trace } => self.join(heard, trace, entropy),
         }
     }
@@ -303,6 +319,11 @@ impl Enrolment {
             });
             let urls = contacts.join(",");
             return Ok(Step::Unanswered(StartError::NoCluster { urls, reason }));
+        }
+        if self.needs_init {
+            return Ok(Step::Unanswered(StartError::Config(
+                init::NOT_INITIALISED.into(),
+            )));
         }
         let loss = "the identity file is damaged or missing";
         if contacts.is_empty() && heard.complete {
