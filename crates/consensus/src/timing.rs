@@ -75,6 +75,8 @@ pub struct HealthTiming {
 pub struct GiveWayTiming {
     /// How long a leadership transfer may hold up writes before it is given up: 1 s.
     pub transfer_timeout: Duration,
+    /// How long the caller of a transfer waits to see the new leader: 2 s.
+    pub transfer_awaited_for: Duration,
     /// The least gap between the transfers that a leader starts unasked: 3 s.
     pub transfer_cooldown: Duration,
     /// The least gap between step-downs of a leader that still hears a majority: 30 s.
@@ -114,6 +116,12 @@ pub struct MembershipTiming {
     pub outnumbered_after: Duration,
     /// How long a majority's logs are missing before the node warns of it: 3 s.
     pub lost_logs_warning_after: Duration,
+    /// How long a node must be missing from the topology to count as gone. An election can leave a live
+    /// one out for two thirds of that: 3 s.
+    pub gone_after: Duration,
+    /// How long the quota of a voter that is down still holds. That outlasts a pause or a restart, and
+    /// yet stopping the voter lifts a quota that is too small: 15 s.
+    pub quota_lapse: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,6 +194,7 @@ impl Timing {
             },
             give_way: GiveWayTiming {
                 transfer_timeout: patience,
+                transfer_awaited_for: patience * 2,
                 transfer_cooldown: patience * 3,
                 step_down_cooldown: patience * 30,
                 peer_cooldown_lapse: patience,
@@ -205,6 +214,8 @@ impl Timing {
                 upgrade_after: patience * 3,
                 outnumbered_after: patience * 2,
                 lost_logs_warning_after: patience * 3,
+                gone_after: patience * 3,
+                quota_lapse: patience * 15,
             },
             recovery: RecoveryTiming {
                 answer_lapse: patience,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
-use tidewater_consensus::Profile;
+use tidewater_consensus::{Profile, Timing};
 use tidewater_storage::RealDisk;
 use tidewater_wire::{ClusterId, NodeId, Url};
 
@@ -98,6 +98,10 @@ impl Default for NodeConfig {
 pub(crate) const RESERVE_DIVISOR: u64 = 16;
 
 impl NodeConfig {
+    pub(crate) fn timing(&self) -> Timing {
+        Timing::new(self.heartbeat, self.election_timeout)
+    }
+
     /// The quota for this node's proposals while the store has `keys` keys. It travels in the log,
     /// so it may differ from node to node and from moment to moment.
     pub fn quota_with(&self, keys: usize) -> u64 {

@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
-use tidewater_consensus::{MemberChange, Timing};
+use tidewater_consensus::MemberChange;
 use tidewater_flow::credit::Grant;
 use tidewater_state::{Auth, Proposal, Record, Rules, State, Withdrawal};
 use tidewater_storage::History;
@@ -23,9 +23,6 @@ use crate::{
     runtime::{self, Answer, Input, Shared, Threads},
 };
 
-/// How many election timeouts a handover of leadership may take.
-const HANDOVER_TIMEOUTS: u32 = 2;
-
 /// Saving a change takes several syncs, so on slow disks one write's time may not be enough.
 const WRITES_AFTER_A_CHANGE: usize = 3;
 
@@ -39,6 +36,8 @@ const YIELDS_BEFORE_BLOCKING: usize = 3;
 pub struct Node {
     pub(crate) shared: Arc<Shared>,
     threads: Arc<Threads>,
+    /// How long the node serves after its last confirmed read. Kept here because requests read it.
+    current_for: Duration,
 }
 
 impl Node {
@@ -56,10 +55,12 @@ impl Node {
 
     /// Like [`start`](Self::start), on disks that a test can break.
     pub fn start_on(config: NodeConfig, disks: Disks, tuning: Tuning) -> Result<Self, StartError> {
+        let current_for = config.timing().health.current_for;
         let (shared, threads) = runtime::start(config, disks, tuning)?;
         Ok(Self {
             shared,
             threads: Arc::new(threads),
+            current_for,
         })
     }
 
@@ -299,10 +300,7 @@ impl Node {
     /// The state's age, if it is more than a current node's may be. Consensus does not count a
     /// pause, so a node that has just woken may have one and still be serving.
     pub fn excess_staleness(&self) -> Option<Duration> {
-        let config = &self.shared.config;
-        let timing = Timing::new(config.heartbeat, config.election_timeout);
-        let bound = timing.health.current_for;
-        Some(self.shared.staleness()).filter(|&age| age > bound)
+        Some(self.shared.staleness()).filter(|&age| age > self.current_for)
     }
 
     /// Says so if the node is cut off because too many voters have empty disks.
@@ -463,7 +461,7 @@ impl Node {
             Some(_) => health.leader == to,
             None => health.leader.is_some_and(|leader| leader != self.id()),
         });
-        let patience = self.shared.config.election_timeout * HANDOVER_TIMEOUTS;
+        let patience = self.shared.config.timing().give_way.transfer_awaited_for;
         tokio::time::timeout(patience, arrived)
             .await
             .map(drop)

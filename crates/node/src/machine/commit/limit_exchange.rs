@@ -11,7 +11,7 @@ use super::admission::WriteAdmission;
 use crate::machine::{
     space::{
         full_disks::{FullDiskNotice, FullDisks},
-        voter_bounds::{REMEMBERED_TIMEOUTS, VoterBounds},
+        voter_bounds::VoterBounds,
     },
     store::Store,
 };
@@ -64,7 +64,7 @@ impl LimitExchange {
     pub fn after_poll(&mut self, store: &Store, core: &Core, now: Duration) {
         if !Arc::ptr_eq(&self.topology, core.topology()) {
             self.topology = core.topology().clone();
-            let lapse = now + self.admission.config.election_timeout * REMEMBERED_TIMEOUTS;
+            let lapse = now + self.admission.config.timing().membership.quota_lapse;
             let leader = store.view.status().and_then(|status| status.leader);
             (self.bounds).learn(&self.topology, &store.membership(), leader, lapse);
         }

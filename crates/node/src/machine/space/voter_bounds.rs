@@ -8,10 +8,6 @@ use std::{collections::BTreeMap, time::Duration};
 use tidewater_consensus::{Listing, Membership};
 use tidewater_wire::{NodeId, Revision};
 
-/// For how many election timeouts the quota of a voter that is down still holds. That outlasts a
-/// pause or a restart, and yet stopping the voter lifts a quota that is too small.
-pub const REMEMBERED_TIMEOUTS: u32 = 15;
-
 #[derive(Default)]
 pub struct VoterBounds {
     /// By member.

@@ -10,8 +10,6 @@ use crate::{Health, Role};
 
 /// How long a client has to repeat its call and keep its place, once its node is known to be gone.
 const GRACE: Duration = Duration::from_secs(3);
-/// The grace is at least this many election timeouts, since a live node can be unlisted for two.
-const GRACE_TIMEOUTS: u32 = 3;
 /// The most withdrawals that a node proposes in one round of its chores, about once a second.
 const WITHDRAWALS_PER_ROUND: usize = 1024;
 
@@ -30,7 +28,7 @@ pub fn due(shared: &Shared, orphans: &mut Orphans, health: Health) -> Vec<Op> {
         true => run != own,
         false => knows_who_is_up && listed.binary_search(&run.member).is_err(),
     };
-    let grace = GRACE.max(shared.config.election_timeout * GRACE_TIMEOUTS);
+    let grace = GRACE.max(shared.config.timing().membership.gone_after);
     let state = shared.store.state().clone();
     orphans.due(
         &state,
