@@ -24,7 +24,7 @@ pub struct Proposal {
     /// The proposing node's limit on live bytes, or 0 for none. It travels in the log so that
     /// nodes with different flags still refuse the same writes.
     pub quota_bytes: u64,
-    /// How far sessions may go past the quota. A node of format 1 cannot read any but 0.
+    /// How far sessions may go past the quota.
     pub reserve_bytes: u64,
     pub rules: Rules,
     pub commands: Vec<Command>,
@@ -166,13 +166,13 @@ pub enum AuthOp {
     RoleGrantPermission(pb::AuthRoleGrantPermissionRequest),
     #[prost(message, tag = "11")]
     RoleRevokePermission(pb::AuthRoleRevokePermissionRequest),
-    /// Carries the next secret, and ends every token. A node of format 1 cannot read it.
+    /// Carries the next secret, and ends every token.
     #[prost(bytes = "bytes", tag = "12")]
     RotateSecret(Bytes),
-    /// Build with [`AuthOp::extend_tokens`]. It changes no rule. A node of format 1 cannot read it.
+    /// Build with [`AuthOp::extend_tokens`]. It changes no rule.
     #[prost(message, tag = "13")]
     ExtendTokens(crate::auth::TokenExtension),
-    /// Neither this nor the next changes who may do what. A node of format 1 cannot read them.
+    /// Neither this nor the next changes who may do what.
     #[prost(message, tag = "20")]
     SetLimits(crate::LimitList),
     #[prost(message, tag = "21")]

@@ -113,10 +113,6 @@ impl Store {
         self.view.with_membership(|it| it.format)
     }
 
-    pub fn is_past_format_1(&self) -> bool {
-        self.view.with_membership(Membership::is_past_format_1)
-    }
-
     /// Whether this node is outside the newest known membership.
     pub(crate) fn is_replica(&self) -> bool {
         !self.view.with_membership(|it| it.has_member(self.member))

@@ -24,7 +24,7 @@ type Fault struct {
 var Catalogue = slices.Concat(Outages, Stragglers)
 
 // Stragglers are the rounds in which a node answers heartbeats but cannot work, or has missed a
-// change of members. Older releases do not get through them.
+// change of members.
 var Stragglers = []Fault{
 	{"stall-data", strike(stallData)},
 	{"large-packets", loseLargePackets},

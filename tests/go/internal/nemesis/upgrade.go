@@ -6,8 +6,7 @@ import (
 	"tidewater/tests/internal/trial"
 )
 
-// notInMidUpgrade names the faults that change members or lose a disk. The operator is told to
-// avoid the first, and the second waits for the upgrade to end.
+// notInMidUpgrade names the faults that change members or lose a disk.
 var notInMidUpgrade = []string{
 	"wipe", "copy-back", "damage", "mixed", "crash-loop", "empty-disk-votes", "replace-member", "forget-membership", "risky-change",
 }
@@ -16,7 +15,7 @@ var notInMidUpgrade = []string{
 // before each. Half of them are stopped gently, and the others lose power.
 func Upgrade(t *trial.Trial, faults []Fault, binary string) error {
 	faults = slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool {
-		return slices.Contains(notInMidUpgrade, f.Name) || slices.ContainsFunc(Stragglers, func(s Fault) bool { return s.Name == f.Name })
+		return slices.Contains(notInMidUpgrade, f.Name)
 	})
 	members := t.Members()
 	// The last is a voter, since the cluster does not wait for an older replica that is down.

@@ -16,8 +16,7 @@ use std::{
 
 use tidewater_wire::NodeId;
 
-/// Consensus's messages start with their format instead. Format 1 reads this as a request to slow
-/// down by nothing.
+/// The start of a full-disk notice. Consensus's messages start with their format instead.
 const NOTICE_PREFIX: [u8; 9] = [0xff, 0, 0, 0, 0, 0, 0, 0, 0];
 const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 /// Several heartbeats, since the consensus thread may sleep that long.
