@@ -364,7 +364,7 @@ fn data_key(number: u64) -> String {
     format!("/data/{}", name(number))
 }
 
-/// Names sort as their numbers do.
+/// LogOwner sort as their numbers do.
 fn name(number: u64) -> String {
     match *HAS_UUIDS {
         true => uuid(number << 32 | scatter(number) >> 32),

@@ -26,7 +26,7 @@ use tidewater_wire::{ClusterId, Generation, LogIndex, Term};
 
 use crate::{
     NodeConfig, StartError,
-    founding::refuse_unfinished,
+    data_dir::refuse_unfinished,
     machine::{Disks, Image, salvage_what_is_intact},
 };
 

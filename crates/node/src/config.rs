@@ -10,13 +10,7 @@ use std::{
 
 use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
 use tidewater_consensus::{Profile, Timing};
-use tidewater_storage::RealDisk;
 use tidewater_wire::{ClusterId, NodeId, Url};
-
-use crate::{
-    StartError,
-    machine::{Disks, IDENTITY_FILE},
-};
 
 /// A node's settings. The default is one node on loopback.
 #[derive(Clone, Debug)]
@@ -117,11 +111,6 @@ impl NodeConfig {
         self.quota_bytes.min(fits.max(1))
     }
 
-    /// Whether the data folder already says who the node is.
-    pub fn has_identity(&self) -> bool {
-        self.data_dir.join(IDENTITY_FILE).exists()
-    }
-
     /// Whether an empty node has to find a running cluster.
     pub(crate) fn must_join(&self) -> bool {
         self.cluster_state_existing || !self.replica_of.is_empty()
@@ -164,18 +153,6 @@ impl NodeConfig {
     /// The log's folder, unless that is the data folder.
     pub(crate) fn separate_wal_dir(&self) -> Option<&Path> {
         self.wal_dir.as_deref().filter(|dir| *dir != self.data_dir)
-    }
-
-    pub(crate) fn open_disks(&self) -> Result<Disks, StartError> {
-        crate::founding::refuse_unfinished(&self.data_dir)?;
-        let data = RealDisk::open(&self.data_dir)?;
-        Ok(match self.separate_wal_dir() {
-            Some(dir) => Disks {
-                data,
-                log: RealDisk::open(dir)?,
-            },
-            None => Disks::new(data)?,
-        })
     }
 
     pub(crate) fn founding_members(&self) -> Vec<(String, Vec<String>)> {

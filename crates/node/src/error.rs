@@ -39,7 +39,7 @@ impl From<StorageError> for StartError {
 pub enum Fatal {
     #[error(transparent)]
     Storage(#[from] StorageError),
-    /// A [`Mender`](crate::machine::Mender) can deal with it.
+    /// A [`LogRepair`](crate::machine::LogRepair) can deal with it.
     #[error("{0}")]
     DamagedLog(StorageError),
     #[error(

@@ -16,23 +16,21 @@ use std::{
     time::Duration,
 };
 
-use tidewater_consensus::Position;
 use tidewater_state::{Change, State};
 use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
-use tidewater_wire::{Ancestry, ClusterId, LogIndex, Revision, Term};
+use tidewater_wire::{Ancestry, ClusterId, Revision};
 
 use crate::{
     BackupHeader, NodeConfig, StartError,
-    machine::{CHECKPOINT_FOLDER, Draft, HISTORY_FOLDER, IDENTITY_FILE, Identity, Point, Tuning},
+    data_dir::{SIDE_FOLDER, is_unfinished},
+    machine::{
+        CHECKPOINT_FOLDER, Draft, HISTORY_FOLDER, IDENTITY_FILE, Identity, Point, Tuning,
+        checkpoint::image::FIRST_ENTRY,
+    },
 };
 
-const SIDE_FOLDER: &str = "tidewater-unfinished";
 /// What a file system puts in its root, which makes a good data folder.
 const HARMLESS: &str = "lost+found";
-pub(crate) const FIRST_ENTRY: Position = Position {
-    term: Term(1),
-    index: LogIndex(1),
-};
 
 /// A data folder in the making. Dropping it unfinished removes all that it wrote.
 pub struct Founding {
@@ -170,18 +168,6 @@ fn contents(path: &Path) -> io::Result<Vec<fs::DirEntry>> {
     };
     entries.retain(|entry| entry.file_name() != HARMLESS);
     Ok(entries)
-}
-
-fn is_unfinished(path: &Path) -> bool {
-    path.join(SIDE_FOLDER).exists() && !path.join(IDENTITY_FILE).exists()
-}
-
-/// A node would take such a folder for an empty one, and offer an empty store.
-pub(crate) fn refuse_unfinished(path: &Path) -> Result<(), StartError> {
-    match is_unfinished(path) {
-        true => Err(StartError::Unfinished(path.display().to_string())),
-        false => Ok(()),
-    }
 }
 
 /// What an interrupted attempt left does not count.

@@ -5,6 +5,7 @@
 
 mod backup;
 mod config;
+mod data_dir;
 mod error;
 mod founding;
 pub mod machine;

@@ -10,7 +10,7 @@ use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::MemberChange;
 use tidewater_flow::credit::Grant;
-use tidewater_state::{Auth, Proposal, Record, Rules, State, Withdrawal};
+use tidewater_state::{Auth, NodeRun, Proposal, Record, Rules, State, Withdrawal};
 use tidewater_storage::History;
 use tidewater_wire::{
     Ancestry, ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb,
@@ -163,6 +163,16 @@ impl Node {
     /// Where the cluster came from, if it was restored.
     pub fn ancestry(&self) -> Option<Ancestry> {
         self.shared.store.membership().ancestry
+    }
+
+    /// What this node waits for before it takes part, as a sentence that lacks only its subject.
+    pub fn survey_wait(&self) -> Option<String> {
+        self.shared.survey_wait()
+    }
+
+    /// Identifies this process in the records of its Lock and Campaign calls.
+    pub fn run(&self) -> NodeRun {
+        self.shared.run()
     }
 
     pub fn cluster_id(&self) -> ClusterId {

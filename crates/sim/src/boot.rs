@@ -7,8 +7,8 @@ use std::time::Duration;
 use strum::VariantArray;
 use tidewater_consensus::Role;
 use tidewater_node::machine::{
-    Call, Description, Enrolment, Heard, LoadOutcome, Mender, Mending, Recovery, Request, Response,
-    StartStep, Startup, Step, Unloaded,
+    Call, Description, Enrolment, Heard, LoadOutcome, LogRepair, Recovery, RepairProgress, Request,
+    Response, StartStep, Startup, Step, Unloaded,
 };
 use tidewater_node::{Fatal, StartError};
 
@@ -23,19 +23,19 @@ const LISTENING_TIME: Duration = Duration::from_millis(500);
 /// A node that answers its peers, but has yet to start.
 pub enum Lobby {
     Enrolling(Box<Enrolment>, Duration),
-    Mending(Arc<Mender>),
+    Repairing(Arc<LogRepair>),
 }
 
 enum LobbyCall {
     Enrolling(Box<Description>),
-    Mending(Arc<Mender>),
+    Repairing(Arc<LogRepair>),
 }
 
 impl Lobby {
     pub fn open(&self) -> Box<dyn Call> {
         Box::new(match self {
             Self::Enrolling(enrolment, _) => LobbyCall::Enrolling(enrolment.description().into()),
-            Self::Mending(mender) => LobbyCall::Mending(mender.clone()),
+            Self::Repairing(repair) => LobbyCall::Repairing(repair.clone()),
         })
     }
 }
@@ -44,7 +44,7 @@ impl Call for LobbyCall {
     fn ask(&mut self, request: Request) -> io::Result<Response> {
         Ok(match self {
             Self::Enrolling(description) => description.answer(request),
-            Self::Mending(mender) => mender.answer(request),
+            Self::Repairing(repair) => repair.answer(request),
         })
     }
 }
@@ -86,7 +86,7 @@ impl World {
         startup: &mut Startup,
     ) -> Result<Option<(Recovery, Option<Unloaded>)>, StartError> {
         match self.machines[index].lobby.take() {
-            Some(Lobby::Mending(mender)) => self.mend(index, mender.contacts(), mender)?,
+            Some(Lobby::Repairing(repair)) => self.mend(index, repair.contacts(), repair)?,
             Some(Lobby::Enrolling(enrolment, since)) => {
                 match enrolment.reopened(self.dice.number())? {
                     Some(reopened) => self.enrol(index, startup, reopened.into(), self.now)?,
@@ -98,7 +98,7 @@ impl World {
         while self.machines[index].lobby.is_none() {
             match startup.next_step(|| self.dice.number())? {
                 StartStep::Enrol(enrolment) => self.enrol(index, startup, enrolment, self.now)?,
-                StartStep::RepairLog(mender) => self.mend(index, Vec::new(), mender.into())?,
+                StartStep::RepairLog(repair) => self.mend(index, Vec::new(), repair.into())?,
                 StartStep::Run(recovery, unloaded) => return Ok(Some((*recovery, unloaded))),
             }
         }
@@ -142,20 +142,20 @@ impl World {
         &mut self,
         index: usize,
         contacts: Vec<String>,
-        mender: Arc<Mender>,
+        repair: Arc<LogRepair>,
     ) -> Result<(), StartError> {
         let mut peers: Vec<_> = (contacts.iter())
             .filter_map(|url| self.call(index, url))
             .collect();
-        match mender.step(&mut peers)? {
-            Mending::Done => {
+        match repair.step(&mut peers)? {
+            RepairProgress::Done => {
                 self.count("node: mended its log");
                 return Ok(());
             }
-            Mending::Busy => self.count("node: narrowed a gap with a peer's help"),
-            Mending::Waiting(reason) => tracing::debug!(reason),
+            RepairProgress::Busy => self.count("node: narrowed a gap with a peer's help"),
+            RepairProgress::Waiting(reason) => tracing::debug!(reason),
         }
-        self.machines[index].lobby = Some(Lobby::Mending(mender));
+        self.machines[index].lobby = Some(Lobby::Repairing(repair));
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_consensus::Lane;
-use tidewater_node::machine::{Call, Peers, Request, Response, Session, Store};
+use tidewater_node::machine::{Call, PeerSession, Peers, Request, Response, Store};
 use tidewater_wire::NodeId;
 
 use crate::dice::{Dice, MS, SECOND};
@@ -45,7 +45,7 @@ pub struct Wires {
     pub chaos: (Duration, usize),
     pub paused_until: [Duration; MAX_MACHINES],
     listeners: BTreeMap<NodeId, (usize, Option<Arc<Store>>)>,
-    sessions: BTreeMap<u64, (usize, Session)>,
+    sessions: BTreeMap<u64, (usize, PeerSession)>,
     calls_opened: u64,
 }
 
@@ -155,7 +155,7 @@ impl Dialler {
         let session = wires.calls_opened;
         wires
             .sessions
-            .insert(session, (callee, Session::new(store)));
+            .insert(session, (callee, PeerSession::new(store)));
         Ok(Box::new(Connection {
             network: self.network.clone(),
             caller: self.machine,

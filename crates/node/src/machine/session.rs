@@ -24,7 +24,7 @@ use super::{
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
 
 /// The answering end of one connection.
-pub struct Session {
+pub struct PeerSession {
     store: Arc<Store>,
     snapshot: Option<(LogIndex, Chunks)>,
     has_history: bool,
@@ -33,7 +33,7 @@ pub struct Session {
     remains: Bytes,
 }
 
-impl Drop for Session {
+impl Drop for PeerSession {
     fn drop(&mut self) {
         if self.has_history {
             self.store.transfers.end_sending();
@@ -41,7 +41,7 @@ impl Drop for Session {
     }
 }
 
-impl Session {
+impl PeerSession {
     pub fn new(store: Arc<Store>) -> Self {
         Self {
             store,
@@ -143,11 +143,12 @@ mod tests {
         let identity = Identity::founder(&Default::default(), 0).unwrap();
         let disks = Disks::new(MemDisk::new().disk()).unwrap();
         let node = recover(disks, Tuning::default(), Enrolled::as_found(identity)).unwrap();
-        let is_turned_away = |session: &mut Session| {
+        let is_turned_away = |session: &mut PeerSession| {
             let question = Some(Question::History(Span::default()));
             session.answer(Request { question }).declined.as_deref() == Some(HISTORY_IS_LENT)
         };
-        let [mut first, mut second, mut third] = [(); 3].map(|()| Session::new(node.store.clone()));
+        let [mut first, mut second, mut third] =
+            [(); 3].map(|()| PeerSession::new(node.store.clone()));
         assert!(!is_turned_away(&mut first));
         assert!(is_turned_away(&mut second));
         drop(second);

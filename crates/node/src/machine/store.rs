@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, RwLockReadGuard};
-use tidewater_consensus::{Entry, Membership};
+use tidewater_consensus::Membership;
 use tidewater_state::State;
 use tidewater_storage::{History, LogReader, StorageError};
 use tidewater_wire::{ClusterId, LogIndex, NodeId};
@@ -16,11 +16,11 @@ use super::{
     apply::applied_state::AppliedState,
     boot::log_facts::LogFacts,
     checkpoint::{
-        files::Shelf,
+        files::CheckpointStore,
         image::{Image, Point},
         newest::NewestCheckpoint,
     },
-    commit::{log, log_holds::LogHolds, pending_withdrawals::PendingWithdrawals},
+    commit::{log_holds::LogHolds, pending_withdrawals::PendingWithdrawals},
     disk::{folders::Disks, identity::Identity},
     history::{retention_poll::RetentionPoll, transfers::HistoryTransfers},
     membership::view::ClusterView,
@@ -44,7 +44,7 @@ pub struct Store {
     pub history: Arc<History>,
     pub log: LogReader,
     pub(crate) disks: Disks,
-    pub(crate) shelf: Shelf,
+    pub(crate) checkpoint_store: CheckpointStore,
     /// The identity as it is on disk. Locked while it is being replaced there.
     pub(crate) saved_identity: Mutex<Identity>,
     pub apply: AppliedState,
@@ -166,23 +166,6 @@ impl Store {
             *saved = identity;
         }
         Ok(())
-    }
-
-    /// Answers [`Output::Fetch`](tidewater_consensus::Output::Fetch). Entries that have gone bad
-    /// since start-up are as good as trimmed if they were for a peer, which then gets a snapshot.
-    pub fn fetch(
-        &self,
-        from: LogIndex,
-        through: LogIndex,
-        max_bytes: usize,
-    ) -> Result<Vec<Entry>, StorageError> {
-        match log::read(&self.log, from, through, max_bytes) {
-            Err(error) if from <= self.applied() => {
-                tracing::warn!(%error, "cannot read old log entries for a peer");
-                Ok(Vec::new())
-            }
-            result => result,
-        }
     }
 
     /// As of the last [`measure_space`](Self::measure_space).

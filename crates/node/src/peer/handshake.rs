@@ -67,7 +67,7 @@ struct Hello {
     #[prost(string, tag = "6")]
     url: String,
     #[prost(message, optional, tag = "7")]
-    names: Option<Names>,
+    names: Option<LogOwner>,
     /// See [`Credentials::members`].
     #[prost(uint64, optional, tag = "8")]
     members: Option<u64>,
@@ -75,7 +75,7 @@ struct Hello {
 
 /// Who the sender is. A node of 0.1.0 leaves this out.
 #[derive(Clone, Copy, prost::Message)]
-struct Names {
+struct LogOwner {
     #[prost(fixed64, tag = "1")]
     member: u64,
     #[prost(fixed64, tag = "2")]
@@ -94,7 +94,7 @@ struct Welcome {
     #[prost(string, optional, tag = "2")]
     refusal: Option<String>,
     #[prost(message, optional, tag = "3")]
-    names: Option<Names>,
+    names: Option<LogOwner>,
 }
 
 /// Why a listener turned this node away, and who it was.
@@ -274,8 +274,8 @@ impl Credentials {
         Ok(self.connection(stream, hello.from, hello.names, verdict.map_err(refused)?))
     }
 
-    fn names(&self) -> Names {
-        Names {
+    fn names(&self) -> LogOwner {
+        LogOwner {
             member: self.member.0,
             lineage: self.lineage,
             boot: self.boot,
@@ -287,7 +287,7 @@ impl Credentials {
         &self,
         stream: Stream,
         peer: u64,
-        names: Option<Names>,
+        names: Option<LogOwner>,
         lane: Lane,
     ) -> Connection {
         Connection {
@@ -301,7 +301,7 @@ impl Credentials {
         }
     }
 
-    fn check_format(&self, names: Option<Names>) -> Result<(), String> {
+    fn check_format(&self, names: Option<LogOwner>) -> Result<(), String> {
         compatibility::check_peer(newest_format(names), self.format.load(Relaxed))
     }
 
@@ -386,7 +386,7 @@ impl Credentials {
     }
 }
 
-fn newest_format(names: Option<Names>) -> u32 {
+fn newest_format(names: Option<LogOwner>) -> u32 {
     names.map_or(1, |names| names.format.unwrap_or(2))
 }
 
@@ -401,10 +401,10 @@ mod tests {
     use super::*;
 
     /// As a build whose newest format is `format` sends them.
-    fn names_of(format: u32) -> Option<Names> {
-        (format > 1).then(|| Names {
+    fn names_of(format: u32) -> Option<LogOwner> {
+        (format > 1).then(|| LogOwner {
             format: (format > 2).then_some(format),
-            ..Names::default()
+            ..LogOwner::default()
         })
     }
 

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::shared::{Answer, Input, Shared, reply};
 use crate::{
     Applied, Fatal,
-    machine::{Announcer, Answers, Applier},
+    machine::{Answers, Applier, ApplyNotifier},
 };
 
 const REPAIR_PAUSE: Duration = Duration::from_millis(20);
@@ -42,7 +42,7 @@ fn apply_until_stopped(
 ) -> Result<(), Fatal> {
     let mut publisher = Publisher {
         shared,
-        announcer: Announcer::new(shared.store.clone(), shared.board.clone()),
+        notifier: ApplyNotifier::new(shared.store.clone(), shared.apply_wait.clone()),
         revisions: Default::default(),
     };
     let history = &shared.store.history;
@@ -64,7 +64,7 @@ fn apply_until_stopped(
                         }
                     }
                     let wait = || await_history_within_entry(shared);
-                    publisher.announcer.apply(&applier, entry, cpu_time, wait)?;
+                    publisher.notifier.apply(&applier, entry, cpu_time, wait)?;
                     let now = Instant::now();
                     let is_last = entries.peek().is_none() || history.is_backlogged();
                     if now - announced > ANSWER_INTERVAL || is_last {
@@ -110,7 +110,7 @@ fn cpu_time() -> Duration {
 
 struct Publisher<'a> {
     shared: &'a Shared,
-    announcer: Announcer<Answer<Applied>, Answer<()>>,
+    notifier: ApplyNotifier<Answer<Applied>, Answer<()>>,
     /// Of the keys and of the access rules, and whether those are in force, as last published.
     revisions: (Revision, u64, bool),
 }
@@ -125,7 +125,7 @@ impl Publisher<'_> {
         drop(state);
         shared.admission.handle_applied(keys);
 
-        let Answers { writes, reads } = self.announcer.take_answers();
+        let Answers { writes, reads } = self.notifier.take_answers();
         writes
             .into_iter()
             .for_each(|(answer, result)| reply(answer, result));
@@ -134,7 +134,7 @@ impl Publisher<'_> {
             shared.revision.send_replace(revisions.0);
         }
         let leads = shared.health.borrow().role == Role::Leader;
-        if self.announcer.report(busy, leads) {
+        if self.notifier.report(busy, leads) {
             shared.send(Input::Wake);
         }
     }

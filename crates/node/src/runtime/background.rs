@@ -1,7 +1,5 @@
 //! The loops of the background jobs. Each has a thread of its own, because each can block.
 
-mod orphans;
-
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tidewater_state::{Caller, Orphans, Proposal};
@@ -12,8 +10,11 @@ use super::shared::{Input, Shared};
 use crate::{
     Fatal, Priority,
     machine::{
-        Auditor, Backfiller, Canvasser, Checkpointer, Compaction, Loader, Peers, Progress,
-        commit::own_commands::OwnCommands,
+        Auditor, Backfiller, Checkpointer, Compaction, Loader, Peers, Progress, RetentionPoller,
+        commit::{
+            orphans::{self, Circumstances},
+            own_commands::OwnCommands,
+        },
     },
 };
 
@@ -121,9 +122,9 @@ pub fn backfill(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
 
 /// Apart from the backfill, which a silent voter would otherwise hold up at every page.
 pub fn canvass(shared: &Shared) -> Result<(), Fatal> {
-    let mut canvasser = Canvasser::default();
+    let mut retention_poller = RetentionPoller::default();
     while shared.pause(IDLE_INTERVAL) {
-        canvasser.step(&shared.store, &shared.peers, shared.now());
+        retention_poller.step(&shared.store, &shared.peers, shared.now());
     }
     Ok(())
 }
@@ -177,7 +178,15 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
     let (mut health, mut orphans) = (shared.health.subscribe(), Orphans::default());
     while !shared.is_stopping() {
         let current = *health.borrow_and_update();
-        let mut ops = orphans::due(shared, &mut orphans, current);
+        let topology = shared.consensus.topology.lock().clone();
+        let node = Circumstances {
+            own_run: shared.run(),
+            health: current,
+            is_crowded: shared.front_end.is_crowded.load(Relaxed),
+            topology: &topology,
+            gone_after: config.timing().membership.gone_after,
+        };
+        let mut ops = orphans::due(store, &mut orphans, &node, shared.now());
         if current.serving {
             let due = OwnCommands::due(store, config, current.role)?;
             if let Some(Compaction {

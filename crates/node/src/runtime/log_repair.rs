@@ -10,7 +10,7 @@ use tidewater_wire::Url;
 use super::discovery::{listen, parse_urls};
 use crate::{
     NodeConfig, StartError,
-    machine::{Call, Mender, Mending},
+    machine::{Call, LogRepair, RepairProgress},
     peer::{Caller, Credentials, Lobby, SLOWEST_REDIAL},
 };
 
@@ -19,25 +19,25 @@ const REMINDER: Duration = Duration::from_secs(10);
 
 /// Returns once the log is whole. It must not be called inside a tokio runtime.
 pub fn repair_log(
-    mender: Arc<Mender>,
+    repair: Arc<LogRepair>,
     config: &NodeConfig,
     credentials: Credentials,
 ) -> Result<(), StartError> {
-    if let Mending::Done = mender.step(&mut [])? {
+    if let RepairProgress::Done = repair.step(&mut [])? {
         return Ok(());
     }
-    let contacts = parse_urls(&mender.contacts())?;
+    let contacts = parse_urls(&repair.contacts())?;
     let _lobby = Lobby::open(listen(config, &credentials)?, credentials.clone(), {
-        let mender = mender.clone();
-        move |request| mender.answer(request)
+        let repair = repair.clone();
+        move |request| repair.answer(request)
     })?;
     let (caller, mut next_reminder) = (Caller::new(credentials), Instant::now());
     let mut peers = open_all(&caller, &contacts);
     loop {
-        match mender.step(&mut peers)? {
-            Mending::Done => return Ok(()),
-            Mending::Busy => {}
-            Mending::Waiting(reason) => {
+        match repair.step(&mut peers)? {
+            RepairProgress::Done => return Ok(()),
+            RepairProgress::Busy => {}
+            RepairProgress::Waiting(reason) => {
                 if Instant::now() >= next_reminder {
                     next_reminder = Instant::now() + REMINDER;
                     tracing::warn!(reached = peers.len(), "{reason}");

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_consensus::{Entry, MemberChange, WriteId};
 use tidewater_flow::credit::{self};
-use tidewater_state::Proposal;
+use tidewater_state::{NodeRun, Proposal};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Applied, Fatal, Health, NodeConfig,
-    machine::{Board, Launched, Store, WriteAdmission, membership::undialled::UndialledPeers},
+    machine::{ApplyWait, Launched, Store, WriteAdmission, membership::undialled::UndialledPeers},
     metrics::Metrics,
     peer::Caller,
 };
@@ -76,7 +76,7 @@ pub struct Shared {
     pub admission: Arc<WriteAdmission>,
     pub peers: Caller,
     inputs: mpsc::UnboundedSender<Input>,
-    pub(super) board: Arc<Board<Answer<Applied>, Answer<()>>>,
+    pub(super) apply_wait: Arc<ApplyWait<Answer<Applied>, Answer<()>>>,
     /// The snapshot that consensus last asked for.
     pub(super) wanted_snapshot: Mutex<Option<(NodeId, LogIndex)>>,
     pub(super) started: Instant,
@@ -102,7 +102,7 @@ impl Shared {
                 ..ConsensusGauges::default()
             },
             admission: launched.admission.clone(),
-            board: launched.board.clone(),
+            apply_wait: launched.apply_wait.clone(),
             config,
             store,
             peers,
@@ -197,8 +197,15 @@ impl Shared {
         }));
     }
 
+    pub fn run(&self) -> NodeRun {
+        NodeRun {
+            member: self.store.member.0,
+            boot: self.peers.credentials.boot,
+        }
+    }
+
     pub fn pending_writes(&self) -> usize {
-        self.board.pending_writes()
+        self.apply_wait.pending_writes()
     }
 
     pub fn staleness(&self) -> Duration {

@@ -27,7 +27,7 @@ use super::{
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
     machine::{
-        Checkpointer, Disks, Launched, LoadOutcome, Recovery, RunOptions, Session, StartStep,
+        Checkpointer, Disks, Launched, LoadOutcome, PeerSession, Recovery, RunOptions, StartStep,
         Startup, Tuning, Unloaded,
     },
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
@@ -191,7 +191,7 @@ fn start_once(
                 .block_on(driving)
                 .expect("the driver does not panic");
             runtime.shutdown_background();
-            shared.board.drop_callers();
+            shared.apply_wait.drop_callers();
             result
         })?,
     ];
@@ -205,7 +205,7 @@ fn start_once(
     let state = shared.store.state();
     shared.admission.handle_applied(state.key_count());
     shared.revision.send_replace(state.revision());
-    shared.board.note_loaded(state.needs_ticks());
+    shared.apply_wait.note_loaded(state.needs_ticks());
     tracing::info!(keys = state.key_count(), "loaded the checkpoint");
     drop(state);
     spawn_background(&shared, keeper, &caller)?;
@@ -315,7 +315,7 @@ fn call_answerer(
             return;
         };
         let answering = spawn(&shared, "peer-call", Priority::Background, move |shared| {
-            let mut session = Session::new(shared.store.clone());
+            let mut session = PeerSession::new(shared.store.clone());
             let answer = |request| {
                 let response = session.answer(request);
                 let bytes = prost::Message::encoded_len(&response);

@@ -141,10 +141,10 @@ fn explain(wait: &SurveyWait, data_dir: &Path) -> String {
     text
 }
 
-impl crate::Node {
+impl Shared {
     /// What this node waits for before it takes part, as a sentence that lacks only its subject.
     pub fn survey_wait(&self) -> Option<String> {
-        let wait = self.shared.consensus.survey_wait.lock().clone()?;
-        Some(explain(&wait, &self.shared.config.data_dir))
+        let wait = self.consensus.survey_wait.lock().clone()?;
+        Some(explain(&wait, &self.config.data_dir))
     }
 }

@@ -6,8 +6,8 @@ use tidewater_consensus::{Batch, Committed, Content, Origin, Position, Seq};
 use tidewater_node::{
     Fatal,
     machine::{
-        self, Applier, Call, Checkpointer, Disks, Enrolled, Identity, Loader, Peers, Point,
-        Progress, Request, Response, Session, Store, Tuning,
+        self, Applier, Call, Checkpointer, Disks, Enrolled, Identity, Loader, PeerSession, Peers,
+        Point, Progress, Request, Response, Store, Tuning,
     },
 };
 use tidewater_state::{Op, Record};
@@ -60,12 +60,12 @@ pub struct Manual {
 /// Every call reaches this node, if there is one.
 pub struct Peer(pub Option<Arc<Store>>);
 
-struct Direct(Session);
+struct Direct(PeerSession);
 
 impl Peers for Peer {
     fn open(&self, _: NodeId) -> io::Result<Box<dyn Call>> {
         let store = self.0.clone().ok_or(io::ErrorKind::ConnectionRefused)?;
-        Ok(Box::new(Direct(Session::new(store))))
+        Ok(Box::new(Direct(PeerSession::new(store))))
     }
 }
 
@@ -78,11 +78,11 @@ impl Call for Direct {
 /// A peer that says what history it holds, but fails every request for it.
 pub struct Withholding(pub Arc<Store>);
 
-struct WithholdingCall(Session);
+struct WithholdingCall(PeerSession);
 
 impl Peers for Withholding {
     fn open(&self, _: NodeId) -> io::Result<Box<dyn Call>> {
-        Ok(Box::new(WithholdingCall(Session::new(self.0.clone()))))
+        Ok(Box::new(WithholdingCall(PeerSession::new(self.0.clone()))))
     }
 }
 

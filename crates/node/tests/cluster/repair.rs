@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_node::{
     Node,
-    machine::{self, Call, Disks, Enrolled, Identity, Mender, Mending},
+    machine::{self, Call, Disks, Enrolled, Identity, LogRepair, RepairProgress},
 };
 use tidewater_state::Op;
 use tidewater_storage::{Disk, Entry, Log, MemDisk, Position, read_small_file};
@@ -476,8 +476,8 @@ fn as_found(disk: &MemDisk) -> (Disks, Enrolled) {
     (disks, Enrolled::as_found(identity))
 }
 
-fn is_mended(mender: &Mender, peers: &mut [Box<dyn Call>]) -> bool {
-    (0..20).any(|_| matches!(mender.step(peers).unwrap(), Mending::Done))
+fn is_mended(repair: &LogRepair, peers: &mut [Box<dyn Call>]) -> bool {
+    (0..20).any(|_| matches!(repair.step(peers).unwrap(), RepairProgress::Done))
 }
 
 #[tokio::test]
@@ -488,10 +488,10 @@ async fn a_log_that_could_not_be_read_is_used_once_it_can_be() {
     let (path, at) = find(disk, "log/", &key(10)).unwrap();
     disk.make_unreadable(&path, at);
     let (disks, enrolled) = as_found(disk);
-    let mender = Mender::open(&disks, tuning, &enrolled).unwrap();
-    assert!(!is_mended(&mender, &mut []));
+    let repair = LogRepair::open(&disks, tuning, &enrolled).unwrap();
+    assert!(!is_mended(&repair, &mut []));
     disk.make_readable();
-    assert!(is_mended(&mender, &mut []));
+    assert!(is_mended(&repair, &mut []));
     assert_eq!(keys_salvaged(disk), Some(KEYS));
 }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_node::{
     Node, Retention,
-    machine::{Backfiller, Call, Canvasser, Peers, Progress, Tuning, compaction_due},
+    machine::{Backfiller, Call, Peers, Progress, RetentionPoller, Tuning, compaction_due},
 };
 use tidewater_state::Op;
 use tidewater_storage::{Disk, HistoryOptions, LogOptions};
@@ -330,7 +330,7 @@ async fn history_is_compacted_only_by_what_a_majority_of_disks_can_afford() {
     };
     let is_due = |leader: &Manual| {
         compaction_due(&leader.store, retention).unwrap();
-        Canvasser::default().step(&leader.store, &followers.peer(), leader.now);
+        RetentionPoller::default().step(&leader.store, &followers.peer(), leader.now);
         compaction_due(&leader.store, retention).unwrap().is_some()
     };
     leader.leave_free(0);

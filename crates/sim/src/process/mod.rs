@@ -13,9 +13,9 @@ use tidewater_consensus::{
 };
 use tidewater_flow::freshness::Slack;
 use tidewater_node::machine::{
-    Announcer, Answers, Applier, Auditor, Backfiller, Board, Canvasser, Checkpointer, Driver,
-    Launched, Loader, Notary, Point, Progress, Recovery, RunOptions, Store, Unloaded,
-    WriteAdmission, compaction_due, stage,
+    Answers, Applier, ApplyNotifier, ApplyWait, Auditor, Backfiller, Checkpointer, Driver,
+    Launched, Loader, Notary, Point, Progress, Recovery, RetentionPoller, RunOptions, Store,
+    Unloaded, WriteAdmission, compaction_due, stage,
 };
 use tidewater_node::{Fatal, NodeConfig};
 use tidewater_storage::{Log, StorageError};
@@ -63,7 +63,7 @@ pub struct Process {
     pub store: Arc<Store>,
     pub admission: Arc<WriteAdmission>,
     pub unloaded: Option<Unloaded>,
-    board: Arc<Board<Option<Request>, Read>>,
+    apply_wait: Arc<ApplyWait<Option<Request>, Read>>,
     pub hub: Hub<()>,
     /// The highest revision that any client had seen when the process started.
     pub seen_at_start: Revision,
@@ -75,7 +75,7 @@ pub struct Process {
     staged: Option<(Option<WriteId>, Vec<Position>)>,
     fetches: VecDeque<(LogIndex, LogIndex, usize)>,
     applier: Applier,
-    announcer: Announcer<Option<Request>, Read>,
+    notifier: ApplyNotifier<Option<Request>, Read>,
     apply_jobs: VecDeque<ApplyJob>,
     pub checkpointer: Checkpointer,
     wanted_snapshot: Option<(NodeId, LogIndex)>,
@@ -83,7 +83,7 @@ pub struct Process {
     offering: bool,
     loader: Loader,
     backfiller: Backfiller,
-    canvasser: Canvasser,
+    retention_poller: RetentionPoller,
     auditor: Auditor,
     notary: Notary,
 }
@@ -109,7 +109,7 @@ impl Process {
         let Launched {
             driver,
             log,
-            board,
+            apply_wait,
             admission,
             applier,
         } = recovery.launch(flags, run, now);
@@ -130,14 +130,14 @@ impl Process {
             offering: false,
             loader: Loader::default(),
             backfiller: Backfiller::default(),
-            canvasser: Canvasser::default(),
+            retention_poller: RetentionPoller::default(),
             auditor: Auditor::default(),
             notary: Notary::new(settings.layout.separate_logs),
-            announcer: Announcer::new(store.clone(), board.clone()),
+            notifier: ApplyNotifier::new(store.clone(), apply_wait.clone()),
             driver,
             admission,
             slack: Slack::default(),
-            board,
+            apply_wait,
             store,
         }
     }
@@ -145,7 +145,8 @@ impl Process {
     /// Makes what the real node makes only once it has its state.
     pub fn note_loaded(&mut self) {
         (self.admission).handle_applied(self.store.state().key_count());
-        self.board.note_loaded(self.store.state().needs_ticks());
+        self.apply_wait
+            .note_loaded(self.store.state().needs_ticks());
         self.checkpointer = Checkpointer::new(self.store.clone());
         self.hub = Hub::new(self.store.history.head());
     }
@@ -275,7 +276,7 @@ impl World {
             {
                 Some(ApplyJob::Entry(entry)) => {
                     // One thread plays every job, so apply waits only between entries.
-                    (process.announcer).apply(&process.applier, entry, clock, || ())?
+                    (process.notifier).apply(&process.applier, entry, clock, || ())?
                 }
                 Some(ApplyJob::Install(position)) => {
                     process.applier.install(position)?;
@@ -289,7 +290,7 @@ impl World {
         }
         let keys = store.state().key_count();
         self.process(machine).admission.handle_applied(keys);
-        let Answers { writes, reads } = self.process(machine).announcer.take_answers();
+        let Answers { writes, reads } = self.process(machine).notifier.take_answers();
         for (request, result) in writes {
             if let Some(request) = request {
                 let applied = result.expect("only changes of membership are refused");
@@ -302,7 +303,7 @@ impl World {
         self.report_overload(machine);
         let process = self.process(machine);
         let leads = process.driver.core.status().role == Role::Leader;
-        if process.announcer.report(used.get(), leads) {
+        if process.notifier.report(used.get(), leads) {
             self.give(machine, Input::Wake);
         }
         // The real thread looks this often all the time, which would only slow the simulator.
@@ -380,7 +381,7 @@ impl World {
         process.admission.measure_disks()?;
         process.store.history.maintain(now)?;
         process.admission.relieve_disk()?;
-        process.canvasser.step(&process.store, &peers, now);
+        process.retention_poller.step(&process.store, &peers, now);
         let fetched = process.driver.core.status().serving
             && process.backfiller.step(&process.store, &peers, now)?;
         self.coverage

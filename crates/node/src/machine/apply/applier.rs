@@ -214,10 +214,10 @@ impl Applier {
             return Ok(());
         }
         let is_newest = store
-            .shelf
+            .checkpoint_store
             .point()?
             .is_some_and(|point| point.position == position);
-        let loaded = store.shelf.load(store.tuning.load_threads)?;
+        let loaded = store.checkpoint_store.load(store.tuning.load_threads)?;
         let missing = || StorageError::NotFound(format!("the snapshot at {}", position.index));
         let Loaded { image, loading, .. } = loaded.filter(|_| is_newest).ok_or_else(missing)?;
         // The jump drops what is unsealed, and entries may have been applied since the fetch ended.

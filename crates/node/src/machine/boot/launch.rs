@@ -12,7 +12,7 @@ use crate::{
         apply::applier::Applier,
         commit::{
             admission::WriteAdmission,
-            driver::{Board, Driver},
+            driver::{ApplyWait, Driver},
         },
     },
 };
@@ -29,7 +29,7 @@ pub struct RunOptions {
 pub struct Launched<W, R> {
     pub driver: Driver<W, R>,
     pub log: Log,
-    pub board: Arc<Board<W, R>>,
+    pub apply_wait: Arc<ApplyWait<W, R>>,
     pub admission: Arc<WriteAdmission>,
     /// It must not be used until the state is loaded.
     pub applier: Applier,
@@ -56,13 +56,13 @@ impl Recovery {
         };
         let mut core = Core::new(core_config, self.recovered, now);
         core.set_profile(config.profile(store.member));
-        let board = Arc::new(Board::new(store.applied()));
+        let apply_wait = Arc::new(ApplyWait::new(store.applied()));
         let admission = Arc::new(WriteAdmission::new(store.clone(), config.clone()));
         Launched {
             applier: Applier::new(store.clone(), core.origin()),
-            driver: Driver::new(core, store, board.clone(), admission.clone()),
+            driver: Driver::new(core, store, apply_wait.clone(), admission.clone()),
             log: self.log,
-            board,
+            apply_wait,
             admission,
         }
     }

@@ -4,22 +4,22 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
-use crate::machine::disk::{log_identity::Stamp, log_reach::Reach};
+use crate::machine::disk::{log_identity::LogIdentity, log_reach::LogReach};
 
 #[derive(Default)]
 pub(crate) struct LogFacts {
-    reach: Mutex<Reach>,
-    stamp_once_sound: Mutex<Option<Stamp>>,
+    reach: Mutex<LogReach>,
+    stamp_once_sound: Mutex<Option<LogIdentity>>,
     is_marked_as_behind: AtomicBool,
 }
 
 impl LogFacts {
     /// How far the log reached at its last sync.
-    pub fn reach(&self) -> Reach {
+    pub fn reach(&self) -> LogReach {
         *self.reach.lock()
     }
 
-    pub fn record_sync(&self, reach: Reach) {
+    pub fn record_sync(&self, reach: LogReach) {
         *self.reach.lock() = reach;
     }
 
@@ -39,11 +39,11 @@ impl LogFacts {
     }
 
     /// The stamp to save for a copied log, once this node may vote again.
-    pub(super) fn stamp_once_sound(&self) -> Option<Stamp> {
+    pub(super) fn stamp_once_sound(&self) -> Option<LogIdentity> {
         self.stamp_once_sound.lock().clone()
     }
 
-    pub(super) fn set_stamp_once_sound(&self, stamp: Option<Stamp>) {
+    pub(super) fn set_stamp_once_sound(&self, stamp: Option<LogIdentity>) {
         *self.stamp_once_sound.lock() = stamp;
     }
 }

@@ -29,8 +29,8 @@ use super::enrolment::{Enrolled, Tenure};
 use crate::{
     Fatal,
     machine::{
-        checkpoint::{files::Shelf, image::Point},
-        disk::{folders::Disks, identity::Identity, log_identity::Names},
+        checkpoint::{files::CheckpointStore, image::Point},
+        disk::{folders::Disks, identity::Identity, log_identity::LogOwner},
         protocol::{
             calls::{Call, OTHER_LINEAGE, Question, Request, Response, ask, describe},
             description::{Description, Stage},
@@ -47,7 +47,7 @@ const WAITS_PER_READ: u32 = 8;
 
 /// A node whose [`recover`](crate::machine::recover) has failed with [`Fatal::DamagedLog`]. Until it is
 /// done it must [`answer`](Self::answer) its peers, which may need it to repair themselves.
-pub struct Mender {
+pub struct LogRepair {
     /// Never held across a call, since the peer may be calling us.
     log: RwLock<DamagedLog>,
     damage: String,
@@ -56,7 +56,7 @@ pub struct Mender {
     description: Description,
 }
 
-pub enum Mending {
+pub enum RepairProgress {
     /// The new log is durable. Recover again.
     Done,
     /// A gap has shrunk. Ask again at once.
@@ -65,14 +65,15 @@ pub enum Mending {
     Waiting(String),
 }
 
-impl Mender {
+impl LogRepair {
     pub fn open(disks: &Disks, tuning: &Tuning, enrolled: &Enrolled) -> Result<Self, Fatal> {
         let identity = enrolled.identity.clone();
         let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
-        if Names::in_state(log.hard_state()).is_some_and(|names| names.is_foreign_to(&identity)) {
+        if LogOwner::in_state(log.hard_state()).is_some_and(|names| names.is_foreign_to(&identity))
+        {
             return Err(Fatal::ForeignLog("cluster"));
         }
-        let checkpoint = match Shelf::open(&disks.data)?.load(tuning.load_threads) {
+        let checkpoint = match CheckpointStore::open(&disks.data)?.load(tuning.load_threads) {
             Err(Fatal::Storage(StorageError::Damaged { .. })) => None,
             loaded => loaded?.map(|loaded| loaded.image.point),
         };
@@ -116,7 +117,7 @@ impl Mender {
     }
 
     /// Asks each of the contacts that could be reached. Call it first with none.
-    pub fn step(&self, peers: &mut [Box<dyn Call>]) -> Result<Mending, StorageError> {
+    pub fn step(&self, peers: &mut [Box<dyn Call>]) -> Result<RepairProgress, StorageError> {
         let (gap, tail_is_lost) = {
             let log = self.log.read();
             (log.gap(), log.tail_is_lost())
@@ -125,26 +126,26 @@ impl Mender {
             None if !tail_is_lost => None,
             _ if self.description.identity.replica || (tail_is_lost && self.is_led(peers)) => {
                 if self.log.read().has_healed()? {
-                    return Ok(Mending::Done);
+                    return Ok(RepairProgress::Done);
                 }
                 tracing::warn!("setting the damaged log aside, to catch up from the leader");
                 self.log.write().give_up(self.checkpoint);
                 None
             }
             Some(gap) if !tail_is_lost => match self.close(gap, peers) {
-                true => return Ok(Mending::Busy),
+                true => return Ok(RepairProgress::Busy),
                 false => Some(format!("a peer that holds entry {}", gap.through)),
             },
             _ => Some("the other members to elect a leader".into()),
         };
         let Some(needed) = needed else {
-            return self.log.read().rewrite().map(|()| Mending::Done);
+            return self.log.read().rewrite().map(|()| RepairProgress::Done);
         };
         let is_time_to_read = self.waits.fetch_add(1, Relaxed) % WAITS_PER_READ == 1;
         if is_time_to_read && self.log.read().has_healed()? {
-            return Ok(Mending::Done);
+            return Ok(RepairProgress::Done);
         }
-        Ok(Mending::Waiting(format!(
+        Ok(RepairProgress::Waiting(format!(
             "{}. Waiting for {needed}, with every file kept. If all members are running and this \
              goes on, stop them, run `tidewater backup --from-data-dir` on each, and restore the \
              newest",
@@ -153,7 +154,7 @@ impl Mender {
     }
 
     fn is_led(&self, peers: &mut [Box<dyn Call>]) -> bool {
-        let own = Names::of(&self.description.identity, self.description.incarnation);
+        let own = LogOwner::of(&self.description.identity, self.description.incarnation);
         let mut answers = peers.iter_mut().flat_map(|peer| describe(&mut **peer));
         answers.any(|peer| peer.stage == Stage::Led && !own.is_foreign_to(&peer.identity))
     }
@@ -191,16 +192,16 @@ impl Enrolled {
     /// Whether the node enrolled while it could read neither its stamp nor its log. It must enrol
     /// again once the log is whole, or it would take an intact log for another incarnation's.
     pub fn missed_log(&self, disks: &Disks, tuning: &Tuning) -> Result<bool, StorageError> {
-        if self.stamp.names != Names::default() {
+        if self.stamp.names != LogOwner::default() {
             return Ok(false);
         }
         let log = DamagedLog::open(disks.log.clone(), tuning.log)?;
-        Ok(log.damage().is_some() || Names::in_state(log.hard_state()).is_some())
+        Ok(log.damage().is_some() || LogOwner::in_state(log.hard_state()).is_some())
     }
 }
 
 impl Store {
-    /// A running node's answer to a [`Mender`].
+    /// A running node's answer to a [`LogRepair`].
     pub(crate) fn offer_entries(&self, wanted: &Wanted) -> Result<Bytes, String> {
         let gap = wanted.gap_for(&self.identity()).ok_or(OTHER_LINEAGE)?;
         let applied = position(&self.apply.point.lock());

@@ -11,7 +11,7 @@ use tidewater_wire::LogIndex;
 
 use crate::{
     Fatal,
-    machine::{disk::log_reach::Reach, store::Store},
+    machine::{disk::log_reach::LogReach, store::Store},
 };
 
 /// A data folder that so many bytes of log have been written beside is taken for the real one.
@@ -24,7 +24,7 @@ pub struct Notary {
     /// Whether each step notes the log's reach. Without `--wal-dir` the log is seldom on a disk of its
     /// own, and a note at each checkpoint is enough.
     is_eager: bool,
-    noted: Reach,
+    noted: LogReach,
     checkpointed: LogIndex,
 }
 
@@ -81,7 +81,7 @@ impl Notary {
     fn note_reach(&mut self, store: &Store) -> Result<(), StorageError> {
         let (reach, checkpointed) = (store.log_facts.reach(), store.checkpoint.index());
         let is_due =
-            self.is_eager || self.noted == Reach::default() || checkpointed != self.checkpointed;
+            self.is_eager || self.noted == LogReach::default() || checkpointed != self.checkpointed;
         if is_due && reach != self.noted {
             reach.save(&store.disks.data, store.id)?;
             (self.noted, self.checkpointed) = (reach, checkpointed);

@@ -9,7 +9,7 @@
 //! | A checkpoint ahead of the log | Continues from the checkpoint | The same | the simulator |
 //! | No log | Becomes a new incarnation | Stops | `a_wiped_member_rejoins` |
 //! | A log that a copy has superseded | Becomes a new incarnation | Stops | `a_log_that_the_node_has_left_behind_is_refused`, in `repair.rs` |
-//! | A log that has lost entries | Needs a [`Mender`](crate::machine::Mender) first | The same | `a_damaged_log_is_repaired` |
+//! | A log that has lost entries | Needs a [`LogRepair`](crate::machine::LogRepair) first | The same | `a_damaged_log_is_repaired` |
 //! | A damaged or missing checkpoint | Sets it aside, keeps its log and its vote; replays, or fetches a snapshot. Until then each start tries it again | Replays if the log allows, or stops | `a_damaged_checkpoint_is_repaired` |
 //! | Damaged or missing history | Fetches it in the background | Compacts past it | `lost_history_is_fetched_from_peers` |
 //! | Another process's lock | Stops | Stops | `a_second_node_on_the_folder_is_refused` |
@@ -26,14 +26,14 @@ use tidewater_wire::{LogIndex, NodeId, planted::Bug};
 
 use super::{
     enrolment::{Enrolled, Tenure},
-    split_disks::check_sole_log,
+    split_disks::{check_sole_log, weigh_folders},
 };
 use crate::{
     Fatal, StartError,
     machine::{
         apply::applied_state::AppliedState,
         checkpoint::{
-            files::{Contents, Loaded, Shelf},
+            files::{CheckpointStore, Contents, Loaded},
             image::{Image, Point},
             newest::NewestCheckpoint,
         },
@@ -41,7 +41,7 @@ use crate::{
         disk::{
             folders::{Disks, HISTORY_FOLDER},
             identity::Identity,
-            log_identity::{Names, Stamp},
+            log_identity::{LogIdentity, LogOwner},
         },
         membership::view::ClusterView,
         store::Store,
@@ -72,7 +72,7 @@ impl Unloaded {
     pub(super) fn load(self) -> Result<(), Fatal> {
         let store = self.0;
         let missing = || StorageError::NotFound("the checkpoint".into());
-        let loaded = store.shelf.load(store.tuning.load_threads)?;
+        let loaded = store.checkpoint_store.load(store.tuning.load_threads)?;
         let Loaded {
             mut image,
             contents,
@@ -95,16 +95,16 @@ pub(super) fn open(
     mut enrolled: Enrolled,
     log_first: bool,
 ) -> Result<(Recovery, Option<Unloaded>), StartError> {
-    let shelf = Shelf::open(&disks.data)?;
+    let checkpoint_store = CheckpointStore::open(&disks.data)?;
     let is_examined = enrolled.tenure != Tenure::Unexamined;
     if is_examined {
-        shelf.take_back()?;
+        checkpoint_store.take_back()?;
     }
     let mut checkpoint_is_unreadable = false;
     let history_folder = disks.data.folder(HISTORY_FOLDER)?;
     let mut identity = enrolled.identity.clone();
     // Whatever is wrong with the checkpoint is dealt with when it is loaded.
-    let mut footer = shelf.index_point().ok().flatten();
+    let mut footer = checkpoint_store.index_point().ok().flatten();
     let mut log = open_log(&disks, &tuning, footer.as_ref())?;
     if replays_if_damaged(&log, &identity) && footer.take().is_some() {
         log = open_log(&disks, &tuning, None)?;
@@ -126,7 +126,7 @@ pub(super) fn open(
             without_state(point)
         }
         None => load_state(
-            &shelf,
+            &checkpoint_store,
             &log,
             &mut identity,
             &tuning,
@@ -148,7 +148,7 @@ pub(super) fn open(
     // Nothing in a log of format 1 says whose it is, so only the data folder beside it can.
     let is_vouched_for =
         enrolled.may_be_format_1() && (enrolled.is_saved || contents.index_bytes > 0);
-    let is_foreign = match Names::in_frames(&log) {
+    let is_foreign = match LogOwner::in_frames(&log) {
         Some(names) => names.is_foreign_to(&identity),
         None => log.last().index > LogIndex(0) && !is_vouched_for,
     };
@@ -192,7 +192,7 @@ pub(super) fn open(
         state.revision(),
         state.oldest_start(),
     )?;
-    history.values().lend_from(&shelf.checkpoints);
+    history.values().lend_from(&checkpoint_store.checkpoints);
     history.values().begin(loading);
 
     let recovered = for_consensus(&log, &identity, &point, is_copy)?;
@@ -212,7 +212,7 @@ pub(super) fn open(
         saved_identity: Mutex::new(identity),
         history: Arc::new(history),
         log: log.reader(),
-        shelf,
+        checkpoint_store,
         disks,
         space: Default::default(),
         log_facts: Default::default(),
@@ -229,7 +229,7 @@ pub(super) fn open(
         recovered,
     };
     if is_examined {
-        recovery.weigh_folders()?;
+        weigh_folders(&recovery.store, &recovery.log, &mut recovery.recovered)?;
         recovery.store.disks.pair(id, is_copy)?;
         recovery.store.disks.mark_log_in_use()?;
     }
@@ -246,7 +246,7 @@ pub(super) fn is_loss_mark_idle(
     let is_set_aside = |name: &String| name.ends_with(".log.damaged");
     Ok(state.lost_entries
         && identity.replica
-        && Names::in_state(state).is_none()
+        && LogOwner::in_state(state).is_none()
         && !disks.log.list()?.iter().any(is_set_aside))
 }
 
@@ -278,9 +278,9 @@ fn stamp_log(
     disks: &Disks,
     identity: &Identity,
     enrolled: &Enrolled,
-) -> Result<(NodeId, Option<Stamp>), StorageError> {
+) -> Result<(NodeId, Option<LogIdentity>), StorageError> {
     let (stored, stamped) = (log.hard_state(), enrolled.stamp.names.incarnation);
-    let framed = Names::in_frames(log).map(|names| names.incarnation);
+    let framed = LogOwner::in_frames(log).map(|names| names.incarnation);
     let intact = match framed {
         Some(framed) => (!stored.lost_entries && framed == stamped).then_some(framed),
         None if *stored == HardState::default() || !enrolled.may_be_format_1() => None,
@@ -296,7 +296,7 @@ fn stamp_log(
             );
             return Ok((
                 kept,
-                Some(Stamp::new(Names::of(identity, kept), &disks.log)?),
+                Some(LogIdentity::new(LogOwner::of(identity, kept), &disks.log)?),
             ));
         }
         (Tenure::Kept, Some(kept)) => kept,
@@ -308,7 +308,7 @@ fn stamp_log(
             enrolled.spare
         }
     };
-    let stamp = Stamp::new(Names::of(identity, incarnation), &disks.log)?;
+    let stamp = LogIdentity::new(LogOwner::of(identity, incarnation), &disks.log)?;
     if stamp != enrolled.stamp {
         stamp.save(&disks.log)?;
     }
@@ -328,14 +328,14 @@ fn tolerate(identity: &Identity, loss: impl ToString) -> Result<(), Fatal> {
 
 /// The newest checkpoint, or else the state before the first entry.
 fn load_state(
-    shelf: &Shelf,
+    checkpoint_store: &CheckpointStore,
     log: &Log,
     identity: &mut Identity,
     tuning: &Tuning,
     is_unreadable: &mut bool,
 ) -> Result<Loaded, StartError> {
     let whole = replays_if_damaged(log, identity);
-    match shelf.load_for_replay(
+    match checkpoint_store.load_for_replay(
         log.base().index..=log.last().index,
         tuning.load_threads,
         whole,
@@ -348,7 +348,7 @@ fn load_state(
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
             *is_unreadable = damage.may_pass();
             tolerate(identity, damage)?;
-            shelf.set_aside()?;
+            checkpoint_store.set_aside()?;
         }
         Err(error) => return Err(error.into()),
     }

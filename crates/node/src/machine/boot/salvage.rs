@@ -22,11 +22,11 @@ use crate::{
     machine::{
         apply::applier::Applier,
         checkpoint::{
-            files::Shelf,
+            files::CheckpointStore,
             image::{Image, Point},
         },
         commit::log,
-        disk::{folders::Disks, identity::Identity, log_identity::Names, log_reach::Reach},
+        disk::{folders::Disks, identity::Identity, log_identity::LogOwner, log_reach::LogReach},
         store::Store,
         tuning::Tuning,
     },
@@ -80,13 +80,13 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let tuning = Tuning::default();
     // Recovery counts on peers for what is damaged. Here there are none, so look first.
     let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
-    let (point, unused) = find_checkpoint(&Shelf::open(&disks.data)?, &log, &tuning)?;
+    let (point, unused) = find_checkpoint(&CheckpointStore::open(&disks.data)?, &log, &tuning)?;
     let covered = point.as_ref().map(position).unwrap_or_default();
     let format = point.as_ref().map_or(0, |point| point.membership.format);
     let identity = match Identity::load(&disks.data) {
         // The state needs only the cluster's id, and the lineage that lease ids are drawn from.
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
-            let names = Names::in_state(log.hard_state());
+            let names = LogOwner::in_state(log.hard_state());
             let logged = names.map(|names| names.cluster);
             Identity {
                 cluster: point.map(|point| point.cluster).or(logged).ok_or(damage)?,
@@ -153,15 +153,15 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
 
 /// Where the checkpoint to start from stands, if there is one, and why a later one is of no use.
 fn find_checkpoint(
-    shelf: &Shelf,
+    checkpoint_store: &CheckpointStore,
     log: &DamagedLog,
     tuning: &Tuning,
 ) -> Result<(Option<Point>, Option<String>), Fatal> {
-    let was_set_aside = shelf.take_back()?;
-    let load = |whole| shelf.load_for_replay(log.indexes(), tuning.load_threads, whole);
+    let was_set_aside = checkpoint_store.take_back()?;
+    let load = |whole| checkpoint_store.load_for_replay(log.indexes(), tuning.load_threads, whole);
     match load(true).or_else(|_| load(false)) {
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) if was_set_aside => {
-            shelf.set_aside()?;
+            checkpoint_store.set_aside()?;
             Ok((None, Some(damage.to_string())))
         }
         loaded => Ok((loaded?.map(|loaded| loaded.image.point), None)),
@@ -169,10 +169,10 @@ fn find_checkpoint(
 }
 
 fn has_gone_back(disks: &Disks, log: &DamagedLog, covered: Position) -> Result<bool, StorageError> {
-    let Some(names) = Names::in_state(log.hard_state()) else {
+    let Some(names) = LogOwner::in_state(log.hard_state()) else {
         return Ok(false);
     };
-    let noted = Reach::noted(&disks.data, names.incarnation)?;
+    let noted = LogReach::noted(&disks.data, names.incarnation)?;
     let falls_short = |end| noted.shows_rollback(log.hard_state().term, end);
     Ok(falls_short(log.last()) && falls_short(covered))
 }
@@ -185,7 +185,7 @@ fn has_later_log(disks: &Disks, named: &DamagedLog, tuning: &Tuning) -> Result<b
     }
     let inner = DamagedLog::open(inner, tuning.log)?;
     let cluster =
-        |log: &DamagedLog| Names::in_state(log.hard_state()).map(|it| (it.cluster, it.lineage));
+        |log: &DamagedLog| LogOwner::in_state(log.hard_state()).map(|it| (it.cluster, it.lineage));
     let reach = |log: &DamagedLog| (log.hard_state().term, log.hard_state().commit);
     Ok(cluster(&inner) == cluster(named) && reach(&inner) > reach(named))
 }

@@ -6,17 +6,20 @@
 //! | The log | A copy is put there after a crash, when that note may be behind | A sole voter takes the copy only on the operator's word |
 //! | The data folder | The node ran on a bare mount point, and the volume is then mounted | Meanwhile the log keeps what that volume's checkpoint needs |
 
+use tidewater_consensus::Recovered;
 use tidewater_storage::Log;
 
-use super::recovery::Recovery;
 use crate::{
     Fatal, StartError,
-    machine::disk::{
-        folders::Disks,
-        identity::Identity,
-        log_identity::Names,
-        log_in_use,
-        log_reach::{Reach, is_note_original},
+    machine::{
+        disk::{
+            folders::Disks,
+            identity::Identity,
+            log_identity::LogOwner,
+            log_in_use,
+            log_reach::{LogReach, is_note_original},
+        },
+        store::Store,
     },
 };
 
@@ -31,8 +34,8 @@ pub(super) fn check_sole_log(
     identity: &Identity,
     is_copy: bool,
 ) -> Result<(), StartError> {
-    let incarnation = Names::in_frames(log).map_or(identity.id, |names| names.incarnation);
-    let noted = Reach::noted(&disks.data, incarnation)?;
+    let incarnation = LogOwner::in_frames(log).map_or(identity.id, |names| names.incarnation);
+    let noted = LogReach::noted(&disks.data, incarnation)?;
     if noted.shows_rollback(log.hard_state().term, log.last())
         && (!is_copy || is_note_original(&disks.data)?)
     {
@@ -49,23 +52,25 @@ pub(super) fn check_sole_log(
     Ok(())
 }
 
-impl Recovery {
-    /// Sets up what the table above needs. A log that was rolled back is as doubtful as a copy.
-    pub(crate) fn weigh_folders(&mut self) -> Result<(), Fatal> {
-        let (store, identity) = (&self.store, self.store.identity());
-        store.log_holds.hold_whole_log(identity.provisional);
-        store.log_facts.record_sync(Reach::of(&self.log));
-        let (data, term) = (&store.disks.data, self.log.hard_state().term);
-        if !identity.replica
-            && !self.recovered.copied
-            && Reach::noted(data, store.id)?.shows_rollback(term, self.log.last())
-        {
-            tracing::warn!("{GONE_BACK}, so a bare majority's word will not do");
-            self.recovered.copied = true;
-            Reach::BEYOND_ANY.save(data, store.id)?;
-        }
-        let is_marked = self.recovered.copied || identity.incomplete || identity.may_be_incomplete;
-        store.log_facts.set_marked_as_behind(is_marked);
-        Ok(())
+/// Sets up what the table above needs. A log that was rolled back is as doubtful as a copy.
+pub(super) fn weigh_folders(
+    store: &Store,
+    log: &Log,
+    recovered: &mut Recovered,
+) -> Result<(), Fatal> {
+    let identity = store.identity();
+    store.log_holds.hold_whole_log(identity.provisional);
+    store.log_facts.record_sync(LogReach::of(log));
+    let (data, term) = (&store.disks.data, log.hard_state().term);
+    if !identity.replica
+        && !recovered.copied
+        && LogReach::noted(data, store.id)?.shows_rollback(term, log.last())
+    {
+        tracing::warn!("{GONE_BACK}, so a bare majority's word will not do");
+        recovered.copied = true;
+        LogReach::BEYOND_ANY.save(data, store.id)?;
     }
+    let is_marked = recovered.copied || identity.incomplete || identity.may_be_incomplete;
+    store.log_facts.set_marked_as_behind(is_marked);
+    Ok(())
 }

@@ -13,7 +13,7 @@ use tidewater_storage::StorageError;
 
 use super::{
     enrolment::{Enrolled, Enrolment},
-    log_repair::Mender,
+    log_repair::LogRepair,
     recovery::{self, Recovery, Unloaded},
 };
 use crate::{
@@ -40,7 +40,7 @@ pub enum StartStep {
     /// Step it until it is ready, and pass the result to [`Startup::handle_enrolled`].
     Enrol(Box<Enrolment>),
     /// Step it until it is done.
-    RepairLog(Box<Mender>),
+    RepairLog(Box<LogRepair>),
     /// [Launch](Recovery::launch) consensus. Then pass a store that is unloaded to [`Startup::load`].
     Run(Box<Recovery>, Option<Unloaded>),
 }
@@ -111,7 +111,7 @@ impl Startup {
     }
 
     fn repair_log(&self, enrolled: &Enrolled) -> Result<StartStep, StartError> {
-        let repair = Mender::open(&self.disks, &self.tuning, enrolled)?;
+        let repair = LogRepair::open(&self.disks, &self.tuning, enrolled)?;
         Ok(StartStep::RepairLog(repair.into()))
     }
 

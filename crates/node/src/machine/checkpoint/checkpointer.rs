@@ -1,7 +1,7 @@
 //! Writes checkpoints: of our own state when one is due, of a peer's when consensus or
 //! apply needs one.
 //!
-//! [`Cadence`] says when one is due. Most write the index and a run of what has changed, and a
+//! [`CheckpointSchedule`] says when one is due. Most write the index and a run of what has changed, and a
 //! [`Merger`] works between them. One that must replace damaged runs, or free a full disk, writes
 //! every value instead.
 //!
@@ -20,14 +20,14 @@ use super::{
     image::Point,
     manifest::{NamedRun, Runs},
     merger::Merger,
-    schedule::Cadence,
+    schedule::CheckpointSchedule,
     scrub::Scrubber,
     writer::{Draft, Walk, Written},
 };
 use crate::{
     Fatal,
     machine::{
-        history::compaction::DateKeeper,
+        history::dates::DateKeeper,
         protocol::calls::{Call, Peers, Question, ask},
         store::Store,
     },
@@ -55,7 +55,7 @@ pub struct Checkpointer {
     wanted: Option<(NodeId, LogIndex)>,
     /// How many snapshots apply has needed, so that the peers are asked in turn.
     turn: usize,
-    cadence: Cadence,
+    schedule: CheckpointSchedule,
     /// In a flood, each checkpoint is followed by a rest as long as its index took, unless the next
     /// is pressing. Its run earns none: the next would only be larger by as much.
     rest_until: Duration,
@@ -146,7 +146,7 @@ impl Checkpointer {
             job: None,
             wanted: None,
             turn: 0,
-            cadence: Cadence::new(work),
+            schedule: CheckpointSchedule::new(work),
             rest_until: Duration::ZERO,
             retry_at: Duration::ZERO,
             shrink_at: Duration::ZERO,
@@ -197,7 +197,7 @@ impl Checkpointer {
         if !is_wanted
             || self.job.is_some()
             || !self.patience.is_due(now)
-            || !store.shelf.take_back()?
+            || !store.checkpoint_store.take_back()?
         {
             return Ok(None);
         }
@@ -205,7 +205,7 @@ impl Checkpointer {
             let is_foreign = store.membership().is_foreign(point.membership.lineage);
             point.position.index >= base && point.cluster == store.cluster && !is_foreign
         };
-        match store.shelf.load(store.tuning.load_threads) {
+        match store.checkpoint_store.load(store.tuning.load_threads) {
             Ok(Some(Loaded {
                 image, contents, ..
             })) if fits(&image.point) => {
@@ -220,7 +220,7 @@ impl Checkpointer {
             }
             _ => store.checkpoint.set_unreadable(false),
         }
-        store.shelf.set_aside().map(|()| None)
+        store.checkpoint_store.set_aside().map(|()| None)
     }
 
     /// Whether runs are being merged, or the result waits for an index to name it.
@@ -266,10 +266,10 @@ impl Checkpointer {
             self.job = None;
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
         }
-        let is_due = self.cadence.observe(&self.store, now);
+        let is_due = self.schedule.observe(&self.store, now);
         let is_pressing = self.store.is_checkpoint_pressing();
         let pace = match is_pressing {
-            true if self.cadence.flooded => Pace::Hurried,
+            true if self.schedule.flooded => Pace::Hurried,
             false if !self.store.is_short_of_space() => Pace::Gentle,
             _ => Pace::Steady,
         };
@@ -317,7 +317,7 @@ impl Checkpointer {
         if now < self.retry_at || self.is_still_cramped(now)? {
             return Ok(false);
         }
-        let is_resting = self.cadence.flooded && now < self.rest_until && !is_pressing;
+        let is_resting = self.schedule.flooded && now < self.rest_until && !is_pressing;
         let is_due = is_due || is_pressing;
         let (applied, checkpointed) = (self.store.applied(), self.store.checkpoint.index());
         let has_news = (is_due && applied > checkpointed) || self.merged.is_some();
@@ -378,7 +378,7 @@ impl Checkpointer {
         runs.extend(self.merger.as_ref().map(|merger| merger.name));
         runs.extend(self.merged.map(|run| run.name()));
         runs.extend(loading.iter().flat_map(|loading| loading.runs()));
-        store.shelf.checkpoints.remove_runs_but(&runs)
+        store.checkpoint_store.checkpoints.remove_runs_but(&runs)
     }
 
     /// A snapshot replaces the checkpoint that the log is replayed on, and the history of those
@@ -388,7 +388,7 @@ impl Checkpointer {
     }
 
     fn awaits_history(&self, job: &Job, now: Duration) -> bool {
-        self.cadence.flooded
+        self.schedule.flooded
             && !matches!(job.source, Source::Peer(_))
             && job.written.is_some_and(|at| now < at + SEAL_PATIENCE)
             && !self.store.history.is_sealed_through(job.needs_history)
@@ -493,7 +493,7 @@ impl Checkpointer {
         let (store, is_pressing) = (&self.store.clone(), runs.is_overgrown());
         let parts = runs
             .due_for_merge()
-            .filter(|_| is_pressing || !self.cadence.flooded);
+            .filter(|_| is_pressing || !self.schedule.flooded);
         if let Some(parts) = parts.filter(|_| !store.is_short_of_space()) {
             self.merger = Merger::begin(store, state, parts, is_pressing)?;
         }
@@ -550,7 +550,7 @@ impl Checkpointer {
         self.store.apply.forbid_skip();
         (self.merger, self.merged) = (None, None);
         self.make_room(0)?;
-        let folder = &self.store.shelf.checkpoints;
+        let folder = &self.store.checkpoint_store.checkpoints;
         let mut draft = Draft::new(folder, &point, revision, Runs::default())?;
         draft.push_chunk(&head, &chunk)?;
         let mut job = Job {
@@ -593,9 +593,14 @@ impl Checkpointer {
         self.merged
             .into_iter()
             .for_each(|run| runs.replace_parts(run));
-        let (draft, walk) = Draft::on(&store.shelf.checkpoints, &image.point, image.state, runs)?;
+        let (draft, walk) = Draft::on(
+            &store.checkpoint_store.checkpoints,
+            &image.point,
+            image.state,
+            runs,
+        )?;
         Ok(Job {
-            stamp: self.cadence.stamp(),
+            stamp: self.schedule.stamp(),
             names_merged: self.merged.is_some(),
             point: image.point,
             source: Source::Own {
@@ -656,9 +661,9 @@ impl Checkpointer {
         if is_whole {
             store.checkpoint.set_damaged(false);
         }
-        self.cadence.cover(job.stamp);
+        self.schedule.cover(job.stamp);
         self.rest_until = now + took.mul_f64(index_bytes as f64 / (index_bytes + run_bytes) as f64);
-        store.shelf.keep_only(index)?;
+        store.checkpoint_store.keep_only(index)?;
         self.remove_unneeded_runs()?;
 
         let Source::Own { walk, is_warm, .. } = job.source else {

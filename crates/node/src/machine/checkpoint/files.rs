@@ -31,7 +31,7 @@ use crate::{
 const EVERY_INDEX: LogIndex = LogIndex(u64::MAX);
 const SCRUB_BYTES: u64 = 1 << 20;
 
-pub(crate) struct Shelf {
+pub(crate) struct CheckpointStore {
     pub checkpoints: Checkpoints,
     deltas: Checkpoints,
 }
@@ -60,7 +60,7 @@ impl Contents {
     }
 }
 
-impl Shelf {
+impl CheckpointStore {
     pub fn open(data: &Arc<dyn Disk>) -> Result<Self, StorageError> {
         Ok(Self {
             checkpoints: Checkpoints::open(data.folder(CHECKPOINT_FOLDER)?)?,
@@ -81,13 +81,13 @@ impl Shelf {
         self.checkpoints.remove_set_aside()
     }
 
-    /// Empties the shelf, and keeps the files until a new checkpoint is in place.
+    /// Hides the checkpoint, and keeps its files until a new one is in place.
     pub fn set_aside(&self) -> Result<(), StorageError> {
         self.deltas.set_aside()?;
         self.checkpoints.set_aside()
     }
 
-    /// Gives what was set aside another chance, if the shelf is still empty: it may only have been
+    /// Gives what was set aside another chance, if there is still no checkpoint: it may only have been
     /// unreadable for a while. Returns whether there was anything.
     pub fn take_back(&self) -> Result<bool, StorageError> {
         let has_base = self.checkpoints.take_back()?;
@@ -172,7 +172,7 @@ impl Shelf {
         index.map_or(Ok(None), |_| self.point())
     }
 
-    /// The newest state on the shelf, decoded on this thread and `threads - 1` others.
+    /// The state in the newest checkpoint, decoded on this thread and `threads - 1` others.
     pub fn load(&self, threads: usize) -> Result<Option<Loaded>, Fatal> {
         self.load_with(self.newest_delta()?, threads)
     }
@@ -289,17 +289,19 @@ mod tests {
     fn what_was_set_aside_stays_until_a_checkpoint_reaches_it() {
         for (delta, newest) in [(None, 5), (Some(8), 8)] {
             let disk = MemDisk::new();
-            let shelf = Shelf::open(&disk.disk()).unwrap();
+            let checkpoint_store = CheckpointStore::open(&disk.disk()).unwrap();
             let write = |folder: &Checkpoints, index| {
                 folder.create(LogIndex(index)).unwrap().finish(&[]).unwrap();
             };
-            write(&shelf.checkpoints, 5);
-            delta.into_iter().for_each(|at| write(&shelf.deltas, at));
-            shelf.set_aside().unwrap();
+            write(&checkpoint_store.checkpoints, 5);
+            delta
+                .into_iter()
+                .for_each(|at| write(&checkpoint_store.deltas, at));
+            checkpoint_store.set_aside().unwrap();
             let set_aside = disk.files().len();
             for (index, kept) in [(newest - 1, set_aside), (newest, 0)] {
-                write(&shelf.checkpoints, index);
-                shelf.keep_only(LogIndex(index)).unwrap();
+                write(&checkpoint_store.checkpoints, index);
+                checkpoint_store.keep_only(LogIndex(index)).unwrap();
                 assert_eq!(disk.files().len(), 1 + kept);
             }
         }

@@ -7,6 +7,12 @@ use tidewater_wire::{ClusterId, LogIndex, Term};
 
 use crate::Fatal;
 
+/// The log entry that the checkpoint of a restore or an import stands for.
+pub(crate) const FIRST_ENTRY: Position = Position {
+    term: Term(1),
+    index: LogIndex(1),
+};
+
 pub struct Image {
     pub point: Point,
     pub state: State,

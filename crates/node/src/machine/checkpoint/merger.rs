@@ -60,7 +60,7 @@ impl Merger {
         is_shrinking: bool,
     ) -> Result<Self, StorageError> {
         Ok(Self {
-            run: NewRun::create(&store.shelf.checkpoints, name)?,
+            run: NewRun::create(&store.checkpoint_store.checkpoints, name)?,
             walk: Walk::new(state.clone()),
             name,
             is_pressing,

@@ -43,7 +43,7 @@ const LIMIT_PERIODS: u64 = 5;
 /// A period is as many times longer as the index takes this long to read.
 const INDEX_WORK: u64 = 400_000_000;
 
-pub(crate) struct Cadence {
+pub(crate) struct CheckpointSchedule {
     /// The work that is heeded, when it was last raised, and what it was at the newest checkpoint.
     heeded: u64,
     raised_at: Duration,
@@ -69,7 +69,7 @@ struct Marks {
     members: u64,
 }
 
-impl Cadence {
+impl CheckpointSchedule {
     pub fn new(work: u64) -> Self {
         Self {
             heeded: work,
@@ -213,20 +213,20 @@ mod tests {
         let mut all = Vec::new();
         for rank in 0..5 {
             let marks = marks(rank);
-            let (mut cadence, mut covered, mut job) = (Cadence::new(0), 0, None);
+            let (mut schedule, mut covered, mut job) = (CheckpointSchedule::new(0), 0, None);
             for tenths in 0..600 {
                 let now = Duration::from_millis(100 * tenths);
-                let need = cadence.heed(work(tenths), &marks, tenths < load_ends, now);
+                let need = schedule.heed(work(tenths), &marks, tenths < load_ends, now);
                 if job.is_none() && need != Need::None {
                     // Only a load lets a turn go.
                     let periods = if load_ends == 0 { 2 } else { PACED_PERIODS };
                     assert!(work(tenths) - covered <= periods * PERIOD);
-                    job = Some((tenths, cadence.stamp(), 0));
+                    job = Some((tenths, schedule.stamp(), 0));
                 }
                 if let Some((began, stamp, done)) = &mut job {
                     *done += if need == Need::Pressing { 4 } else { 1 };
                     if *done >= 40 {
-                        cadence.cover(*stamp);
+                        schedule.cover(*stamp);
                         covered = work(*began);
                         all.push(*began..tenths + 1);
                         job = None;
@@ -244,12 +244,12 @@ mod tests {
         let work = |tenths: u64| 2000 * tenths + 20_000 * tenths.saturating_sub(100).min(20);
         let mut starts = Vec::new();
         for rank in 0..5 {
-            let (mut cadence, mut covered) = (Cadence::new(0), 0);
+            let (mut schedule, mut covered) = (CheckpointSchedule::new(0), 0);
             for tenths in 0..300 {
                 let (work, now) = (work(tenths), Duration::from_millis(100 * tenths));
-                if cadence.heed(work, &marks(rank), false, now) != Need::None {
+                if schedule.heed(work, &marks(rank), false, now) != Need::None {
                     assert!(work - covered <= 2 * PERIOD);
-                    cadence.cover(cadence.stamp());
+                    schedule.cover(schedule.stamp());
                     covered = work;
                     starts.push(tenths);
                 }

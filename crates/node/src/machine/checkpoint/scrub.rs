@@ -19,7 +19,7 @@ use tidewater_wire::{LogIndex, Revision};
 use crate::machine::{
     disk::{
         identity::FILE as IDENTITY_FILE,
-        log_identity::{self, Names, Stamp},
+        log_identity::{self, LogIdentity, LogOwner},
     },
     store::Store,
 };
@@ -95,7 +95,7 @@ impl Scrubber {
                 }
             }
             Part::Index(number) => {
-                let has_more = store.shelf.scrub_index(number);
+                let has_more = store.checkpoint_store.scrub_index(number);
                 self.next = match has_more {
                     Ok(Some(true)) => Part::Index(number + 1),
                     _ => Part::Run(Revision(0), 0),
@@ -108,7 +108,7 @@ impl Scrubber {
                 let run = (store.checkpoint.runs().names()).find(|run| run.through >= through);
                 if let Some(run) = run {
                     let first = if run.through == through { block } else { 0 };
-                    let next = store.shelf.scrub_run(run, first);
+                    let next = store.checkpoint_store.scrub_run(run, first);
                     self.next = match next {
                         Ok(Some(next)) => Part::Run(run.through, next),
                         _ => Part::Run(run.through.next(), 0),
@@ -135,7 +135,7 @@ fn check_names(store: &Store) -> Result<(), StorageError> {
             "stamping the log again",
         )?
     {
-        Stamp::new(Names::of(&saved, store.id), &disks.log)?.save(&disks.log)?;
+        LogIdentity::new(LogOwner::of(&saved, store.id), &disks.log)?.save(&disks.log)?;
     }
     Ok(())
 }

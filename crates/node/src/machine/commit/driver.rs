@@ -1,15 +1,15 @@
 //! Drives the consensus core, and decides when its callers are answered.
 //!
 //! ```text
-//! write, read --> Driver --Effect::Apply--> Announcer --> answers
-//!                   ^  \                     /  |
-//!                   |   +---> Board <-------+   |
-//!                   +------- progress ----------+
+//! write, read --> Driver --Effect::Apply--> ApplyNotifier --> answers
+//!                   ^  \                      /  |
+//!                   |   +---> ApplyWait <----+   |
+//!                   +--------- progress ---------+
 //! ```
 //!
-//! The [`Driver`] belongs to the consensus thread and the [`Announcer`](crate::machine::Announcer) to the apply
-//! thread. `W` stands for the caller of a write, and `R` of a read: a channel in the runtime, and the
-//! request itself in the simulator.
+//! The [`Driver`] belongs to the consensus thread and the [`ApplyNotifier`](crate::machine::ApplyNotifier)
+//! to the apply thread. `W` stands for the caller of a write, and `R` of a read: a channel in the
+//! runtime, and the request itself in the simulator.
 
 use std::{sync::Arc, time::Duration};
 
@@ -40,7 +40,7 @@ pub struct Driver<W, R> {
     /// Syncs and reports go straight to it. Only the driver polls it.
     pub core: Core,
     store: Arc<Store>,
-    board: Arc<Board<W, R>>,
+    apply_wait: Arc<ApplyWait<W, R>>,
     trimmer: Trimmer,
     limits: LimitExchange,
     outputs: Vec<Output>,
@@ -75,7 +75,7 @@ pub enum Effect<W, R> {
 }
 
 /// What the consensus and apply threads share.
-pub struct Board<W, R> {
+pub struct ApplyWait<W, R> {
     pub(crate) waiters: Mutex<Waiters<W, R>>,
     pub(crate) progress: Mutex<ApplyProgress>,
 }
@@ -91,7 +91,7 @@ pub(crate) struct ApplyProgress {
     pub time: Option<ApplyTime>,
 }
 
-impl<W, R> Board<W, R> {
+impl<W, R> ApplyWait<W, R> {
     /// Until it is told otherwise, it takes the state to have leases.
     pub fn new(applied: LogIndex) -> Self {
         Self {
@@ -123,14 +123,14 @@ impl<W, R> Driver<W, R> {
     pub fn new(
         core: Core,
         store: Arc<Store>,
-        board: Arc<Board<W, R>>,
+        apply_wait: Arc<ApplyWait<W, R>>,
         admission: Arc<WriteAdmission>,
     ) -> Self {
         Self {
             limits: LimitExchange::new(admission, &store.membership()),
             core,
             store,
-            board,
+            apply_wait,
             trimmer: Trimmer::default(),
             outputs: Vec::new(),
             effects: Vec::new(),
@@ -194,7 +194,7 @@ impl<W, R> Driver<W, R> {
     }
 
     fn track(&mut self, seq: Option<Seq>, caller: W, late: Option<W>, now: Duration) {
-        if let Err(caller) = self.board.waiters.lock().track(seq, caller, late, now) {
+        if let Err(caller) = self.apply_wait.waiters.lock().track(seq, caller, late, now) {
             self.effects
                 .push(Effect::FailWrite(caller, errors::REFUSED));
         }
@@ -203,7 +203,7 @@ impl<W, R> Driver<W, R> {
     /// One caller may stand for many `reads`.
     pub fn read(&mut self, reads: usize, caller: R, now: Duration) {
         let ticket = self.core.read_for(reads);
-        self.board.waiters.lock().add_read(ticket, caller, now);
+        self.apply_wait.waiters.lock().add_read(ticket, caller, now);
     }
 
     /// A peer's checkpoint is durable. Returns what to install, unless it is no longer wanted.
@@ -256,7 +256,7 @@ impl<W, R> Driver<W, R> {
 
     fn take_progress(&mut self, now: Duration) {
         let (applied, needs_ticks, time) = {
-            let mut progress = self.board.progress.lock();
+            let mut progress = self.apply_wait.progress.lock();
             let behind = self.core.committed().0.saturating_sub(progress.applied.0);
             progress.awaited = !self.core.status().serving || behind > APPLY_BEHIND_ENTRIES;
             (progress.applied, progress.needs_ticks, progress.time.take())
@@ -284,11 +284,11 @@ impl<W, R> Driver<W, R> {
                 Effect::FetchSnapshot(from, at_least)
             }
             Output::ReadReady { through, index } => {
-                let ready = self.board.waiters.lock().confirm(through, index);
+                let ready = self.apply_wait.waiters.lock().confirm(through, index);
                 return self.answer_reads(ready, Ok(()));
             }
             Output::Abandoned { seq, fate } => {
-                let Some(caller) = self.board.waiters.lock().take(seq) else {
+                let Some(caller) = self.apply_wait.waiters.lock().take(seq) else {
                     return;
                 };
                 match fate {
@@ -332,7 +332,7 @@ impl<W, R> Driver<W, R> {
 
     fn sweep(&mut self, now: Duration) {
         self.next_sweep = now + SWEEP_INTERVAL;
-        let (writes, reads) = self.board.waiters.lock().expire(now);
+        let (writes, reads) = self.apply_wait.waiters.lock().expire(now);
         let time_out = |caller| Effect::FailWrite(caller, errors::TIMED_OUT);
         self.effects.extend(writes.into_iter().map(time_out));
         self.answer_reads(reads, Err(errors::TIMED_OUT));

@@ -10,7 +10,7 @@ use tidewater_wire::LogIndex;
 use crate::machine::{
     disk::{
         log_identity::{NAMES_END, POLLED_BYTES, polled_term},
-        log_reach::Reach,
+        log_reach::LogReach,
     },
     store::Store,
 };
@@ -58,6 +58,23 @@ pub fn stage(log: &mut Log, write: Write) {
 }
 
 impl Store {
+    /// Answers [`Output::Fetch`](tidewater_consensus::Output::Fetch). Entries that have gone bad
+    /// since start-up are as good as trimmed if they were for a peer, which then gets a snapshot.
+    pub fn fetch(
+        &self,
+        from: LogIndex,
+        through: LogIndex,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, StorageError> {
+        match read(&self.log, from, through, max_bytes) {
+            Err(error) if from <= self.applied() => {
+                tracing::warn!(%error, "cannot read old log entries for a peer");
+                Ok(Vec::new())
+            }
+            result => result,
+        }
+    }
+
     /// [`Log::sync`], with the care that a sole voter needs. Any change of members reaches the
     /// identity file first, so that a node that loses its log knows who else has what was in it.
     pub fn sync_log(&self, log: &mut Log) -> Result<(), StorageError> {
@@ -71,7 +88,7 @@ impl Store {
         }
         log.set_only_copy(self.view.with_membership(|it| it.voters().eq([self.id])));
         log.sync()?;
-        self.log_facts.record_sync(Reach::of(log));
+        self.log_facts.record_sync(LogReach::of(log));
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod driver;
 pub(crate) mod limit_exchange;
 pub(crate) mod log;
 pub(crate) mod log_holds;
+pub(crate) mod orphans;
 pub(crate) mod own_commands;
 pub(crate) mod pending_withdrawals;
 pub(crate) mod waiters;

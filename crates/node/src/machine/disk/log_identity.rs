@@ -1,6 +1,6 @@
-//! Whose a log is.
+//! Records which cluster and Raft id own this log, so that a copied or foreign log is detected.
 //!
-//! The names are in a small file beside the log, which can be read without opening it, and again in
+//! The [`LogOwner`] is in the file `stamp`, which can be read without opening the log, and again in
 //! every frame, which ties them to the entries. The file is written first. It also records the
 //! birthmark of an empty file that is never replaced, and that a copy of the folder does not share.
 
@@ -25,7 +25,7 @@ pub(crate) const POLLED_BYTES: usize = size_of::<u64>();
 pub(crate) const NAMES_END: usize = POLLED_BYTES + 4 * size_of::<u64>();
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Names {
+pub(crate) struct LogOwner {
     pub incarnation: NodeId,
     pub member: NodeId,
     /// These two are zero until the log has become part of a cluster.
@@ -34,8 +34,8 @@ pub(crate) struct Names {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Stamp {
-    pub names: Names,
+pub(crate) struct LogIdentity {
+    pub names: LogOwner,
     pub birthmark: Birthmark,
     /// The one founding record that this log has agreed to, while that founding is unfinished.
     pub record: Option<Identity>,
@@ -53,7 +53,7 @@ struct Encoded {
     record: Option<Vec<u8>>,
 }
 
-impl Names {
+impl LogOwner {
     pub fn of(identity: &Identity, incarnation: NodeId) -> Self {
         Self {
             incarnation,
@@ -117,9 +117,9 @@ impl Names {
     }
 }
 
-impl Stamp {
+impl LogIdentity {
     /// For the log that is in this folder now.
-    pub fn new(names: Names, disk: &Arc<dyn Disk>) -> Result<Self, StorageError> {
+    pub fn new(names: LogOwner, disk: &Arc<dyn Disk>) -> Result<Self, StorageError> {
         let witness = match disk.open(WITNESS) {
             Err(StorageError::NotFound(_)) => {
                 let file = disk.create(WITNESS)?;
@@ -151,7 +151,8 @@ impl Stamp {
         let encoded =
             Encoded::decode(&bytes[..]).map_err(|error| Fatal::unreadable(FILE, error))?;
         Ok(Some(Self {
-            names: Names::decode(&encoded.names).ok_or(Fatal::unreadable(FILE, "it is short"))?,
+            names: LogOwner::decode(&encoded.names)
+                .ok_or(Fatal::unreadable(FILE, "it is short"))?,
             birthmark: Birthmark {
                 inode: encoded.inode,
                 born: encoded.born,

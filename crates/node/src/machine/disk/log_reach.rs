@@ -12,7 +12,7 @@ const FILE: &str = "log-reach";
 
 /// What a log never goes back on.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Reach {
+pub(crate) struct LogReach {
     pub(crate) term: Term,
     committed: LogIndex,
     /// The last entry, if it is of `term`. Only a later term's leader can take it away, and it may be
@@ -20,7 +20,7 @@ pub(crate) struct Reach {
     tip: LogIndex,
 }
 
-impl Reach {
+impl LogReach {
     /// Keeps a log that was rolled back from passing for sound at a later start, half repaired.
     pub(crate) const BEYOND_ANY: Self = Self {
         term: Term(u64::MAX),
@@ -70,7 +70,7 @@ impl Reach {
     }
 }
 
-/// The incarnation, its [`Reach`], and the birthmark of the file itself. Zeroes for what is missing.
+/// The incarnation, its [`LogReach`], and the birthmark of the file itself. Zeroes for what is missing.
 fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 6], StorageError> {
     let bytes = match read_small_file(data, FILE) {
         Err(StorageError::Damaged { .. }) => Vec::new(),

@@ -17,14 +17,14 @@ const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
 const FAILURE_PATIENCE: (Duration, u32) = (Duration::from_secs(10), 3);
 
 #[derive(Default)]
-pub(crate) struct Usher {
+pub(crate) struct HistoryWait {
     /// Since when only silent members have been a reason to wait.
     doubted_at: Option<Duration>,
     /// What has been wanted without change, since when, and for how many rounds.
     standstill: Option<(Vec<Gap>, Duration, u32)>,
 }
 
-impl Usher {
+impl HistoryWait {
     /// A peer is sending its history to another node, so this one's turn will come.
     pub fn note_queue(&mut self) {
         self.standstill = None;

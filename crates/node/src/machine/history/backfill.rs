@@ -11,7 +11,7 @@ use std::{io, time::Duration};
 use tidewater_storage::{Backfill, Gap, History, StorageError};
 use tidewater_wire::{NodeId, Revision};
 
-use super::{arrival::Usher, holdings::Holdings, piecing::gather_remains};
+use super::{arrival::HistoryWait, holdings::Holdings, piecing::gather_remains};
 use crate::Fatal;
 use crate::machine::{
     protocol::calls::{Call, HISTORY_IS_LENT, Peers, Question, Span, ask},
@@ -25,7 +25,7 @@ pub(crate) const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Backfiller {
-    usher: Usher,
+    wait: HistoryWait,
     round: Option<Round>,
     visit: Option<Visit>,
     rest_until: Duration,
@@ -76,7 +76,7 @@ impl Backfiller {
         let skipped = store.state().skipped();
         let filled = fill_skipped(&store.history, skipped);
         if self.round.is_none() {
-            self.usher.survey(store, peers, &wanted(store), now);
+            self.wait.survey(store, peers, &wanted(store), now);
         }
         match filled {
             Err(StorageError::Full(_)) => {
@@ -140,7 +140,7 @@ impl Backfiller {
         tracing::debug!(peer = %visit.peer, %error, "cannot fetch history");
         self.last_error = Some(format!("{}: {error}", visit.peer));
         if error.to_string() == HISTORY_IS_LENT {
-            self.usher.note_queue();
+            self.wait.note_queue();
         }
         // Keep what has arrived, since peers may each hold only a piece of this part.
         match part.keep(&store.history) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use tidewater_consensus::Role;
-use tidewater_storage::{StorageError, read_small_file, write_small_file};
+use tidewater_storage::StorageError;
 use tidewater_wire::Revision;
 
 use crate::Retention;
@@ -26,10 +26,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest that it takes to tell every quiet watch of a revision, by way of the topology.
 const NOTICE_TIME: Duration = Duration::from_secs(5);
 const STATE_PATIENCE: Duration = Duration::from_millis(5);
-const DATES_FILE: &str = "dates";
-/// A restart loses the time since the dates were saved: this part of its run, within these bounds.
-const DATES_DIVISOR: u32 = 16;
-const DATES_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 
 /// What the leader should propose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,11 +87,11 @@ pub fn compaction_due(
 
 /// Asks the other voters how much history they can afford, while this node leads.
 #[derive(Default)]
-pub struct Canvasser {
+pub struct RetentionPoller {
     next_poll: Duration,
 }
 
-impl Canvasser {
+impl RetentionPoller {
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) {
         let leads = store.view.status().is_none_or(|it| it.role == Role::Leader);
         let limit = store.retention.limit.lock().filter(|_| leads);
@@ -117,46 +113,6 @@ impl Canvasser {
                 Some(from) => affordable.insert(voter, Revision(from)),
                 None => affordable.remove(&voter),
             };
-        }
-    }
-}
-
-/// Saves the ages of revisions that are in no segment yet, which on a quiet store may be all.
-pub(crate) struct DateKeeper {
-    /// When it was first called, and when it saves next.
-    times: Option<(Duration, Duration)>,
-}
-
-impl DateKeeper {
-    /// Without the file, history is only kept longer.
-    pub fn resume(store: &Store) -> Self {
-        let lineage = store.membership().lineage.to_le_bytes();
-        if let Ok(Some(saved)) = read_small_file(&store.disks.data, DATES_FILE)
-            && let Some(dates) = saved.strip_prefix(&lineage)
-        {
-            store.history.resume_dates(dates);
-        }
-        Self { times: None }
-    }
-
-    pub fn step(&mut self, store: &Store, now: Duration) -> Result<(), StorageError> {
-        let [least, most] = DATES_INTERVALS;
-        let (began, due) = self.times.get_or_insert((now, now + least));
-        if now < *due {
-            return Ok(());
-        }
-        *due = now + (now.saturating_sub(*began) / DATES_DIVISOR).clamp(least, most);
-        let Some(dates) = store.history.dates().filter(|_| !store.is_short_of_space()) else {
-            return Ok(());
-        };
-        let lineage = store.membership().lineage.to_le_bytes();
-        match write_small_file(
-            &store.disks.data,
-            DATES_FILE,
-            &[&lineage, &dates[..]].concat(),
-        ) {
-            Err(StorageError::Full(_)) => Ok(()),
-            written => written,
         }
     }
 }

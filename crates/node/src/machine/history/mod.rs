@@ -3,6 +3,7 @@
 pub(crate) mod arrival;
 pub(crate) mod backfill;
 pub(crate) mod compaction;
+pub(crate) mod dates;
 pub(crate) mod holdings;
 pub(crate) mod piecing;
 pub(crate) mod retention_poll;

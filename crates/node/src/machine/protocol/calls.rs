@@ -18,7 +18,7 @@ pub trait Peers {
     fn open(&self, peer: NodeId) -> io::Result<Box<dyn Call>>;
 }
 
-/// One connection, whose other end is a [`Session`](crate::machine::Session).
+/// One connection, whose other end is a [`PeerSession`](crate::machine::PeerSession).
 pub trait Call: Send {
     fn ask(&mut self, request: Request) -> io::Result<Response>;
 }
@@ -48,7 +48,7 @@ pub(crate) enum Question {
     /// Answered with [`Holdings`](crate::machine::Holdings), to a caller of this lineage.
     #[prost(fixed64, tag = "15")]
     Holdings(u64),
-    /// Answered with log entries for a [`Mender`](crate::machine::Mender).
+    /// Answered with log entries for a [`LogRepair`](crate::machine::LogRepair).
     #[prost(message, tag = "16")]
     Entries(Wanted),
     /// Answered with values for a [`Loader`](crate::machine::Loader).

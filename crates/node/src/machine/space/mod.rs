@@ -3,4 +3,5 @@
 pub(crate) mod ballast;
 pub(crate) mod disk_space;
 pub(crate) mod full_disks;
+pub(crate) mod relief;
 pub(crate) mod voter_bounds;

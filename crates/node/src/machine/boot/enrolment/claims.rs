@@ -7,7 +7,7 @@
 use crate::{
     Fatal, NodeConfig,
     machine::{
-        disk::{identity::Identity, log_identity::Names},
+        disk::{identity::Identity, log_identity::LogOwner},
         protocol::description::{Description, Stage},
         store::Store,
     },
@@ -15,7 +15,7 @@ use crate::{
 
 impl Identity {
     pub(super) fn is_foreign_to(&self, other: &Self) -> bool {
-        Names::of(self, self.id).is_foreign_to(other)
+        LogOwner::of(self, self.id).is_foreign_to(other)
     }
 
     fn is_rivalled_by(&self, peer: &Description) -> bool {

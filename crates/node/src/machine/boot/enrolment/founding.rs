@@ -20,11 +20,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Enrolment, Goal, Heard, Step, Tenure};
 use crate::{
     Fatal, NodeConfig, StartError,
-    founding::FIRST_ENTRY,
     machine::{
+        checkpoint::image::FIRST_ENTRY,
         disk::{
             identity::Identity,
-            log_identity::{Names, Stamp},
+            log_identity::{LogIdentity, LogOwner},
         },
         protocol::description::{Description, Stage},
     },
@@ -55,19 +55,19 @@ impl Enrolment {
     pub(super) fn name_log(&mut self, entropy: u64) -> Result<(), StorageError> {
         let (disk, member) = (&self.disks.log, self.identity.id);
         if self.copied || self.stamp.names.member != member {
-            let names = Names {
+            let names = LogOwner {
                 incarnation: NodeId(entropy.max(1)),
                 member,
-                ..Names::default()
+                ..LogOwner::default()
             };
             let record = self
                 .stamp
                 .record
                 .take()
                 .filter(|record| record.id == member);
-            self.stamp = Stamp {
+            self.stamp = LogIdentity {
                 record,
-                ..Stamp::new(names, disk)?
+                ..LogIdentity::new(names, disk)?
             };
             self.stamp.save(disk)?;
             self.copied = false;
@@ -199,7 +199,7 @@ impl Enrolment {
     }
 
     fn agree_to(&mut self, record: Identity) -> Result<(), StorageError> {
-        let stamp = Stamp {
+        let stamp = LogIdentity {
             record: Some(Identity {
                 cluster: record.cluster,
                 membership: record.membership,

@@ -21,11 +21,11 @@ use tidewater_wire::{ClusterId, NodeId};
 use crate::{
     Fatal, NodeConfig, StartError,
     machine::{
-        checkpoint::files::Shelf,
+        checkpoint::files::CheckpointStore,
         disk::{
             folders::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER},
             identity::Identity,
-            log_identity::{self, Names, Stamp},
+            log_identity::{self, LogIdentity, LogOwner},
         },
         protocol::description::{Description, Stage},
         tuning::Tuning,
@@ -41,7 +41,7 @@ pub struct Enrolment {
     /// As saved, or else as the flags give it.
     identity: Identity,
     /// The default if the log has none.
-    stamp: Stamp,
+    stamp: LogIdentity,
     copied: bool,
     /// The log is [`outrun`], so the node must ask its peers before it uses it.
     is_outrun: bool,
@@ -66,7 +66,7 @@ enum Goal {
     },
     /// `trace` names the cluster that has used these folders, if anything in them still does.
     Join {
-        trace: Option<Names>,
+        trace: Option<LogOwner>,
     },
 }
 
@@ -95,7 +95,7 @@ pub struct Enrolled {
     pub(crate) identity: Identity,
     /// The data folder had it.
     pub(crate) is_saved: bool,
-    pub(crate) stamp: Stamp,
+    pub(crate) stamp: LogIdentity,
     pub(crate) tenure: Tenure,
     /// The log is [`outrun`], and `tenure` already allows for that.
     pub(crate) allows_outrun: bool,
@@ -120,7 +120,7 @@ impl Enrolled {
             spare: identity.id,
             identity,
             is_saved: true,
-            stamp: Stamp::default(),
+            stamp: LogIdentity::default(),
             tenure: Tenure::Unexamined,
             allows_outrun: false,
         }
@@ -198,7 +198,7 @@ impl Enrolment {
             }
         };
         let mut enrolment = Self {
-            copied: names != Names::default() && stamp.is_copied(&disks.log)?,
+            copied: names != LogOwner::default() && stamp.is_copied(&disks.log)?,
             is_outrun: goal == Goal::Resume && outrun::is_outrun(&disks, &identity, tuning)?,
             is_bare: is_empty && usage == Usage::Used,
             needs_init,
@@ -297,7 +297,12 @@ impl Enrolment {
         }
     }
 
-    fn join(&self, heard: &Heard, trace: Option<Names>, entropy: u64) -> Result<Step, StartError> {
+    fn join(
+        &self,
+        heard: &Heard,
+        trace: Option<LogOwner>,
+        entropy: u64,
+    ) -> Result<Step, StartError> {
         let names = self.stamp.names;
         let (foreign, own): (Vec<_>, Vec<_>) = (self.clusters(heard).into_iter())
             .partition(|peer| names.is_foreign_to(&peer.identity));
@@ -360,7 +365,7 @@ impl Enrolment {
         &self,
         heard: &Heard,
         peers: &[&Description],
-        trace: Option<Names>,
+        trace: Option<LogOwner>,
         entropy: u64,
     ) -> Result<Option<Step>, StartError> {
         let is_own = |peer: &Identity| trace.is_some_and(|names| !names.is_foreign_to(peer));
@@ -387,7 +392,7 @@ impl Enrolment {
         let mut identity = best.identity.clone().join(&self.config, entropy)?;
         identity.provisional = self.is_bare && !identity.replica;
         let names = self.stamp.names;
-        let is_another = names != Names::default() && names.member != identity.id;
+        let is_another = names != LogOwner::default() && names.member != identity.id;
         let tenure = match self.copied || is_another {
             true => Tenure::Ended,
             false => Tenure::Kept,
@@ -424,29 +429,29 @@ enum Usage {
 }
 
 /// Also gives the names that the log bears, which a damaged one may do without a stamp.
-fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage, Names), Fatal> {
+fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(LogIdentity, Usage, LogOwner), Fatal> {
     let usage = |is_used, otherwise| if is_used { Usage::Used } else { otherwise };
-    if let Some(stamp) = Stamp::load(&disks.log)? {
+    if let Some(stamp) = LogIdentity::load(&disks.log)? {
         let names = stamp.names;
         return Ok((stamp, usage(names.is_enrolled(), Usage::Unused), names));
     }
     let shows_use = |state: &HardState| {
-        Names::in_state(state).map_or(*state != HardState::default(), Names::is_enrolled)
+        LogOwner::in_state(state).map_or(*state != HardState::default(), LogOwner::is_enrolled)
     };
     let log = match Log::open(disks.log.clone(), tuning.log) {
         Err(StorageError::Damaged { .. }) => {
             let remains = DamagedLog::open(disks.log.clone(), tuning.log)?;
             let usage = usage(shows_use(remains.hard_state()), Usage::Unknown);
-            let names = Names::in_state(remains.hard_state()).unwrap_or_default();
-            return Ok((Stamp::default(), usage, names));
+            let names = LogOwner::in_state(remains.hard_state()).unwrap_or_default();
+            return Ok((LogIdentity::default(), usage, names));
         }
         opened => opened?,
     };
-    let names = Names::in_frames(&log).unwrap_or_default();
+    let names = LogOwner::in_frames(&log).unwrap_or_default();
     // With no birthmark to compare, it passes for a copy.
-    let stamp = Stamp {
+    let stamp = LogIdentity {
         names,
-        ..Stamp::default()
+        ..LogIdentity::default()
     };
     // A stamp that is there is damaged, and may be all that is left of a cluster.
     let is_stamped = disks
@@ -454,7 +459,7 @@ fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage, Names), F
         .list()?
         .iter()
         .any(|name| name == log_identity::FILE);
-    let otherwise = match is_stamped && names == Names::default() {
+    let otherwise = match is_stamped && names == LogOwner::default() {
         true => Usage::Unknown,
         false => Usage::Unused,
     };
@@ -462,18 +467,22 @@ fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage, Names), F
 }
 
 /// The cluster of the log, or else of its founding record, or else of the checkpoint's footer.
-fn find_trace(disks: &Disks, stamp: &Stamp, logged: Names) -> Result<Option<Names>, Fatal> {
+fn find_trace(
+    disks: &Disks,
+    stamp: &LogIdentity,
+    logged: LogOwner,
+) -> Result<Option<LogOwner>, Fatal> {
     if logged.is_enrolled() {
         return Ok(Some(logged));
     }
     if let Some(record) = &stamp.record {
-        return Ok(Some(Names::of(record, logged.incarnation)));
+        return Ok(Some(LogOwner::of(record, logged.incarnation)));
     }
-    let point = match Shelf::open(&disks.data)?.point() {
+    let point = match CheckpointStore::open(&disks.data)?.point() {
         Err(Fatal::Storage(StorageError::Damaged { .. })) => None,
         point => point?,
     };
-    Ok(point.map(|point| Names {
+    Ok(point.map(|point| LogOwner {
         cluster: point.cluster,
         lineage: point.membership.lineage,
         ..logged

@@ -20,7 +20,7 @@ use super::Tenure;
 use crate::{
     Fatal,
     machine::{
-        checkpoint::files::Shelf,
+        checkpoint::files::CheckpointStore,
         disk::{folders::Disks, identity::Identity},
         protocol::description::{Description, Stage},
         tuning::Tuning,
@@ -38,7 +38,7 @@ pub(super) fn is_outrun(
     if identity.replica || identity.is_alone() || !disks.may_have_moved_unrecorded(format)? {
         return Ok(false);
     }
-    let point = match Shelf::open(&disks.data)?.point() {
+    let point = match CheckpointStore::open(&disks.data)?.point() {
         Ok(Some(point)) => point,
         Ok(None) | Err(Fatal::Storage(StorageError::Damaged { .. })) => return Ok(false),
         Err(error) => return Err(error),

@@ -19,7 +19,7 @@ use super::{Enrolment, Goal, Heard, Step, Tenure, outrun};
 use crate::{
     Fatal, StartError,
     machine::{
-        disk::{identity::Identity, log_identity::Names},
+        disk::{identity::Identity, log_identity::LogOwner},
         protocol::description::{Description, Stage},
     },
 };
@@ -64,7 +64,7 @@ impl Enrolment {
 
     fn is_of_format_1(&self) -> bool {
         self.goal == Goal::Resume
-            && self.stamp.names == Names::default()
+            && self.stamp.names == LogOwner::default()
             && !self.identity.membership.is_past_format_1()
     }
 

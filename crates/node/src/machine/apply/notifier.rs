@@ -11,13 +11,13 @@ use super::{
 };
 use crate::Fatal;
 use crate::machine::{
-    commit::driver::{ApplyProgress, Board},
+    commit::driver::{ApplyProgress, ApplyWait},
     store::Store,
 };
 
-pub struct Announcer<W, R> {
+pub struct ApplyNotifier<W, R> {
     store: Arc<Store>,
-    board: Arc<Board<W, R>>,
+    apply_wait: Arc<ApplyWait<W, R>>,
     /// These two are since the last announcement.
     outcomes: Vec<Outcome>,
     time: ApplyTime,
@@ -30,12 +30,12 @@ pub struct Answers<W, R> {
     pub reads: Vec<R>,
 }
 
-impl<W, R> Announcer<W, R> {
-    pub fn new(store: Arc<Store>, board: Arc<Board<W, R>>) -> Self {
+impl<W, R> ApplyNotifier<W, R> {
+    pub fn new(store: Arc<Store>, apply_wait: Arc<ApplyWait<W, R>>) -> Self {
         Self {
             runway: Runway::new(store.tuning.expiry_window),
             store,
-            board,
+            apply_wait,
             outcomes: Vec::new(),
             time: ApplyTime::default(),
         }
@@ -57,7 +57,7 @@ impl<W, R> Announcer<W, R> {
     /// Everyone who waits for what has been applied or installed.
     pub fn take_answers(&mut self) -> Answers<W, R> {
         let applied = self.store.applied();
-        let mut waiters = self.board.waiters.lock();
+        let mut waiters = self.apply_wait.waiters.lock();
         let reads = waiters.set_applied(applied);
         let writes = (self.outcomes.drain(..))
             .filter_map(|(seq, result)| Some((waiters.take_applied(seq)?, result)))
@@ -79,7 +79,7 @@ impl<W, R> Announcer<W, R> {
         }
         drop(state);
 
-        let mut progress = self.board.progress.lock();
+        let mut progress = self.apply_wait.progress.lock();
         let after = ApplyProgress {
             applied,
             needs_ticks,

@@ -1,0 +1,178 @@
+//! Measures the node's disks, keeps room for the next checkpoint, and drops old history from a full disk.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use tidewater_state::{Op, has_deletion, may_grow};
+use tidewater_storage::{Disk, StorageError};
+
+use tidewater_wire::Revision;
+
+use crate::machine::store::Store;
+
+/// History grows only at the cost of its oldest part while fewer of its segments are free.
+const ROOMY_SEGMENTS: u64 = 2;
+
+/// How long a write waits for apply, to learn what it would delete.
+const STATE_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Store {
+    /// Call a few times a second.
+    pub fn measure_space(&self) -> Result<(), StorageError> {
+        let for_data = self.disks.data.available_bytes()?;
+        let free = for_data.min(self.disks.log.available_bytes()?);
+        let short = for_data < self.claim_room()? || free < self.tuning.reserve_bytes;
+        match (self.space.is_short.swap(short, Relaxed), short) {
+            (false, true) => tracing::error!(
+                free,
+                "the disk is full: refusing writes until there is room"
+            ),
+            (true, false) => tracing::info!(free, "the disk has room again: accepting writes"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The most that the next checkpoint's run should take.
+    pub(crate) fn uncovered_value_bytes(&self) -> u64 {
+        let live_bytes = self.try_state().map(|state| state.live_bytes());
+        let mut usage = self.space.usage.lock();
+        let live_bytes = live_bytes.unwrap_or(usage.live_bytes);
+        usage.live_bytes = live_bytes;
+        drop(usage);
+        let checkpointed = self.checkpoint.index();
+        self.log.bytes_after(checkpointed).min(live_bytes)
+    }
+
+    /// Keeps the log off the next checkpoint's room. Returns the free space on the data folder's
+    /// disk below which puts must be refused.
+    pub(crate) fn claim_room(&self) -> Result<u64, StorageError> {
+        let (values, reserve) = (self.uncovered_value_bytes(), self.tuning.reserve_bytes);
+        // Read first: the checkpointer clears this after it has published a checkpoint.
+        let is_cramped = self.space.usage.lock().is_checkpoint_cramped;
+        let (index, applied) = (self.checkpoint.summary().index_bytes, self.applied());
+        let (base, log) = (self.log.base().index, &self.log);
+        let freed = log
+            .bytes_after(base)
+            .saturating_sub(log.bytes_after(applied));
+        let is_of_use =
+            freed >= self.tuning.log.segment_bytes && !is_cramped && self.has_one_disk()?;
+        log.leave_free(if is_of_use {
+            index + values + reserve / 4
+        } else {
+            0
+        });
+        Ok(reserve.max(index + values + reserve / 2))
+    }
+
+    /// Whether a full disk must refuse `op`.
+    pub fn needs_room(&self, op: &Op) -> bool {
+        let frees_room = |txn| {
+            let state = self.apply.state.try_read_for(STATE_PATIENCE);
+            state.is_some_and(|state| state.mostly_deletes(txn))
+        };
+        may_grow(op) && !matches!(op, Op::Txn(txn) if has_deletion(txn) && frees_room(txn))
+    }
+
+    /// Call while a write to the log finds no room, and with `false` once it has.
+    pub fn relieve_log(&self, is_waiting: bool) -> Result<(), StorageError> {
+        self.space.usage.lock().is_log_waiting = is_waiting;
+        match is_waiting && !self.log.is_leaving_free() {
+            true => self.history.evict_oldest(),
+            false => Ok(()),
+        }
+    }
+
+    fn has_one_disk(&self) -> Result<bool, StorageError> {
+        Ok(self.disks.data.capacity_bytes()? == self.disks.log.capacity_bytes()?)
+    }
+
+    /// The revision up to which history is not to be fetched again, since it would not fit.
+    pub(crate) fn history_floor(&self) -> Option<Revision> {
+        self.space.usage.lock().dropped.map(|(through, _)| through)
+    }
+
+    /// Drops what history this disk cannot afford until `bytes` are free. Returns whether they are.
+    pub(crate) fn drop_history_for(&self, bytes: u64) -> Result<bool, StorageError> {
+        let is_free = || Ok(self.disks.data.available_bytes()? >= bytes);
+        self.drop_history_until(is_free)?;
+        is_free()
+    }
+
+    /// The leader compacts only by what a majority can afford, so a node with less must see to itself.
+    fn drop_history_until(
+        &self,
+        is_done: impl Fn() -> Result<bool, StorageError>,
+    ) -> Result<(), StorageError> {
+        while !is_done()?
+            && self.history.disk_bytes() > self.history_budget(u64::MAX)?
+            && !self.identity().is_alone()
+            && let Some(dropped) = self.history.evict()?
+        {
+            self.space.usage.lock().dropped = Some(dropped);
+        }
+        Ok(())
+    }
+
+    /// Acts only as history grows, so that another program's passing use of the disk costs little.
+    fn contain_history(&self) -> Result<(), StorageError> {
+        let (history, roomy) = (
+            &self.history,
+            ROOMY_SEGMENTS * self.tuning.history.segment_bytes,
+        );
+        let (before, dropped) = {
+            let usage = self.space.usage.lock();
+            (usage.history_bytes, usage.dropped)
+        };
+        if let Some((through, bytes)) = dropped
+            && (through < history.oldest()
+                || history.disk_bytes() + 2 * bytes < self.history_budget(u64::MAX)?)
+        {
+            self.space.usage.lock().dropped = None;
+        }
+        // The files that a start has found count for nothing until they are measured.
+        self.drop_history_until(|| {
+            Ok(before == 0
+                || history.disk_bytes() <= before
+                || self.disks.data.available_bytes()? >= roomy)
+        })?;
+        self.space.usage.lock().history_bytes = history.disk_bytes();
+        Ok(())
+    }
+
+    /// Call as often as history is maintained. Returns whether the store has outgrown a disk: it is
+    /// full, mostly of the node's own files, and they hold no more history than one segment.
+    pub fn relieve_disk(&self) -> Result<bool, StorageError> {
+        self.contain_history()?;
+        if !self.is_short_of_space() {
+            return Ok(false);
+        }
+        self.history.drop_compaction_point()?;
+        let is_filled_by = |disk: &dyn Disk, bytes: u64| -> Result<bool, StorageError> {
+            let is_full = disk.available_bytes()? < self.tuning.reserve_bytes;
+            Ok(is_full && bytes >= disk.capacity_bytes()? / 2)
+        };
+        let (data, log) = (&*self.disks.data, &*self.disks.log);
+        let (history_bytes, log_bytes) = (
+            self.history.disk_bytes(),
+            self.log.bytes_after(self.log.base().index),
+        );
+        if !is_filled_by(data, self.bytes_on_data_disk()?)? {
+            return is_filled_by(log, log_bytes);
+        }
+        let has_spare_history = history_bytes > self.tuning.history.segment_bytes;
+        if has_spare_history {
+            self.history.evict_oldest()?;
+        }
+        Ok(!has_spare_history)
+    }
+
+    /// What the node's own files take there.
+    fn bytes_on_data_disk(&self) -> Result<u64, StorageError> {
+        let log_bytes = match self.has_one_disk()? {
+            true => self.log.bytes_after(self.log.base().index),
+            false => 0,
+        };
+        let checkpoint_bytes = self.checkpoint.summary().bytes;
+        Ok(self.history.disk_bytes() + checkpoint_bytes + log_bytes)
+    }
+}
