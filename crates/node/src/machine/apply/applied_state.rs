@@ -76,7 +76,7 @@ impl AppliedState {
         self.progress.lock().work
     }
 
-    /// See [`FleetSize::periods`].
+    /// How many times longer the checkpoint period is for the fleet's size. Zero for a small fleet.
     pub fn fleet_periods(&self) -> u64 {
         self.progress.lock().fleet_size.periods()
     }
