@@ -150,6 +150,30 @@ fn a_torn_tail_heals() {
 }
 
 #[test]
+fn a_damaged_last_frame_that_passes_for_torn_is_reported_as_dropped() {
+    let (disk, before) = written(3, 100);
+    let mut log = open(&disk).unwrap();
+    assert!(!log.dropped_frame());
+    let mark = disk.open("synced").unwrap();
+    let old_mark = mark.read(0, 512).unwrap();
+    let last = entry(4, 3, 100);
+    log.append(last.clone());
+    log.sync().unwrap();
+    drop(log);
+    mark.write(0, &old_mark).unwrap();
+    for (path, size) in disk.files() {
+        let bytes = disk.open(&path).unwrap().read(0, size as usize).unwrap();
+        if let Some(at) = bytes.windows(100).position(|window| window == last.data) {
+            disk.damage(&path, at as u64, 1);
+        }
+    }
+
+    let log = open(&disk).unwrap();
+    assert_eq!(Contents::of(&log), before);
+    assert!(log.dropped_frame());
+}
+
+#[test]
 fn a_failed_sync_is_never_retried_into_a_success() {
     for seed in 0..20 {
         let (disk, _) = written(3, 100);
