@@ -108,6 +108,8 @@ pub struct Machine {
     pub restart_note: Option<(NodeId, RestartNote)>,
     /// Nothing has touched its power or its folders since it wrote that note.
     pub can_prove_log: bool,
+    /// It has logged a change of members, whether or not that has committed.
+    pub has_logged_change: bool,
     /// Some file has been damaged, and nothing says when the node will notice.
     pub damaged: bool,
     pub sync_sabotaged: bool,
@@ -170,6 +172,7 @@ impl Machine {
             may_have_forgotten: false,
             restart_note: None,
             can_prove_log: false,
+            has_logged_change: false,
             damaged: false,
             sync_sabotaged: false,
             retired: false,

@@ -16,6 +16,8 @@ pub enum Scenario {
     DeposedLeaders,
     /// A follower that helped to commit is silently rolled back.
     Rollbacks,
+    /// The same in a power cut, after which the other holders of its last writes boot late.
+    LateBoots,
     /// A second process runs for one member.
     Twins,
     /// Most members start on bare mount points.
@@ -69,6 +71,7 @@ impl Scenario {
             Self::Random => return None,
             Self::DeposedLeaders => (3, 1, &[Depose, Isolate]),
             Self::Rollbacks => (3, 1, &[RollBackAWitness]),
+            Self::LateBoots => (5, 1, &[LateBoots]),
             Self::Twins => (3, 1, &[Twin]),
             Self::LateVolumes => (3, 1, &[AllVolumesLate]),
             Self::Wipes => (3, 3, &[Wipe, Kill]),

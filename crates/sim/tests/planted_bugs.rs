@@ -56,6 +56,11 @@ fn voting_with_a_rolled_back_disk() {
 }
 
 #[test]
+fn a_bare_majority_that_passes_by_time() {
+    assert_caught(Bug::TimedPass, Scenario::LateBoots, "P1: ");
+}
+
+#[test]
 fn giving_a_new_log_its_predecessors_incarnation() {
     assert_caught(Bug::ReusedIncarnation, Scenario::LateVolumes, "P1: ");
 }

@@ -24,6 +24,17 @@ fn assert_reaches(scenario: Scenario, paths: &[&str]) {
 }
 
 #[test]
+fn late_boots() {
+    assert_reaches(
+        Scenario::LateBoots,
+        &[
+            "run: a rolled-back disk with late boots",
+            "consensus: Passed(Vouched)",
+        ],
+    );
+}
+
+#[test]
 fn rollbacks() {
     assert_reaches(
         Scenario::Rollbacks,

@@ -14,6 +14,8 @@ pub enum Bug {
     EarlyExpiry,
     DroppedEvent,
     RolledBackVote,
+    /// A rebooted node goes on with a bare majority after three election timeouts.
+    TimedPass,
     ReusedIncarnation,
     SwappedVoter,
     HastyFounding,
@@ -46,6 +48,7 @@ mod switch {
                 "early-expiry" => Bug::EarlyExpiry,
                 "dropped-event" => Bug::DroppedEvent,
                 "rolled-back-vote" => Bug::RolledBackVote,
+                "timed-pass" => Bug::TimedPass,
                 "reused-incarnation" => Bug::ReusedIncarnation,
                 "swapped-voter" => Bug::SwappedVoter,
                 "hasty-founding" => Bug::HastyFounding,

@@ -118,6 +118,7 @@ impl World {
                         != write.state.term;
                 let leads = process.driver.core.status().role == Role::Leader;
                 let change = write.entries.iter().find_map(membership_in);
+                self.machines[machine].has_logged_change |= change.is_some();
                 if votes || change.is_some() {
                     self.tempt_nemesis(machine);
                 }
