@@ -23,6 +23,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewater_wire::planted::Bug;
 use tidewater_wire::{NodeId, Term};
 
 use crate::proto::{Answer, Mark, Standing};
@@ -187,7 +188,7 @@ impl Gate {
         let is_vouched_for = has_majority
             && asker.may_be_vouched_for()
             && (asker.is_vouched_for
-                || (config.trusts_disk
+                || ((config.trusts_disk || Bug::TimedPass.is_planted())
                     && asker.doubt == LogDoubt::None
                     && majority_for >= asker.timing.trusted_disk_wait));
         let may_disturb = lasted(&mut self.enough_since, witnessed, now) >= stragglers

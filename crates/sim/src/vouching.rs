@@ -20,7 +20,10 @@ impl World {
             return;
         };
         // An even number of voters needs no spare one, unless a log may hold a change of members.
-        let may_change = self.oracle.membership.version > 0 || self.operator.is_changing();
+        let may_change = self
+            .machines
+            .iter()
+            .any(|machine| machine.has_logged_change);
         let needs_a_spare = wait.voters % 2 == 1 || may_change;
         let is_bare = needs_a_spare && wait.answering == wait.voters / 2 + 1;
         let machine = &self.machines[index];

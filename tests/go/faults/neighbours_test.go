@@ -208,6 +208,11 @@ func TestVastDeletionIsAllOrNothing(t *testing.T) {
 	second := deleteMost()
 	s.must(s.CutPower(s.Members()...))
 	s.must(s.Wipe(s.Voters[0]))
+	// Two rebooted voters of three wait for the operator's word.
+	for _, node := range s.Voters[1:] {
+		s.must(node.Start())
+		s.must(node.Vouch())
+	}
 	s.must(s.Mend())
 	examine(first)
 	examine(second)
