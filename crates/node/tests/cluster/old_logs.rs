@@ -145,7 +145,12 @@ async fn an_outrun_log_that_has_started_is_no_witness_for_a_second_one() {
 
 /// A running sole voter, and a copy of its folder that lacks the key `late`.
 async fn with_old_copy() -> (Member, MemDisk) {
-    let member = Cluster::start(1).await.members.remove(0);
+    // A checkpoint would bring a note of the log's reach.
+    let no_checkpoints = |member: &mut Member| member.tuning.checkpoint_work = u64::MAX / 4;
+    let member = Cluster::start_members(1, no_checkpoints)
+        .await
+        .members
+        .remove(0);
     put(member.node(), "early").await;
     let copy = member.disk.noticed_copy();
     put(member.node(), "late").await;
@@ -220,6 +225,8 @@ async fn with_replica_of_format_1() -> (Cluster, Member) {
     let cluster = Cluster::start(1).await;
     put(cluster.node(0), "first write").await;
     let mut replica = Member::new("replica");
+    // No checkpoint stands in for a damaged entry.
+    replica.tuning.checkpoint_work = u64::MAX / 4;
     replica.config.replica_of = cluster.members[0].urls();
     serve_and_stop(&mut replica).await;
     set_format(&replica, 1);
