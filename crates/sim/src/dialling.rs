@@ -2,6 +2,7 @@
 //! member has a twin, it depends on the caller.
 
 use tidewater_consensus::{Occupant, Role};
+use tidewater_node::Fatal;
 use tidewater_node::machine::{Call, Description, describe};
 use tidewater_wire::NodeId;
 
@@ -40,7 +41,8 @@ impl World {
     }
 
     pub fn describe(&self, caller: usize, url: &str) -> Option<Description> {
-        describe(&mut *self.call(caller, url)?).ok()
+        let successor = self.machines[self.reach(caller, url)?].successor.clone();
+        successor.or_else(|| describe(&mut *self.call(caller, url)?).ok())
     }
 
     /// The URLs of the members whose calls arrive at this machine.
@@ -65,13 +67,21 @@ impl World {
     }
 
     /// Dials every member, and tells the node whom it has found in another's place.
-    pub fn step_dial(&mut self, index: usize) {
+    pub fn step_dial(&mut self, index: usize) -> Result<(), Fatal> {
         if self.machines[index].is_replica() {
-            return;
+            return Ok(());
         }
         let store = self.process(index).store.clone();
         for (dialled, seat) in store.membership().members {
             let callee = self.reach(index, &seat.peer_urls[0]);
+            if let Some(node) = callee.and_then(|it| self.machines[it].successor.as_ref()) {
+                let occupant = Occupant {
+                    id: node.incarnation,
+                    member: node.identity.id,
+                    lineage: node.identity.membership.lineage,
+                };
+                self.give(index, Input::Occupied(dialled, occupant));
+            }
             let running = callee.and_then(|callee| self.machines[callee].process.as_ref());
             let is_linked = dialled != store.id && running.is_some_and(|it| it.store.id == dialled);
             if let Some(found) = running.map(|process| &process.store)
@@ -96,5 +106,12 @@ impl World {
             }
         }
         self.wake(index, Task::Dial, self.now + 250 * MS);
+        if self.machines[index].loaded().is_none() {
+            return Ok(());
+        }
+        store.look_for_successor(self.machines[index].clock.read(self.now), |urls| {
+            let answers = urls.iter().filter_map(|url| self.describe(index, url));
+            answers.collect()
+        })
     }
 }

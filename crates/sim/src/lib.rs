@@ -13,6 +13,7 @@
 //! | `nemesis`, `leftovers`, `operator` | faults, and changes of membership |
 //! | `scenario` | fixed layouts and kinds of fault, which make a rare path likely |
 //! | `space`, `member_checks` | the checks on quotas, on full disks and on changes of members |
+//! | `successor` | a cluster that was restored from this one, at some members' addresses |
 //! | `copies` | the check that no node destroys the only copy of a write |
 //! | `clients`, `watchers` | the load, and the checks on each answer |
 //! | `oracle` | the one true log and history, which every answer must agree with |
@@ -38,6 +39,7 @@ mod process;
 mod report;
 mod scenario;
 mod space;
+mod successor;
 mod volumes;
 mod vouching;
 mod watchers;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use strum::VariantArray;
 use tidewater_consensus::RestartNote;
-use tidewater_node::machine::{Startup, Tuning};
+use tidewater_node::machine::{Description, Startup, Tuning};
 use tidewater_node::{Fatal, NodeConfig};
 use tidewater_storage::{HistoryOptions, LogOptions, StorageError};
 use tidewater_wire::{NodeId, Revision};
@@ -14,6 +14,7 @@ use crate::clock::Clock;
 use crate::dice::{Dice, MS, SECOND};
 use crate::network::Dialler;
 use crate::process::{Input, Process};
+use crate::successor::SUCCESSOR;
 use crate::volumes::{Part, Volumes};
 use crate::world::{Event, World};
 
@@ -88,6 +89,8 @@ pub struct Machine {
     pub aside: Option<(Part, Volumes)>,
     /// Its folders hold another history than the oracle's, so it must never serve or lead.
     pub stranger: bool,
+    /// The node of a restored cluster that answers at its URL instead of its own.
+    pub successor: Option<Description>,
     /// The other machine with its name, and the machines whose calls to that name arrive here.
     pub twin: Option<usize>,
     pub found_by: [bool; MAX_MACHINES],
@@ -159,6 +162,7 @@ impl Machine {
             has_move_to_note: false,
             aside: None,
             stranger: false,
+            successor: None,
             twin: None,
             found_by: [true; MAX_MACHINES],
             lobby: None,
@@ -312,6 +316,10 @@ impl World {
             }
             Fatal::Foreign | Fatal::ForeignLog(_) if machine.stranger => {
                 self.count("node: refused another cluster's folder");
+            }
+            Fatal::Superseded(SUCCESSOR) => self.count("node: stopped for a successor"),
+            Fatal::RestoredBeside(_) if machine.stranger => {
+                self.count("node: refused a restore beside its cluster");
             }
             Fatal::Diverged if machine.stranger => self.count("node: stopped as diverged"),
             Fatal::Diverged => panic!("P2: machine {index} took the true history for another"),

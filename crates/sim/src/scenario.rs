@@ -50,6 +50,10 @@ pub enum Scenario {
     ReplicaTiers,
     /// No faults strike, and then the cluster abandons writes that one node still holds.
     AbandonedHistory,
+    /// Most members return after a restored cluster has taken the others' addresses.
+    LostSite,
+    /// A backup is restored on one member while the cluster serves.
+    Rehearsal,
     /// Rebooted voters hear of entries that only an unelectable follower holds.
     StrandedFollowers,
 }
@@ -87,6 +91,7 @@ impl Scenario {
             Self::MemberChanges => (3, 3, &[ChangeMembership, ChangeMembership, Isolate, Wipe]),
             Self::NarrowLinks => (3, 1, &[Narrow]),
             Self::ReplicaTiers => (3, 1, &[Kill]),
+            Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),
             Self::AbandonedHistory => (3, 0, &[]),
             Self::StrandedFollowers => (5, 1, &[StrandAFollower, StrandAFollower, RollBack, Chaos]),
         };

@@ -238,6 +238,11 @@ impl World {
         if self.scenario == Scenario::LittleSpace {
             self.check_space_limits();
         }
+        match self.scenario {
+            Scenario::LostSite => return self.return_from_a_lost_site(),
+            Scenario::Rehearsal => return self.outlive_a_rehearsal(),
+            _ => {}
+        }
         self.check_a_slow_minority_is_bounded();
         if self.oracle.membership.voters().count() > 2
             && (self.dice.one_in(6) || self.scenario == Scenario::AbandonedHistory)

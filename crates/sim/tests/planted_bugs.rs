@@ -97,3 +97,12 @@ fn following_a_leader_without_comparing_histories() {
         "P9: a node with another history",
     );
 }
+
+#[test]
+fn serving_beside_a_successor() {
+    assert_caught(
+        Bug::IgnoredSuccessor,
+        Scenario::LostSite,
+        "P9: a superseded cluster committed",
+    );
+}

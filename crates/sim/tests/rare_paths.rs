@@ -160,3 +160,13 @@ fn a_change_of_members_is_refused_only_if_it_would_do_harm() {
     ];
     assert_reaches(Scenario::MemberChanges, &paths);
 }
+
+#[test]
+fn lost_site() {
+    assert_reaches(Scenario::LostSite, &["run: a lost site returned"]);
+}
+
+#[test]
+fn rehearsal() {
+    assert_reaches(Scenario::Rehearsal, &["run: a rehearsal was outlived"]);
+}

@@ -59,7 +59,7 @@ impl World {
             Input::Synced(through) => core.handle_synced(through),
             Input::Fetched(from, entries) => core.handle_fetched(from, entries),
             Input::Wake => {}
-            Input::Occupied(dialled, by) => core.handle_occupant(dialled, by),
+            Input::Occupied(dialled, by) => process.driver.handle_occupant(dialled, by, now),
             Input::Snapshot(point) => {
                 let wanted = process.driver.offer_snapshot(point);
                 process.offering = wanted.is_some();

@@ -173,10 +173,7 @@ impl World {
             Task::Start => unreachable!("a running node is not started"),
             Task::Open => self.step_open(machine),
             Task::Consensus => self.step_consensus(machine),
-            Task::Dial => {
-                self.step_dial(machine);
-                Ok(())
-            }
+            Task::Dial => self.step_dial(machine),
             Task::Log => self.step_log(machine),
             Task::Fetch => self.step_fetch(machine),
             Task::Apply => self.step_apply(machine),
