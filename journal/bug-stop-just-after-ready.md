@@ -20,4 +20,4 @@ The notary's other facts were checked. A change of members is saved before the l
 
 **Cost.** Up to three small synced writes before the first answer of a node that is new, moved or repaired. An ordinary restart bears no mark, and waits for nothing.
 
-**Tests.** `early_stop.rs` in `crates/node/tests/cluster` cuts the power at the moment of readiness, once for each mark.
+**Tests.** `early_stop.rs` in `crates/node/tests/cluster` cuts the power at the moment of readiness, once for each mark. The simulator runs the notary as a thread of its own, and checks the marks of a copy and of an incomplete log whenever a node begins to answer.

@@ -36,6 +36,7 @@ pub enum Task {
     Checkpoint,
     Load,
     History,
+    Notary,
     Chores,
 }
 
@@ -46,7 +47,7 @@ impl Task {
 
     pub fn needs_state(self) -> bool {
         use Task::*;
-        matches!(self, Apply | Checkpoint | Load | History | Chores)
+        matches!(self, Apply | Checkpoint | Load | History | Notary | Chores)
     }
 }
 
@@ -205,18 +206,18 @@ impl Machine {
 
     pub fn is_serving(&self) -> bool {
         self.loaded()
-            .is_some_and(|process| process.driver.core.status().serving)
+            .is_some_and(|process| process.driver.status().serving)
     }
 
     pub fn is_cut_off(&self) -> bool {
-        let status = self.loaded().map(|it| it.driver.core.status());
+        let status = self.loaded().map(|it| it.driver.status());
         status.is_some_and(|status| status.cut_off)
     }
 
     /// Whether it serves, may vote freely, and has its values and all the retained history through `revision`.
     pub fn is_whole_at(&self, revision: Revision) -> bool {
         self.loaded().is_some_and(|process| {
-            let (status, history) = (process.driver.core.status(), &process.store.history);
+            let (status, history) = (process.driver.status(), &process.store.history);
             status.serving
                 && !status.recovering
                 && history.head() >= revision

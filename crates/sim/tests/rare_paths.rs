@@ -38,7 +38,11 @@ fn late_boots() {
 fn rollbacks() {
     assert_reaches(
         Scenario::Rollbacks,
-        &["consensus: RollbackProved", "consensus: VoteWithheld"],
+        &[
+            "consensus: RollbackProved",
+            "consensus: RunDisplaced",
+            "consensus: VoteWithheld",
+        ],
     );
 }
 

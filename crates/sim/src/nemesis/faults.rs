@@ -38,6 +38,7 @@ impl World {
                     Task::Log,
                     Task::Checkpoint,
                     Task::History,
+                    Task::Notary,
                     Task::Chores,
                 ]);
                 machine.ailments.ambush = Some((task, self.dice.size(1..=10) - 1));

@@ -165,6 +165,10 @@ impl World {
                     !stranger || !(status.serving || status.cut_off || status.role == Role::Leader),
                     "P9: a node with another history serves or leads"
                 );
+                self.wake_within(machine, Task::Notary, 2 * MS);
+                if status.serving || status.cut_off {
+                    self.check_catch_up_is_recorded(machine);
+                }
                 if status.role == Role::Leader {
                     self.oracle.note_leader(status.term, id);
                     self.tempt_nemesis(machine);

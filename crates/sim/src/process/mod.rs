@@ -1,6 +1,7 @@
 //! A running node: the shipping parts, joined by queues as the real threads join them.
 
 mod consensus;
+mod notary;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -86,6 +87,8 @@ pub struct Process {
     retention_poller: RetentionPoller,
     auditor: Auditor,
     notary: Notary,
+    /// Whether the notary has had a step on a full disk, where it may have recorded nothing.
+    notary_met_full_disk: bool,
 }
 
 impl Process {
@@ -132,6 +135,7 @@ impl Process {
             backfiller: Backfiller::default(),
             retention_poller: RetentionPoller::default(),
             auditor: Auditor::default(),
+            notary_met_full_disk: false,
             notary: Notary::new(settings.layout.separate_logs),
             notifier: ApplyNotifier::new(store.clone(), apply_wait.clone()),
             driver,
@@ -180,6 +184,7 @@ impl World {
             Task::Checkpoint => self.step_checkpoint(machine),
             Task::Load => self.step_load(machine),
             Task::History => self.step_history(machine),
+            Task::Notary => self.step_notary(machine),
             Task::Chores => self.step_chores(machine),
         };
         if let Err(Fatal::Storage(StorageError::Full(_))) = result {
@@ -404,7 +409,6 @@ impl World {
         let status = process.driver.core.status();
         process.log.keeper().maintain()?;
         process.auditor.step(&store, &peers, now)?;
-        process.notary.step(&store)?;
         if status.serving
             && status.role == Role::Leader
             && let Some(due) = compaction_due(&store, retention)?
