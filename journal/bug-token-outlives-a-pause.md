@@ -12,7 +12,9 @@
 
 **Test.** `a_node_that_wakes_takes_no_token_that_ended_while_it_was_paused`.
 
-## Open (core-63, core-68)
+## Left open
+
+core-63 has since [gone with the dated tokens](oldest-peer.md).
 
 - **core-63.** A node that restarts within a TTL of an upgrade from 0.1.0 refuses the tokens that were dated by the wall clock, until their use is reported. It cannot tell when the format rose.
   Taking dates after every start would let a wrong clock revive old tokens for the life of the cluster. A note in the state would do, and was not built.
