@@ -221,7 +221,7 @@ func TestMemberThatIsRestoredAgainWaitsToo(t *testing.T) {
 	s.serve(s.nodes...)
 }
 
-// A silent rollback beside a bare majority is past what any rule can prevent. The writes are then
+// An operator wrongly vouches for a disk that was rolled back in a power cut. The writes are then
 // lost to the cluster, and the node that holds them must neither serve nor destroy them.
 func TestNodeThatHoldsAnAbandonedHistoryStopsAndKeepsIt(t *testing.T) {
 	s := openSite(t, 3)
@@ -229,7 +229,9 @@ func TestNodeThatHoldsAnAbandonedHistoryStopsAndKeepsIt(t *testing.T) {
 	others := s.forgetWrites(s.copied((*cluster.Node).RollBackInPlace))
 	held := len(s.keys)
 	s.keys = slices.DeleteFunc(s.keys, func(key string) bool { return !strings.Contains(key, "early") })
+	s.must(others[0].DeleteRestartNote())
 	s.start(others...)
+	s.must(others[0].Vouch())
 	s.write(others[0], "instead", 100)
 	for range 3 {
 		s.start(holder)
