@@ -45,7 +45,7 @@ start; and the renames. The simulator has one thread, so that says nothing of th
 threaded tests in `crates/node/tests`. Speed was not measured.
 
 Then the simulator's writes were passed through admission. Of 500 seeds of `little-space`, 464 reached the quota and 478 refused a
-write for a full disk. Of 600 random seeds, 53 did the latter. No fault was found in the policies. Each of these deliberate mistakes was
+write for a full disk. Of 600 random seeds, 53 did the latter. No new fault was found in the policies. Each of these deliberate mistakes was
 caught:
 
 | Mistake | Seeds that failed, of 40 |
@@ -64,6 +64,13 @@ caught:
   number that passed before trusting an empty difference.
 - The check that a quota outlasts a restart first waited 10 s, and failed 42 seeds of 200. The rule is 15 election timeouts, which is
   7.5 s in those seeds. It now waits ten timeouts.
+- 600 random seeds were taken to be enough. Of 4,000 more, two failed P5, and so did one of 700 of `failing-disks`. Now that nodes
+  measure their disks, they drop history from one that their own files fill, and a lone voter, or three in turn, lost revisions so.
+  That is the documented K7, which the check had never met. It now excuses a revision that a member dropped from a full disk and that
+  no running member has, and fails if history is dropped at any other time.
+- That check first asked the node which history it held, and missed two such seeds. A dropped segment whose revisions are still in
+  memory counts as held, and in those seeds it was not written again when room returned. It became a gap at the next start. That is
+  not fixed. The check now looks at the files.
 
 ## Left in the runtime
 

@@ -180,10 +180,12 @@ impl World {
         }
     }
 
-    /// Within the limit, the last copy of a revision's history goes only with a stop on a full disk.
+    /// Within the limit, the last copy of a revision's history goes only for a full disk.
     fn may_have_lost(&self, revision: Revision) -> bool {
         let mut spans = self.overdue_history.values();
-        self.nemesis.reckless || spans.any(|span| span.after < revision && revision <= span.through)
+        self.nemesis.reckless
+            || self.was_evicted_for_good(revision)
+            || spans.any(|span| span.after < revision && revision <= span.through)
     }
 
     fn open_stream(&mut self, index: usize, out: &mut Output) -> Option<Stream> {

@@ -95,6 +95,8 @@ pub struct World {
     /// For each process, what a checkpoint has covered while a full disk kept it out of history.
     /// Sealing removes the entry, so one that stays shows what its process lost by stopping.
     pub overdue_history: BTreeMap<Origin, Gap>,
+    /// The history that members have dropped to make room on a full disk.
+    pub evicted_history: Vec<Gap>,
     pub oracle: Oracle,
     pub copies: Copies,
     pub coverage: Coverage,
@@ -155,6 +157,7 @@ impl World {
             clients: Clients::default(),
             overdue_history: BTreeMap::new(),
             watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
+            evicted_history: Vec::new(),
             oracle: Oracle::default(),
             copies: Copies::default(),
             coverage: Coverage::default(),

@@ -382,7 +382,8 @@ impl World {
         let process = self.process(machine);
         process.admission.measure_disks()?;
         process.store.history.maintain(now)?;
-        process.admission.relieve_disk()?;
+        self.relieve_disk(machine)?;
+        let process = self.process(machine);
         process.retention_poller.step(&process.store, &peers, now);
         let fetched = process.driver.core.status().serving
             && process.backfiller.step(&process.store, &peers, now)?;
