@@ -40,7 +40,9 @@ def work(grant: Grant) -> None:
 
 store = Store(endpoints.split(","), ca, (cert, key))
 with suppress(Stopped):
-    session, views = join(store, stop, 8, {f"/services/ledger/{instance}": ""}, ["/services/ledger/"])
+    session, views = join(
+        store, stop, 8, {f"/services/ledger/{instance}": ""}, ["/services/ledger/"]
+    )
     with session:
         Candidacy(session, "elections/ledger", instance).lead(work, stop)
 print("stopped")
