@@ -25,7 +25,7 @@ the version of the key that it describes. A restore drops the table, since no ca
 | Make that put only for a key that a call owns | A failed transaction still writes, if rarely |
 | **Change only the record** | Chosen |
 
-A first version only deleted the call's record. That reopened core-1 across an upgrade: a call from format 3 has no record, and its withdrawal
+The first plan was only to delete the call's record. That would have reopened core-1 across an upgrade: a call from format 3 has no record, and its withdrawal
 is a plain transaction that may land after the move. So a takeover leaves a record of its own, which such a transaction heeds.
 
 **Crashes.** A node withdraws the keys of its earlier runs, and the leader withdraws those of nodes that the roster lacks. Apply deletes such a key
@@ -58,3 +58,20 @@ Campaign keeps etcd's name, because Resign carries the token.
 ## Tests and cost
 
 `crates/state/tests/state/withdrawals.rs`, the state's model and fuzzer, `tests/go/front/owners_test.go`, and the simulator's `lock_calls`.
+With one rule taken out at a time, the simulator finds a live holder without its lock:
+
+| Rule taken out | Seeds of 600 that fail |
+|---|---|
+| A takeover marks the key | 12 |
+| A key for each tenure | 20 |
+| A crashed node's key stays at the head | 142 |
+
+No cost showed above the noise, which was large: three nodes and the drill shared three cores of a busy machine. These are the ranges of
+three alternating runs. "After" includes [the check on lapsed candidates](bug-lapsed-candidate.md). A blip of 40,000 was not run.
+
+| Measure | Before | After |
+|---|---|---|
+| Campaign by etcd's recipe in a blip of 2,000, p50 | 1.1 to 1.5 ms | 0.8 to 1.5 ms |
+| Campaign by the call, p50 | 1.7 to 2.0 ms | 1.6 to 4.2 ms |
+| Hand-overs a second, 1 client | 647 to 994 | 630 to 872 |
+| Hand-overs a second, 30 clients | 1,146 to 1,376 | 836 to 1,457 |
