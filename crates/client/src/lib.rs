@@ -25,6 +25,7 @@
 //! | Stay alive, and know when that is in doubt | [`Client::session`] |
 //! | Take a lock or a leadership | [`Session::lock`], [`Session::campaign`], [`Grant`] |
 //! | Announce and find instances | [`Client::register`], [`Client::discover`] |
+//! | Use sites, weights, tags, health and drains | [`discovery`], [`Client::catalog`] |
 //! | Know whether the cluster is in reach | [`Client::connection_state`], [`View::is_stale`] |
 //! | Make any other call | [`Client::read`], [`Client::write`] |
 //!
@@ -43,6 +44,7 @@ mod client;
 mod clock;
 mod connection;
 mod dial;
+pub mod discovery;
 mod error;
 mod grant;
 mod join;

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{Client, Error, KeyRange, Result, Revision, View};
-
-const ROOT: &str = "/services/";
+use crate::{Client, Error, KeyRange, Result, Revision, View, discovery::LISTINGS};
 
 /// A live view of a service's instances.
 pub struct Service {
@@ -97,5 +95,5 @@ pub(crate) fn prefix_of(service: &str) -> Result<String> {
             "{service:?} is not a service name: it must not be empty or contain '/'"
         )));
     }
-    Ok(format!("{ROOT}{service}/"))
+    Ok(format!("{LISTINGS}{service}/"))
 }

@@ -44,4 +44,5 @@ pub const TARGETS: &[Target] = &[
     text::CONFIG_FILE,
     text::URL,
     text::GENERATION,
+    text::INSTANCE_RECORD,
 ];

@@ -2,6 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
+use tidewater_client::discovery::Record;
 use tidewater_server::{
     config::Url,
     decoders::{
@@ -101,5 +102,28 @@ pub const GENERATION: Target = Target {
         let parsed = Generation::parse(input);
         assert!(parsed.is_none_or(|generation| generation.to_string().as_bytes() == input));
         parsed.is_some()
+    },
+};
+
+pub const INSTANCE_RECORD: Target = Target {
+    name: "instance_record",
+    samples: || {
+        [
+            r#"{"address": "10.0.0.7", "port": 80, "site": "east", "weight": 3, "tags": ["v2"],
+                "state": "failing", "reason": "\u00e9\n", "later": [{}]}"#,
+            r#"{"Addr": "db-1.example:5432"}"#,
+            "[::1]:8080",
+        ]
+        .map(Vec::from)
+        .into()
+    },
+    run: |input| {
+        let Ok(record) = Record::parse(input) else {
+            return false;
+        };
+        let bare = Record::at(&record.endpoint()).expect("an endpoint is a bare address");
+        assert_eq!((&bare.address, bare.port), (&record.address, record.port));
+        assert_eq!(Record::parse(record.to_json().as_bytes()), Ok(record));
+        true
     },
 };
