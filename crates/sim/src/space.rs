@@ -32,7 +32,7 @@ fn delete_everything() -> Op {
 /// The revisions in each of history's files. A node may hold more than that, in memory alone.
 fn segment_spans(volumes: &Volumes) -> Vec<Gap> {
     let span_of = |path: &str| {
-        let name = path.strip_prefix("history/")?.strip_suffix(".hist")?;
+        let name = path.strip_prefix("history/")?.strip_suffix(".history")?;
         let mut revisions = name
             .split('-')
             .map_while(|it| it.parse().ok().map(Revision));
