@@ -98,3 +98,6 @@ func find(txn *pb.TxnRequest, matches func(*pb.RequestOp) bool) *pb.RequestOp {
 	}
 	return nil
 }
+
+// Logger returns the logger to which the client reports trouble.
+func (c *Client) Logger() *slog.Logger { return c.log }

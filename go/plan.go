@@ -14,6 +14,8 @@ type Plan struct {
 	TTL time.Duration
 	// Keys are put under the session, and replace any that exist.
 	Keys map[string]string
+	// Services are registered with their records, and listed unless they are drained.
+	Services []ServiceInstance
 	// Follow has the ranges to keep views of.
 	Follow []Range
 	// Elections has the names to stand for, each with the value that observers see if it leads. Call
@@ -30,7 +32,25 @@ type Plan struct {
 	MaxFileAge time.Duration
 }
 
+// allKeys returns Keys with the services' listings and records, and the key of each listing's drain.
+func (p Plan) allKeys() (values, drains map[string]string) {
+	values, drains = map[string]string{}, map[string]string{}
+	maps.Copy(values, p.Keys)
+	for _, instance := range p.Services {
+		listing := ServiceKey(instance.Service, instance.ID)
+		values[listing], drains[listing] = instance.Endpoint(), drainKey(instance.Service, instance.ID)
+		values[recordKey(instance.Service, instance.ID)] = instance.withDefaults().encode()
+	}
+	return values, drains
+}
+
 func (p Plan) check() error {
+	for _, instance := range p.Services {
+		if err := instance.check(); err != nil {
+			return err
+		}
+	}
+	p.Keys, _ = p.allKeys()
 	_, hasEmptyKey := p.Keys[""]
 	_, hasEmptyName := p.Elections[""]
 	if hasEmptyKey || hasEmptyName {

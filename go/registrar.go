@@ -24,6 +24,8 @@ type registrar struct {
 	keys        []string
 	values      map[string]string
 	candidacies []*Candidacy
+	// drains has the key of the drain for each listing that can be drained.
+	drains map[string]string
 	// viewsListed holds the keys back, so that nobody is sent to an instance that knows nothing yet.
 	viewsListed *wake.Outcome
 
@@ -49,11 +51,14 @@ type reading struct {
 	run  *run
 	// theirs are the keys that another process has.
 	theirs []string
+	// drains are the keys of the drains that keep listings from being put.
+	drains []string
 }
 
 func newRegistrar(c *Client, plan Plan, candidacies []*Candidacy, viewsListed *wake.Outcome) *registrar {
+	values, drains := plan.allKeys()
 	r := &registrar{
-		client: c, ttl: plan.TTL, keys: slices.Sorted(maps.Keys(plan.Keys)), values: maps.Clone(plan.Keys),
+		client: c, ttl: plan.TTL, keys: slices.Sorted(maps.Keys(values)), values: values, drains: drains,
 		candidacies: candidacies, viewsListed: viewsListed,
 	}
 	r.ctx, r.cancel = context.WithCancelCause(c.ctx)
@@ -151,7 +156,7 @@ func (r *registrar) putAll() (first *reading, err error) {
 		}
 		// A copy that arrives late must not undo a newer instance's put.
 		isOlder := clientv3.Compare(clientv3.ModRevision(r.keys[i]), "<", session.grantedAt+1)
-		return clientv3.OpTxn([]clientv3.Cmp{isOlder}, []clientv3.Op{r.put(r.keys[i])}, []clientv3.Op{clientv3.OpGet(r.keys[i])})
+		return clientv3.OpTxn(r.unlessDrained(r.keys[i], isOlder), []clientv3.Op{r.put(r.keys[i])}, []clientv3.Op{clientv3.OpGet(r.keys[i])})
 	})
 	if r.mayReturn = call.Unanswered; err != nil {
 		return nil, err
@@ -188,6 +193,14 @@ func (r *registrar) put(key string) clientv3.Op {
 	return clientv3.OpPut(key, r.values[key], clientv3.WithLease(r.session.id))
 }
 
+// unlessDrained adds to a put's condition that the key is not drained, if it can be.
+func (r *registrar) unlessDrained(key string, condition clientv3.Cmp) []clientv3.Cmp {
+	if drain, ok := r.drains[key]; ok {
+		return []clientv3.Cmp{condition, clientv3.Compare(clientv3.CreateRevision(drain), "=", 0)}
+	}
+	return []clientv3.Cmp{condition}
+}
+
 // keep returns when the session is lost, or the instance leaves. A new session has no reading.
 func (r *registrar) keep(last *reading) {
 	session := r.session
@@ -209,13 +222,19 @@ func (r *registrar) keep(last *reading) {
 			isNew = false
 			r.showReading(last)
 		}
-		theirs := last.theirs
+		theirs, drains := last.theirs, last.drains
 		watching, stop := wake.Either(ctx, last.run.ctx)
 		changed := false
 		if len(r.keys) == 0 {
 			<-watching.Done()
 		} else {
-			changed = session.awaitChange(watching, last.from, last.run.proof, r.keys, func(key string, kv *mvccpb.KeyValue) bool {
+			changed = session.awaitChange(watching, last.from, last.run.proof, slices.Concat(r.keys, drains), func(key string, kv *mvccpb.KeyValue) bool {
+				switch {
+				case slices.Contains(drains, key):
+					return kv == nil
+				case slices.Contains(drains, r.drains[key]):
+					return kv != nil
+				}
 				return kv == nil || session.owns(kv) == slices.Contains(theirs, key)
 			})
 		}
@@ -236,7 +255,8 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 		if err != nil {
 			return nil, err
 		}
-		answers, err := r.session.read(ctx, r.keys)
+		keys := slices.AppendSeq(slices.Clone(r.keys), maps.Values(r.drains))
+		answers, err := r.session.read(ctx, keys)
 		if err != nil {
 			return nil, err
 		}
@@ -247,10 +267,14 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 		}
 		var puts []clientv3.Op
 		for i, key := range r.keys {
+			drain, isDrainable := r.drains[key]
 			switch kv := keyIn(answers[i].ResponseOp); {
 			case r.session.owns(kv):
+			case isDrainable && keyIn(answers[slices.Index(keys, drain)].ResponseOp) != nil:
+				found.drains = append(found.drains, drain)
 			case kv == nil || isFirst && mayTake(kv):
-				puts = append(puts, when(clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision()), r.put(key)))
+				isAsRead := clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision())
+				puts = append(puts, clientv3.OpTxn(r.unlessDrained(key, isAsRead), []clientv3.Op{r.put(key)}, nil))
 			default:
 				found.theirs = append(found.theirs, key)
 			}

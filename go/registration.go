@@ -12,8 +12,8 @@ import (
 type Registration int
 
 const (
-	// Unlisted means that a key or the session is missing. Unless it is on standby or has left, the
-	// instance is registering.
+	// Unlisted means that a key or the session is missing. Unless it is on standby, is drained or has
+	// left, the instance is registering.
 	Unlisted Registration = iota
 	// Listed means that every key is there.
 	Listed
@@ -89,6 +89,9 @@ func (r *registrar) show(status registrationStatus) {
 
 func (r *registrar) showReading(last *reading) {
 	state := Listed
+	if len(last.drains) > 0 {
+		state = Unlisted
+	}
 	if len(last.theirs) > 0 {
 		if state = Replaced; r.current().state != Replaced {
 			r.session.log.Warn("another process has put the instance's keys", "keys", last.theirs)

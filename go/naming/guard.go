@@ -42,3 +42,12 @@ func (g *guard) update(listed []string, now time.Time) (shown []string, reviewAf
 	}
 	return g.shown, reviewAfter
 }
+
+// forget stops holding the addresses that were withdrawn on purpose. The next update shows those of
+// them that are listed all the same, by another instance.
+func (g *guard) forget(withdrawn map[string]bool) {
+	isWithdrawn := func(address string) bool { return withdrawn[address] }
+	g.listed = slices.DeleteFunc(slices.Clone(g.listed), isWithdrawn)
+	g.shown = slices.DeleteFunc(slices.Clone(g.shown), isWithdrawn)
+	maps.DeleteFunc(g.vanished, func(address string, _ time.Time) bool { return withdrawn[address] })
+}

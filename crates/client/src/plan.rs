@@ -8,7 +8,12 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::{Error, KeyRange, Result, service::prefix_of, txn::owned};
+use crate::{
+    Error, KeyRange, Result,
+    discovery::{InstanceKeys, Record, State},
+    service::prefix_of,
+    txn::owned,
+};
 
 /// Below this, a file would be written almost without pause.
 const LEAST_FILE_AGE: Duration = Duration::from_secs(1);
@@ -30,6 +35,8 @@ const LEAST_FILE_AGE: Duration = Duration::from_secs(1);
 pub struct Plan {
     pub(crate) ttl: Duration,
     pub(crate) keys: BTreeMap<Bytes, Bytes>,
+    /// For each listing that can be drained, the key of its drain.
+    pub(crate) drains: BTreeMap<Bytes, Bytes>,
     pub(crate) ranges: BTreeSet<KeyRange>,
     pub(crate) elections: BTreeMap<Bytes, Bytes>,
     pub(crate) is_standby: bool,
@@ -45,6 +52,7 @@ impl Plan {
         Self {
             ttl,
             keys: BTreeMap::new(),
+            drains: BTreeMap::new(),
             ranges: BTreeSet::new(),
             elections: BTreeMap::new(),
             is_standby: false,
@@ -63,6 +71,29 @@ impl Plan {
     /// Keeps the key that lists an instance of `service`.
     pub fn register(self, service: &str, id: &str, value: impl AsRef<[u8]>) -> Self {
         self.with_prefix_of(service, |plan, prefix| plan.key(prefix + id, value))
+    }
+
+    /// Keeps an instance's record, and lists the instance unless it is drained. For an instance whose
+    /// health changes, use [`Client::register_record`](crate::Client::register_record).
+    pub fn register_record(mut self, service: &str, id: &str, record: &Record) -> Self {
+        let keys = match record.check() {
+            Ok(()) if record.state == State::Up => InstanceKeys::checked(service, id),
+            Ok(()) => Err(Error::Invalid(
+                "a plan's instance is always up: use `standby` until it is ready".into(),
+            )),
+            Err(invalid) => Err(invalid.into()),
+        };
+        match keys {
+            Ok(keys) => {
+                self.drains.insert(keys.listing.clone(), keys.drain);
+                self.key(keys.record, record.to_json())
+                    .key(keys.listing, record.endpoint())
+            }
+            Err(error) => {
+                self.mistake.get_or_insert(error);
+                self
+            }
+        }
     }
 
     /// Follows a key or a prefix, for [`Joined::view`](crate::Joined::view).

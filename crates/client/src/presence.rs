@@ -58,6 +58,7 @@ impl Presence {
             sessions: sessions.clone(),
             key: key.clone(),
             value: value.clone(),
+            drain: plan.drains.get(key).cloned(),
         };
         let announcers: Vec<_> = plan.keys.iter().map(announcer).collect();
         let claims: Vec<_> = plan

@@ -33,7 +33,7 @@ pub enum RegistrationState {
     Listed,
     /// The cluster is out of reach, so the instance may soon be dropped, or have been.
     InDoubt,
-    /// Its key or its session is gone. It is registering again.
+    /// Its key or its session is gone, and it is registering again. Or it is drained.
     Unlisted,
     /// Another process has registered the same id. This one returns when that one leaves.
     Replaced,
@@ -45,6 +45,8 @@ pub(crate) enum Entry {
     Ours(Tenure),
     /// As of this revision.
     Theirs(Ownership, Revision),
+    /// Nobody may have the key while this drain exists, as it did at this revision.
+    Drained(Ownership, Revision),
 }
 
 pub(crate) struct Announcer {
@@ -52,6 +54,8 @@ pub(crate) struct Announcer {
     pub sessions: Arc<Sessions>,
     pub key: Bytes,
     pub value: Bytes,
+    /// The key is not put while this other key exists.
+    pub drain: Option<Bytes>,
 }
 
 impl Client {
@@ -71,6 +75,7 @@ impl Client {
             sessions: Sessions::new(self, ttl, Some(first.clone())),
             key,
             value: Bytes::copy_from_slice(value.as_ref()),
+            drain: None,
         };
         let listed = announcer.announce(self, &first, Txn::new()).await?;
         Ok(Registration::keep(announcer, first, listed))
@@ -86,6 +91,12 @@ impl Announcer {
     pub fn put(&self, session: &Session, txn: Txn) -> Txn {
         let get = Operation::get(self.range());
         let granted_at = session.lease().granted_at;
+        let txn = match &self.drain {
+            Some(drain) => txn
+                .when(Condition::absent(drain))
+                .otherwise(Operation::get(KeyRange::Key(drain.clone()))),
+            None => txn,
+        };
         txn.when(Condition::not_put_since(&self.key, granted_at))
             .then(Operation::put_leased(&self.key, &self.value, session.id()))
             .then(get.clone())
@@ -115,6 +126,12 @@ impl Announcer {
         found: Vec<KeyValue>,
     ) -> Entry {
         let Some(ours) = found.iter().find(|entry| entry.lease == session.id().0) else {
+            if let Some(drain) = found
+                .iter()
+                .find(|entry| self.drain.as_ref() == Some(&entry.key))
+            {
+                return Entry::Drained(Ownership::of(drain), seen);
+            }
             let theirs = KeyValue {
                 key: self.key.clone(),
                 ..found.into_iter().next().unwrap_or_default()
@@ -160,8 +177,12 @@ impl Announcer {
         loop {
             match &entry {
                 Entry::Ours(tenure) => tenure.gone().await,
-                Entry::Theirs(theirs, seen) => {
-                    tracing::warn!(key = ?self.key, "another process has registered this id");
+                Entry::Theirs(theirs, seen) | Entry::Drained(theirs, seen) => {
+                    if let Entry::Drained(..) = entry {
+                        tracing::info!(key = ?self.key, "the instance is drained");
+                    } else {
+                        tracing::warn!(key = ?self.key, "another process has registered this id");
+                    }
                     tokio::select! {
                         ended = session.lease().perhaps_ended(theirs, *seen) => {
                             if let Err(error) = ended {
@@ -229,6 +250,7 @@ impl Entry {
         match self {
             Self::Ours(tenure) => tenure.state().into(),
             Self::Theirs(..) => RegistrationState::Replaced,
+            Self::Drained(..) => RegistrationState::Unlisted,
         }
     }
 }
@@ -298,8 +320,8 @@ impl Registration {
                         _ = entries.changed() => {}
                     },
                 },
-                Entry::Theirs(..) if known != entry.state() => return Ok(entry.state()),
-                Entry::Theirs(..) => _ = entries.changed().await,
+                _ if known != entry.state() => return Ok(entry.state()),
+                _ => _ = entries.changed().await,
             }
         }
     }

@@ -10,9 +10,13 @@
 //! drained instance. An instance may have a listing alone, which is called a bare address.
 
 mod catalog;
+mod drain;
 mod keys;
 mod record;
+mod registration;
+mod stored;
 
 pub use catalog::{BadRecord, Catalog, CatalogView, read_instance};
 pub use keys::{DRAINS, InstanceKeys, LISTINGS, RECORDS, split_key};
 pub use record::{InvalidRecord, Record, State};
+pub use registration::{RecordRegistration, RecordStatus};

@@ -1,0 +1,290 @@
+//! Keeping the record and the listing of an instance whose health changes.
+//!
+//! A task compares the stored keys with what they should be, whenever the health, the keys or the
+//! session change, and writes only the difference. Each write is one transaction that requires the
+//! keys to be as they were read, so a write that lands late cannot undo a drain or a newer write.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use tidewater_wire::Method;
+use tokio::sync::watch;
+
+use super::{CatalogView, InstanceKeys, Record, State, stored::Stored};
+use crate::{
+    Client, Error, KeyRange, KeyValue, LeaseId, Operation, RegistrationState, Result, Session,
+    SessionState, Txn, retry::Rejections, session::Sessions, task::Task,
+};
+
+/// A view confirms itself three times within its staleness limit, so this costs one read per TTL.
+const STALE_AFTER_TTLS: u32 = 3;
+
+/// Keeps an instance's record, and lists the instance while it is healthy and not drained.
+/// Dropping it removes the instance in the background.
+#[derive(Debug)]
+#[must_use = "dropping a registration ends it"]
+pub struct RecordRegistration {
+    client: Client,
+    sessions: Arc<Sessions>,
+    wanted: watch::Sender<Record>,
+    /// `None` until the first attempt to register has ended.
+    outcome: watch::Receiver<Option<Result<Published>>>,
+    task: Task<Infallible>,
+}
+
+/// What the store has of a [`RecordRegistration`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordStatus {
+    /// The state of the record's key. The instance gets traffic only if [`Self::record`] is also up.
+    pub registration: RegistrationState,
+    /// The record, with its state and reason.
+    pub record: Record,
+    /// The lease of the latest session.
+    pub lease: LeaseId,
+}
+
+#[derive(Clone, Debug)]
+struct Published {
+    session: Session,
+    record: Record,
+    is_replaced: bool,
+}
+
+/// Which keys of other sessions the registration may overwrite.
+#[derive(Clone, Copy, PartialEq)]
+enum Takeover {
+    /// A process that starts replaces any instance with its id.
+    Any,
+    /// A new session takes keys with its own endpoint, which a restore leaves under a dead lease.
+    SameEndpoint,
+    /// Otherwise two processes with one id would overwrite each other without end.
+    Nothing,
+}
+
+struct Reconciler {
+    client: Client,
+    keys: InstanceKeys,
+    sessions: Arc<Sessions>,
+    wanted: watch::Receiver<Record>,
+    outcome: watch::Sender<Option<Result<Published>>>,
+    takeover: Takeover,
+}
+
+impl Client {
+    /// Starts to register an instance of `service`, replacing any with the same `id`. The work goes
+    /// on in the background, through any outage: see [`RecordRegistration::status`].
+    /// If the process dies, the instance disappears after `ttl`.
+    pub fn register_record(
+        &self,
+        service: &str,
+        id: &str,
+        record: Record,
+        ttl: Duration,
+    ) -> Result<RecordRegistration> {
+        record.check()?;
+        let (wanted, outcome) = (watch::Sender::new(record), watch::Sender::new(None));
+        let reconciler = Reconciler {
+            client: self
+                .patient()
+                .with_stale_after(ttl.saturating_mul(STALE_AFTER_TTLS)),
+            keys: InstanceKeys::checked(service, id)?,
+            sessions: Sessions::new(self, ttl, None),
+            wanted: wanted.subscribe(),
+            outcome,
+            takeover: Takeover::Any,
+        };
+        Ok(RecordRegistration {
+            client: self.clone(),
+            sessions: reconciler.sessions.clone(),
+            wanted,
+            outcome: reconciler.outcome.subscribe(),
+            task: Task::spawn(reconciler.run()),
+        })
+    }
+}
+
+impl RecordRegistration {
+    /// Sets the instance's health, which is written in the background if it has changed.
+    pub fn set_state(&self, state: State, reason: &str) {
+        self.wanted.send_if_modified(|record| {
+            let before = record.clone();
+            record.set_state(state, reason);
+            *record != before
+        });
+    }
+
+    /// The status now. Before the instance has first registered, this waits for the client's timeout.
+    /// It fails while the cluster rejects the instance, which keeps trying either way.
+    pub async fn status(&self) -> Result<RecordStatus> {
+        self.client.in_time(self.status_other_than(None)).await
+    }
+
+    /// Waits until the status is no longer `known`, and returns it.
+    /// It fails while the cluster rejects the instance, unless that is for a limit or for space.
+    pub async fn changed_from(&self, known: &RecordStatus) -> Result<RecordStatus> {
+        self.status_other_than(Some(known)).await
+    }
+
+    async fn status_other_than(&self, known: Option<&RecordStatus>) -> Result<RecordStatus> {
+        let mut outcomes = self.outcome.clone();
+        let counts = |outcome: &Result<_>| {
+            known.is_none() || !outcome.as_ref().is_err_and(Error::is_passing)
+        };
+        loop {
+            let published = (outcomes
+                .wait_for(|outcome| outcome.as_ref().is_some_and(counts))
+                .await
+                .ok())
+            .and_then(|outcome| outcome.clone())
+            .unwrap_or(Err(Error::SessionLost))?;
+            let session_state = published.session.state();
+            let status = RecordStatus {
+                registration: match published.is_replaced {
+                    true => RegistrationState::Replaced,
+                    false => session_state.into(),
+                },
+                record: published.record,
+                lease: published.session.id(),
+            };
+            if Some(&status) != known {
+                return Ok(status);
+            }
+            tokio::select! {
+                _ = published.session.changed_from(session_state), if session_state != SessionState::Lost => {}
+                _ = outcomes.changed() => {}
+            }
+        }
+    }
+
+    /// Removes the instance, and waits until that is done. A drain stays.
+    pub async fn deregister(mut self) -> Result<()> {
+        self.task.abort();
+        // The channel closes with the task, which until then could open another session.
+        while self.outcome.changed().await.is_ok() {}
+        match self.sessions.latest() {
+            Some(session) => session.close().await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Reconciler {
+    async fn run(mut self) -> Infallible {
+        let mut rejections = Rejections::default();
+        loop {
+            let Err(error) = self.run_session().await else {
+                rejections = Rejections::default();
+                continue;
+            };
+            tracing::error!(key = ?self.keys.record, %error, "cannot register");
+            self.outcome.send_replace(Some(Err(error)));
+            rejections.pause().await;
+        }
+    }
+
+    /// Returns `Ok` when the session is lost.
+    async fn run_session(&mut self) -> Result<()> {
+        let view = CatalogView::open(&self.client, self.keys.ranges());
+        let (session, view) = tokio::try_join!(self.sessions.live(), view)?;
+        let error = tokio::select! {
+            Err(error) = self.follow(&session, view) => error,
+            () = session.lost() => Error::SessionLost,
+        };
+        // A listing must not outlive the ability to withdraw it. Ending the session removes it even
+        // if the store is full or the user has lost its permissions.
+        session.lease().close();
+        if self.takeover == Takeover::Nothing {
+            self.takeover = Takeover::SameEndpoint;
+        }
+        match error {
+            Error::SessionLost => Ok(()),
+            error => Err(error),
+        }
+    }
+
+    async fn follow(&mut self, session: &Session, mut view: CatalogView) -> Result<Infallible> {
+        let mut wanted = self.wanted.clone();
+        let mut stored = self.shown_by(&view);
+        loop {
+            let record = wanted.borrow_and_update().clone();
+            let published = tokio::select! {
+                published = self.publish(session, &record, &mut stored) => published?,
+                // A write that is waiting out an outage must not announce an outdated state.
+                Ok(()) = wanted.changed() => continue,
+            };
+            self.takeover = Takeover::Nothing;
+            self.outcome.send_replace(Some(Ok(published)));
+            tokio::select! {
+                Ok(()) = wanted.changed() => continue,
+                updated = view.updated() => updated?,
+            }
+            // The view may be behind this task's own write, so only a read can settle a difference.
+            if self.shown_by(&view) != stored {
+                stored = Stored::read(&self.client, &self.keys).await?;
+            }
+        }
+    }
+
+    fn shown_by(&self, view: &CatalogView) -> Stored {
+        let entries = view
+            .views
+            .iter()
+            .flat_map(|view| view.entries().values().cloned());
+        Stored::among(&entries.collect::<Vec<_>>(), &self.keys)
+    }
+
+    /// Writes until the keys are as they should be, and keeps `stored` current.
+    async fn publish(
+        &self,
+        session: &Session,
+        wanted: &Record,
+        stored: &mut Stored,
+    ) -> Result<Published> {
+        let lease = session.id();
+        loop {
+            let mut record = wanted.clone();
+            if let Some(drain) = &stored.drain {
+                record.set_state(State::Drained, &String::from_utf8_lossy(&drain.value));
+            }
+            let is_replaced = (stored.listing.iter().chain(&stored.record))
+                .any(|entry| entry.lease != lease.0 && !self.may_take(entry, wanted));
+            let listing = (!is_replaced && record.state == State::Up).then(|| record.endpoint());
+            let json = (!is_replaced).then(|| record.to_json());
+            let mut writes = Vec::new();
+            for (key, entry, value) in [
+                (&self.keys.record, &stored.record, json),
+                (&self.keys.listing, &stored.listing, listing),
+            ] {
+                match (entry, value) {
+                    (Some(entry), Some(value))
+                        if entry.lease == lease.0 && entry.value == value => {}
+                    (_, Some(value)) => writes.push(Operation::put_leased(key, value, lease)),
+                    (Some(entry), None) if entry.lease == lease.0 || !is_replaced => {
+                        writes.push(Operation::delete(KeyRange::Key(key.clone())));
+                    }
+                    (_, None) => {}
+                }
+            }
+            if writes.is_empty() {
+                return Ok(Published {
+                    session: session.clone(),
+                    record,
+                    is_replaced,
+                });
+            }
+            let operations = writes.into_iter().chain(self.keys.reads());
+            let txn = operations.fold(stored.if_unchanged(&self.keys), Txn::then);
+            let txn = self.keys.reads().fold(txn, Txn::otherwise);
+            let reply = self.client.write_repeatably(Method::Txn, &txn.0).await;
+            *stored = Stored::in_reply(reply.map_err(Error::in_session)?, &self.keys);
+        }
+    }
+
+    fn may_take(&self, theirs: &KeyValue, wanted: &Record) -> bool {
+        match self.takeover {
+            Takeover::Any => true,
+            Takeover::SameEndpoint => Record::parse(&theirs.value)
+                .is_ok_and(|theirs| theirs.endpoint() == wanted.endpoint()),
+            Takeover::Nothing => false,
+        }
+    }
+}
