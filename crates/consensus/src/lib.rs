@@ -38,6 +38,7 @@ pub use crate::api::*;
 pub use crate::core::Core;
 pub use crate::entry::{Batch, Committed, Content, Origin, Seed};
 pub use crate::gate::Grounds;
+pub use crate::health::LagMonitor;
 pub use crate::lease_clock::QUIET_LAG;
 pub use crate::membership::{FORMAT, Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};
