@@ -95,5 +95,5 @@ pub use tidewater_wire::{
     mvccpb::{Event, KeyValue, event::EventType},
 };
 pub use txn::{Condition, Operation, Txn};
-pub use view::View;
+pub use view::{ChangedKeys, View};
 pub use watch::{Changes, Watch, WatchOptions};

@@ -25,6 +25,25 @@ pub struct View {
     logged_stale: bool,
 }
 
+/// The keys that one step of a view changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChangedKeys {
+    /// These keys were put or deleted. There may be none, and a key may be repeated.
+    Only(Vec<Bytes>),
+    /// Any key may have changed, as when the range was listed again.
+    Any,
+}
+
+impl ChangedKeys {
+    fn any_if(changed: bool) -> Self {
+        if changed {
+            Self::Any
+        } else {
+            Self::Only(Vec::new())
+        }
+    }
+}
+
 enum Source {
     Own(Box<Mirror>),
     /// One of an instance's views, which a task keeps current.
@@ -117,6 +136,13 @@ impl View {
 
     /// Waits for one thing to happen, and says whether it changed the keys.
     pub(crate) async fn step(&mut self) -> Result<bool> {
+        Ok(self.advance().await? != ChangedKeys::Only(Vec::new()))
+    }
+
+    /// Waits for one thing to happen, such as a change or a confirmation of [`Self::age`], and says
+    /// which keys it changed. This keeps an index of a large range current without reading every
+    /// key again. A view from [`Client::join`] names no keys. Cancelling the wait loses nothing.
+    pub async fn advance(&mut self) -> Result<ChangedKeys> {
         let confirmed = match &self.source {
             Source::Own(mirror) => mirror.confirmed(),
             Source::Shared(reader) => reader.mark.currency.since,
@@ -124,30 +150,29 @@ impl View {
         let (limit, may_turn_stale) = (self.stale_after, !self.logged_stale);
         let changed = tokio::select! {
             changed = self.work() => changed,
-            () = confirmed.sleep_for(limit), if may_turn_stale => Ok(false),
+            () = confirmed.sleep_for(limit), if may_turn_stale => Ok(ChangedKeys::Only(Vec::new())),
         };
         self.log_staleness();
         changed
     }
 
-    async fn work(&mut self) -> Result<bool> {
+    async fn work(&mut self) -> Result<ChangedKeys> {
         let Self {
             entries, source, ..
         } = self;
         let update = match source {
             Source::Own(mirror) => mirror.step().await?,
-            Source::Shared(reader) => return reader.step(entries).await,
+            Source::Shared(reader) => return reader.step(entries).await.map(ChangedKeys::any_if),
         };
         Ok(match update {
-            Update::Nothing => false,
+            Update::Nothing => ChangedKeys::Only(Vec::new()),
             Update::Apply(_, events) => {
-                events
-                    .iter()
-                    .filter_map(|event| apply(entries, event))
-                    .count()
-                    > 0
+                let keys = events.iter().filter_map(|event| apply(entries, event));
+                ChangedKeys::Only(keys.collect())
             }
-            Update::Replace(mut copies) => std::mem::replace(entries, copies.remove(0)) != *entries,
+            Update::Replace(mut copies) => {
+                ChangedKeys::any_if(std::mem::replace(entries, copies.remove(0)) != *entries)
+            }
         })
     }
 
