@@ -11,6 +11,7 @@
 mod files;
 mod http2;
 mod network;
+mod resolver;
 mod state;
 mod text;
 
@@ -39,6 +40,9 @@ pub const TARGETS: &[Target] = &[
     files::HISTORY_TRANSFER,
     files::BACKUP,
     files::ETCD_SNAPSHOT,
+    resolver::DNS_QUERY,
+    resolver::REQUEST,
+    resolver::STATE_FILE,
     text::GATEWAY_JSON,
     text::TOKEN,
     text::CONFIG_FILE,

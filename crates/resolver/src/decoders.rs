@@ -1,0 +1,152 @@
+//! Entry points for the fuzz targets, and the samples that they share with the unit tests.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use hickory_proto::{
+    op::{Edns, Message, MessageType, OpCode, Query, ResponseCode},
+    rr::{Name, RecordType},
+};
+use tidewater_client::discovery::Record;
+
+use crate::{
+    Owner, Scope,
+    directory::{Directory, Snapshot},
+    dns::{Transport, Zone},
+    http,
+    list::{BadRecords, Instance, List, Lists},
+    state_file,
+};
+
+const ADDRESSES: [&str; 4] = ["10.0.0.1:80", "[fd00::1]:80", "db.example:5432", "10.0.0.2"];
+
+pub fn dns_samples() -> Vec<Vec<u8>> {
+    vec![
+        query("api.service.test.", RecordType::A, None),
+        query("_api._tcp.service.test.", RecordType::SRV, Some(4096)),
+        query("0a000001-80.addr.test.", RecordType::AAAA, Some(512)),
+    ]
+}
+
+/// Answers a packet, and checks that the answer is well formed. Returns whether it is NOERROR.
+pub fn answer_dns(packet: &[u8]) -> bool {
+    let now = Instant::now();
+    check_answer(
+        &zone(directory_with("api", ADDRESSES, now)),
+        packet,
+        now + Duration::from_secs(60),
+    )
+}
+
+fn check_answer(zone: &Zone, packet: &[u8], now: Instant) -> bool {
+    let mut answer = Vec::new();
+    zone.answer(
+        packet,
+        Transport::Udp { max_bytes: 512 },
+        now,
+        1,
+        &mut answer,
+    );
+    if answer.is_empty() {
+        return false;
+    }
+    assert!(answer.len() <= 512 && answer[..2] == packet[..2]);
+    assert_eq!(packet[2] & 0x80, 0, "a response was answered");
+    let answer = Message::from_vec(&answer).expect("the answer is well formed");
+    answer.metadata.response_code == ResponseCode::NoError
+}
+
+/// Answers a path with its query string, and checks that the answer is JSON.
+pub fn answer_http(target: &str) -> bool {
+    let (now, (path, query)) = (
+        Instant::now(),
+        target.split_once('?').unwrap_or((target, "")),
+    );
+    let reply = match http::Request::parse(path, query) {
+        Ok(request) => http::respond(&directory_with("api", ADDRESSES, now), &request, now),
+        Err(refusal) => refusal,
+    };
+    serde_json::from_slice::<serde_json::Value>(&reply.body).expect("the answer is JSON");
+    reply.status.is_success()
+}
+
+pub fn state_sample() -> Vec<u8> {
+    let now = Instant::now();
+    state_file::encode(
+        &owner(),
+        &directory_with("api", ADDRESSES, now),
+        now,
+        Duration::from_secs(5),
+    )
+}
+
+/// Loads what a state file's checksum covers, and answers queries from it.
+pub fn load_state(json: &[u8]) -> bool {
+    let (zone, now) = (zone(unloaded_directory()), Instant::now());
+    let outcome = state_file::restore(json, &owner(), &zone.directory, now, Duration::from_secs(9));
+    for packet in dns_samples() {
+        check_answer(&zone, &packet, now);
+    }
+    outcome.is_ok()
+}
+
+pub(crate) fn owner() -> Owner {
+    Owner {
+        endpoints: vec!["store".into()],
+        user: "reader".into(),
+    }
+}
+
+pub(crate) fn unloaded_directory() -> Directory {
+    Directory::new(&[Scope::AllServices], Duration::from_hours(1)).expect("one scope has no rival")
+}
+
+pub(crate) fn directory_with(
+    service: &str,
+    addresses: impl IntoIterator<Item = impl AsRef<str>>,
+    now: Instant,
+) -> Directory {
+    let instances = addresses.into_iter().map(|address| Instance {
+        id: address.as_ref().into(),
+        record: Arc::new(Record::at(address.as_ref()).expect("a valid address")),
+        held: false,
+    });
+    let snapshot = Snapshot {
+        lists: Lists::unit(
+            service.into(),
+            Arc::new(List::new(instances.collect(), None)),
+        ),
+        bad_records: BadRecords::new(),
+        taken: now,
+        age_when_taken: Duration::ZERO,
+        is_from_file: false,
+    };
+    let directory = unloaded_directory();
+    directory.publish(0, Ok(snapshot));
+    directory
+}
+
+pub(crate) fn zone(directory: Directory) -> Zone {
+    Zone {
+        directory: Arc::new(directory),
+        domain: "test".parse().expect("a valid domain"),
+        ttl_seconds: 1,
+    }
+}
+
+pub(crate) fn query(name: &str, wanted: RecordType, max_payload: Option<u16>) -> Vec<u8> {
+    let mut message = Message::new(7, MessageType::Query, OpCode::Query);
+    message.add_query(Query::query(
+        Name::from_ascii(name).expect("a valid name"),
+        wanted,
+    ));
+    if let Some(max_payload) = max_payload {
+        message
+            .edns
+            .insert(Edns::new())
+            .set_max_payload(max_payload);
+    }
+    message.to_vec().expect("a small message")
+}

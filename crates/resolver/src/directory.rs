@@ -1,0 +1,189 @@
+//! The snapshots from which every query is answered.
+//!
+//! A look-up gives either a list with its age, or the reason why there is none. An empty list
+//! therefore always means that the store had no instance, and never that it has not been read.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use arc_swap::ArcSwap;
+use tokio::sync::watch;
+
+use crate::{
+    list::{BadRecords, List, Lists},
+    scope::{Kind, Scope},
+};
+
+/// Views are confirmed about every 3 s, so two confirmations in a row are late at this age.
+const STALE_AFTER: Duration = Duration::from_secs(10);
+
+pub struct Directory {
+    sections: Vec<(Scope, ArcSwap<Section>)>,
+    /// For each [`Kind`], where its names are in `sections`.
+    routes: [Routes; 2],
+    max_age: Duration,
+    changes: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct Routes {
+    by_name: HashMap<String, usize>,
+    /// The scopes that may have any name.
+    open_ended: Vec<usize>,
+}
+
+/// What is known of one scope.
+pub type Section = Result<Snapshot, Unanswerable>;
+
+#[derive(Clone)]
+pub struct Snapshot {
+    pub lists: Lists,
+    pub bad_records: BadRecords,
+    pub taken: Instant,
+    /// The lists had every change that was committed more than this long before `taken`.
+    pub age_when_taken: Duration,
+    pub is_from_file: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unanswerable {
+    NotLoaded,
+    TooOld,
+    Denied,
+    NotFollowed,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Freshness {
+    pub age: Duration,
+    pub is_stale: bool,
+}
+
+pub struct Found {
+    pub list: Arc<List>,
+    pub freshness: Freshness,
+}
+
+impl Directory {
+    /// A directory with nothing loaded. Fails if two scopes claim one name.
+    pub fn new(scopes: &[Scope], max_age: Duration) -> anyhow::Result<Self> {
+        let (mut sections, mut routes) = (Vec::new(), <[Routes; 2]>::default());
+        for (position, scope) in scopes.iter().enumerate() {
+            if scopes[..position].contains(scope) {
+                continue;
+            }
+            let routes = &mut routes[scope.kind() as usize];
+            match scope.only_name() {
+                Some(name) => anyhow::ensure!(
+                    routes.by_name.insert(name.into(), sections.len()).is_none(),
+                    "two elections would both be called {name:?}"
+                ),
+                None => routes.open_ended.push(sections.len()),
+            }
+            sections.push((
+                scope.clone(),
+                ArcSwap::from_pointee(Err(Unanswerable::NotLoaded)),
+            ));
+        }
+        Ok(Self {
+            sections,
+            routes,
+            max_age,
+            changes: watch::Sender::new(()),
+        })
+    }
+
+    /// Each scope with what is known of it. A scope's position here is its index.
+    pub fn sections(&self) -> impl Iterator<Item = (&Scope, Arc<Section>)> {
+        self.sections
+            .iter()
+            .map(|(scope, section)| (scope, section.load_full()))
+    }
+
+    /// Replaces a section, and signals a change unless only its age is new.
+    pub fn publish(&self, index: usize, section: Section) {
+        let section = Arc::new(section);
+        let previous = self.sections[index].1.swap(Arc::clone(&section));
+        let is_same = match (&*previous, &*section) {
+            (Ok(old), Ok(new)) => {
+                old.lists.ptr_eq(&new.lists)
+                    && !old.is_from_file
+                    && self.freshness(old, new.taken).is_ok()
+            }
+            (Err(old), Err(new)) => old == new,
+            _ => false,
+        };
+        if !is_same {
+            self.changes.send_replace(());
+        }
+    }
+
+    /// Subscribe before a look-up, so that no later change is missed.
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// The list from the scope that has exactly this name, or else from the first that contains it.
+    pub fn find(&self, kind: Kind, name: &str, now: Instant) -> Result<Found, Unanswerable> {
+        let routes = &self.routes[kind as usize];
+        let named = routes.by_name.get(name).map(std::slice::from_ref);
+        let mut absent = Err(Unanswerable::NotFollowed);
+        for &index in named.unwrap_or(&routes.open_ended) {
+            let section = self.sections[index].1.load();
+            let snapshot = Result::as_ref(&section).map_err(|reason| *reason)?;
+            let freshness = self.freshness(snapshot, now)?;
+            match snapshot.lists.get(name).cloned() {
+                Some(list) => return Ok(Found { list, freshness }),
+                None => absent = Ok(freshness.or_older(absent.unwrap_or_default())),
+            }
+        }
+        absent.map(|freshness| Found {
+            list: Arc::default(),
+            freshness,
+        })
+    }
+
+    pub fn freshness(&self, snapshot: &Snapshot, now: Instant) -> Result<Freshness, Unanswerable> {
+        let age = snapshot.age(now);
+        let is_stale = snapshot.is_from_file || age >= STALE_AFTER;
+        if is_stale && age > self.max_age {
+            return Err(Unanswerable::TooOld);
+        }
+        Ok(Freshness { age, is_stale })
+    }
+}
+
+impl Snapshot {
+    pub fn age(&self, now: Instant) -> Duration {
+        self.age_when_taken + now.saturating_duration_since(self.taken)
+    }
+}
+
+impl Freshness {
+    /// The freshness of an answer that draws on both.
+    pub fn or_older(self, other: Self) -> Self {
+        Self {
+            age: self.age.max(other.age),
+            is_stale: self.is_stale || other.is_stale,
+        }
+    }
+}
+
+impl Unanswerable {
+    /// Whether the resolver's settings or permissions must change before it can answer.
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::Denied | Self::NotFollowed)
+    }
+
+    pub fn message(self) -> &'static str {
+        match self {
+            Self::NotLoaded => "the resolver has not read the store yet",
+            Self::TooOld => "the resolver's copy is older than --max-age",
+            Self::Denied => "the resolver's user may not read this",
+            Self::NotFollowed => "the resolver does not follow this name",
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Builds the answer to a request from the directory.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use hyper::StatusCode;
+use serde::Serialize;
+use serde_json::json;
+
+use super::request::{Filter, Request, Resource};
+use crate::{
+    directory::{Directory, Found, Freshness, Unanswerable},
+    list::{Instance, List},
+    scope::Kind,
+};
+
+const MAX_BAD_RECORDS_SHOWN: usize = 100;
+
+pub struct Reply {
+    pub status: StatusCode,
+    /// JSON.
+    pub body: Vec<u8>,
+    pub freshness: Option<Freshness>,
+}
+
+impl Reply {
+    fn new(status: StatusCode, body: &impl Serialize, freshness: Option<Freshness>) -> Self {
+        let mut body = serde_json::to_vec(body).expect("an answer is plain data");
+        body.push(b'\n');
+        Self {
+            status,
+            body,
+            freshness,
+        }
+    }
+
+    pub fn error(status: StatusCode, message: &str) -> Self {
+        Self::new(status, &json!({ "error": message }), None)
+    }
+}
+
+pub fn respond(directory: &Directory, request: &Request, now: Instant) -> Reply {
+    let reply = match &request.resource {
+        Resource::List(kind, name) => directory
+            .find(*kind, name, now)
+            .map(|found| list(name, &found, &request.filter, now)),
+        Resource::ServiceNames => Selection::all(directory, now).map(|all| all.counts()),
+        Resource::Prometheus(names) if names.is_empty() => {
+            Selection::all(directory, now).map(|all| all.targets(&request.filter))
+        }
+        Resource::Prometheus(names) => {
+            Selection::named(directory, names, now).map(|named| named.targets(&request.filter))
+        }
+        Resource::Status => Ok(status(directory, now)),
+    };
+    reply.unwrap_or_else(|reason| {
+        let status = if reason.is_refusal() {
+            StatusCode::FORBIDDEN
+        } else {
+            StatusCode::SERVICE_UNAVAILABLE
+        };
+        Reply::error(status, reason.message())
+    })
+}
+
+/// Whether the answer would tell a waiting client nothing new.
+pub fn should_wait(directory: &Directory, request: &Request, now: Instant) -> bool {
+    let Resource::List(kind, name) = &request.resource else {
+        return false;
+    };
+    match directory.find(*kind, name, now) {
+        Ok(found) => request.version == Some(found.list.version()),
+        Err(reason) => !reason.is_refusal(),
+    }
+}
+
+fn list(name: &str, found: &Found, filter: &Filter, now: Instant) -> Reply {
+    #[derive(Serialize)]
+    struct Body<'a> {
+        name: &'a str,
+        version: String,
+        age_seconds: f64,
+        stale: bool,
+        held_for_seconds: Option<f64>,
+        instances: Vec<Shown<'a>>,
+    }
+    #[derive(Serialize)]
+    struct Shown<'a> {
+        id: &'a str,
+        address: &'a str,
+        port: Option<u16>,
+        site: &'a str,
+        weight: u16,
+        tags: &'a [String],
+        held: bool,
+    }
+
+    let admitted = found
+        .list
+        .serving()
+        .filter(|instance| filter.admits(&instance.record));
+    let instances = admitted.map(|Instance { id, record, held }| Shown {
+        id,
+        address: &record.address,
+        port: record.port,
+        site: &record.site,
+        weight: record.weight,
+        tags: &record.tags,
+        held: *held,
+    });
+    let body = Body {
+        name,
+        version: format!("{:016x}", found.list.version()),
+        age_seconds: seconds(found.freshness.age),
+        stale: found.freshness.is_stale,
+        held_for_seconds: found.list.held_for(now).map(seconds),
+        instances: instances.collect(),
+    };
+    Reply::new(StatusCode::OK, &body, Some(found.freshness))
+}
+
+/// The lists of several services. There is no selection while one of them is not loaded, since a
+/// consumer would take that service for empty.
+#[derive(Default)]
+struct Selection {
+    lists: BTreeMap<String, Arc<List>>,
+    freshness: Freshness,
+}
+
+impl Selection {
+    /// Every service that the user may read. It is an error if there can be none.
+    fn all(directory: &Directory, now: Instant) -> Result<Self, Unanswerable> {
+        let mut selection: Option<Self> = None;
+        for (_, section) in directory
+            .sections()
+            .filter(|(scope, _)| scope.kind() == Kind::Service)
+        {
+            let snapshot = match &*section {
+                Ok(snapshot) => snapshot,
+                Err(Unanswerable::Denied) => continue,
+                Err(reason) => return Err(*reason),
+            };
+            let selection = selection.get_or_insert_default();
+            selection.freshness = selection
+                .freshness
+                .or_older(directory.freshness(snapshot, now)?);
+            selection.lists.extend(snapshot.lists.clone());
+        }
+        selection.ok_or(Unanswerable::Denied)
+    }
+
+    fn named(directory: &Directory, names: &[String], now: Instant) -> Result<Self, Unanswerable> {
+        let mut selection = Self::default();
+        for name in names {
+            let found = directory.find(Kind::Service, name, now)?;
+            selection.freshness = selection.freshness.or_older(found.freshness);
+            selection.lists.insert(name.clone(), found.list);
+        }
+        Ok(selection)
+    }
+
+    fn counts(&self) -> Reply {
+        let counts: BTreeMap<_, _> = self
+            .lists
+            .iter()
+            .map(|(name, list)| (name, list.serving().count()))
+            .collect();
+        Reply::new(
+            StatusCode::OK,
+            &json!({ "services": counts }),
+            Some(self.freshness),
+        )
+    }
+
+    /// Includes the instances that get no traffic, since their metrics say why they fail.
+    fn targets(&self, filter: &Filter) -> Reply {
+        #[derive(Serialize)]
+        struct Group<'a> {
+            targets: [String; 1],
+            labels: Labels<'a>,
+        }
+        #[derive(Serialize)]
+        struct Labels<'a> {
+            __meta_tidewater_service: &'a str,
+            __meta_tidewater_id: &'a str,
+            __meta_tidewater_site: &'a str,
+            __meta_tidewater_tags: String,
+            __meta_tidewater_state: &'a str,
+        }
+
+        let mut groups = Vec::new();
+        for (service, list) in &self.lists {
+            let admitted = list
+                .instances
+                .iter()
+                .filter(|instance| filter.admits(&instance.record));
+            groups.extend(admitted.map(|Instance { id, record, held }| Group {
+                targets: [record.endpoint()],
+                labels: Labels {
+                    __meta_tidewater_service: service,
+                    __meta_tidewater_id: id,
+                    __meta_tidewater_site: &record.site,
+                    __meta_tidewater_tags: format!(",{},", record.tags.join(",")),
+                    __meta_tidewater_state: if *held { "held" } else { record.state.as_str() },
+                },
+            }));
+        }
+        Reply::new(StatusCode::OK, &groups, Some(self.freshness))
+    }
+}
+
+/// The resolver is ready when some scope can be answered for, and every other is denied.
+fn status(directory: &Directory, now: Instant) -> Reply {
+    let (mut scopes, mut has_answers, mut lacks_data) = (Vec::new(), false, false);
+    for (scope, section) in directory.sections() {
+        let snapshot = Result::as_ref(&section).map_err(|reason| *reason);
+        match snapshot.and_then(|snapshot| Ok((snapshot, directory.freshness(snapshot, now)?))) {
+            Ok((snapshot, freshness)) => {
+                has_answers = true;
+                let held = snapshot
+                    .lists
+                    .iter()
+                    .filter(|(_, list)| list.instances.iter().any(|instance| instance.held));
+                let bad_records = snapshot.bad_records.iter().take(MAX_BAD_RECORDS_SHOWN);
+                let bad_records = bad_records.map(|(key, reason)| json!({ "key": key.escape_ascii().to_string(), "error": reason }));
+                scopes.push(json!({
+                    "prefix": scope.prefixes()[0],
+                    "names": snapshot.lists.len(),
+                    "age_seconds": seconds(freshness.age),
+                    "stale": freshness.is_stale,
+                    "from_file": snapshot.is_from_file,
+                    "held": held.map(|(name, _)| name).collect::<Vec<_>>(),
+                    "bad_record_count": snapshot.bad_records.len(),
+                    "bad_records": bad_records.collect::<Vec<_>>(),
+                }));
+            }
+            Err(reason) => {
+                lacks_data |= !reason.is_refusal();
+                scopes.push(json!({ "prefix": scope.prefixes()[0], "error": reason.message() }));
+            }
+        }
+    }
+    let is_ready = has_answers && !lacks_data;
+    let status = if is_ready {
+        StatusCode::OK
+    } else {
+        StatusCode::SERVICE_UNAVAILABLE
+    };
+    Reply::new(
+        status,
+        &json!({ "ready": is_ready, "following": scopes }),
+        None,
+    )
+}
+
+fn seconds(duration: Duration) -> f64 {
+    duration.as_millis() as f64 / 1000.0
+}

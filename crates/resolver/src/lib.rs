@@ -1,0 +1,36 @@
+//! Answers DNS and HTTP queries about services and leaders, for programs that link no client.
+//!
+//! The resolver is an ordinary client of the store. No query reaches the store: each is answered
+//! from an immutable snapshot, which a background task replaces when the store changes.
+//!
+//! ```text
+//! store -> follow -> services, leaders -> directory -> dns, http
+//!                                            ^  |
+//!                                            |  v
+//!                                         state_file
+//! ```
+//!
+//! `hold`, `services`, `leaders`, `dns::answer` and `http::api` make the decisions. They take the
+//! time and randomness as arguments and do no I/O. A further protocol, such as xDS, needs only the
+//! `Directory`: its lists, their versions and its signal of a change.
+
+#[doc(hidden)]
+pub mod decoders;
+mod directory;
+mod dns;
+mod follow;
+mod hold;
+mod http;
+mod leaders;
+mod list;
+mod listen;
+mod resolver;
+mod scope;
+mod services;
+mod state_file;
+
+pub use dns::Domain;
+pub use listen::TlsFiles;
+pub use resolver::{Addresses, Config, Resolver};
+pub use scope::Scope;
+pub use state_file::Owner;

@@ -1,0 +1,80 @@
+//! What the resolver answers for one name.
+
+use std::{
+    collections::BTreeMap,
+    hash::{Hash, Hasher},
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_client::{
+    KeyValue,
+    discovery::{Record, State},
+};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::dns::EncodedRecords;
+
+/// The keys of one view.
+pub type Entries = BTreeMap<Bytes, KeyValue>;
+/// The lists of a scope, by name. A copy shares the original's memory.
+pub type Lists = imbl::OrdMap<String, Arc<List>>;
+/// The keys that were skipped, each with the reason.
+pub type BadRecords = imbl::OrdMap<Bytes, String>;
+
+/// The instances of a service, or the leader of an election. A list never changes.
+#[derive(Default)]
+pub struct List {
+    /// The instances in every state, ordered by id.
+    pub instances: Vec<Instance>,
+    /// When the held instances will be dropped, if there are any and the time is known.
+    pub held_until: Option<Instant>,
+    /// Filled in by the first DNS query.
+    pub dns_records: OnceLock<EncodedRecords>,
+    version: OnceLock<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Instance {
+    pub id: Arc<str>,
+    pub record: Arc<Record>,
+    /// Whether the instance has vanished from the store, and is kept by the rule in `hold`.
+    pub held: bool,
+}
+
+impl List {
+    pub fn new(instances: Vec<Instance>, held_until: Option<Instant>) -> Self {
+        Self {
+            instances,
+            held_until,
+            ..Self::default()
+        }
+    }
+
+    /// The instances that should get traffic.
+    pub fn serving(&self) -> impl Iterator<Item = &Instance> {
+        self.instances
+            .iter()
+            .filter(|instance| instance.record.state == State::Up)
+    }
+
+    pub fn held_for(&self, now: Instant) -> Option<Duration> {
+        self.held_until
+            .map(|until| until.saturating_duration_since(now))
+    }
+
+    /// A hash of [`Self::serving`]. Unlike a counter, it means the same after a restart and on
+    /// another resolver.
+    pub fn version(&self) -> u64 {
+        *self.version.get_or_init(|| {
+            let mut hasher = Xxh3Default::new();
+            for Instance { id, record, held } in self.serving() {
+                (id, held, &record.address, record.port).hash(&mut hasher);
+                (&record.site, record.weight, &record.tags).hash(&mut hasher);
+            }
+            hasher.finish()
+        })
+    }
+}

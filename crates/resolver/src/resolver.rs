@@ -1,0 +1,198 @@
+//! Starts and stops the resolver's parts.
+
+use std::{
+    net::SocketAddr,
+    path::{self, PathBuf},
+    sync::{Arc, Mutex},
+    thread,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use tidewater_client::Client;
+use tokio::{
+    sync::watch,
+    task::{JoinSet, spawn_blocking},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Domain, Owner, Scope, TlsFiles,
+    directory::Directory,
+    dns::{self, Zone},
+    http, listen,
+    state_file::StateFile,
+};
+
+/// The least time between two saves.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Lists that do not change are saved this often, so that the file's age stays close to the truth.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_HOLD: Duration = Duration::from_hours(24 * 365);
+const MAX_TTL: Duration = Duration::from_hours(24);
+
+/// The settings. `tidewater resolver --help` describes each.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub listen: Addresses,
+    pub tls: Option<TlsFiles>,
+    pub scopes: Vec<Scope>,
+    pub domain: Domain,
+    pub ttl: Duration,
+    pub max_udp_bytes: u16,
+    pub hold: Duration,
+    pub max_age: Duration,
+    pub state_file: PathBuf,
+    pub owner: Owner,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Addresses {
+    pub dns: SocketAddr,
+    pub dns_tls: Option<SocketAddr>,
+    pub http: SocketAddr,
+}
+
+/// A running resolver. Its listeners stay open until the process ends.
+pub struct Resolver {
+    /// The addresses that were bound, with the ports that the system chose.
+    pub addresses: Addresses,
+    saver: Arc<Saver>,
+    /// Signals whether the store has been heard from since the file was loaded.
+    changes: watch::Receiver<()>,
+    tasks: JoinSet<()>,
+}
+
+impl Resolver {
+    /// Loads the state file and starts answering, without waiting for the store.
+    pub fn start(client: &Client, config: &Config) -> anyhow::Result<Self> {
+        ensure!(config.hold <= MAX_HOLD, "--hold must be at most 365 days");
+        ensure!(config.ttl <= MAX_TTL, "--ttl must be at most a day");
+        let directory = Arc::new(Directory::new(&config.scopes, config.max_age)?);
+        let file = StateFile {
+            path: path::absolute(&config.state_file)?,
+            owner: config.owner.clone(),
+        };
+        file.load(&directory, Instant::now(), unix_time())
+            .with_context(|| format!("cannot use {}", file.path.display()))?;
+        let addresses = start_listeners(config, &directory)?;
+
+        let changes = directory.subscribe();
+        let mut tasks = JoinSet::new();
+        for index in 0..directory.sections().count() {
+            tasks.spawn(crate::follow::follow(
+                client.clone(),
+                Arc::clone(&directory),
+                index,
+                config.hold,
+            ));
+        }
+        let saver = Arc::new(Saver {
+            file: Mutex::new(file),
+            directory,
+        });
+        tasks.spawn(Arc::clone(&saver).keep_saving(changes.clone()));
+        Ok(Self {
+            addresses,
+            saver,
+            changes,
+            tasks,
+        })
+    }
+
+    /// Stops following the store, and saves the lists a last time.
+    pub async fn stop(mut self) -> anyhow::Result<()> {
+        self.tasks.shutdown().await;
+        if self.changes.has_changed()? {
+            self.saver.save().await?;
+        }
+        Ok(())
+    }
+}
+
+/// TCP clients are served on a thread of their own, so that a large answer delays no change.
+fn start_listeners(config: &Config, directory: &Arc<Directory>) -> anyhow::Result<Addresses> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new()
+        .name("resolver-tcp".into())
+        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    let _entered = handle.enter();
+
+    let tls = config.tls.as_ref().map(TlsFiles::load).transpose()?;
+    let mut addresses = config.listen;
+    let cannot_listen = |flag, address| format!("cannot listen on {address} ({flag})");
+
+    let zone = Arc::new(Zone {
+        directory: Arc::clone(directory),
+        domain: config.domain.clone(),
+        ttl_seconds: config.ttl.as_secs() as u32,
+    });
+    let (udp, tcp) =
+        dns::bind(addresses.dns).with_context(|| cannot_listen("--dns", addresses.dns))?;
+    addresses.dns = udp.local_addr()?;
+    dns::serve_udp(&udp, &zone, config.max_udp_bytes)?;
+    let serve_dns = move |stream| dns::serve_stream(stream, zone);
+    tokio::spawn(listen::accept(tcp, None, serve_dns.clone()));
+
+    if let Some(address) = addresses.dns_tls {
+        ensure!(tls.is_some(), "DNS over TLS needs a certificate");
+        let listener =
+            listen::bind(address).with_context(|| cannot_listen("--dns-tls", address))?;
+        addresses.dns_tls = Some(listener.local_addr()?);
+        tokio::spawn(listen::accept(listener, tls.clone(), serve_dns));
+    }
+
+    let listener =
+        listen::bind(addresses.http).with_context(|| cannot_listen("--http", addresses.http))?;
+    addresses.http = listener.local_addr()?;
+    let is_local_only = tls.is_none() && addresses.http.ip().is_loopback();
+    let server = Arc::new(http::Server::new(Arc::clone(directory), is_local_only));
+    tokio::spawn(listen::accept(listener, tls, move |stream| {
+        server.serve(stream)
+    }));
+    Ok(addresses)
+}
+
+struct Saver {
+    /// The lock keeps a slow save from replacing a later one.
+    file: Mutex<StateFile>,
+    directory: Arc<Directory>,
+}
+
+impl Saver {
+    async fn save(self: Arc<Self>) -> anyhow::Result<()> {
+        spawn_blocking(move || {
+            let file = self.file.lock().expect("no save panics");
+            file.save(&self.directory, Instant::now(), unix_time())
+                .with_context(|| format!("cannot save {}", file.path.display()))
+        })
+        .await?
+    }
+
+    async fn keep_saving(self: Arc<Self>, mut changes: watch::Receiver<()>) {
+        // Until the store has answered, the file that is there is the best that is known.
+        let _ = changes.changed().await;
+        let mut is_failing = false;
+        loop {
+            let outcome = Arc::clone(&self).save().await;
+            match &outcome {
+                Err(error) if !is_failing => {
+                    tracing::error!("{error:#}; still answering, and still trying")
+                }
+                Ok(()) if is_failing => tracing::info!("the state file is being saved again"),
+                _ => {}
+            }
+            is_failing = outcome.is_err();
+            sleep(SAVE_INTERVAL).await;
+            let _ = timeout(REFRESH_INTERVAL, changes.changed()).await;
+        }
+    }
+}
+
+fn unix_time() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
