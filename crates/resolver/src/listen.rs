@@ -54,11 +54,13 @@ impl TlsFiles {
                     .with_context(|| format!("{} has no usable authority", path.display()))?
             }
         };
-        let config = ServerConfig::builder_with_provider(provider)
+        let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier)
             .with_single_cert(certificates(&self.cert)?, key)
             .with_context(|| format!("cannot use {} with its key", self.cert.display()))?;
+        // Some clients of DNS over TLS hang up unless the server confirms the protocol.
+        config.alpn_protocols = vec![b"dot".into(), b"http/1.1".into(), b"http/1.0".into()];
         Ok(Arc::new(config).into())
     }
 }

@@ -99,6 +99,17 @@ impl ConnectArgs {
         }
     }
 
+    /// Who the client logs in as: the user's name, or else the certificate's path, or else nothing.
+    pub fn identity(&self) -> String {
+        let has_separate_password = self.password.is_some() || self.password_file.is_some();
+        match (&self.user, &self.cert) {
+            (Some(user), _) if has_separate_password => user.clone(),
+            (Some(login), _) => login.split(':').next().unwrap_or_default().into(),
+            (None, Some(cert)) => cert.display().to_string(),
+            (None, None) => String::new(),
+        }
+    }
+
     pub fn timeout(&self) -> Duration {
         self.timeout
     }

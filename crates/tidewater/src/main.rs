@@ -25,7 +25,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 use commands::{
     Admin, access, backup, completions, dev, found, history, keys, kick, limit, lock, locks,
-    member, revoke, rotate_secret, service, status, top, vouch, watch,
+    member, resolver, revoke, rotate_secret, service, status, top, vouch, watch,
 };
 
 #[global_allocator]
@@ -61,6 +61,8 @@ enum Command {
     Register(service::RegisterArgs),
     /// Print the instances of a service
     Discover(service::DiscoverArgs),
+    /// Answer DNS and HTTP queries about services and leaders
+    Resolver(Box<resolver::ResolverArgs>),
     /// Show each node's role, lag, sessions, watches and history, or a lock's queue
     Status(status::StatusArgs),
     /// End a session: revoke its lease, which deletes its keys and frees its locks
@@ -118,6 +120,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Elect(args) => block_on(lock::elect(args)),
         Command::Register(args) => block_on(service::register(args)),
         Command::Discover(args) => block_on(service::discover(args)),
+        Command::Resolver(args) => block_on(resolver::run(*args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Top(args) => block_on(top::run(args)),
         Command::Kick(args) => block_on(kick::run(args)),

@@ -1,6 +1,6 @@
 //! `dev`: a cluster of real processes on this machine.
 
-use std::{env, ffi::OsString, path::PathBuf, process::ExitCode, time::Duration};
+use std::{env, ffi::OsString, net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Context;
 use serde_json::json;
@@ -9,13 +9,16 @@ use tidewater_client::{
     wire::{Method, pb},
 };
 use tidewater_cluster::{Cluster, Spec};
+use tidewater_resolver::Addresses;
 use tokio::time::sleep;
 
+use super::resolver;
 use crate::{
     interrupt::Interrupts,
     output::{Format, table},
 };
 
+const DEFAULT_PORT: u16 = 2379;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -27,8 +30,14 @@ pub struct DevArgs {
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=32))]
     replicas: u8,
     /// The first node's client port; each node takes two in a row. 0 picks free addresses
-    #[arg(long, default_value_t = 2379)]
+    #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
+    /// Where the resolver answers DNS [default: 127.0.0.1:8653, or a free port with another --port]
+    #[arg(long, value_name = "ADDR")]
+    dns: Option<SocketAddr>,
+    /// Where the resolver answers HTTP [default: 127.0.0.1:8680, or a free port with another --port]
+    #[arg(long, value_name = "ADDR")]
+    http: Option<SocketAddr>,
     /// Keep data and logs here, and resume from them. By default they are deleted on exit
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -50,20 +59,40 @@ pub async fn run(args: DevArgs) -> anyhow::Result<ExitCode> {
         ..Spec::new(serve, args.nodes.into())
     })
     .context("cannot start the cluster")?;
-    tokio::select! {
-        failure = supervise(&mut cluster, args.format) => failure,
+    let default_address = |usual: &str| {
+        let mut address: SocketAddr = usual.parse().expect("a valid default");
+        if args.port != DEFAULT_PORT {
+            address.set_port(0);
+        }
+        address
+    };
+    let resolver = resolver::start_for_dev(
+        cluster.endpoints(),
+        cluster.dir(),
+        args.dns.unwrap_or(default_address(resolver::DEFAULT_DNS)),
+        args.http.unwrap_or(default_address(resolver::DEFAULT_HTTP)),
+    )
+    .context("cannot start the resolver")?;
+    let outcome = tokio::select! {
+        failure = supervise(&mut cluster, resolver.addresses, args.format) => failure,
         _ = interrupts.next() => Ok(ExitCode::SUCCESS),
-    }
+    };
+    let stopped = resolver.stop().await;
+    outcome.and_then(|code| stopped.map(|()| code))
 }
 
-async fn supervise(cluster: &mut Cluster, format: Format) -> anyhow::Result<ExitCode> {
+async fn supervise(
+    cluster: &mut Cluster,
+    addresses: Addresses,
+    format: Format,
+) -> anyhow::Result<ExitCode> {
     for endpoint in cluster.endpoints() {
         let client = Client::new(Config::new([endpoint])?)?.with_timeout(CHECK_INTERVAL);
         while !is_serving(&client).await {
             cluster.check_alive()?;
         }
     }
-    describe(cluster, format)?;
+    describe(cluster, addresses, format)?;
     // Killing a node is a fair experiment, so the others carry on.
     while cluster.nodes().any(|node| cluster.pid(node).is_some()) {
         sleep(CHECK_INTERVAL).await;
@@ -93,7 +122,7 @@ async fn is_serving(client: &Client) -> bool {
     !matches!(reply, Err(Error::Unavailable(_)))
 }
 
-fn describe(cluster: &Cluster, format: Format) -> std::io::Result<()> {
+fn describe(cluster: &Cluster, addresses: Addresses, format: Format) -> std::io::Result<()> {
     let pids: Vec<u32> = cluster
         .nodes()
         .filter_map(|node| cluster.pid(node))
@@ -113,14 +142,15 @@ fn describe(cluster: &Cluster, format: Format) -> std::io::Result<()> {
             ]
         }));
         format!(
-            "{}\n\nexport TIDEWATER_ENDPOINTS={}\n\nThe cluster is ready. Ctrl-C stops it.",
+            "{}\n\nexport TIDEWATER_ENDPOINTS={}\n\n{}\nThe cluster is ready. Ctrl-C stops it.",
             table(&rows),
-            cluster.endpoints().join(",")
+            cluster.endpoints().join(","),
+            resolver::describe(addresses)
         )
     };
     let dir = cluster.dir().display().to_string();
     format.print(
         text,
-        || json!({ "endpoints": cluster.endpoints(), "pids": pids, "dir": dir }),
+        || json!({ "endpoints": cluster.endpoints(), "pids": pids, "dir": dir, "resolver": addresses }),
     )
 }

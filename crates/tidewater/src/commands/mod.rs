@@ -16,6 +16,7 @@ pub mod member;
 mod moment;
 mod nodes;
 mod position;
+pub mod resolver;
 pub mod revoke;
 pub mod rotate_secret;
 pub mod service;

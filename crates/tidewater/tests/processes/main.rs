@@ -25,6 +25,7 @@ mod pipelines;
 mod queues;
 mod reboots;
 mod reports;
+mod resolver;
 mod runbook;
 mod serve;
 mod service;

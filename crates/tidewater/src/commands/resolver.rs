@@ -1,0 +1,178 @@
+//! `resolver`: DNS and HTTP answers about services and leaders.
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::Duration,
+};
+
+use serde_json::json;
+use tidewater_client::Client;
+use tidewater_resolver::{Addresses, Config, Domain, Owner, Resolver, Scope, TlsFiles};
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    fmt,
+    prelude::*,
+};
+
+use crate::{
+    connect::{ConnectArgs, parse_duration},
+    interrupt::Interrupts,
+    output::Format,
+};
+
+pub const DEFAULT_DNS: &str = "127.0.0.1:8653";
+pub const DEFAULT_HTTP: &str = "127.0.0.1:8680";
+
+#[derive(clap::Args)]
+pub struct ResolverArgs {
+    #[command(flatten)]
+    settings: Settings,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(clap::Parser)]
+struct Settings {
+    /// Answer DNS here, over UDP and TCP
+    #[arg(long, default_value = DEFAULT_DNS, value_name = "ADDR")]
+    dns: SocketAddr,
+    /// Answer HTTP here
+    #[arg(long, default_value = DEFAULT_HTTP, value_name = "ADDR")]
+    http: SocketAddr,
+    /// Follow only this service. May be repeated [default: every service]
+    #[arg(long, value_parser = Scope::service, value_name = "NAME")]
+    service: Vec<Scope>,
+    /// Follow this election, or with a final slash every election directly under it. May be repeated
+    #[arg(long, default_value = "/elections/", value_parser = Scope::election, value_name = "NAME")]
+    election: Vec<Scope>,
+    /// Save the lists here, to answer from after a restart while the store is out of reach
+    #[arg(long, default_value = "tidewater-resolver.state", value_name = "FILE")]
+    state_file: PathBuf,
+    /// Keep a service's last list for this long when most of its instances vanish. 0 never does
+    #[arg(long, default_value = "5m", value_parser = parse_duration, value_name = "TIME")]
+    hold: Duration,
+    /// Fail rather than answer from stale lists that are older than this
+    #[arg(long, default_value = "24h", value_parser = parse_duration, value_name = "TIME")]
+    max_age: Duration,
+    /// The DNS domain to answer for. Every other name is refused
+    #[arg(long, default_value = "tidewater.internal")]
+    domain: Domain,
+    /// How long a DNS answer may be cached, in whole seconds
+    #[arg(long, default_value = "1s", value_parser = parse_duration, value_name = "TIME")]
+    ttl: Duration,
+    /// The largest UDP answer to a client that is not on loopback
+    #[arg(long, default_value_t = 1232, value_parser = clap::value_parser!(u16).range(512..=65_507), value_name = "BYTES")]
+    max_udp_bytes: u16,
+    /// Serve HTTPS in place of HTTP, with the certificate in this PEM file
+    #[arg(long, requires = "listen_key", value_name = "FILE")]
+    listen_cert: Option<PathBuf>,
+    /// That certificate's private key
+    #[arg(long, requires = "listen_cert", value_name = "FILE")]
+    listen_key: Option<PathBuf>,
+    /// Require TLS clients to present a certificate from an authority in this PEM file
+    #[arg(long, requires = "listen_cert", value_name = "FILE")]
+    listen_client_ca: Option<PathBuf>,
+    /// Also answer DNS over TLS here
+    #[arg(long, requires = "listen_cert", value_name = "ADDR")]
+    dns_tls: Option<SocketAddr>,
+}
+
+pub async fn run(args: ResolverArgs) -> anyhow::Result<ExitCode> {
+    let mut interrupts = Interrupts::catch()?;
+    tidewater_host::raise_descriptor_limit()?;
+    let owner = Owner {
+        endpoints: args
+            .connect
+            .endpoints()
+            .iter()
+            .map(ToString::to_string)
+            .collect(),
+        user: args.connect.identity(),
+    };
+    let resolver = args.settings.start(&args.connect.client()?, owner)?;
+    args.format.print(
+        || describe(resolver.addresses),
+        || json!(resolver.addresses),
+    )?;
+    interrupts.next().await;
+    resolver.stop().await?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Starts a resolver with the default settings, and with its state file in `folder`.
+pub fn start_for_dev(
+    endpoints: Vec<String>,
+    folder: &Path,
+    dns: SocketAddr,
+    http: SocketAddr,
+) -> anyhow::Result<Resolver> {
+    let defaults = <Settings as clap::Parser>::try_parse_from(["resolver"])?;
+    let settings = Settings {
+        dns,
+        http,
+        state_file: folder.join(&defaults.state_file),
+        ..defaults
+    };
+    let client = Client::new(tidewater_client::Config::new(endpoints.clone())?)?;
+    settings.start(
+        &client,
+        Owner {
+            endpoints,
+            user: String::new(),
+        },
+    )
+}
+
+pub fn describe(Addresses { dns, dns_tls, http }: Addresses) -> String {
+    let dns_tls = dns_tls.map_or_else(String::new, |address| {
+        format!(", DNS over TLS on {address}")
+    });
+    format!("The resolver answers DNS on {dns}{dns_tls} and HTTP on {http}.")
+}
+
+impl Settings {
+    fn start(self, client: &Client, owner: Owner) -> anyhow::Result<Resolver> {
+        let log = fmt::layer()
+            .with_writer(io::stderr)
+            .with_target(false)
+            .with_ansi(false);
+        tracing_subscriber::registry()
+            .with(log.log_internal_errors(false))
+            .with(Targets::new().with_target("tidewater", LevelFilter::INFO))
+            .try_init()?;
+        let tls = self.listen_cert.zip(self.listen_key);
+        let config = Config {
+            listen: Addresses {
+                dns: self.dns,
+                dns_tls: self.dns_tls,
+                http: self.http,
+            },
+            tls: tls.map(|(cert, key)| TlsFiles {
+                cert,
+                key,
+                client_ca: self.listen_client_ca,
+            }),
+            scopes: (self
+                .service
+                .is_empty()
+                .then_some(Scope::AllServices)
+                .into_iter())
+            .chain(self.service)
+            .chain(self.election)
+            .collect(),
+            domain: self.domain,
+            ttl: self.ttl,
+            max_udp_bytes: self.max_udp_bytes,
+            hold: self.hold,
+            max_age: self.max_age,
+            state_file: self.state_file,
+            owner,
+        };
+        Resolver::start(client, &config)
+    }
+}
