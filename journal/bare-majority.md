@@ -68,4 +68,4 @@ The simulator used to ease all faults 1.5 election timeouts after a silent rollb
 - Two disks that are rolled back silently in one power cut.
 - A clone or a snapshot of a machine with its memory.
 - A process that is killed before it has caught up leaves no note. That includes a founder's first few milliseconds.
-- `--trust-disk` misses a dropped frame if the log is opened a second time before consensus has first written to it.
+- A stale note that no answering peer knows of: see [bug-stale-restart-notes.md](bug-stale-restart-notes.md).

@@ -36,6 +36,8 @@ A history that any answering node's committed entries exclude is not copied, so 
 
 **Measured** on five debug processes on a busy machine, from the voter's start to the first commit: 2.5 s in three runs, where it had never come. With 200 MB to catch up by snapshot it took 4.6 s. With the dead leader and the two other voters on `d0e4c37`, 2.5 and 4.1 s.
 
+**Slow links.** At first a request was repeated every second, and each copy of a piece caused another request. Where a piece took over a second, the copies multiplied: 6 MiB at 3 Mbit/s had not arrived after 60 s, and there was no leader meanwhile. Now a request is not repeated while bytes are arriving, and a second copy is ignored. The same case takes 19 s, of which the link needs 17.
+
 **What is left.** The voter waits, as before, while no holder can send the entries: its link drops large packets, or it runs `d0e4c37`, which ignores the request. Stopping that holder ends the wait, given one more voter or the operator's word.
 
 ## Tests

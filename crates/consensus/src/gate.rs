@@ -9,7 +9,7 @@
 //! | From every voter and every learner that awaits its vote | Pass |
 //! | From enough *witnesses* to meet every majority, the leader among them | Pass |
 //! | The same, without the leader | Fence them into a later term, then pass |
-//! | From a bare majority, and the log meets its [restart note](crate::RestartNote) | Pass, with no floor |
+//! | From a bare majority, and the log meets its [restart note](crate::RestartNote) | Pass, from format 4 with no floor |
 //! | From a bare majority, and the operator vouches for the disk | As if they were enough, with a warning |
 //! | From a bare majority | Wait, however long: the absent voters may share a write with this disk's lost state |
 //!
@@ -170,7 +170,7 @@ impl Gate {
         let majority_for = lasted(&mut self.majority_since, has_majority, now);
         let stragglers = config.heartbeat * STRAGGLER_HEARTBEATS;
         let has_leader = count(&|answer| answer.leading && answer.term == term.0) > 0;
-        if asker.meets_note {
+        if asker.meets_note && notes_are_proof(membership) {
             // The wait lets this node hear of a later run, or of a cluster that has succeeded its own.
             let has_waited = has_majority && (has_leader || majority_for >= stragglers);
             return (everyone || has_waited).then_some(Pass {
@@ -188,6 +188,7 @@ impl Gate {
         let is_vouched_for = has_majority
             && asker.may_be_vouched_for()
             && (asker.is_vouched_for
+                || asker.meets_note
                 || ((config.trusts_disk || Bug::TimedPass.is_planted())
                     && asker.doubt == LogDoubt::None
                     && majority_for >= asker.timing.trusted_disk_wait));
@@ -199,6 +200,8 @@ impl Gate {
         let grounds = |if_witnessed| {
             if witnessed {
                 if_witnessed
+            } else if asker.meets_note {
+                Grounds::RestartNote
             } else {
                 Grounds::Vouched
             }
@@ -245,6 +248,12 @@ impl Gate {
             may_be_vouched_for: asker.may_be_vouched_for(),
         })
     }
+}
+
+/// Before format 4 a note may be stale without any peer knowing, since older builds record no runs.
+/// It then counts only as the operator's word would, and the node keeps a floor.
+pub fn notes_are_proof(membership: &Membership) -> bool {
+    membership.format >= 4
 }
 
 impl Asker<'_> {

@@ -263,6 +263,9 @@ pub struct Probe {
     /// The voters that have sent no echo since the sender's last probe.
     #[prost(fixed64, repeated, tag = "4")]
     pub unheard: Vec<u64>,
+    /// The sender's [run](crate::RunId).
+    #[prost(fixed64, tag = "30")]
+    pub run: u64,
 }
 
 /// An entry whose index follows from its place in a message.

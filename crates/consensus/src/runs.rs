@@ -21,6 +21,8 @@ use tidewater_wire::NodeId;
 
 /// The peers' runs that are stored. The log repeats them in each frame and in a one-sector mark.
 const MAX_STORED_PEERS: usize = 19;
+/// The bit that stores [`SurveyState::is_count_erased`], in the byte of the doubt.
+const COUNT_ERASED: u8 = 0x80;
 
 /// A count of the log's runs in the upper half, and a random number in the lower. Zero stands for a
 /// release before format 4, which has no runs.
@@ -33,7 +35,12 @@ impl RunId {
     }
 
     pub(crate) fn next(self, random: u32) -> Self {
-        Self(u64::from(self.count().saturating_add(1)) << 32 | u64::from(random))
+        Self(u64::from(self.count().saturating_add(1)) << 32 | u64::from(random.max(1)))
+    }
+
+    /// What a peer records once it knows that this run is over. It displaces this run, and no later one.
+    pub(crate) fn ended(self) -> Self {
+        Self(u64::from(self.count()) << 32)
     }
 
     /// Whether this run shows `other` to be out of date. Two runs that began from one image of a
@@ -74,6 +81,9 @@ pub struct SurveyState {
     pub(crate) settled_version: u64,
     /// Kept until the log has caught up, so that a second start does not hide it.
     pub(crate) doubt: LogDoubt,
+    /// The log was found without a count of runs, as a release before format 4 leaves it, and has not
+    /// caught up since. A higher count, in a note or on a peer, is then no sign of a rollback.
+    pub(crate) is_count_erased: bool,
 }
 
 impl SurveyState {
@@ -86,10 +96,14 @@ impl SurveyState {
         doubt: LogDoubt,
         random: u32,
     ) -> bool {
+        self.is_count_erased |= self.own_run == RunId::default();
         match note {
             Some(note) if note.run == self.own_run && note.writes <= writes => return true,
-            Some(note) if note.run == self.own_run || note.run.displaces(self.own_run) => {
+            Some(note) if note.run == self.own_run => {
                 self.begin_run_after(note.run, LogDoubt::RolledBack, random);
+            }
+            Some(note) if note.run.count() >= self.own_run.count() => {
+                self.begin_run_after(note.run, doubt.max(self.doubt_if_displaced()), random);
             }
             _ => self.begin_run_after(self.own_run, doubt, random),
         }
@@ -101,6 +115,25 @@ impl SurveyState {
         self.doubt = self.doubt.max(doubt);
     }
 
+    /// For a node that must write to its log before consensus starts.
+    pub fn note_dropped_frame(&mut self) {
+        self.doubt = self.doubt.max(LogDoubt::DroppedFrame);
+    }
+
+    /// What it shows about this log that a later run of it is known elsewhere.
+    pub(crate) fn doubt_if_displaced(&self) -> LogDoubt {
+        match self.is_count_erased {
+            true => LogDoubt::None,
+            false => LogDoubt::RolledBack,
+        }
+    }
+
+    /// Call when the log has caught up. Returns whether that changed anything.
+    pub(crate) fn note_caught_up(&mut self) -> bool {
+        let had_doubt = std::mem::take(&mut self.doubt) != LogDoubt::None;
+        std::mem::take(&mut self.is_count_erased) || had_doubt
+    }
+
     pub(crate) fn run_of(&self, peer: NodeId) -> RunId {
         self.peer_runs.get(&peer).copied().unwrap_or_default()
     }
@@ -108,7 +141,7 @@ impl SurveyState {
     pub fn encode(&self, out: &mut impl BufMut) {
         out.put_u64_le(self.own_run.0);
         out.put_u64_le(self.settled_version);
-        out.put_u8(self.doubt as u8);
+        out.put_u8(self.doubt as u8 | (COUNT_ERASED * u8::from(self.is_count_erased)));
         out.put_u8(self.peer_runs.len().min(MAX_STORED_PEERS) as u8);
         for (peer, run) in self.peer_runs.iter().take(MAX_STORED_PEERS) {
             out.put_u64_le(peer.0);
@@ -120,7 +153,8 @@ impl SurveyState {
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         let own_run = RunId(bytes.try_get_u64_le().ok()?);
         let settled_version = bytes.try_get_u64_le().ok()?;
-        let doubt = match bytes.try_get_u8().ok()? {
+        let flags = bytes.try_get_u8().ok()?;
+        let doubt = match flags & !COUNT_ERASED {
             0 => LogDoubt::None,
             1 => LogDoubt::DroppedFrame,
             _ => LogDoubt::RolledBack,
@@ -133,6 +167,7 @@ impl SurveyState {
             peer_runs: peer_runs.take(MAX_STORED_PEERS).collect::<Option<_>>()?,
             settled_version,
             doubt,
+            is_count_erased: flags & COUNT_ERASED != 0,
         })
     }
 }

@@ -40,6 +40,15 @@ pub struct LogFetch {
     timeouts: usize,
 }
 
+impl LogFetch {
+    /// A repeated request would queue a second copy of a piece behind the one that is still arriving.
+    pub fn postpone_retry(&mut self, sender: NodeId, until: Duration) {
+        if self.awaits_reply && self.holder == Some(sender) {
+            self.next_request = until;
+        }
+    }
+}
+
 impl Core {
     /// Asks for the next piece, if it is time to. `holders` are the voters whose logs reach the floor.
     pub(super) fn poll_log_fetch(&mut self, fetch: &mut LogFetch, holders: &[NodeId]) {
@@ -98,6 +107,11 @@ impl Core {
             || self.raft.log().last() >= floor
             || self.is_contradicted(piece.previous, &piece.entries)
         {
+            return;
+        }
+        // A second copy of a piece must cause no request, or every later piece would come twice too.
+        let end = LogIndex(previous.index.0.saturating_add(piece.entries.len() as u64));
+        if !piece.entries.is_empty() && end <= fetch.copied {
             return;
         }
         fetch.awaits_reply = false;

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tidewater_wire::NodeId;
 
 use super::Core;
+use crate::RunId;
 use crate::proto::{Body, Forward, Probe};
 use crate::timing::LINK_BLOCKED_AFTER;
 
@@ -25,9 +26,13 @@ impl Core {
             source.note_trickle(from, self.now);
         }
         self.monitors.bulk_lane.note_forwarded(self.now, from);
+        self.note_trickle_of_log(from);
     }
 
     pub(super) fn handle_probe(&mut self, from: NodeId, probe: Probe) {
+        // Followers send each other nothing else. A run that only this node knows to be displaced would
+        // otherwise find out at the next election, when there may be too few voters for its survey.
+        self.accept_run(from, RunId(probe.run));
         self.note_unheard(from, &probe.unheard);
         let links = &mut self.monitors.links;
         links.note_claim(from, probe.is_well_linked, self.now, self.config.heartbeat);
@@ -52,6 +57,7 @@ impl Core {
         links.compare_with_peers(self.now);
         let probe = Probe {
             number,
+            run: self.survey_state.own_run.0,
             unheard: links.take_unheard().map(|id| id.0).collect(),
             is_well_linked: !self.role.is_recovering() && links.are_prompt(),
             has_given_way: self.cooldowns.has_lately_stepped_down(self.now),

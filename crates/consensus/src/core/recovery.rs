@@ -11,7 +11,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 use super::Core;
 use super::log_fetch::LogFetch;
 use super::role::RoleState;
-use crate::gate::{Asker, Gate, Grounds, Pass};
+use crate::gate::{Asker, Gate, Grounds, Pass, notes_are_proof};
 use crate::health::Symptom;
 use crate::proto::{Abdication, Answer, Body, LogPiece, Standing, Survey};
 use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
@@ -45,6 +45,10 @@ impl Recovery {
             next_reminder: REMINDER,
         }
     }
+
+    pub fn meets_note(&self) -> bool {
+        self.meets_note
+    }
 }
 
 impl Core {
@@ -62,10 +66,6 @@ impl Core {
         let is_admitted = self.members.current.members.contains_key(&self.config.id);
         (is_admitted && self.leader().is_none())
             .then(|| recovery.gate.wait(&self.asker(recovery)))?
-    }
-
-    pub(super) fn is_beginning_a_run(&self) -> bool {
-        (self.role.recovery()).is_some_and(|it| it.floor.is_none() && !it.meets_note)
     }
 
     /// Takes no more part until a new survey has passed, as after a reboot.
@@ -99,7 +99,7 @@ impl Core {
         let synced = self.raft.log().position(self.synced());
         if recovery.floor.is_some() && synced >= recovery.floor {
             tracing::info!("the log holds everything that this node can have acknowledged");
-            if std::mem::take(&mut self.survey_state.doubt) != LogDoubt::None {
+            if self.survey_state.note_caught_up() {
                 self.durability.write_survey_state();
             }
         } else {
@@ -192,6 +192,14 @@ impl Core {
         }
     }
 
+    /// Part of a long message has come from `from`, which may be the piece of its log that is awaited.
+    pub(super) fn note_trickle_of_log(&mut self, from: NodeId) {
+        let retry_at = self.now + self.timing.recovery.fetch_retry;
+        if let Some(recovery) = self.role.recovery_mut() {
+            recovery.fetch.postpone_retry(from, retry_at);
+        }
+    }
+
     pub(super) fn send_surveys(&mut self, fence: Term) {
         let survey = Survey {
             boot: self.config.boot,
@@ -217,7 +225,7 @@ impl Core {
         }
         self.count(Event::Passed(pass.grounds));
         self.become_follower(self.term().max(pass.term));
-        if pass.grounds != Grounds::RestartNote {
+        if pass.grounds != Grounds::RestartNote || !notes_are_proof(&self.members.current) {
             // It may have voted in this term and forgotten.
             self.raft.forfeit_vote();
         }
@@ -233,6 +241,9 @@ impl Core {
     pub(super) fn handle_survey(&mut self, from: NodeId, survey: Survey) {
         if self.config.replica || !self.accept_run(from, RunId(survey.run)) {
             return;
+        }
+        if RunId(survey.run) == RunId::default() {
+            self.end_run_of(from);
         }
         // After a blackout everyone is waiting for the last to start.
         if let Some(recovery) = self.role.recovery_mut()

@@ -9,6 +9,7 @@ use rand::RngExt;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
+use super::recovery::Recovery;
 use crate::proto::{Body, Runs};
 use crate::raft::State;
 use crate::{Event, LogDoubt, RestartNote, RunId};
@@ -25,12 +26,14 @@ pub struct Settling {
 impl Core {
     /// What a later process on this machine needs to continue this run. After each
     /// [`poll`](Self::poll), store it before acting on any output: those may acknowledge the writes
-    /// that it counts. It is `None` until the log is known to be sound.
+    /// that it counts. It is `None` until the log has caught up, or has met an earlier note.
     pub fn restart_note(&self) -> Option<RestartNote> {
-        (!self.role.is_recovering() && !self.config.replica).then_some(RestartNote {
-            run: self.survey_state.own_run,
-            writes: self.durability.synced_writes,
-        })
+        (self.role.recovery().is_none_or(Recovery::meets_note) && !self.config.replica).then_some(
+            RestartNote {
+                run: self.survey_state.own_run,
+                writes: self.durability.synced_writes,
+            },
+        )
     }
 
     /// Records that `peer` is in `run`. If that run has been displaced, tells the peer so instead,
@@ -46,6 +49,16 @@ impl Core {
             self.record_run(peer, run);
         }
         true
+    }
+
+    /// Call when `peer` surveys without a run. A release before format 4 then has its log, and leaves
+    /// the restart note of its last run in place.
+    pub(super) fn end_run_of(&mut self, peer: NodeId) {
+        let latest = self.survey_state.run_of(peer);
+        if latest != latest.ended() {
+            self.survey_state.peer_runs.insert(peer, latest.ended());
+            self.durability.write_survey_state();
+        }
     }
 
     /// Returns whether the run is news.
@@ -85,11 +98,7 @@ impl Core {
 
     /// Another run of this log may have acknowledged what this one lacks, so it surveys afresh.
     pub(super) fn begin_run_after(&mut self, latest: RunId) {
-        // A release before format 4 erases the count, which then starts again from one.
-        let doubt = match self.survey_state.own_run.count() {
-            1 if self.is_beginning_a_run() => LogDoubt::None,
-            _ => LogDoubt::RolledBack,
-        };
+        let doubt = self.survey_state.doubt_if_displaced();
         if doubt == LogDoubt::RolledBack {
             tracing::warn!(
                 "a peer knows a later run of this log: the disk was rolled back, or has a clone"
@@ -119,6 +128,14 @@ impl Core {
         if self.committed() > last {
             self.note_settled(version);
         }
+    }
+
+    /// Whether a leader with nothing to log should log an empty entry, so that the membership settles.
+    /// Only an even number of voters gains by that.
+    pub(super) fn needs_entry_to_settle(&self) -> bool {
+        !self.is_settled()
+            && (self.settling).is_some_and(|wait| wait.last == self.last_index())
+            && self.members.current.voters().count().is_multiple_of(2)
     }
 
     pub(super) fn is_settled(&self) -> bool {

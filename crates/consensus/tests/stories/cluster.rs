@@ -46,6 +46,8 @@ pub struct Node {
     syncing: Option<(Duration, usize)>,
     /// Entries are still delivered, but the core is not told that they have been applied.
     pub apply_stalled: bool,
+    /// With leases, a leader logs an entry at each tick of the lease clock.
+    pub has_leases: bool,
     unsynced: Vec<Write>,
     pub applied: Vec<Committed>,
     pub confirmed: (Ticket, LogIndex),
@@ -59,7 +61,7 @@ impl Node {
     pub fn report_applied(&mut self) {
         if !self.apply_stalled {
             self.core
-                .handle_applied(LogIndex(self.applied.len() as u64), true);
+                .handle_applied(LogIndex(self.applied.len() as u64), self.has_leases);
         }
     }
 }
@@ -250,6 +252,7 @@ impl Cluster {
             sync_time: Duration::ZERO,
             syncing: None,
             apply_stalled: false,
+            has_leases: true,
             unsynced: Vec::new(),
             applied,
             confirmed: Default::default(),

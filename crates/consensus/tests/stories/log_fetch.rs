@@ -225,3 +225,31 @@ fn a_log_is_copied_from_a_node_that_cannot_stand() {
         assert!(cluster.saw(3, Event::LogCopied));
     }
 }
+
+/// Each of the ten entries takes over three seconds to arrive, and a request is repeated after one.
+#[test]
+fn a_slow_link_carries_each_piece_about_once() {
+    for repeats_a_request in [false, true] {
+        let mut cluster = cluster_with_small_messages();
+        cluster.stop(3);
+        for number in 0..10 {
+            cluster.write(1, &number.to_string().repeat(30_000));
+        }
+        strand_an_entry_on_node_2(&mut cluster, "unknown");
+        if repeats_a_request {
+            let is_piece = |(.., bytes): &&(u64, u64, bytes::Bytes)| bytes.len() > 30_000;
+            let piece = |cluster: &Cluster| cluster.in_flight.iter().find(is_piece).cloned();
+            cluster.within(5 * SECOND, |cluster| piece(cluster).is_some());
+            // Node 2 answers the request for the second entry twice.
+            cluster.repeat_messages = true;
+        }
+        let mut pipes = Pipes::new(|from, _| match from {
+            2 => Pipe::BytesPerSecond(10_000),
+            _ => Pipe::Perfect,
+        });
+        pipes.run(&mut cluster, 500 * MS);
+        cluster.repeat_messages = false;
+        pipes.run(&mut cluster, 40 * SECOND);
+        assert_eq!(cluster.payloads(4).len(), 11);
+    }
+}

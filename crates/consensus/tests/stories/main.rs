@@ -3,6 +3,7 @@
 mod batches;
 mod cluster;
 mod divergence;
+mod downgrades;
 mod elections;
 mod expiry_bounds;
 mod grants;

@@ -53,11 +53,11 @@ fn a_power_cut_ends_by_itself_with_enough_voters_and_not_with_one_fewer() {
 }
 
 #[test]
-fn three_of_four_are_enough_once_a_write_has_followed_the_last_change() {
+fn three_of_four_are_enough_soon_after_a_change_even_if_nobody_writes() {
     let mut cluster = Cluster::new(5);
+    cluster.node(1).has_leases = false;
     cluster.run(200 * MS);
     change(&mut cluster, 1, remove(5)).unwrap();
-    cluster.write(1, "a");
     cluster.run(200 * MS);
     power_cut(&mut cluster, &[2, 3, 4]);
     cluster.within(800 * MS, Cluster::all_serve);
@@ -214,4 +214,40 @@ fn a_late_survey_of_a_dead_run_does_not_shut_out_the_live_one() {
         cluster.stop(2);
         cluster.write(3, "a");
     }
+}
+
+/// Node 3 records node 4's new run before its own survey has passed, and its disk then loses that.
+#[test]
+fn a_note_covers_what_a_restarted_process_promises_during_its_survey() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(10 * MS);
+    cluster.nodes.clear();
+    let old = cluster.disks[&3].clone();
+    cluster.start(3);
+    cluster.reboot(4);
+    cluster.run(SECOND);
+    cluster.disks.insert(3, old);
+    cluster.start(3);
+    cluster.run(SECOND);
+    let wait = cluster.core(3).survey_wait().unwrap();
+    assert_eq!(wait.doubt, LogDoubt::RolledBack);
+}
+
+#[test]
+fn a_dead_run_that_one_follower_recorded_does_not_stop_the_next_election() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(10 * MS);
+    let old = cluster.disks[&3].clone();
+    cluster.separate(&[3], &[1, 2, 4]);
+    cluster.reboot(3);
+    cluster.run(50 * MS);
+    cluster.cut.clear();
+    cluster.separate(&[3], &[5]);
+    cluster.restart_with(3, old);
+    cluster.within(SECOND, Cluster::is_whole);
+    cluster.cut.clear();
+    cluster.run(SECOND);
+
+    (1..=2).for_each(|id| cluster.stop(id));
+    cluster.write(3, "a");
 }

@@ -83,8 +83,12 @@ fn time_spent_alone_does_not_count_as_waiting() {
     let mut cluster = Cluster::new(5);
     let old = write_on_a_bare_majority(&mut cluster);
     cluster.separate(&[3], &[1, 2]);
+    cluster.trusts_disks = true;
     cluster.restart_with(3, old);
     cluster.run(30 * SECOND);
+    assert!(cluster.status(3).recovering);
+    cluster.cut.retain(|(from, to)| *from < 3 || *to < 3);
+    cluster.run(2 * SECOND);
     assert!(cluster.status(3).recovering);
 }
 
@@ -148,6 +152,7 @@ fn a_copy_that_kept_its_incarnation_never_goes_ahead_with_a_bare_majority() {
     let mut cluster = Cluster::new(5);
     let old = write_on_a_bare_majority(&mut cluster);
     (1..=2).for_each(|id| cluster.stop(id));
+    cluster.trusts_disks = true;
     cluster.restart_with(
         3,
         Disk {
@@ -155,6 +160,7 @@ fn a_copy_that_kept_its_incarnation_never_goes_ahead_with_a_bare_majority() {
             ..old
         },
     );
+    cluster.core(3).vouch();
     cluster.cut.clear();
     cluster.run(10 * SECOND);
     assert_eq!(cluster.leader(), None);
@@ -246,8 +252,12 @@ fn two_old_disks_on_running_machines_do_not_vouch_for_each_other() {
 fn answers_to_an_earlier_start_do_not_count() {
     let mut cluster = Cluster::new(5);
     cluster.reboot(3);
-    cluster.run(2 * MS);
+    cluster.delayed.extend([1, 2, 4, 5].map(|peer| (peer, 3)));
+    cluster.run(20 * MS);
     let answers = cluster.in_flight.clone();
+    cluster.delayed.clear();
+    cluster.run(MS);
+    assert!(cluster.saw(3, Event::Passed(Grounds::Everyone)));
     cluster.within(SECOND, Cluster::all_serve);
     let old = write_on_a_bare_majority(&mut cluster);
     cluster.cut.clear();
@@ -307,6 +317,12 @@ fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
     (2..=3).for_each(|id| cluster.node(id).disk_stalled = false);
     cluster.within(10 * MS, |cluster| cluster.status(2).role != Role::Follower);
     assert_eq!(cluster.payloads(1), ["a"]);
+    // The leader's heartbeats reach everyone, and must not say that the change has settled.
+    cluster.loses_entries.insert(1);
+    cluster.run(5 * MS);
+    cluster.cut.clear();
+    cluster.run(200 * MS);
+    cluster.loses_entries.clear();
     // Of the four voters that are left, only node 1 still has the write.
     cluster.restart_with(3, old);
     cluster.cut.clear();

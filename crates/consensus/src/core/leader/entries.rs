@@ -36,6 +36,8 @@ impl Core {
             leading
                 .pacer
                 .next_round(unfinished && !leading.pacer.allows_a_pair(now))
+        } else if self.needs_entry_to_settle() {
+            now
         } else if self.delivery.needs_ticks && !stalled {
             self.next_tick(health)
         } else {
