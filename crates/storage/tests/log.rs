@@ -168,9 +168,11 @@ fn a_damaged_last_frame_that_passes_for_torn_is_reported_as_dropped() {
         }
     }
 
-    let log = open(&disk).unwrap();
-    assert_eq!(Contents::of(&log), before);
-    assert!(log.dropped_frame());
+    for _ in 0..2 {
+        let log = open(&disk).unwrap();
+        assert_eq!(Contents::of(&log), before);
+        assert!(log.dropped_frame());
+    }
 }
 
 #[test]

@@ -99,6 +99,44 @@ fn a_log_that_alone_was_rolled_back_is_in_doubt_until_the_node_is_sound_again() 
 }
 
 #[test]
+fn a_dropped_frame_is_remembered_by_a_start_that_ends_before_consensus_runs() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let (disk, config) = (&founders.disks[0], Founders::config(0));
+    let Recovery {
+        mut log, recovered, ..
+    } = start(disk, disk, &config).unwrap();
+    // The mark's last write is lost, so the damaged frame passes for a torn one.
+    let mark = disks(disk, disk).log.open("synced").unwrap();
+    let old_mark = mark.read(0, 512).unwrap();
+    let data = b"an acknowledged write";
+    log.append(Entry {
+        index: log.last().index.next(),
+        term: Term(1),
+        data: data[..].into(),
+    });
+    log.sync().unwrap();
+    drop(log);
+    mark.write(0, &old_mark).unwrap();
+    for (path, size) in disk.files() {
+        let Some(name) = path.strip_prefix("log/") else {
+            continue;
+        };
+        let file = disks(disk, disk).log.open(name).unwrap();
+        let bytes = file.read(0, size as usize).unwrap();
+        if let Some(at) = bytes.windows(data.len()).position(|window| window == data) {
+            disk.damage(&path, at as u64, 1);
+        }
+    }
+
+    let mut expected = recovered.survey_state;
+    expected.note_dropped_frame();
+    assert!(start(disk, disk, &config).unwrap().recovered.dropped_frame);
+    let second = start(disk, disk, &config).unwrap().recovered;
+    assert_eq!(second.survey_state, expected);
+}
+
+#[test]
 fn a_lone_voter_whose_log_alone_was_rolled_back_stops() {
     let disk = MemDisk::new();
     let old = advance(&disk, &lone_config());

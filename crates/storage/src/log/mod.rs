@@ -179,7 +179,9 @@ impl Log {
                 file.write(offset, &file.read(offset, len as usize)?)?;
             }
             let next_offset = match last.blank {
-                Some((at, _)) => match file.write(at, &last.segment.blank(at)) {
+                // A dropped frame stays until the next one replaces it, so every opening reports it.
+                Some((at, false)) => at,
+                Some((at, true)) => match file.write(at, &last.segment.blank(at)) {
                     Ok(()) | Err(StorageError::Full(_)) => at,
                     Err(error) => return Err(error),
                 },

@@ -312,6 +312,7 @@ fn stamp_log(
     if stamp != enrolled.stamp {
         stamp.save(&disks.log)?;
     }
+    log::stage_dropped_frame(log);
     stamp.names.write_to(log)?;
     Ok((incarnation, None))
 }

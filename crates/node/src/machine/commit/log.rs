@@ -57,6 +57,22 @@ pub fn stage(log: &mut Log, write: Write) {
     });
 }
 
+/// If opening the log dropped a bad last frame, has the frame that will take its place say so.
+pub(crate) fn stage_dropped_frame(log: &mut Log) {
+    let stored = log.hard_state().clone();
+    if !log.dropped_frame() || stored.floor.len() < NAMES_END {
+        return;
+    }
+    let (mut floor, mut survey_state) = (stored.floor.to_vec(), survey_state(log));
+    survey_state.note_dropped_frame();
+    floor.resize(WRITES_END, 0);
+    survey_state.encode(&mut floor);
+    log.set_hard_state(storage::HardState {
+        floor: Bytes::from(floor),
+        ..stored
+    });
+}
+
 impl Store {
     /// Answers [`Output::Fetch`](tidewater_consensus::Output::Fetch). Entries that have gone bad
     /// since start-up are as good as trimmed if they were for a peer, which then gets a snapshot.
