@@ -16,7 +16,8 @@ impl World {
     /// The operator never lies, and acts only where the guarantees let a node wait: beside a bare
     /// majority, without a note. Any other wait is left to show as a cluster that does not commit.
     pub fn vouch_if_due(&mut self, index: usize) {
-        let Some(wait) = self.process(index).driver.core.survey_wait() else {
+        let wait = self.process(index).driver.core.survey_wait();
+        let Some(wait) = wait.filter(|_| !self.nemesis.is_operator_away) else {
             return;
         };
         // An even number of voters needs no spare one, unless a log may hold a change of members.

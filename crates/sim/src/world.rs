@@ -247,6 +247,7 @@ impl World {
             _ => {}
         }
         self.check_a_slow_minority_is_bounded();
+        self.check_an_outage_ends_unattended();
         if self.oracle.membership.voters().count() > 2
             && (self.dice.one_in(6) || self.scenario == Scenario::AbandonedHistory)
         {

@@ -40,6 +40,7 @@ const PATHS: &[&str] = &[
     "node: started again on finding its checkpoint damaged",
     "node: stopped after a failed sync",
     "node: stopped as diverged",
+    "run: an outage had to end unattended",
     "run: progress was demanded beside a lame leader",
     "run: reckless, and the cluster goes on",
     "run: reckless, and the cluster waits",

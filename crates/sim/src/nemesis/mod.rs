@@ -14,6 +14,7 @@ mod losses;
 mod overload;
 mod stranding;
 mod twins;
+mod unattended;
 
 use std::time::Duration;
 
@@ -157,6 +158,8 @@ pub enum Move {
 pub struct Nemesis {
     /// It loses data on any number of members, so only safety can be demanded.
     pub reckless: bool,
+    /// Nobody vouches for a disk meanwhile.
+    pub is_operator_away: bool,
     twins: usize,
     /// It holds other faults back until then, so that a twin can be promoted, the network split, and
     /// each side commit. Chance alone seldom leaves that much time.
