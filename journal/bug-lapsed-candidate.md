@@ -18,6 +18,10 @@ prefix has that token, the node reads that one revision from history. If it crea
 A key with an empty value is taken for a `Mutex`, which checks its own key afterwards and returns `ErrSessionExpired`. Programs compare
 with that error, and no error from the server equals it.
 
+**Tokens that an import skipped.** A candidate that lined up on etcd after its snapshot was still told that it had won, in two ways. The
+check for waiters from a lost history knew only the newer of an import's two skipped spans, which showed with `--hold-grants=0s`. And that
+check ends after ten minutes, when history answered that the token had made no key. A skipped token now counts as a compacted one.
+
 **Cost.** A waiter's read makes one more search of the tree. Only a read without a live key goes to history. Apply is unchanged.
 
 **Left.** A `Campaign` with an empty value. A lapsed `Mutex` whose token is compacted gets "compacted" in place of `ErrSessionExpired`.

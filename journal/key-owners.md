@@ -33,6 +33,10 @@ only while another is ahead of it, so a wrong verdict costs a live waiter only i
 and do nothing while their node is admitting a crowd. Then they withdraw 1,024 keys a second. A call whose put arrived inside a snapshot now
 finds its key by the record.
 
+Two replicas that started from copies of one folder have one id. Each took the other for its own earlier run, and withdrew its waiters every
+second. So only a key that was written by the end of a node's first 3 s of service counts as an earlier run's. A clone's start can still cost
+the other's waiters their places once, and a crashed clone's waiters stay until either restarts.
+
 Not built: marking the waiters at once when a node restarts, so that one which reaches the head during the grace could still go. Every
 grant would have to check the mark, and on a busy lock the key reaches the head before any node knows of the crash.
 
@@ -46,6 +50,9 @@ grant would have to check the mark, and on a busy lock the key reaches the head 
 | **Always add `.TOKEN`, and let Unlock take etcd's name for the present key** | Chosen. A client whose call failed still has a name to unlock |
 
 Campaign keeps etcd's name, because Resign carries the token.
+
+A repeat first looked at the oldest key that starts with `NAME/LEASE.`. After a restore that can be an old tenure's, under another lease, if the
+client chooses its ids. Each repeat then made a new key and waited behind the last. Now only the lease's own keys are searched.
 
 ## What is left
 

@@ -109,7 +109,7 @@ impl State {
         let is_lost = || {
             let is_restored = self.grants_from_ms > 0;
             (is_restored && ahead < self.epoch)
-                || (ahead < self.revision && self.skipped.contains(&ahead.next()))
+                || (ahead < self.revision && self.skipped_around(ahead.next()).is_some())
         };
         if is_waiters && self.awaits_lost_waiters() && is_lost() {
             let tree = &self.keys.tree;

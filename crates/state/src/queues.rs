@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use bytes::Bytes;
 use tidewater_wire::{
-    KeyRange, Revision,
+    KeyRange, LeaseId, Revision,
     operatorpb::{Contender, Queue},
 };
 
@@ -101,6 +101,10 @@ pub(crate) fn queue_of(record: &Record) -> Option<&[u8]> {
         Some((id, claim)) if !id.is_empty() && claim.parse::<u64>().is_ok() => id,
         _ => last,
     };
-    // Go writes a negative id with a sign, and Rust in two's complement.
-    (i128::from_str_radix(id, 16).ok()? as i64 == lease).then_some(under)
+    (parse_lease(id)?.0 == lease).then_some(under)
+}
+
+/// Reads a lease's id in hex. Go writes a negative id with a sign, and Rust in two's complement.
+pub(crate) fn parse_lease(digits: &str) -> Option<LeaseId> {
+    Some(LeaseId(i128::from_str_radix(digits, 16).ok()? as i64))
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,4 +104,41 @@ func TestCrashTakesItsNodesWaitersOutOfLineAndLeavesItsHolder(t *testing.T) {
 			require.Equal(t, before, tokens())
 		})
 	}
+}
+
+// Replicas that start from one machine image have the same id.
+func TestReplicaLeavesTheWaitersOfItsCloneInLine(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	start := func(node *cluster.Node) { r.must(errors.Join(node.Start(), node.WaitReady(r.ctx))) }
+	replica := func() *cluster.Node {
+		node, err := r.NewReplica([]*cluster.Node{r.first})
+		r.must(err)
+		return node
+	}
+	original, clone, doomed := replica(), replica(), replica()
+	start(original)
+	start(doomed)
+	r.must(<-r.lockAs(r.ctx, r.first, r.grant(client)))
+	r.must(original.Stop(r.ctx))
+	r.must(original.SaveData(clone.DataDir))
+	start(original)
+	start(clone)
+	// The withdrawal of a crashed node's waiter shows that more than the grace has passed.
+	passGrace := func() {
+		lease := r.grant(client)
+		r.lockAs(r.ctx, doomed, lease)
+		r.await("the key", func() bool { return r.entry(client, keyOf(lease)).Version > 0 })
+		doomed.Kill()
+		r.await("the withdrawal", func() bool { return r.entry(client, keyOf(lease)).Version == 0 })
+	}
+	passGrace()
+
+	waiter := r.grant(client)
+	r.lockAs(r.ctx, clone, waiter)
+	r.awaitLine(client, 2)
+	token := r.entry(client, keyOf(waiter)).CreateRevision
+	start(doomed)
+	passGrace()
+	require.Equal(t, token, r.entry(client, keyOf(waiter)).CreateRevision)
 }

@@ -61,7 +61,7 @@ pub(super) async fn range(
     validate_range(&request)?;
     let reply = call.read(request.serializable, |state, caller| {
         let reply = state.range_through(&call.server().lists, caller, &request)?;
-        Ok((reply, state.lapsed_token(&request)))
+        Ok((reply, state.lapsed_token(&request)?))
     });
     let (reply, lapsed_token) = reply.await?;
     if let Some(token) = lapsed_token {

@@ -239,12 +239,18 @@ impl World {
         let state = self.state_of(machine);
         let due = if self.dice.one_in(16) {
             // This node takes every other for down.
-            Orphans::default().due(&state, |run| run != own, self.now, Duration::ZERO, SESSIONS)
+            Orphans::default().due(
+                &state,
+                |run, _| run != own,
+                self.now,
+                Duration::ZERO,
+                SESSIONS,
+            )
         } else {
             let orphans = self.clients.lock_calls.orphans.entry(own).or_default();
             let due = orphans.due(
                 &state,
-                |run| !running.contains(&run),
+                |run, _| !running.contains(&run),
                 self.now,
                 GRACE,
                 SESSIONS,

@@ -14,7 +14,7 @@ use tidewater_wire::{
 };
 
 use super::{CallId, KeyOwner, Withdrawal, has, is_key_of};
-use crate::{Caller, Past, Record, Reply, State};
+use crate::{Caller, Past, Record, Reply, State, queues::parse_lease};
 
 const TIED: Status = Status::constant(
     Code::FailedPrecondition,
@@ -72,7 +72,7 @@ impl Join {
     /// The ranges that hold whichever key the command comes to write.
     pub(crate) fn possible_keys(&self) -> [KeyRange; 2] {
         let lease_key = self.lease_key();
-        let tenures = KeyRange::prefix([&lease_key, &b"."[..]].concat().into());
+        let tenures = tenure_keys(&lease_key);
         [KeyRange::Key(lease_key), tenures]
     }
 
@@ -193,9 +193,14 @@ impl Place {
 }
 
 impl State {
-    /// The Lock call's key that is named `lease_key` and a token.
+    /// The Lock call's key that is named `lease_key` and a token. Only the named lease's keys are
+    /// searched, since a restore leaves keys with such names under other leases.
     pub(super) fn tenure_of(&self, lease_key: &[u8]) -> Option<&Record> {
-        self.oldest(&[lease_key, b"."].concat()).filter(|found| {
+        let digits = str::from_utf8(lease_key.rsplit(|&byte| byte == b'/').next()?).ok()?;
+        let keys = self.leases.keys(parse_lease(digits)?)?;
+        let span = keys.span(&tenure_keys(lease_key));
+        let tenures = keys.summarize(span.clone(), &(Revision(0)..=Revision::MAX));
+        keys.created_at(span, tenures.oldest).filter(|found| {
             found.key() == tenure_key(lease_key, found.create_revision())
                 && is_key_of(lease_key, found.lease())
         })
@@ -212,4 +217,9 @@ impl State {
 
 fn tenure_key(lease_key: &[u8], token: Revision) -> Bytes {
     [lease_key, format!(".{token}").as_bytes()].concat().into()
+}
+
+/// The range that holds the key of every tenure of one lease.
+fn tenure_keys(lease_key: &[u8]) -> KeyRange {
+    KeyRange::prefix([lease_key, b"."].concat().into())
 }

@@ -11,7 +11,7 @@
 //! Only a plain Range is checked. Nodes keep different amounts of history, so apply must not ask.
 
 use tidewater_wire::{
-    Revision,
+    Revision, Status,
     pb::{
         self,
         range_request::{SortOrder, SortTarget},
@@ -23,15 +23,20 @@ use crate::{Change, State, queues::queue_of, range::key_range};
 impl State {
     /// The token that `read` names, if it is a waiter's read that finds nobody ahead although no
     /// live key under its prefix has that token.
-    pub fn lapsed_token(&self, read: &pb::RangeRequest) -> Option<Revision> {
+    ///
+    /// Fails with "compacted" if an import or a restore skipped the token. History shows no change at
+    /// such a revision, though another cluster may have made a candidate's key there.
+    pub fn lapsed_token(&self, read: &pb::RangeRequest) -> Result<Option<Revision>, Status> {
         if !is_waiters_read(read) || read.max_create_revision >= self.revision.0 {
-            return None;
+            return Ok(None);
         }
         let token = Revision(read.max_create_revision).next();
         let holder = self.oldest(&read.key);
-        holder
-            .is_none_or(|holder| holder.create_revision() > token)
-            .then_some(token)
+        let is_lapsed = holder.is_none_or(|holder| holder.create_revision() > token);
+        if is_lapsed && self.skipped_around(token).is_some() && self.may_be_queue(&read.key) {
+            self.check_readable(token.0)?;
+        }
+        Ok(is_lapsed.then_some(token))
     }
 
     /// Whether `prefix` has no keys, or its oldest key is named as a contender's is.

@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use tidewater_wire::Revision;
 
 use super::{KeyOwner, NodeRun, Withdrawal};
 use crate::{Op, State};
@@ -23,26 +24,45 @@ pub struct Orphans {
     ended_at: BTreeMap<NodeRun, Duration>,
     /// The tokens of ended runs' keys that head their lines, and need not be looked up again.
     holders: BTreeSet<i64>,
+    /// When this search began, and the last revision that it saw within a grace of that.
+    beginning: Option<(Duration, Revision)>,
 }
 
 impl Orphans {
+    /// The last revision that an earlier run of this node is taken to have written. Another run of the
+    /// same member that writes later is alive: it is a replica with a copy of this one's folder.
+    pub fn end_of_earlier_runs(
+        &mut self,
+        state: &State,
+        now: Duration,
+        grace: Duration,
+    ) -> Revision {
+        let (began, revision) = self.beginning.get_or_insert((now, state.revision()));
+        if now <= *began + grace {
+            *revision = state.revision();
+        }
+        *revision
+    }
+
     /// Up to `limit` withdrawals, oldest first, for runs that have been found ended for `grace`.
-    /// The grace lets a client repeat its call on another node and keep its place.
+    /// The grace lets a client repeat its call on another node and keep its place. `has_ended` is given a
+    /// run, and the revision at which that run wrote the key in question.
     pub fn due(
         &mut self,
         state: &State,
-        has_ended: impl Fn(NodeRun) -> bool,
+        has_ended: impl Fn(NodeRun, Revision) -> bool,
         now: Duration,
         grace: Duration,
         limit: usize,
     ) -> Vec<Op> {
         let before = std::mem::take(self);
+        self.beginning = before.beginning;
         let mut due = Vec::new();
         for owner in state.key_owners.starting_at(i64::MIN) {
             let Some(run) = owner
                 .call
                 .map(|call| call.run)
-                .filter(|run| has_ended(*run))
+                .filter(|run| has_ended(*run, Revision(owner.modified)))
             else {
                 continue;
             };

@@ -248,16 +248,20 @@ fn lowering_a_permission_that_an_import_repeated_lowers_every_copy() {
 const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 const JUMP: Revision = Revision(EPOCH.as_micros() as i64);
 
-/// What a waiter of etcd's clients with this token finds ahead of it.
-fn ahead_of(state: &State, token: i64) -> Result<usize, tidewater_wire::Status> {
-    let read = pb::RangeRequest {
+/// The read by which a waiter of etcd's clients with this token looks for its predecessor.
+fn waiters_read(token: i64) -> pb::RangeRequest {
+    pb::RangeRequest {
         max_create_revision: token - 1,
         sort_target: pb::range_request::SortTarget::Create.into(),
         sort_order: pb::range_request::SortOrder::Descend.into(),
         limit: 1,
         ..range("lock/", "lock0")
-    };
-    let reply = reload(state).range(&Caller::Anonymous, &read)?;
+    }
+}
+
+/// How many keys that read finds.
+fn ahead_of(state: &State, token: i64) -> Result<usize, tidewater_wire::Status> {
+    let reply = reload(state).range(&Caller::Anonymous, &waiters_read(token))?;
     Ok((Store::default().decode::<pb::RangeResponse>(reply))
         .kvs
         .len())
@@ -321,6 +325,43 @@ fn a_waiter_from_a_lost_history_is_not_told_that_nobody_is_ahead() {
         assert_eq!(ahead_of(&later.state, 10), Ok(0));
         assert!(!later.state.needs_ticks());
     }
+}
+
+/// An import of 9 revisions that holds no grants, with changes between its two jumps.
+fn import_with_two_jumps() -> State {
+    let mut import = Builder::default();
+    import.advance_to(Revision(9));
+    import.skip_to(Revision(100));
+    import.date_epoch(EPOCH);
+    import.advance_to(Revision(102));
+    let mut state = import.finish();
+    assert!(state.skip_towards(EPOCH + Duration::from_secs(2)));
+    state
+}
+
+#[test]
+fn a_waiter_from_either_of_an_imports_jumps_is_not_told_that_nobody_is_ahead() {
+    let state = import_with_two_jumps();
+    let is_refused = |token| ahead_of(&state, token).is_err_and(|it| it.is(&errors::COMPACTED));
+    assert_eq!(
+        [9, 10, 101, 103].map(is_refused),
+        [false, true, false, true]
+    );
+}
+
+#[test]
+fn a_waiter_with_a_skipped_token_does_not_win_an_hour_after_the_import() {
+    let mut store = Store {
+        state: import_with_two_jumps(),
+        ..Store::default()
+    };
+    store.pass(3_600_000);
+    let refusals = |store: &Store| {
+        [9, 10, 101, 103].map(|token| store.state.lapsed_token(&waiters_read(token)).is_err())
+    };
+    assert_eq!(refusals(&store), [false, true, false, true]);
+    store.apply(Op::Put(put("lock/plain", "", 0))).unwrap();
+    assert_eq!(refusals(&store), [false; 4]);
 }
 
 #[test]

@@ -147,6 +147,17 @@ fn a_repeat_finds_its_key_and_the_next_tenure_has_another() {
     assert!(second.token > first.token && store.line() == [1]);
 }
 
+/// A restore leaves such a key, and a client that chooses its lease's id may then use that id again.
+#[test]
+fn an_older_tenures_key_under_another_lease_hides_no_key_from_a_repeat_or_an_unlock() {
+    let mut store = store(Rules::Format4);
+    store.apply(Op::Put(put("job/1.1", "", 2))).unwrap();
+    let first = store.join(lock(1, 1));
+    assert_eq!(store.join(lock(1, 2)).key, first.key);
+    store.unlock(b"job/1");
+    assert_eq!(store.line(), [2]);
+}
+
 #[test]
 fn an_unlock_by_etcds_name_takes_effect_from_a_node_that_lags() {
     let mut store = store(Rules::Format4);
@@ -175,7 +186,7 @@ fn only_waiters_of_an_ended_run_are_withdrawn_and_only_after_the_grace() {
     (1..=4).for_each(|lease| drop(store.join(lock(lease, 1))));
     let mut orphans = Orphans::default();
     let mut line_at = |store: &mut Store, now| {
-        for op in orphans.due(&store.state, |run| run.boot == 1, now, GRACE, 1) {
+        for op in orphans.due(&store.state, |run, _| run.boot == 1, now, GRACE, 1) {
             store.apply(op).unwrap();
         }
         store.line()
@@ -192,7 +203,7 @@ fn a_waiter_that_wins_while_it_is_taken_for_an_orphan_keeps_the_lock() {
     let mut store = store(Rules::Format4);
     let holder = store.join(lock(1, 1));
     store.join(lock(2, 1));
-    let mut due = Orphans::default().due(&store.state, |_| true, GRACE, Duration::ZERO, 9);
+    let mut due = Orphans::default().due(&store.state, |_, _| true, GRACE, Duration::ZERO, 9);
     store.unlock(&holder.key);
     store.apply(due.remove(0)).unwrap();
     assert_eq!(store.line(), [2]);

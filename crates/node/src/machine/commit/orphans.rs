@@ -39,11 +39,12 @@ pub(crate) fn due(
     let mut listed: Vec<u64> = topology.iter().map(|node| node.profile.member).collect();
     listed.sort_unstable();
     let knows_who_is_up = health.role == Role::Leader && Listing::is_exhaustive(topology);
-    let has_ended = |run: NodeRun| match run.member == own.member {
-        true => run != own,
-        false => knows_who_is_up && listed.binary_search(&run.member).is_err(),
-    };
     let grace = GRACE.max(node.gone_after);
     let state = store.state().clone();
+    let end_of_earlier_runs = orphans.end_of_earlier_runs(&state, now, grace);
+    let has_ended = |run: NodeRun, written| match run.member == own.member {
+        true => run != own && written <= end_of_earlier_runs,
+        false => knows_who_is_up && listed.binary_search(&run.member).is_err(),
+    };
     orphans.due(&state, has_ended, now, grace, WITHDRAWALS_PER_ROUND)
 }
