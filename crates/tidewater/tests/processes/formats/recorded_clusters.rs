@@ -121,6 +121,16 @@ impl Recording {
         ]});
         let root = Root::log_in(&cluster, VOTERS).await;
         assert_eq!(root.ask("kv/txn", &exchange).await["succeeded"], true);
+
+        // A replay must refuse the old exchange and take the new one.
+        let all_keys = json!({"key": base64([0]), "range_end": base64([0])});
+        let exchanged = root.ask("kv/range", &all_keys).await;
+        cluster.kill_together(&[0, 1, 2, 3]).unwrap();
+        cluster.start_all().await;
+        for node in cluster.nodes() {
+            let root = Root::log_in(&cluster, node).await;
+            assert_eq!(root.ask("kv/range", &all_keys).await, exchanged);
+        }
     }
 
     /// A restore changes revisions, members and the ids of leases, so this compares the rest.
