@@ -23,6 +23,9 @@ After 2055 revisions go on rising, with 15 digits.
 
 - A backup with 16 digits goes on by microseconds, as before. Tokens must rise, so such a cluster cannot be cured for Lua.
 - A backup whose revision was past the clock when it was taken goes on from its revision and a million for each second of its age.
+- That rule has the fault of the table's fourth row. After `--min-revision 50000000000000`, restoring a backup of 20 s ago and then a new one
+  lowered tokens by 19 million. So a cluster whose epoch was ahead of the clock keeps that lead, and its jump again depends on the time alone.
+  The rule by age is left for a cluster that outran its own epoch's count.
 - A file says nothing of a later restore by format 3. `--min-revision` takes the operator's word for that, and for wrong clocks.
   Treating every older backup as if it had 16 digits was considered; it would have spread the bug to clusters that never had it.
 
@@ -33,4 +36,5 @@ idea, but an import by format 3 under a clock that was reset also has a small on
 **Cost.** The clock covers an average of 100,000 revisions a second, not a million. One epoch used twice gains 50,000 revisions for each
 second between the two first starts, not 500,000.
 
-**Tests.** `revisions_keep_to_fourteen_digits_until_2055`, `revisions_rise_after_a_cluster_that_was_ahead_of_the_clock`.
+**Tests.** `revisions_keep_to_fourteen_digits_until_2055`, `revisions_rise_after_a_cluster_that_was_ahead_of_the_clock`,
+`after_min_revision_each_later_restore_goes_further_whichever_backup_it_takes`.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use tidewater_node::{BackupContents, BackupHeader, Founding, NodeConfig, read_backup};
-use tidewater_state::{Builder, RevisionClock};
+use tidewater_state::{Builder, RevisionClock, State};
 use tidewater_storage::Gap;
 use tidewater_wire::Revision;
 
@@ -54,7 +54,7 @@ pub struct Verified {
 pub fn verify(path: &Path, now: SystemTime, progress: Progress) -> Result<Verified, Error> {
     let backup = load(&open(path)?, progress)?;
     let soon = since_1970(now) + epoch::CLOCK_SKEW;
-    jump_for(soon, backup.state.revision(), Some(backup.header))?;
+    jump_for(soon, &backup.state, Some(backup.header))?;
     Ok(Verified {
         header: backup.header,
         contents: Contents::of(&backup.state),
@@ -82,7 +82,10 @@ pub fn restore(
     let founding = founding.succeeding(&header, epoch);
 
     let dated = (!options.ignore_backup_date).then_some(header);
-    let jump = jump_for(epoch, state.revision(), dated)?.max(floor);
+    let jump = match jump_for(epoch, &state, dated) {
+        Err(_) if floor > state.revision() => floor,
+        by_clock => by_clock?.max(floor),
+    };
     let mut builder = Builder::from(state.clone());
     let hold = sessions::hold(options.hold_grants, &builder)?;
     builder.begin_epoch(jump);
@@ -101,24 +104,32 @@ pub fn restore(
     write_state(founding, builder, hold, progress)
 }
 
-/// The revision to go on from at `epoch`, after a backup that has `reached` a revision.
+/// The revision to go on from at `epoch`, after a backup of `state`.
 fn jump_for(
     epoch: Duration,
-    reached: Revision,
+    state: &State,
     dated: Option<BackupHeader>,
 ) -> Result<Revision, Error> {
-    let by_clock = revision_at(epoch, reached);
+    let reached = state.revision();
+    let taken_at = dated.map(|header| since_1970(header.taken_at));
     // A backup's date is rounded down to whole seconds.
-    let had_overtaken_the_clock = |taken_at: Duration| {
-        RevisionClock::after(reached) == RevisionClock::Short
-            && reached > revision_at(taken_at + Duration::from_secs(1), reached)
+    let taken_by = taken_at.map_or(epoch, |time| time + Duration::from_secs(1));
+    // A cluster that began ahead of the clock, as by --min-revision, keeps that lead. The jump then
+    // depends on the time alone, so a later restore goes further whichever backup it takes.
+    let is_ahead = reached > revision_at(taken_by, reached);
+    let clock = |time| {
+        let with_lead = state.epoch_at(time).filter(|_| is_ahead);
+        revision_at(time, reached).max(with_lead.unwrap_or_default())
     };
-    let cure = match dated.map(|header| since_1970(header.taken_at)) {
+    let by_clock = clock(epoch);
+    let had_overtaken_the_clock =
+        RevisionClock::after(reached) == RevisionClock::Short && reached > clock(taken_by);
+    let cure = match taken_at {
         Some(taken_at) if epoch < taken_at && by_clock > reached => {
             ". If it is right, the backup's node had a fast clock: restore with --ignore-backup-date"
         }
         // The clock does not bound such a cluster, but none makes a revision each microsecond.
-        Some(taken_at) if epoch >= taken_at && had_overtaken_the_clock(taken_at) => {
+        Some(taken_at) if epoch >= taken_at && had_overtaken_the_clock => {
             let lost_period = (epoch - taken_at).as_micros() as i64;
             return Ok(Revision(reached.0.saturating_add(lost_period)));
         }

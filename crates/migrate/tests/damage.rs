@@ -170,11 +170,11 @@ fn every_flipped_byte_of_a_backup_is_noticed() {
 #[test]
 fn a_backup_of_a_newer_format_is_refused() {
     let mut newer = backup(10);
-    newer[tidewater_node::BACKUP_MAGIC.len()] = 3;
+    newer[tidewater_node::BACKUP_MAGIC.len()] = 4;
     let outcome = Attempt::new(&with_fresh_checksum(newer)).restore(RestoreOptions::default(), NOW);
     assert!(matches!(
         outcome,
-        Err(Error::Backup(BackupError::NewerFormat(3)))
+        Err(Error::Backup(BackupError::NewerFormat(4)))
     ));
 }
 
@@ -300,6 +300,54 @@ fn revisions_rise_after_a_cluster_that_was_ahead_of_the_clock() {
     let flooded = restored(2, None).unwrap() + 1;
     let a_minute_at_a_million_a_second = 60_000_000;
     assert!(restored(flooded, None).unwrap() > flooded + a_minute_at_a_million_a_second);
+}
+
+/// A backup, taken at `taken_at`, of a cluster that a restore moved to `floor` a day before [`NOW`].
+fn backup_after_min_revision(floor: i64, taken_at: u64) -> Vec<u8> {
+    let mut builder = Builder::default();
+    builder.begin_epoch(Revision(floor));
+    builder.date_epoch(Duration::from_secs(NOW - 86_400));
+    let (point, state) = (Default::default(), builder.finish());
+    let backup = Backup::new(Image { point, state }, at(taken_at));
+    backup.flatten().collect()
+}
+
+#[test]
+fn after_min_revision_each_later_restore_goes_further_whichever_backup_it_takes() {
+    for floor in [50_000_000_000_000, 2_000_000_000_000_000] {
+        let attempts = [
+            (NOW - 3600, NOW, false),
+            (NOW - 60, NOW + 10, false),
+            (NOW - 60, NOW + 20, true),
+        ];
+        let revisions = attempts.map(|(taken_at, now, ignore_backup_date)| {
+            let attempt = Attempt::new(&backup_after_min_revision(floor, taken_at));
+            verify(&attempt.file, at(now), &|_, _, _| true).unwrap();
+            let options = RestoreOptions {
+                ignore_backup_date,
+                ..Default::default()
+            };
+            attempt.restore(options, now).unwrap().contents.revision.0
+        });
+        assert!(revisions[0] > floor + 86_400 * 100_000, "{revisions:?}");
+        assert!(
+            revisions.is_sorted_by(|a, b| a + 1_000_000 <= *b),
+            "{revisions:?}"
+        );
+    }
+}
+
+#[test]
+fn min_revision_overrules_a_clock_that_is_behind_the_backup() {
+    let restored = |min_revision| {
+        let options = RestoreOptions {
+            min_revision: Some(Revision(min_revision)),
+            ..Default::default()
+        };
+        Attempt::new(&backup_at(Revision(500), 10)).restore(options, 5)
+    };
+    assert!(restored(1000).unwrap().contents.revision > Revision(1000));
+    assert!(restored(500).is_err());
 }
 
 #[test]

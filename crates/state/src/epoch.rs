@@ -109,6 +109,14 @@ impl State {
         true
     }
 
+    /// The revision that this state's epoch reaches by `time`, if it counts on at the clock's rate.
+    /// That is ahead of the clock by as much as the epoch was. `None` if the epoch has no date.
+    pub fn epoch_at(&self, time: Duration) -> Option<Revision> {
+        let elapsed_micros = i64::try_from(time.as_micros()).ok()? - self.epoch_micros;
+        let counted = elapsed_micros / RevisionClock::after(self.epoch).micros_per_revision();
+        (self.epoch_micros != 0).then(|| Revision(self.epoch.0.saturating_add(counted)))
+    }
+
     /// The spans of revisions `(after, through]` that an import or a restore passed over, newest
     /// first. None of those revisions has a change.
     pub fn skipped(&self) -> Vec<(Revision, Revision)> {
