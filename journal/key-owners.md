@@ -54,6 +54,9 @@ Campaign keeps etcd's name, because Resign carries the token.
 A repeat first looked at the oldest key that starts with `NAME/LEASE.`. After a restore that can be an old tenure's, under another lease, if the
 client chooses its ids. Each repeat then made a new key and waited behind the last. Now only the lease's own keys are searched.
 
+A repeat also waited behind its own lease if its node had yet to learn of the move to format 4, and so put `NAME/LEASE`. Apply could have mended
+that only by knowing the transaction's shape again. So the node looks once the put is applied, withdraws the second key, and joins anew.
+
 ## What is left
 
 - A key that heads its line when its node is found gone stays. The grant may have been delivered.

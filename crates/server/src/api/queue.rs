@@ -199,6 +199,11 @@ impl Attendants {
         outcome
     }
 
+    /// Has the latest attendant undo its write, as if the call had ended.
+    fn undo_last(&mut self) {
+        self.0.pop();
+    }
+
     fn dismiss(self) {
         self.0.into_iter().for_each(|granted| _ = granted.send(()));
     }
@@ -257,7 +262,8 @@ impl Attendants {
             let caller = call.admit_write(&txn).await?;
             let audited = AuditedWrite::begin(call, &caller, &txn);
             let (weight, (joined, place)) = (call.weigh(&txn), oneshot::channel());
-            let op = match node.rules() >= Rules::Format4 {
+            let rules = node.rules();
+            let op = match rules >= Rules::Format4 {
                 true => Op::Join(join.clone()),
                 false => txn,
             };
@@ -271,6 +277,19 @@ impl Attendants {
             ));
             let joined = place.await.unwrap_or(Err(errors::TIMED_OUT));
             may_replace &= is_prompt(began);
+            // If this node learned late of the move to format 4, an earlier call may have given the lease
+            // a key that the transaction could not find. This call would wait behind that key for ever.
+            if let Ok(Joined { place, .. }) = &joined
+                && rules != node.rules()
+            {
+                let has_another = |state: &State| {
+                    (request.existing(state)).is_some_and(|own| own.key() != place.key)
+                };
+                if node.read(has_another).await {
+                    self.undo_last();
+                    continue;
+                }
+            }
             match joined {
                 Ok(Joined {
                     place,
