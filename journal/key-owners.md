@@ -40,6 +40,13 @@ the other's waiters their places once, and a crashed clone's waiters stay until 
 Not built: marking the waiters at once when a node restarts, so that one which reaches the head during the grace could still go. Every
 grant would have to check the mark, and on a busy lock the key reaches the head before any node knows of the crash.
 
+So a holder that unlocks between a waiter's crash and the end of the grace still hands the lock to a failed call. Two more cures were weighed:
+
+| Option | Outcome |
+|---|---|
+| A restarted node deletes a head key that was still waiting when the node started | Two holders if the "earlier run" is a live clone, which has granted it since |
+| Commit each grant before its reply, and withdraw any orphan that has no such record | Safe whatever the verdict, and leaves only a crash between that commit and the reply. It adds a commit to every hand-over. Not built or measured |
+
 **A key for each tenure.** A Lock call's key is `NAME/LEASE.TOKEN`. Apply picks the name, so a repeat on any node finds the same key.
 
 | Option | Outcome |
