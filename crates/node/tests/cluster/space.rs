@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use tidewater_node::{
     Node, Retention,
-    machine::{Backfiller, Call, Peers, Progress, RetentionPoller, Tuning, compaction_due},
+    machine::{
+        Backfiller, Call, HistoryCheck, Peers, Progress, RetentionPoller, Tuning, compaction_due,
+    },
 };
 use tidewater_state::Op;
 use tidewater_storage::{Disk, HistoryOptions, LogOptions};
@@ -439,6 +441,53 @@ async fn one_full_disk_takes_a_compactions_own_revision_from_no_other_node() {
     assert!(bytes > 0 && store.history.disk_bytes() == 0);
     assert_eq!(store.history.oldest(), deletion);
     assert_eq!(compaction_due(&store, Retention::default()).unwrap(), None);
+}
+
+/// A node on a full disk that has evicted all its segments, and still serves them from memory.
+async fn node_with_evicted_history(size: usize) -> Manual {
+    let mut node = Manual::filled(size).await;
+    node.forget_history();
+    node.overwrite(0..1);
+    let history = &node.store.history;
+    history.seal_through(history.head()).unwrap();
+    while history.evict().unwrap().is_some() {}
+    node.leave_free(0);
+    node.store.measure_space().unwrap();
+    node.store.relieve_disk().unwrap();
+    assert_eq!((history.disk_bytes(), history.gaps()), (0, vec![]));
+    node
+}
+
+#[tokio::test]
+async fn evicted_history_is_written_again_when_the_disk_has_room() {
+    let node = node_with_evicted_history(1).await;
+    node.disk.set_capacity(None);
+    node.store.measure_space().unwrap();
+    node.store.relieve_disk().unwrap();
+    node.store.history.forget_recent();
+    assert_eq!(node.store.history.gaps(), []);
+}
+
+#[tokio::test]
+async fn a_removal_does_not_count_on_history_that_is_only_in_memory() {
+    let node = node_with_evicted_history(3).await;
+    let store = &node.store;
+    let others = Vec::from_iter(store.membership().voters().filter(|id| *id != store.id));
+    let [leaving, staying] = others[..] else {
+        panic!("there are three voters");
+    };
+    let is_allowed = || {
+        let leaving = store.membership().member_of(leaving).unwrap();
+        let mut check = HistoryCheck::for_removal(store, leaving);
+        // The node also answers for the member that stays, so that the answer is encoded.
+        check.handle_answer(HistoryCheck::ask(store, &node.peer(), staying));
+        check.verdict(store).is_ok()
+    };
+    assert!(!is_allowed());
+    node.disk.set_capacity(None);
+    store.measure_space().unwrap();
+    store.relieve_disk().unwrap();
+    assert!(is_allowed());
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ mod page;
 mod read;
 mod remains;
 mod retention;
+mod rewrite;
 mod room;
 mod segment;
 mod tail;
@@ -102,7 +103,8 @@ pub struct History {
 struct View {
     segments: Segments,
     tail: Tail,
-    /// Changes up to here are not to be sealed: they are compacted, or the disk had no room.
+    /// Nothing waits for changes up to here to be sealed: they are compacted, or the disk had no
+    /// room. [`rewrite`] writes those that are still in memory when there is.
     skipped: Revision,
 }
 

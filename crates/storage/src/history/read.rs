@@ -197,6 +197,8 @@ impl History {
         }
         tracing::error!(%error, "a history segment is damaged: keeping what is intact, and asking peers for the rest");
         self.condemn(&[segment], None);
+        // Its revisions that are still in memory are no gap, and the next full segment may take days.
+        self.seal_soon(segment.through);
         HistoryError::Damaged(error)
     }
 }

@@ -11,6 +11,9 @@
 //! | The same, and the node is stopped | Is written, if it fits in seven eighths of that third |
 //! | The same, and writes would have to wait | The oldest unsealed changes become a gap |
 //! | None, and the log or the live data needs it | The oldest segment is removed, and becomes a gap |
+//!
+//! Dropped revisions become a gap only once they have left memory. Until then [`super::rewrite`]
+//! can save them.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -64,17 +67,20 @@ impl History {
         }
     }
 
-    /// Call when the node stops. Such revisions would then be gone, so they may take most of the
-    /// reserve. Should the log need that room later, it is the oldest history that goes.
+    /// Call when the node stops. [Volatile](Self::volatile) revisions would then be gone, so they may
+    /// take most of the reserve. Should the log need that room later, the oldest history goes.
     pub fn seal_before_stop(&self) -> Result<()> {
-        let Some(Gap { through, .. }) = self.overdue() else {
+        if self.volatile().is_empty() {
             return Ok(());
-        };
+        }
         self.upkeep.lock().is_stopping = true;
-        self.seal_at(Pace::Hurried, through)
+        if let Some(Gap { through, .. }) = self.overdue() {
+            self.seal_at(Pace::Hurried, through)?;
+        }
+        self.rewrite_while(Revision(0), Pace::Hurried, |_| Ok(true))
     }
 
-    /// Such revisions, until they are sealed or dropped.
+    /// The revisions that a checkpoint has gone ahead of, until they are sealed or dropped.
     pub fn overdue(&self) -> Option<Gap> {
         let through = Revision(self.overdue.load(Relaxed)).min(self.head());
         let Gap { after, .. } = unsealed(&self.view.load(), through)?;

@@ -10,7 +10,8 @@
 //! | Segments later than the checkpoint | Kept; replay does not seal them again | the same |
 //! | Revisions that no segment has | A gap, fetched from peers | `a_jump_leaves_a_gap_that_a_peer_fills` |
 //! | A bad checksum, when read or scrubbed | What is intact is written again, and the rest is a gap | `damage_to_any_byte_is_never_served` |
-//! | A read that fails | The same, but the rest is tried again for minutes before it counts as lost | `a_failed_read_costs_history_only_once_it_has_lasted` |
+//! | The same, in revisions that are still in memory | They are written again from there, and only then is the file removed | `a_damaged_segment_is_written_again_from_memory` |
+//! | A read that fails | As for a bad checksum, but the rest is tried again for minutes before it counts as lost | `a_failed_read_costs_history_only_once_it_has_lasted` |
 //! | A replaced file with revisions that no segment has | The same | `a_crash_during_salvage_loses_nothing_intact` |
 //! | A newer format | Refused | `a_newer_format_is_refused` |
 
@@ -305,12 +306,16 @@ impl History {
 
     /// The oldest unsealed revisions up to `through`, as many as make a segment.
     pub(super) fn next_to_seal(&self, view: &View, through: Revision) -> Option<Gap> {
-        let mut span = unsealed(view, through)?;
+        Some(self.first_segment_of(view, unsealed(view, through)?))
+    }
+
+    /// The start of a span of the tail, as many revisions as make a segment.
+    pub(super) fn first_segment_of(&self, view: &View, mut span: Gap) -> Gap {
         let enough = view.tail.weight_through(span.after) + self.options.segment_bytes;
         if let Some(full_at) = view.tail.revision_at_weight(enough) {
             span.through = span.through.min(full_at);
         }
-        Some(span)
+        span
     }
 
     /// Writes a segment and publishes it, in place of `replaced`. It is dated now by default.
@@ -448,7 +453,12 @@ impl History {
     /// a node without peers it is all that there is.
     fn remove_condemned(&self) -> Result<()> {
         let mut condemned = self.condemned.lock();
-        let Some(at) = condemned.iter().position(|f| !self.is_needed(&f.segment)) else {
+        let is_replaced = |Condemned { segment, .. }: &Condemned| {
+            // A copy in memory is no replacement. The tail may drop it meanwhile, so gaps come second.
+            (self.only_in_memory(&self.view.load(), segment.after, segment.through)).is_empty()
+                && !self.is_needed(segment)
+        };
+        let Some(at) = condemned.iter().position(is_replaced) else {
             return Ok(());
         };
         let segment = condemned.remove(at).segment;
@@ -532,7 +542,7 @@ impl History {
     }
 }
 
-fn changes_in(view: &View, span: Gap) -> impl Iterator<Item = &Change> {
+pub(super) fn changes_in(view: &View, span: Gap) -> impl Iterator<Item = &Change> {
     let changes = view.tail.changes_after(span.after);
     changes.take_while(move |change| revision(change) <= span.through)
 }

@@ -5,6 +5,7 @@ mod formats;
 mod long;
 mod model;
 mod remains;
+mod rewrite;
 mod stubs;
 
 use std::time::Duration;

@@ -15,6 +15,8 @@ use crate::machine::{
 #[derive(Clone, Debug, Default)]
 pub struct Holdings {
     pub held: Vec<Gap>,
+    /// Those of the held that a full disk keeps in memory alone, so that a crash would lose them.
+    pub volatile: Vec<Gap>,
     pub lacking: Vec<Gap>,
     /// Those of the lacking that every member drops, once it has applied as far.
     pub compacted: Vec<Gap>,
@@ -32,17 +34,27 @@ struct Encoded {
     compacted: Vec<Span>,
     #[prost(bool, tag = "4")]
     is_waiting: bool,
+    #[prost(message, repeated, tag = "5")]
+    volatile: Vec<Span>,
 }
 
 impl Holdings {
     pub fn of(store: &Store) -> Self {
         let (history, arrival) = (&store.history, store.transfers.arrival());
         Self {
+            // Read first: a revision that leaves memory in between is then not among the held.
+            volatile: history.volatile(),
             held: history.held(),
             lacking: history.lacking(),
             compacted: vec![history.compacted()],
             is_waiting: arrival == Arrival::Awaited,
         }
+    }
+
+    /// The held revisions that the member would still have after a crash.
+    pub fn durable(&self) -> Vec<Gap> {
+        let held = self.held.iter();
+        held.flat_map(|span| span.without(&self.volatile)).collect()
     }
 
     pub fn ask(store: &Store, call: &mut dyn Call) -> io::Result<Self> {
@@ -51,6 +63,7 @@ impl Holdings {
         let gaps = |spans: Vec<Span>| spans.iter().map(Span::gap).collect();
         Ok(Self {
             held: gaps(answer.held),
+            volatile: gaps(answer.volatile),
             lacking: gaps(answer.lacking),
             compacted: gaps(answer.compacted),
             is_waiting: answer.is_waiting,
@@ -68,6 +81,7 @@ impl Holdings {
         };
         let encoded = Encoded {
             held: spans(&self.held),
+            volatile: spans(&self.volatile),
             lacking: spans(&self.lacking),
             compacted: spans(&self.compacted),
             is_waiting: self.is_waiting,

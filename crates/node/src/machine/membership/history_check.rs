@@ -48,7 +48,7 @@ impl HistoryCheck {
         Self {
             through: store.history.head(),
             held: match members.contains(&store.id) {
-                true => store.history.held(),
+                true => Holdings::of(store).durable(),
                 false => Vec::new(),
             },
             members,
@@ -57,13 +57,13 @@ impl HistoryCheck {
         }
     }
 
-    /// Asks a member which history it holds. One that does not answer counts as holding none.
+    /// Asks a member which history it holds durably. One that does not answer counts as holding none.
     pub fn ask(store: &Store, peers: &dyn Peers, member: NodeId) -> Vec<Gap> {
         let holdings = match member == store.id {
             true => Ok(Holdings::of(store)),
             false => (peers.open(member)).and_then(|mut call| Holdings::ask(store, &mut *call)),
         };
-        holdings.unwrap_or_default().held
+        holdings.unwrap_or_default().durable()
     }
 
     /// Takes what [`ask`](Self::ask) returned for one of the members.

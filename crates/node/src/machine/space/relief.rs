@@ -139,11 +139,27 @@ impl Store {
         Ok(())
     }
 
+    /// Saves dropped history that is still in memory. A second reserve stays free, so that writing
+    /// it does not fill the disk and drop it again.
+    fn rewrite_dropped_history(&self) -> Result<(), StorageError> {
+        if self.history.volatile().is_empty() {
+            return Ok(());
+        }
+        let checkpoint_bytes = self.checkpoint.summary().index_bytes + self.uncovered_value_bytes();
+        let spare_bytes = checkpoint_bytes + 2 * self.tuning.reserve_bytes;
+        let after = self.history_floor().unwrap_or_default();
+        match self.history.rewrite_dropped(after, spare_bytes) {
+            Err(StorageError::Full(_)) => Ok(()),
+            rewritten => rewritten,
+        }
+    }
+
     /// Call as often as history is maintained. Returns whether the store has outgrown a disk: it is
     /// full, mostly of the node's own files, and they hold no more history than one segment.
     pub fn relieve_disk(&self) -> Result<bool, StorageError> {
         self.contain_history()?;
         if !self.is_short_of_space() {
+            self.rewrite_dropped_history()?;
             return Ok(false);
         }
         self.history.drop_compaction_point()?;
