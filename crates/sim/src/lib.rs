@@ -26,6 +26,7 @@ mod clock;
 mod copies;
 mod dialling;
 mod dice;
+mod dropped_history;
 mod edge;
 mod fork;
 mod leftovers;

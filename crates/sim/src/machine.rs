@@ -6,7 +6,7 @@ use strum::VariantArray;
 use tidewater_consensus::RestartNote;
 use tidewater_node::machine::{Description, Startup, Tuning};
 use tidewater_node::{Fatal, NodeConfig};
-use tidewater_storage::{HistoryOptions, LogOptions, StorageError};
+use tidewater_storage::{Gap, HistoryOptions, LogOptions, StorageError};
 use tidewater_wire::{NodeId, Revision};
 
 use crate::boot::Lobby;
@@ -116,6 +116,8 @@ pub struct Machine {
     pub has_logged_change: bool,
     /// Some file has been damaged, and nothing says when the node will notice.
     pub damaged: bool,
+    /// The revisions that it has dropped from a full disk, and has had no file for since.
+    pub dropped_history: Vec<Gap>,
     pub sync_sabotaged: bool,
     /// Removed from the cluster.
     pub retired: bool,
@@ -179,6 +181,7 @@ impl Machine {
             can_prove_log: false,
             has_logged_change: false,
             damaged: false,
+            dropped_history: Vec::new(),
             sync_sabotaged: false,
             retired: false,
             departed: false,

@@ -67,7 +67,7 @@ impl World {
                 && holders.contains(&process.store.id)
                 && (index == machine || is_connected)
             {
-                held.extend(process.store.history.held());
+                held.extend(other.durable_history());
             }
         }
         let retained = store.history.retained().after.next().0..=store.history.head().0;

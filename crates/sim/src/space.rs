@@ -2,12 +2,11 @@
 //! disks of a healed cluster.
 
 use tidewater_state::Op;
-use tidewater_storage::{Gap, StorageError, write_small_file};
-use tidewater_wire::{Revision, pb};
+use tidewater_storage::write_small_file;
+use tidewater_wire::pb;
 
 use crate::dice::SECOND;
 use crate::scenario::Scenario;
-use crate::volumes::Volumes;
 use crate::world::World;
 
 /// A node refuses puts with less free space than this, while its log still has room for deletes.
@@ -29,25 +28,6 @@ fn delete_everything() -> Op {
     })
 }
 
-/// The revisions in each of history's files. A node may hold more than that, in memory alone.
-fn segment_spans(volumes: &Volumes) -> Vec<Gap> {
-    let span_of = |path: &str| {
-        let name = path.strip_prefix("history/")?.strip_suffix(".history")?;
-        let mut revisions = name
-            .split('-')
-            .map_while(|it| it.parse().ok().map(Revision));
-        Some(Gap {
-            after: revisions.next()?,
-            through: revisions.next()?,
-        })
-    };
-    let files = volumes.files();
-    files
-        .iter()
-        .filter_map(|(_, path, _)| span_of(path))
-        .collect()
-}
-
 impl World {
     /// Call for each new machine. The load takes about 4 KB, so most quotas are reached.
     pub fn limit_space(&mut self, index: usize) {
@@ -55,47 +35,6 @@ impl World {
             self.machines[index].config.quota_bytes = self.dice.size(2000..=8000);
             self.machines[index].tuning.reserve_bytes = RESERVE_BYTES;
         }
-    }
-
-    /// Lets a node drop history for room, which it may do only while a fault has filled its disk.
-    pub fn relieve_disk(&mut self, index: usize) -> Result<(), StorageError> {
-        let process = self.process(index);
-        let (store, admission) = (process.store.clone(), process.admission.clone());
-        let machine = &self.machines[index];
-        if self.now >= machine.ailments.disk_full_until {
-            let before = store.history.disk_bytes();
-            admission.relieve_disk()?;
-            assert_eq!(
-                store.history.disk_bytes(),
-                before,
-                "P5: history was dropped from a disk that has room"
-            );
-            return Ok(());
-        }
-        let before = segment_spans(&machine.volumes);
-        let relieved = admission.relieve_disk();
-        let after = segment_spans(&machine.volumes);
-        let evicted = Vec::from_iter(before.into_iter().filter(|span| !after.contains(span)));
-        (self.coverage).add("node: history dropped for room", evicted.len() as u64);
-        if !machine.is_replica() {
-            self.evicted_history.extend(evicted);
-        }
-        relieved
-    }
-
-    /// Whether a member dropped `revision` from a full disk, and no running member has it. Losing it
-    /// then is the known issue K7.
-    pub fn was_evicted_for_good(&self, revision: Revision) -> bool {
-        let covers = |span: &Gap| span.after < revision && revision <= span.through;
-        let running = self
-            .machines
-            .iter()
-            .filter(|it| !it.stranger)
-            .filter_map(|it| it.loaded());
-        let mut members =
-            running.filter(|it| self.oracle.membership.member_of(it.store.id).is_some());
-        self.evicted_history.iter().any(covers)
-            && !members.any(|it| it.store.history.held().iter().any(covers))
     }
 
     /// Every machine must be healed, and the load stopped.

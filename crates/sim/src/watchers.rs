@@ -175,6 +175,8 @@ impl World {
                 self.may_have_lost(lost),
                 "P5: the history of revision {lost} was given up, though it is retained from {compacted}"
             );
+            // The faults that excuse the loss may heal before every node has compacted past it.
+            self.excused_history.insert(lost);
             let is_ordinary = !self.nemesis.reckless;
             (self.coverage).add("node: history lost on a full disk", is_ordinary.into());
         }
@@ -184,7 +186,8 @@ impl World {
     fn may_have_lost(&self, revision: Revision) -> bool {
         let mut spans = self.overdue_history.values();
         self.nemesis.reckless
-            || self.was_evicted_for_good(revision)
+            || self.excused_history.contains(&revision)
+            || self.was_dropped_by_most(revision)
             || spans.any(|span| span.after < revision && revision <= span.through)
     }
 

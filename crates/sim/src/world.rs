@@ -8,13 +8,13 @@
 //! 4. A minority stays overloaded, and a lease must expire within the stated bound all the same.
 //! 5. Sometimes, the cluster silently abandons some writes that one node still holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{Limits, Origin};
 use tidewater_storage::Gap;
-use tidewater_wire::NodeId;
+use tidewater_wire::{NodeId, Revision};
 
 use crate::clients::Clients;
 use crate::copies::Copies;
@@ -95,8 +95,8 @@ pub struct World {
     /// For each process, what a checkpoint has covered while a full disk kept it out of history.
     /// Sealing removes the entry, so one that stays shows what its process lost by stopping.
     pub overdue_history: BTreeMap<Origin, Gap>,
-    /// The history that members have dropped to make room on a full disk.
-    pub evicted_history: Vec<Gap>,
+    /// The revisions whose history was given up in a case that the guarantees allow.
+    pub excused_history: BTreeSet<Revision>,
     pub oracle: Oracle,
     pub copies: Copies,
     pub coverage: Coverage,
@@ -157,7 +157,7 @@ impl World {
             clients: Clients::default(),
             overdue_history: BTreeMap::new(),
             watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
-            evicted_history: Vec::new(),
+            excused_history: BTreeSet::new(),
             oracle: Oracle::default(),
             copies: Copies::default(),
             coverage: Coverage::default(),

@@ -123,7 +123,11 @@ fn leaderless_restarts() {
 fn failing_disks() {
     assert_reaches(
         Scenario::FailingDisks,
-        &["consensus: DiskStalled", "node: disk full in Log"],
+        &[
+            "consensus: DiskStalled",
+            "node: disk full in Log",
+            "node: dropped history written again",
+        ],
     );
 }
 

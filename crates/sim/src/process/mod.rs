@@ -19,7 +19,7 @@ use tidewater_node::machine::{
     Unloaded, WriteAdmission, compaction_due, stage,
 };
 use tidewater_node::{Fatal, NodeConfig};
-use tidewater_storage::{Log, StorageError};
+use tidewater_storage::{Gap, Log, StorageError};
 use tidewater_watch::Hub;
 use tidewater_wire::{LogIndex, NodeId, Revision, Term};
 
@@ -89,6 +89,8 @@ pub struct Process {
     notary: Notary,
     /// Whether the notary has had a step on a full disk, where it may have recorded nothing.
     notary_met_full_disk: bool,
+    /// The part of its machine's dropped history that this process dropped, and may have in memory.
+    pub dropped_history: Vec<Gap>,
 }
 
 impl Process {
@@ -136,6 +138,7 @@ impl Process {
             retention_poller: RetentionPoller::default(),
             auditor: Auditor::default(),
             notary_met_full_disk: false,
+            dropped_history: Vec::new(),
             notary: Notary::new(settings.layout.separate_logs),
             notifier: ApplyNotifier::new(store.clone(), apply_wait.clone()),
             driver,
@@ -181,7 +184,7 @@ impl World {
             Task::Log => self.step_log(machine),
             Task::Fetch => self.step_fetch(machine),
             Task::Apply => self.step_apply(machine),
-            Task::Checkpoint => self.step_checkpoint(machine),
+            Task::Checkpoint => self.record_evictions(machine, |it| it.step_checkpoint(machine)),
             Task::Load => self.step_load(machine),
             Task::History => self.step_history(machine),
             Task::Notary => self.step_notary(machine),
@@ -381,8 +384,7 @@ impl World {
         );
         let process = self.process(machine);
         process.admission.measure_disks()?;
-        process.store.history.maintain(now)?;
-        self.relieve_disk(machine)?;
+        self.maintain_history(machine, now)?;
         let process = self.process(machine);
         process.retention_poller.step(&process.store, &peers, now);
         let fetched = process.driver.core.status().serving
@@ -418,8 +420,9 @@ impl World {
         }
         let host = &mut self.machines[machine];
         let is_seated = host.is_replica() || self.oracle.membership.member_of(store.id).is_some();
-        if is_seated && host.is_whole_at(Revision(0)) && host.aside.is_none() && host.twin.is_none()
-        {
+        // A node on a full disk serves before it can record that its copied folder has caught up.
+        let is_whole = host.is_whole_at(Revision(0)) && !store.description().copied;
+        if is_seated && is_whole && host.aside.is_none() && host.twin.is_none() {
             (host.loss, host.may_have_forgotten) = (None, false);
         }
         self.vouch_if_due(machine);
