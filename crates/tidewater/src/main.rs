@@ -14,6 +14,7 @@ mod commands;
 mod connect;
 mod exit;
 mod freed_memory;
+mod health_check;
 mod interrupt;
 mod job;
 mod output;
@@ -24,8 +25,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    Admin, access, backup, completions, dev, found, history, keys, kick, limit, lock, locks,
-    member, resolver, revoke, rotate_secret, service, status, top, vouch, watch,
+    Admin, access, backup, completions, dev, discover, drain, found, history, keys, kick, limit,
+    lock, locks, member, register, resolver, revoke, rotate_secret, status, top, vouch, watch,
 };
 
 #[global_allocator]
@@ -57,10 +58,12 @@ enum Command {
     Lock(lock::LockArgs),
     /// Stand in an election, or observe one
     Elect(lock::ElectArgs),
-    /// List an instance of a service until interrupted
-    Register(service::RegisterArgs),
+    /// List an instance of a service while it runs and is healthy
+    Register(Box<register::RegisterArgs>),
     /// Print the instances of a service
-    Discover(service::DiscoverArgs),
+    Discover(discover::DiscoverArgs),
+    /// Take an instance out of service, or put it back
+    Drain(drain::DrainArgs),
     /// Answer DNS and HTTP queries about services and leaders
     Resolver(Box<resolver::ResolverArgs>),
     /// Show each node's role, lag, sessions, watches and history, or a lock's queue
@@ -118,8 +121,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::History(args) => block_on(history::run(args)),
         Command::Lock(args) => block_on(lock::lock(args)),
         Command::Elect(args) => block_on(lock::elect(args)),
-        Command::Register(args) => block_on(service::register(args)),
-        Command::Discover(args) => block_on(service::discover(args)),
+        Command::Register(args) => block_on(register::run(*args)),
+        Command::Discover(args) => block_on(discover::run(args)),
+        Command::Drain(args) => block_on(drain::run(args)),
         Command::Resolver(args) => block_on(resolver::run(*args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Top(args) => block_on(top::run(args)),

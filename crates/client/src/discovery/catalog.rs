@@ -3,9 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
+use tokio::time::{Instant, timeout_at};
 
 use super::{InvalidRecord, Record, State, keys::ranges, split_key};
 use crate::{Client, Joined, KeyRange, KeyValue, Plan, Result, View};
+
+const SETTLE: Duration = Duration::from_millis(25);
 
 /// The instances of one service or of all, including those that should get no traffic.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -151,6 +154,19 @@ impl CatalogView {
             updated = records.updated() => updated,
             updated = drains.updated() => updated,
         }
+    }
+
+    /// Waits as [`Self::updated`] does, and then takes in the changes of the next 25 ms. An instance's
+    /// keys arrive on separate watches, so this usually shows them as one change.
+    pub async fn settled(&mut self) -> Result<()> {
+        self.updated().await?;
+        let deadline = Instant::now() + SETTLE;
+        while Instant::now() < deadline
+            && let Ok(updated) = timeout_at(deadline, self.updated()).await
+        {
+            updated?;
+        }
+        Ok(())
     }
 
     /// How old the catalog may be, as [`View::age`].

@@ -7,7 +7,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use tidewater_wire::Method;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 use super::{CatalogView, InstanceKeys, Record, State, stored::Stored};
 use crate::{
@@ -215,7 +215,9 @@ impl Reconciler {
             self.outcome.send_replace(Some(Ok(published)));
             tokio::select! {
                 Ok(()) = wanted.changed() => continue,
-                updated = view.updated() => updated?,
+                updated = view.settled() => updated?,
+                // The view reports no change if a key was put and deleted before it saw either.
+                () = sleep(session.ttl()) => {}
             }
             // The view may be behind this task's own write, so only a read can settle a difference.
             if self.shown_by(&view) != stored {

@@ -5,6 +5,8 @@ pub mod backup;
 mod clients;
 pub mod completions;
 pub mod dev;
+pub mod discover;
+pub mod drain;
 pub mod found;
 pub mod history;
 pub mod keys;
@@ -16,10 +18,10 @@ pub mod member;
 mod moment;
 mod nodes;
 mod position;
+pub mod register;
 pub mod resolver;
 pub mod revoke;
 pub mod rotate_secret;
-pub mod service;
 mod staleness;
 pub mod status;
 pub mod top;
@@ -99,9 +101,9 @@ impl Wait {
 }
 
 /// The first step of a command that runs on, which may well start before the cluster does.
-async fn when_available<T>(
+async fn when_available<T, Opening: Future<Output = Result<T, Error>>>(
     give_up: Option<Instant>,
-    open: impl AsyncFn() -> Result<T, Error>,
+    open: impl Fn() -> Opening,
 ) -> Result<T, Error> {
     let mut failure = None;
     let tries = async {

@@ -11,6 +11,7 @@ mod cold_start;
 mod commands;
 mod cut_off;
 mod damage;
+mod discovery;
 mod drill;
 mod edge;
 mod formats;

@@ -1,0 +1,304 @@
+//! `register`: keeps instances registered until it is interrupted, or until its command ends.
+
+mod definition;
+mod folder;
+mod keeper;
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    io,
+    os::fd::AsFd,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::{Context as _, ensure};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use self::{
+    definition::{Definition, Instance},
+    keeper::{Context, Keeper, Report},
+};
+use super::{Ttl, Wait};
+use crate::{
+    connect::{ConnectArgs, parse_duration},
+    exit,
+    interrupt::{Interrupt, Interrupts},
+    job::{Job, Outcome},
+    output::{Format, escape, with_bytes},
+};
+
+/// When this many reports wait to be printed, keepers skip states. They go on checking.
+const REPORT_QUEUE: usize = 64;
+/// An outage of the store delays the stopping of a command no longer than this.
+const DEREGISTER_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct RegisterArgs {
+    #[command(flatten)]
+    definition: Option<Definition>,
+    /// Register the instance in each .toml file of a folder, and read them again on SIGHUP
+    #[arg(long, value_name = "FOLDER", conflicts_with = "command")]
+    from: Option<PathBuf>,
+    /// Only validate the definitions, and print their records
+    #[arg(long)]
+    dry_run: bool,
+    /// When interrupted, wait this long between deregistering and passing the signal to COMMAND
+    #[arg(long, value_parser = parse_duration, value_name = "TIME", requires = "command")]
+    stop_delay: Option<Duration>,
+    #[command(flatten)]
+    ttl: Ttl,
+    #[command(flatten)]
+    wait: Wait,
+    /// The service itself, which is registered for as long as it runs
+    #[arg(last = true)]
+    command: Vec<OsString>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+/// The running keepers and their reports.
+struct Registrar {
+    context: Context,
+    /// By the key of the instance's listing.
+    keepers: BTreeMap<Bytes, Keeper>,
+    reports: mpsc::Receiver<(Bytes, Report)>,
+    format: Format,
+    has_command: bool,
+    has_registered: bool,
+}
+
+pub async fn run(args: RegisterArgs) -> anyhow::Result<ExitCode> {
+    let instances = match (&args.from, &args.definition) {
+        (Some(path), _) => folder::read(path)?,
+        (None, definition) => vec![
+            definition
+                .clone()
+                .context("SERVICE and ADDRESS are required")?
+                .validate()?,
+        ],
+    };
+    ensure!(!instances.is_empty(), "the folder has no .toml file");
+    if args.dry_run {
+        return print_definitions(&instances, args.format);
+    }
+    let (sender, reports) = mpsc::channel(REPORT_QUEUE);
+    let has_command = !args.command.is_empty();
+    let mut registrar = Registrar {
+        context: Context {
+            client: args.connect.client()?,
+            ttl: args.ttl.ttl,
+            give_up: args.wait.give_up(&args.connect),
+            is_first_rejection_fatal: true,
+            // Ending would take down the running service, or the folder's other instances.
+            is_later_rejection_fatal: !has_command && args.from.is_none(),
+            reports: sender,
+        },
+        keepers: BTreeMap::new(),
+        reports,
+        format: args.format,
+        has_command,
+        has_registered: false,
+    };
+    let mut interrupts = Interrupts::catch()?;
+    if !has_command {
+        return registrar
+            .run_alone(instances, args.from.as_deref(), &mut interrupts)
+            .await;
+    }
+    let input = io::stdin().as_fd().try_clone_to_owned()?;
+    let job = Job::start_step(&args.command, Vec::new(), input.into()).await;
+    let mut job = job.context("cannot start the command's supervisor")?;
+    registrar.keep_only(instances);
+    let code = registrar.run_beside(&mut job, &args, &mut interrupts).await;
+    job.finish().await;
+    code
+}
+
+fn print_definitions(instances: &[Instance], format: Format) -> anyhow::Result<ExitCode> {
+    for Instance { keys, record, .. } in instances {
+        format.print(
+            || format!("{}\t{}", escape(&keys.listing), json!(record)),
+            || with_bytes(json!({ "record": record }), "key", &keys.listing),
+        )?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Registrar {
+    async fn run_alone(
+        &mut self,
+        instances: Vec<Instance>,
+        from: Option<&Path>,
+        interrupts: &mut Interrupts,
+    ) -> anyhow::Result<ExitCode> {
+        // `Interrupts` leaves SIGHUP ignored under `nohup`, but a reload must work there too.
+        let mut hangups = from.map(|_| signal(SignalKind::hangup())).transpose()?;
+        self.keep_only(instances);
+        // An instance that a reload adds must not end the others.
+        (self.context.give_up, self.context.is_first_rejection_fatal) = (None, false);
+        let outcome = loop {
+            let reload = async { hangups.as_mut()?.recv().await.and(from) };
+            tokio::select! {
+                error = self.print_reports() => break Err(error),
+                Some(path) = reload => match folder::read(path) {
+                    Ok(instances) => self.keep_only(instances),
+                    Err(error) => eprintln!("warning: keeping the former definitions: {error:#}"),
+                },
+                interrupt = interrupts.next() => {
+                    if from.is_none() || interrupt.signal() != Signal::SIGHUP {
+                        break Ok(interrupt);
+                    }
+                }
+            }
+        };
+        let deregistered = self.deregister().await;
+        let interrupt = outcome?;
+        deregistered?;
+        Ok(if self.has_registered {
+            ExitCode::SUCCESS
+        } else {
+            interrupt.resume()
+        })
+    }
+
+    /// Deregisters before the job is told to stop, so that no traffic is sent to a stopping service.
+    async fn run_beside(
+        &mut self,
+        job: &mut Job,
+        args: &RegisterArgs,
+        interrupts: &mut Interrupts,
+    ) -> anyhow::Result<ExitCode> {
+        let mut stopped_by: Option<Interrupt> = None;
+        let outcome = loop {
+            tokio::select! {
+                outcome = job.outcome() => break outcome,
+                error = self.print_reports() => {
+                    self.deregister_quickly().await;
+                    job.stop().await;
+                    return Err(error);
+                }
+                interrupt = interrupts.next() => {
+                    // Many servers take SIGHUP as a request to reload, and keep running.
+                    if interrupt.signal() != Signal::SIGHUP && stopped_by.replace(interrupt).is_none() {
+                        self.deregister_quickly().await;
+                        tokio::select! {
+                            outcome = job.outcome() => break outcome,
+                            () = sleep(args.stop_delay.unwrap_or_default()) => {}
+                            _ = interrupts.next() => {}
+                        }
+                    }
+                    job.forward(interrupt).await;
+                }
+            }
+        };
+        self.deregister_quickly().await;
+        Ok(match (outcome, stopped_by) {
+            (Some(Outcome::Exited(code)), _) => code.into(),
+            (Some(Outcome::Signalled(number)), Some(by)) if by.signal() as i32 == number => {
+                by.resume()
+            }
+            (Some(Outcome::Signalled(number)), _) => exit::signalled(number),
+            (Some(Outcome::CannotRun(why)), _) => exit::cannot_run(&args.command[0], &why),
+            (Some(Outcome::Stopped) | None, _) => {
+                anyhow::bail!("the command's supervisor was killed")
+            }
+        })
+    }
+
+    /// Starts keepers for new and changed definitions, and drops those of removed ones.
+    fn keep_only(&mut self, instances: Vec<Instance>) {
+        let mut former = std::mem::take(&mut self.keepers);
+        for instance in instances {
+            let key = instance.keys.listing.clone();
+            let keeper = match former.remove(&key) {
+                Some(keeper) if keeper.definition == instance.definition => keeper,
+                predecessor => Keeper::start(instance, self.context.clone(), predecessor),
+            };
+            self.keepers.insert(key, keeper);
+        }
+    }
+
+    async fn deregister(&mut self) -> anyhow::Result<()> {
+        let stops = std::mem::take(&mut self.keepers)
+            .into_values()
+            .map(Keeper::stop);
+        join_all(stops).await.into_iter().collect()
+    }
+
+    async fn deregister_quickly(&mut self) {
+        if !matches!(
+            timeout(DEREGISTER_LIMIT, self.deregister()).await,
+            Ok(Ok(()))
+        ) {
+            eprintln!(
+                "warning: cannot deregister, so the instance stays until its session expires"
+            );
+        }
+    }
+
+    /// Prints reports until one is fatal. Cancelling the wait loses nothing.
+    async fn print_reports(&mut self) -> anyhow::Error {
+        loop {
+            let (key, report) = self
+                .reports
+                .recv()
+                .await
+                .expect("the context holds a sender");
+            let (word, lease, reason) = match report {
+                Report::State {
+                    word,
+                    lease,
+                    reason,
+                } => (word, lease, reason),
+                Report::Rejected(error) => {
+                    eprintln!(
+                        "warning: cannot register {}, and still trying: {error}",
+                        escape(&key)
+                    );
+                    continue;
+                }
+                Report::Fatal(error) => {
+                    return anyhow::Error::from(error)
+                        .context(format!("cannot register {}", escape(&key)));
+                }
+            };
+            self.has_registered = true;
+            let mut line = format!("{word}\t{}", escape(&key));
+            let mut object = with_bytes(
+                json!({ "state": word, "lease": lease.to_string() }),
+                "key",
+                &key,
+            );
+            if !reason.is_empty() {
+                line = format!("{line}\t{}", escape(reason.as_bytes()));
+                object["reason"] = reason.into();
+            }
+            if self.has_command {
+                // Standard output belongs to the command.
+                eprintln!(
+                    "{}",
+                    if self.format.json {
+                        object.to_string()
+                    } else {
+                        line
+                    }
+                );
+            } else if let Err(error) = self.format.print(|| line, || object) {
+                return error.into();
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! A check that sends a GET on a new connection, and passes on a status from 200 to 299.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use http_body_util::BodyExt;
+use hyper::{Request, StatusCode, Uri, client::conn::http1, header};
+use hyper_util::rt::TokioIo;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{
+        ClientConfig, RootCertStore,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, ServerName, pem::PemObject},
+    },
+};
+
+use super::Failure;
+
+pub struct HttpCheck {
+    host: String,
+    port: u16,
+    request: Box<Request<String>>,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+}
+
+impl HttpCheck {
+    /// An https URL is verified against the authorities in `ca_file`, or else the system's.
+    pub fn new(url: &str, ca_file: Option<&Path>) -> anyhow::Result<Self> {
+        let url: Uri = url.parse()?;
+        let (Some(scheme @ ("http" | "https")), Some(authority)) =
+            (url.scheme_str(), url.authority())
+        else {
+            anyhow::bail!("expected a path that starts with /, or an http:// or https:// URL");
+        };
+        ensure!(
+            !authority.as_str().contains('@'),
+            "a user name in the URL is not supported"
+        );
+        ensure!(!authority.host().is_empty(), "the URL has no host");
+        let is_secure = scheme == "https";
+        ensure!(
+            is_secure || ca_file.is_none(),
+            "check-ca needs an https:// URL"
+        );
+        let port = match authority.as_str() == authority.host() {
+            true if is_secure => 443,
+            true => 80,
+            false => authority
+                .port_u16()
+                .context("the port must be a number up to 65535")?,
+        };
+        let host = authority.host().trim_matches(['[', ']']).to_owned();
+        let query = url
+            .query()
+            .map(|query| format!("?{query}"))
+            .unwrap_or_default();
+        let request = Request::get(format!("{}{query}", url.path()))
+            .header(header::HOST, authority.as_str())
+            .header(header::USER_AGENT, "tidewater-health-check")
+            .header(header::CONNECTION, "close")
+            .body(String::new())?;
+        let tls = match is_secure {
+            true => Some((connector(ca_file)?, host.clone().try_into()?)),
+            false => None,
+        };
+        Ok(Self {
+            host,
+            port,
+            request: Box::new(request),
+            tls,
+        })
+    }
+
+    pub(super) async fn run(&self) -> Result<(), Failure> {
+        match self.status().await {
+            Ok(status) if status.is_success() => Ok(()),
+            Ok(status) => Err(status.to_string().into()),
+            Err(error) => Err(format!("{error:#}").into()),
+        }
+    }
+
+    async fn status(&self) -> anyhow::Result<StatusCode> {
+        let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        match &self.tls {
+            Some((connector, name)) => {
+                self.get(connector.connect(name.clone(), socket).await?)
+                    .await
+            }
+            None => self.get(socket).await,
+        }
+    }
+
+    async fn get(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> anyhow::Result<StatusCode> {
+        let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        let exchange = async {
+            let mut response = sender.send_request((*self.request).clone()).await?;
+            // Closing with the body unread would reset the connection, which servers log as an error.
+            while let Some(frame) = response.frame().await {
+                frame?;
+            }
+            anyhow::Ok(response.status())
+        };
+        tokio::select! {
+            biased;
+            status = exchange => status,
+            Err(error) = connection => Err(error.into()),
+        }
+    }
+}
+
+fn connector(ca_file: Option<&Path>) -> anyhow::Result<TlsConnector> {
+    let certificates = match ca_file {
+        Some(path) => CertificateDer::pem_file_iter(path)
+            .and_then(Iterator::collect)
+            .with_context(|| format!("cannot read {path:?}"))?,
+        None => rustls_native_certs::load_native_certs().certs,
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates);
+    ensure!(
+        !roots.is_empty(),
+        "no certificate authority was found: give check-ca a PEM file"
+    );
+    let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}
