@@ -44,8 +44,23 @@ A client that checks each node as it connects is blind behind a proxy that balan
 
 The first client tests waited in vain for "superseded" in the error. With two endpoints, the error names the last failure, which is usually the refused connection to the successor. The log has both.
 
+## What a test of this fix found
+
+All five showed on real processes.
+
+| Trigger | What happened | Fix |
+|---|---|---|
+| The successor was still asking its peers, as on a moved folder. One or two voters always do so | It hung up on dials, so the old site elected a leader and ignored it for good | It now refuses a member of another lineage by name, as a running node does |
+| The old site's checkpoints took 12 s to load | The hold on elections ran out before anyone had asked the stranger | The 10 s count from the first question |
+| A rehearsal ran at one URL of an empty node's flags | A replica joined it, and served the past linearizably. A wiped member exited as "not a member" | A member prefers a cluster that lists it. If two would take the node, it waits |
+| An old replica was left running | It answered serializable reads without end | It polls the members' URLs once it has been leaderless for 10 s |
+| A replica lost every source at once | It went on describing its cluster as led, which spoilt a restored folder | A replica says so only while it serves |
+
+Letting an empty replica follow most of its sources would avoid the wait. But after a real split most of them are the old site's.
+
 ## Left
 
+- A replica that loses every source at once answers nothing, but does not exit, and `etcd_server_has_leader` stays 1.
 - A site that can elect a leader alone, and starts while it cannot reach the successor, serves. It goes on when the link returns, with an error in its log.
 - A successor that took over no member's address is not found.
 - A client forgets at its restart, and stock clients know nothing of this.

@@ -65,3 +65,17 @@ Of the two failing tests, one imitated an older build's folder and had kept the 
 **What is left.** After a crash, a log that is overwritten in place keeps its birthmark, and is noticed only if it is behind the last note. On a full disk `log-in-use` may not be written.
 
 **Tests.** `old_logs::after_a_clean_stop_…` and `old_logs::after_a_crash_…`.
+
+## Old copies of the log on every voter
+
+**Found by** copying three voters' logs ahead of a move to `--wal-dir`, writing 20 keys, and starting on the copies. The cluster served none of the 20, and the originals then counted as superseded.
+
+**Cause.** Only a lone voter compared a copy with the note. Others left that to the survey, which passes once every voter answers.
+
+**Fix.** Such a copy is outrun, so the voters wait and change nothing. The note alone was tried first, and missed the case after a SIGKILL, where it dates from the last start. So `log-in-use` counts too.
+
+An outrun log also gave up its vote beside a majority that included a copy, and that copy gave up its own. Only originals count for that now.
+
+**What is left.** Logs that are overwritten in place on every voter keep their birthmarks, and still serve the past.
+
+**Test.** `TestVotersWaitIfAllStartOnOldCopiesOfTheirLogs`.

@@ -84,6 +84,12 @@ pub enum Fatal {
     )]
     Superseded(ClusterId),
     #[error(
+        "this replica's cluster has no leader, and has been superseded by cluster {0}, which was \
+         restored from it and was found at a member's address. To follow that cluster, name its \
+         members in --replica-of, and start this replica with empty folders"
+    )]
+    ReplicaSuperseded(ClusterId),
+    #[error(
         "this folder was restored or imported on a member of cluster {0}, which was still running, \
          so it would serve other data beside that one. To rejoin that cluster, start with empty \
          folders. To replace it, stop all of its nodes, empty the folders, and restore or import again"

@@ -145,3 +145,55 @@ func TestRestoreOnTheSoleFounderServesNothingBesideTheOthers(t *testing.T) {
 	s.start(founder)
 	s.serve(founder)
 }
+
+func TestLostSiteFindsASuccessorThatIsStillStarting(t *testing.T) {
+	s := openSite(t, 5)
+	lost, recovered := s.nodes[:3], s.nodes[3:]
+	backup := s.backUp()
+	cluster.Kill(s.nodes...)
+	s.restoreAsCluster(backup, recovered...)
+	s.start(recovered...)
+	s.serve(recovered...)
+	successor := s.clusterID(recovered[0])
+
+	// A node on a copied folder joins no consensus until every voter answers.
+	cluster.Kill(recovered...)
+	moved := recovered[0]
+	s.must(os.Rename(moved.DataDir, moved.DataDir+".original"))
+	s.must(os.CopyFS(moved.DataDir, os.DirFS(moved.DataDir+".original")))
+	s.start(moved)
+	s.awaitLog(moved, "this folder is a copy")
+	s.refuseToStart("superseded by cluster "+successor, lost...)
+}
+
+// addReplica starts a replica of the first node. It dials the others as members.
+func (s *site) addReplica() *cluster.Node {
+	replica, err := s.NewReplica(s.nodes[:1])
+	s.must(err)
+	s.start(replica)
+	s.serve(replica)
+	return replica
+}
+
+func TestReplicaThatWasLeftRunningStopsForASuccessor(t *testing.T) {
+	s := openSite(t, 3)
+	replica, backup, restored := s.addReplica(), s.backUp(), s.nodes[2]
+	cluster.Kill(s.nodes[1:]...)
+	s.awaitLog(replica, "answering only serializable reads")
+	s.nodes[0].Kill()
+	s.restoreAsCluster(backup, restored)
+	s.start(restored)
+	successor := s.clusterID(restored)
+	s.stops(replica)
+	require.Contains(t, replica.LogTail(), "superseded by cluster "+successor)
+}
+
+func TestReplicaThatWasLeftRunningIsNoLiveCluster(t *testing.T) {
+	s := openSite(t, 3)
+	replica, backup, restored := s.addReplica(), s.backUp(), s.nodes[2]
+	cluster.Kill(s.nodes...)
+	s.awaitLog(replica, "cannot stay current")
+	s.restoreAsCluster(backup, restored)
+	s.start(restored)
+	s.serve(restored)
+}

@@ -120,13 +120,16 @@ impl Store {
 
     pub fn description(&self) -> Description {
         let identity = self.identity();
+        // A replica that loses every source at once never learns that its leader has gone.
+        let is_led = (self.view.status())
+            .is_some_and(|status| status.leader.is_some() && (status.serving || !identity.replica));
         Description {
             has_whole_log: !identity.incomplete,
             identity,
             incarnation: self.id,
-            stage: match self.view.status().and_then(|status| status.leader) {
-                Some(_) => Stage::Led,
-                None => Stage::Leaderless,
+            stage: match is_led {
+                true => Stage::Led,
+                false => Stage::Leaderless,
             },
             copied: self.log_facts.is_unproven_copy(),
             ..Description::default()

@@ -111,7 +111,7 @@ pub enum Visitor {
     Dialler(Dialler),
 }
 
-/// It expects a member to be listening here, and gets no answer.
+/// It expects a member to be listening here, and gets no link.
 #[derive(Clone)]
 pub struct Dialler {
     pub url: Url,
@@ -246,18 +246,35 @@ impl Credentials {
         .await?
     }
 
-    /// Like [`accept`](Self::accept), but for calls only.
-    pub(super) async fn receive(&self, socket: TcpStream, secure: bool) -> io::Result<Visitor> {
+    /// Like [`accept`](Self::accept), but for calls only. `lineage` is that of the node's folders, or
+    /// zero. A member of another lineage is told of it, since its cluster may have been superseded.
+    pub(super) async fn receive(
+        &self,
+        socket: TcpStream,
+        secure: bool,
+        lineage: u64,
+    ) -> io::Result<Visitor> {
         timeout(GREETING_TIMEOUT, async {
             let (stream, hello) = self.hear(socket, secure).await?;
             match self.judge(&hello) {
                 Ok(Lane::Calls) => self.welcome(stream, hello).await.map(Visitor::Caller),
                 _ if hello.to == 0 => Err(io::ErrorKind::NotConnected.into()),
-                _ => Ok(Visitor::Dialler(Dialler {
-                    url: hello.url.parse().map_err(refused)?,
-                    cluster: ClusterId(hello.cluster),
-                    members: hello.members,
-                })),
+                _ => {
+                    let dialler = Dialler {
+                        url: hello.url.parse().map_err(refused)?,
+                        cluster: ClusterId(hello.cluster),
+                        members: hello.members,
+                    };
+                    let occupant = Self {
+                        lineage,
+                        ..self.clone()
+                    };
+                    if occupant.is_other_lineage(&hello) {
+                        // The result is always the refusal that was sent.
+                        let _ = occupant.welcome(stream, hello).await;
+                    }
+                    Ok(Visitor::Dialler(dialler))
+                }
             }
         })
         .await?

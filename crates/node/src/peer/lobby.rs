@@ -39,6 +39,7 @@ pub struct Lobby {
 
 struct Desk {
     credentials: Credentials,
+    lineage: u64,
     answer: Box<dyn Fn(Request) -> Response + Send + Sync>,
     diallers: Mutex<Vec<(Dialler, Instant)>>,
     /// When each visitor arrived that has yet to say who it is.
@@ -47,13 +48,16 @@ struct Desk {
 }
 
 impl Lobby {
+    /// `lineage` is told to members of other clusters that dial this node. Zero tells them nothing.
     pub fn open(
         listeners: Vec<Listener>,
         credentials: Credentials,
+        lineage: u64,
         answer: impl Fn(Request) -> Response + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let desk = Arc::new(Desk {
             credentials,
+            lineage,
             answer: Box::new(answer),
             diallers: Mutex::default(),
             unheard: Mutex::default(),
@@ -122,7 +126,7 @@ impl Desk {
             let (desk, arrived) = (self.clone(), Instant::now());
             self.unheard.lock().push(arrived);
             tokio::spawn(async move {
-                match desk.credentials.receive(socket, secure).await {
+                match desk.credentials.receive(socket, secure, desk.lineage).await {
                     Ok(Visitor::Caller(connection)) => {
                         let desk = desk.clone();
                         // One that finds no thread is hung up on, and asks again.

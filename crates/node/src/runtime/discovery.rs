@@ -37,8 +37,14 @@ pub fn discover(
         return Ok(*enrolled);
     }
     let contacts = parse_urls(&enrolment.contacts())?;
-    let shown = Arc::new(Mutex::new(enrolment.description()));
-    let lobby = Lobby::open(listen(config, &credentials)?, credentials.clone(), {
+    let own = enrolment.description();
+    let lineage = match own.is_founded() {
+        true => own.identity.membership.lineage,
+        false => 0,
+    };
+    let shown = Arc::new(Mutex::new(own));
+    let listeners = listen(config, &credentials)?;
+    let lobby = Lobby::open(listeners, credentials.clone(), lineage, {
         let shown = shown.clone();
         move |request| shown.lock().answer(request)
     })?;

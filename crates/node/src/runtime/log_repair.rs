@@ -27,7 +27,8 @@ pub fn repair_log(
         return Ok(());
     }
     let contacts = parse_urls(&repair.contacts())?;
-    let _lobby = Lobby::open(listen(config, &credentials)?, credentials.clone(), {
+    let listeners = listen(config, &credentials)?;
+    let _lobby = Lobby::open(listeners, credentials.clone(), repair.lineage(), {
         let repair = repair.clone();
         move |request| repair.answer(request)
     })?;

@@ -143,6 +143,15 @@ async fn an_outrun_log_that_has_started_is_no_witness_for_a_second_one() {
     }
 }
 
+#[tokio::test]
+async fn an_outrun_log_keeps_its_vote_if_the_whole_majority_includes_a_copy() {
+    let mut members = with_outrun_logs(3, 1, 2).await;
+    members[1].disk = members[1].disk.noticed_copy();
+    let incarnation = answer(&members[0]).incarnation;
+    let answers = members[1..].iter().map(answer).collect();
+    assert_eq!(recover(&members[0], answers).unwrap().store.id, incarnation);
+}
+
 /// A running sole voter, and a copy of its folder that lacks the key `late`.
 async fn with_old_copy() -> (Member, MemDisk) {
     // A checkpoint would bring a note of the log's reach.

@@ -112,6 +112,42 @@ fn one_voter_or_two_listen_first_and_learn_that_the_cluster_has_grown() {
     }
 }
 
+/// The leader of a cluster of one, at no URL that `production` knows.
+fn rehearsal_of(production: &Description) -> Description {
+    let mut rehearsal = production.clone();
+    rehearsal.identity.cluster = ClusterId(99);
+    rehearsal.identity.membership.lineage = 99;
+    rehearsal.identity.membership.members.clear();
+    grown(&rehearsal, &[8], false)
+}
+
+#[test]
+fn a_wiped_member_rejoins_the_cluster_that_lists_it_beside_a_rehearsal() {
+    let production = led(three_nodes().1.remove(1));
+    let config = NodeConfig {
+        cluster_state_existing: true,
+        ..Founders::config(0)
+    };
+    let heard = from(&[production.clone(), rehearsal_of(&production)]);
+    let store = start(&MemDisk::new(), &config, &heard).unwrap();
+    assert_eq!(store.cluster, production.identity.cluster);
+}
+
+#[test]
+fn an_empty_replica_waits_while_its_sources_are_of_two_clusters() {
+    let mut leaderless = three_nodes().1.remove(0);
+    let (production, rehearsal) = (led(leaderless.clone()), rehearsal_of(&leaderless));
+    leaderless.identity.ignored_successors = vec![rehearsal.identity.cluster];
+    let config = NodeConfig {
+        replica_of: vec!["http://n0:2380".into(), "http://n1:2380".into()],
+        ..elsewhere()
+    };
+    let joins = |sources: &[_]| start(&MemDisk::new(), &config, &from(sources)).is_some();
+    assert!(!joins(&[production.clone(), rehearsal.clone()]));
+    assert!(!joins(&[leaderless, rehearsal]));
+    assert!(joins(&[production]));
+}
+
 #[test]
 fn a_lone_voter_waits_only_for_diallers_that_may_know_better() {
     let (disk, own) = lone_node();

@@ -100,6 +100,10 @@ impl LogRepair {
         })
     }
 
+    pub fn lineage(&self) -> u64 {
+        self.description.identity.membership.lineage
+    }
+
     /// The peer URLs to ask.
     pub fn contacts(&self) -> Vec<String> {
         self.description.identity.urls_of_others()

@@ -9,13 +9,16 @@ use tidewater_wire::NodeId;
 
 /// A member's URL is dialled several times a second. A stranger not seen for this long has left.
 const GONE_AFTER: Duration = Duration::from_secs(2);
-/// A stranger that does not say what it is holds up elections for no longer than this.
+/// A stranger that does not say what it is holds up elections for this long after it is first asked.
+/// The node asks only once its checkpoint is loaded, which can take longer than this.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
 /// A node that has had no leader for this long is treated as one that has just started. It is far
 /// longer than an election.
 const OUTAGE: Duration = Duration::from_secs(10);
 /// How often a stranger that has been cleared is asked again, so that the log repeats any warning.
 const REMINDER: Duration = Duration::from_secs(60);
+/// How often a replica that has lost its leader looks for a successor.
+const REPLICA_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Times are those of the node's monotonic clock.
 #[derive(Default)]
@@ -24,11 +27,12 @@ pub(crate) struct Strangers {
     found: BTreeMap<NodeId, Stranger>,
     /// When this node last lost its leader. `None` if it has had none since it started.
     lost_leader_at: Option<Duration>,
+    next_replica_poll: Duration,
 }
 
 struct Stranger {
     lineage: u64,
-    first_seen: Duration,
+    first_asked: Option<Duration>,
     last_seen: Duration,
     /// When it was last found to be no reason to stop.
     cleared_at: Option<Duration>,
@@ -42,7 +46,7 @@ impl Strangers {
         });
         let new = Stranger {
             lineage,
-            first_seen: now,
+            first_asked: None,
             last_seen: now,
             cleared_at: None,
         };
@@ -58,20 +62,39 @@ impl Strangers {
         self.lost_leader_at.is_none_or(|at| now >= at + OUTAGE)
     }
 
+    /// For a replica that has no leader: whether it should ask at every member's URL now. Its dials
+    /// cannot find strangers, since it accepts whichever node of its cluster answers at a source.
+    pub fn begin_replica_poll(&mut self, now: Duration) -> bool {
+        let is_due = self.lost_leader_at.is_some()
+            && self.is_in_outage(now)
+            && now >= self.next_replica_poll;
+        if is_due {
+            self.next_replica_poll = now + REPLICA_POLL_INTERVAL;
+        }
+        is_due
+    }
+
     /// For a node that has no leader: whether it must ignore its peers' messages for now.
     pub fn hold_elections(&self, now: Duration) -> bool {
         let is_suspect = |(_, stranger): (_, &Stranger)| {
-            stranger.cleared_at.is_none() && now < stranger.first_seen + LONGEST_HOLD
+            stranger.cleared_at.is_none()
+                && stranger
+                    .first_asked
+                    .is_none_or(|at| now < at + LONGEST_HOLD)
         };
         self.is_in_outage(now) && self.present(now).any(is_suspect)
     }
 
-    /// The incarnations at whose URLs a stranger should be asked what it is.
-    pub fn due(&self, now: Duration) -> Vec<NodeId> {
+    /// The incarnations at whose URLs a stranger should be asked what it is. The caller must ask now.
+    pub fn begin_asking(&mut self, now: Duration) -> Vec<NodeId> {
         let is_due =
             |stranger: &Stranger| stranger.cleared_at.is_none_or(|at| now >= at + REMINDER);
         let due = self.present(now).filter(|(_, stranger)| is_due(stranger));
-        due.map(|(dialled, _)| *dialled).collect()
+        let due = due.map(|(dialled, _)| *dialled).collect();
+        for stranger in self.found.values_mut() {
+            stranger.first_asked.get_or_insert(now);
+        }
+        due
     }
 
     /// Records that the cluster of this `lineage` is no reason to stop.
@@ -82,5 +105,25 @@ impl Strangers {
 
     fn present(&self, now: Duration) -> impl Iterator<Item = (&NodeId, &Stranger)> {
         (self.found.iter()).filter(move |(_, stranger)| now < stranger.last_seen + GONE_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_hold_on_elections_runs_out_only_after_the_stranger_has_been_asked() {
+        let (mut strangers, loaded_at) = (Strangers::default(), LONGEST_HOLD * 3);
+        for now in (0..60).map(Duration::from_secs) {
+            strangers.note(NodeId(1), 7, now);
+            if now >= loaded_at {
+                assert_eq!(strangers.begin_asking(now), [NodeId(1)]);
+            }
+            assert_eq!(
+                strangers.hold_elections(now),
+                now < loaded_at + LONGEST_HOLD
+            );
+        }
     }
 }

@@ -197,9 +197,12 @@ impl Enrolment {
                 }
             }
         };
+        let copied = names != LogOwner::default() && stamp.is_copied(&disks.log)?;
+        let copy_of = copied.then_some(names.incarnation);
         let mut enrolment = Self {
-            copied: names != LogOwner::default() && stamp.is_copied(&disks.log)?,
-            is_outrun: goal == Goal::Resume && outrun::is_outrun(&disks, &identity, tuning)?,
+            copied,
+            is_outrun: goal == Goal::Resume
+                && outrun::is_outrun(&disks, &identity, copy_of, tuning)?,
             is_bare: is_empty && usage == Usage::Used,
             needs_init,
             run: entropy.max(1),
@@ -369,13 +372,19 @@ impl Enrolment {
         entropy: u64,
     ) -> Result<Option<Step>, StartError> {
         let is_own = |peer: &Identity| trace.is_some_and(|names| !names.is_foreign_to(peer));
+        // A cluster that does not list this member may be a rehearsal at one of its peers' URLs.
+        let is_open = |peer: &Description| {
+            let is_replica = !self.config.replica_of.is_empty();
+            peer.stage == Stage::Led && (is_replica || peer.identity.find(&self.config).is_some())
+        };
         let rank = |peer: &&&Description| {
             let Description {
                 stage, identity, ..
             } = peer;
             (
-                *stage == Stage::Led,
+                is_open(peer),
                 is_own(identity),
+                *stage == Stage::Led,
                 identity.membership.version,
             )
         };
@@ -387,6 +396,18 @@ impl Enrolment {
                 "waiting for cluster {} to have a leader, which takes a majority without this node{}",
                 best.identity.cluster,
                 self.lost_disks(heard, &best.identity).unwrap_or_default()
+            ))));
+        }
+        let rival = peers.iter().find(|peer| {
+            let has_outlived_best =
+                (peer.identity.ignored_successors).contains(&best.identity.cluster);
+            peer.identity.is_foreign_to(&best.identity) && (is_open(peer) || has_outlived_best)
+        });
+        if let Some(rival) = rival.filter(|_| !is_own(&best.identity)) {
+            return Ok(Some(Step::Waiting(format!(
+                "the flags lead to two clusters, {} and {}: waiting until the nodes of one are \
+                 stopped, or the flags name only the other's",
+                best.identity.cluster, rival.identity.cluster
             ))));
         }
         let mut identity = best.identity.clone().join(&self.config, entropy)?;

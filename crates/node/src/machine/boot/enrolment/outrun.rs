@@ -1,13 +1,15 @@
 //! Starting on an *outrun* log: one that ends before a checkpoint which a build of format 1 or 2
-//! may have written.
+//! may have written, or a copy that ends before the data folder's note of the log's reach. After a
+//! crash that note may be behind, so any copy of the log alone counts as outrun.
 //!
 //! Those builds did not record a move to `--wal-dir`. So the log is either *late*, because the node
 //! crashed while its log disk lagged, or a *leftover* of a move, which lacks acknowledged writes.
 //! One folder cannot tell which. But a checkpoint's entry is committed, so late logs are a minority.
+//! An old copy lacks acknowledged writes as a leftover does, and its original may still exist.
 //!
 //! | The other voters answer | The node |
 //! |---|---|
-//! | A majority has whole logs | Becomes a new incarnation, since they can do without it |
+//! | A majority has whole logs that are no copies | Becomes a new incarnation, since they can do without it |
 //! | Whole logs are in every majority | Keeps its incarnation |
 //! | It makes a majority with whole logs, and no other log is in doubt | Keeps its incarnation: the survey at each start allows for one old disk |
 //! | Anything less | Waits and changes nothing, so that it can be started with the right log |
@@ -21,21 +23,50 @@ use crate::{
     Fatal,
     machine::{
         checkpoint::files::CheckpointStore,
-        disk::{folders::Disks, identity::Identity},
+        disk::{
+            folders::Disks,
+            identity::Identity,
+            log_reach::{LogReach, is_note_original},
+        },
         protocol::description::{Description, Stage},
         tuning::Tuning,
     },
 };
 
 /// Whether a member that has peers to ask has an outrun log. Damage is left to recovery.
+/// `copy_of` is the log's incarnation, if the log is a copy.
 pub(super) fn is_outrun(
     disks: &Disks,
     identity: &Identity,
+    copy_of: Option<NodeId>,
     tuning: &Tuning,
 ) -> Result<bool, Fatal> {
+    if identity.replica || identity.is_alone() {
+        return Ok(false);
+    }
+    if let Some(incarnation) = copy_of
+        && may_be_old_copy(disks, incarnation, tuning)?
+    {
+        return Ok(true);
+    }
+    ends_before_old_checkpoint(disks, identity.membership.format, tuning)
+}
+
+fn may_be_old_copy(disks: &Disks, incarnation: NodeId, tuning: &Tuning) -> Result<bool, Fatal> {
+    if disks.has_crashed_with_another_log()? {
+        return Ok(true);
+    }
+    if !is_note_original(&disks.data)? {
+        return Ok(false);
+    }
+    let log = DamagedLog::open(disks.log.clone(), tuning.log)?;
+    let noted = LogReach::noted(&disks.data, incarnation)?;
+    Ok(noted.shows_rollback(log.hard_state().term, log.last()) && !log.tail_is_lost())
+}
+
+fn ends_before_old_checkpoint(disks: &Disks, format: u8, tuning: &Tuning) -> Result<bool, Fatal> {
     // An ordinary start must not read its log twice.
-    let format = identity.membership.format;
-    if identity.replica || identity.is_alone() || !disks.may_have_moved_unrecorded(format)? {
+    if !disks.may_have_moved_unrecorded(format)? {
         return Ok(false);
     }
     let point = match CheckpointStore::open(&disks.data)?.point() {
@@ -60,7 +91,8 @@ pub(super) fn judge<'a>(
     let others = membership.voters().filter(|voter| *voter != own);
     let (whole, in_doubt): (Vec<_>, Vec<_>) = others.filter_map(answer_of).partition(is_whole);
     let majority = membership.majority();
-    if whole.len() >= majority {
+    // A copy waits for this incarnation's answer, or has given up its own vote on the strength of it.
+    if whole.iter().filter(|peer| !peer.copied).count() >= majority {
         // A new incarnation cannot get its vote back in format 1.
         let may_end = membership.is_past_format_1();
         return Ok(if may_end { Tenure::Ended } else { tenure });
@@ -70,9 +102,18 @@ pub(super) fn judge<'a>(
     if has_listened && (meet_every_majority || is_the_only_doubt) {
         return Ok(tenure);
     }
+    let advice = match tenure {
+        Tenure::Kept => {
+            "the log ends before the checkpoint: if this node last ran with --wal-dir, start it \
+             with that flag"
+        }
+        _ => {
+            "the log is a copy that may be old: stop this node, copy the original again, and delete \
+             any file `log-in-use` in the data folder"
+        }
+    };
     Err(format!(
-        "the log ends before the checkpoint: if this node last ran with --wal-dir, start it with \
-         that flag. Otherwise it waits for more voters with whole logs; whole: {}, in doubt too: {}",
+        "{advice}. Otherwise it waits for more voters with whole logs; whole: {}, in doubt too: {}",
         whole.len(),
         in_doubt.len()
     ))

@@ -8,8 +8,9 @@
 //! | Was restored or imported, and has not founded yet | A live cluster that has it as a member | Stops, at this start and every later one |
 //! | Has had no leader since it started, or for a long time | A successor | The same |
 //! | Has a leader, or a peer that has one | A successor | Goes on, logs an error, and ignores that successor for good |
+//! | Is a replica that has long been without its leader | A successor, and no voter that goes on | Stops |
 //!
-//! Each verdict is saved in the identity file, since the other cluster may be out of reach at the
+//! A member's verdict is saved in the identity file, since the other cluster may be out of reach at the
 //! next start. So an old site stays down while its successor restarts, and a cluster that has
 //! outlived a rehearsal comes back from a power cut. `--ignore-successor` overrules the second row.
 //!
@@ -128,7 +129,10 @@ impl Store {
         now: Duration,
         describe: impl Fn(&[String]) -> Vec<Description>,
     ) -> Result<(), Fatal> {
-        let due = self.view.strangers().due(now);
+        if self.is_replica() {
+            return self.stop_superseded_replica(now, describe);
+        }
+        let due = self.view.strangers().begin_asking(now);
         if due.is_empty() {
             return Ok(());
         }
@@ -142,6 +146,26 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// A replica without a leader still answers serializable reads, and keeps its watches open. It
+    /// saves no verdict, since after a restart it answers nothing until its own cluster has a leader.
+    fn stop_superseded_replica(
+        &self,
+        now: Duration,
+        describe: impl Fn(&[String]) -> Vec<Description>,
+    ) -> Result<(), Fatal> {
+        let has_leader = self.view.status().is_some_and(|it| it.leader.is_some());
+        if has_leader || !self.view.strangers().begin_replica_poll(now) {
+            return Ok(());
+        }
+        let identity = self.identity();
+        let answers = describe(&identity.urls_of_others());
+        let successor = (answers.iter())
+            .filter(|peer| identity.is_superseded_by(peer))
+            .map(|peer| peer.identity.cluster)
+            .find(|successor| !identity.has_outlived(*successor, &answers));
+        successor.map_or(Ok(()), |it| Err(Fatal::ReplicaSuperseded(it)))
     }
 
     /// Fails if this node must stop for `successor`. False if it is too early to tell.
