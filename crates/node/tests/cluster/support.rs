@@ -128,8 +128,10 @@ impl Member {
     /// Stops the node without a handover, and waits until its threads have let go of the disk.
     pub async fn stop(&mut self) {
         self.node = None;
-        let locked = || matches!(self.disk.disk().lock(), Err(StorageError::Locked(_)));
-        eventually("the folder is unlocked", || !locked()).await;
+        for folder in [self.disk.disk(), self.disk.disk().folder("log").unwrap()] {
+            let locked = || matches!(folder.lock(), Err(StorageError::Locked(_)));
+            eventually("the folder is unlocked", || !locked()).await;
+        }
     }
 
     /// Takes from a stopped node what a power cut would: its unsynced writes and its restart note.
