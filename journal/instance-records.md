@@ -31,7 +31,9 @@ One `register` on one node, counted by the node's metrics: a bare address made o
 
 `register_record` compares the three keys with what they should be, and writes the difference on the condition that none has changed. The existing registration could not be reused, since it puts only over keys older than its session, and so cannot update a value.
 
-A rejected write ends the session. Keeping it would leave a failing instance listed in a full store.
+A rejected write ends the session. Keeping it would leave a failing instance listed.
+
+At first, an instance that had never passed turned to failing after `fall` checks. Resolvers never hold a failing instance, so after a power cut a service that took over 8 s to boot got an empty list. It now stays starting.
 
 Checks run on the thread that renews the session, not the one that prints. Otherwise a stalled log reader would stop the checks and keep the listing.
 

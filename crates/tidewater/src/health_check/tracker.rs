@@ -3,8 +3,10 @@
 //! | State | Ends after | Next state |
 //! |---|---|---|
 //! | Starting | One pass | Up |
-//! | Starting or up | `fall` failures in a row | Failing |
-//! | Failing | `rise` passes in a row, or the first pass ever | Up |
+//! | Up | `fall` failures in a row | Failing |
+//! | Failing | `rise` passes in a row | Up |
+//!
+//! A slow start never counts as failing, because resolvers take that for a deliberate withdrawal.
 
 use std::time::Duration;
 
@@ -31,7 +33,6 @@ pub struct Tracker {
     state: State,
     /// The failure that is published, and since when.
     failure: Option<(Failure, Instant)>,
-    has_passed: bool,
     /// How many results in a row have disagreed with the state.
     streak: u32,
     pause: Duration,
@@ -43,7 +44,6 @@ impl Tracker {
             thresholds,
             state: State::Starting,
             failure: None,
-            has_passed: false,
             streak: 0,
             pause: FIRST_PAUSE / 2,
         }
@@ -72,15 +72,17 @@ impl Tracker {
         match result {
             Ok(()) => {
                 self.streak += 1;
-                if self.state != State::Failing || !self.has_passed || self.streak >= rise {
+                if self.state != State::Failing || self.streak >= rise {
                     (self.state, self.failure, self.streak) = (State::Up, None, 0);
                 }
-                (self.has_passed, self.pause) = (true, interval);
+                self.pause = interval;
             }
             Err(failure) => {
-                // The quick checks of the start do not count towards `fall`.
-                let counts = self.state != State::Failing && self.pause == interval;
-                self.streak = if counts { self.streak + 1 } else { 0 };
+                self.streak = if self.state == State::Up {
+                    self.streak + 1
+                } else {
+                    0
+                };
                 let is_news = self.failure.as_ref().is_none_or(|(published, since)| {
                     published.cause != failure.cause && now - *since >= REASON_REFRESH
                 });
@@ -128,14 +130,20 @@ mod tests {
     }
 
     #[test]
-    fn the_first_pass_is_enough_and_quick_checks_do_not_count_as_failures() {
-        // The pauses are 50, 100, 200 and then 400 ms.
-        assert_eq!(states(tracker(400), "------+"), "sssssfu");
+    fn an_instance_is_starting_and_checked_quickly_until_its_first_pass() {
+        assert_eq!(states(tracker(10), "------+"), "ssssssu");
+        let mut tracker = tracker(300);
+        let pauses = [(); 5].map(|()| tracker.observe(Err(String::new().into()), Instant::now()));
+        assert_eq!(
+            pauses.map(|pause| pause.as_millis()),
+            [50, 100, 200, 300, 300]
+        );
     }
 
     #[test]
     fn a_reason_changes_only_with_its_cause_and_at_most_once_a_minute() {
         let (mut tracker, start) = (tracker(10), Instant::now());
+        tracker.observe(Ok(()), start);
         let results = [
             (0, "a"),
             (1, "a"),
@@ -153,9 +161,6 @@ mod tests {
             tracker.observe(Err(failure), start + Duration::from_secs(second));
             tracker.reason()
         });
-        assert_eq!(
-            reasons,
-            ["a: 0", "a: 0", "a: 2", "a: 2", "a: 2", "b: 71", "b: 71"]
-        );
+        assert_eq!(reasons, ["", "", "a: 2", "a: 2", "a: 2", "b: 71", "b: 71"]);
     }
 }

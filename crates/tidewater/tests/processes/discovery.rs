@@ -125,7 +125,7 @@ async fn an_instance_is_listed_only_while_it_passes_and_only_changes_are_written
     );
     let failing = format!("failing a {address} - 1 - HTTP check: 503 Service Unavailable");
     for (status, line) in [
-        (503, &failing),
+        (503, &failing.replace("failing", "starting")),
         (204, &format!("up a {address} - 1 - -")),
         (503, &failing),
     ] {
@@ -157,12 +157,12 @@ async fn a_hung_server_fails_an_http_check_and_a_closed_port_a_tcp_check() {
         "api b --check-timeout=60s --check-tcp",
         &[&socket.local_addr().unwrap().to_string(), QUICK],
     );
-    let hung = "failing a a - 1 - HTTP check: timed out after 50ms";
+    let hung = "starting a a - 1 - HTTP check: timed out after 50ms";
     until_shown(
         &cluster,
         &[
             hung,
-            "failing b b - 1 - TCP check: Connection refused (os error 111)",
+            "starting b b - 1 - TCP check: Connection refused (os error 111)",
         ],
     )
     .await;
@@ -244,7 +244,7 @@ async fn a_command_is_deregistered_before_it_is_signalled_and_a_late_check_leave
     let server = "trap '\"$0\" discover api; echo stopping; exit 7' TERM; echo ready; while :; do sleep 0.05; done";
     let running = register(
         &cluster,
-        "api a --check-timeout=500ms --fall=1000",
+        "api a --check-timeout=500ms",
         &[
             QUICK,
             "--check-command",
@@ -294,13 +294,13 @@ async fn a_folder_is_read_again_on_a_hangup_and_unchanged_instances_are_left_alo
     );
     define("b", "weight = 2");
     let running = register(&cluster, "--from", &[path]);
-    let failing = "failing a a - 1 - command check: exit status: 2: no disk";
-    until_shown(&cluster, &[failing, "up b b - 2 - -", "up c c - 1 - -"]).await;
+    let starting = "starting a a - 1 - command check: exit status: 2: no disk";
+    until_shown(&cluster, &[starting, "up b b - 2 - -", "up c c - 1 - -"]).await;
     let before = client.get("/instances/api/a").await;
     define("b", "tags = ['v2']");
     fs::remove_file(file("c")).unwrap();
     running.signal(Signal::SIGHUP);
-    until_shown(&cluster, &[failing, "up b b - 1 v2 -"]).await;
+    until_shown(&cluster, &[starting, "up b b - 1 v2 -"]).await;
     assert_eq!(client.get("/instances/api/a").await, before);
     running.signal(Signal::SIGTERM);
     until_shown(&cluster, &[]).await;
