@@ -37,6 +37,9 @@ Two replicas that started from copies of one folder have one id. Each took the o
 second. So only a key that was written by the end of a node's first 3 s of service counts as an earlier run's. A clone's start can still cost
 the other's waiters their places once, and a crashed clone's waiters stay until either restarts.
 
+A node remembers 4,096 withdrawals, and none from inside a snapshot. Of 5,000 live waiters on a paused replica, 725 were therefore told that
+their sessions had expired. A call whose lease lives, and whose withdrawal may have been forgotten, now fails with Aborted.
+
 Not built: marking the waiters at once when a node restarts, so that one which reaches the head during the grace could still go. Every
 grant would have to check the mark, and on a busy lock the key reaches the head before any node knows of the crash.
 

@@ -158,7 +158,10 @@ impl State {
 
     fn note_withdrawn(&mut self, token: Revision) {
         let withdrawals = Arc::make_mut(&mut self.withdrawals);
-        withdrawals.truncate(KEPT_WITHDRAWALS - 1);
+        if withdrawals.len() == KEPT_WITHDRAWALS {
+            withdrawals.pop_back();
+            self.withdrawals_forgotten_at = self.revision;
+        }
         withdrawals.push_front(token);
     }
 

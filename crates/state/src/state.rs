@@ -55,6 +55,9 @@ pub struct State {
     pub(crate) chronicle: Chronicle,
     pub(crate) key_owners: crate::queue::KeyOwners,
     pub(crate) withdrawals: crate::queue::Withdrawals,
+    /// The revision at which `withdrawals` last lost an entry, or was emptied by loading a checkpoint.
+    /// It is neither hashed nor saved.
+    pub(crate) withdrawals_forgotten_at: Revision,
     /// Neither hashed nor saved.
     pub(crate) effort: Effort,
 }
@@ -89,6 +92,7 @@ impl Default for State {
             chronicle: Chronicle::default(),
             key_owners: Default::default(),
             withdrawals: Arc::default(),
+            withdrawals_forgotten_at: Revision(0),
             effort: Effort::default(),
         }
     }

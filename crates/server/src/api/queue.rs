@@ -16,7 +16,7 @@ use tidewater_state::{
     still_there,
 };
 use tidewater_wire::{
-    Code, KeyRange, LeaseId, Revision, Status, errors, lockpb,
+    KeyRange, LeaseId, Revision, Status, errors, lockpb,
     pb::{self, watch_create_request::FilterType},
 };
 use tokio::{sync::oneshot, task::spawn_local};
@@ -35,11 +35,6 @@ const WITHDRAWAL_RETRY_MS: Range<u64> = 100..1000;
 const REPEAT_WITHIN: Duration = Duration::from_secs(1);
 /// What a grant takes besides its header, name and key, at the most.
 const GRANT_BYTES: usize = 48;
-
-const PLACE_LOST: Status = Status::constant(
-    Code::Aborted,
-    "tidewater: this call lost its place in line, because another call with its lease gave up or its node seemed to be down; call again",
-);
 
 /// A place at the head of a line.
 pub(super) struct Grant {
@@ -254,7 +249,7 @@ impl Attendants {
             if let Some(token) = withdrawn {
                 let ahead =
                     |state: &State| state.newest_before(&request.prefix, token).map(still_there);
-                join.condition = Some(node.read(ahead).await.ok_or(PLACE_LOST)?);
+                join.condition = Some(node.read(ahead).await.ok_or(Place::LOST)?);
             }
             // Limits, rights and pacing are those of the transaction that the command stands for.
             // Before format 4 that transaction is also what is logged.

@@ -165,6 +165,7 @@ impl World {
                     let key = KeyRange::Key(call.join.lease_key());
                     let own = self.oracle.records_at(&key, reply.revision).next();
                     call.place = own.map(|own| Place {
+                        lease: LeaseId(call.join.lease),
                         prefix: LINE.into(),
                         key: call.join.lease_key(),
                         token: own.create_revision(),

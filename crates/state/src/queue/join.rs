@@ -50,6 +50,7 @@ pub struct Join {
 pub struct Place {
     pub prefix: Bytes,
     pub key: Bytes,
+    pub lease: LeaseId,
     pub token: Revision,
     pub modified: Revision,
 }
@@ -125,6 +126,7 @@ impl Join {
             prefix: self.prefix.clone(),
             // A slice would keep the reply's value in memory for the whole wait.
             key: Bytes::copy_from_slice(&own.key),
+            lease: LeaseId(self.lease),
             token: Revision(own.create_revision),
             modified,
         };
@@ -138,6 +140,7 @@ impl Join {
         (state.owning_call(own) == Some(self.call)).then(|| Place {
             prefix: self.prefix.clone(),
             key: Bytes::copy_from_slice(own.key()),
+            lease: own.lease(),
             token: own.create_revision(),
             modified: own.mod_revision(),
         })
@@ -161,12 +164,21 @@ impl Join {
 }
 
 impl Place {
+    /// The answer to a call whose key was withdrawn, and that cannot join again.
+    pub const LOST: Status = Status::constant(
+        Code::Aborted,
+        "tidewater: this call lost its place in line, because another call with its lease gave up or its node seemed to be down; call again",
+    );
+
     /// `None` if a node has withdrawn the key, so that a call which still waits must join again.
     pub fn position(&self, state: &State, caller: &Caller) -> Result<Option<Position>, Status> {
         let own = (state.get(&self.key)).filter(|own| own.create_revision() == self.token);
         let Some(own) = own else {
+            let may_be_withdrawn = self.modified <= state.withdrawals_forgotten_at
+                && state.lease_ttl(self.lease).is_some();
             return match state.was_withdrawn(self.token) {
                 true => Ok(None),
+                false if may_be_withdrawn => Err(Self::LOST),
                 false => Err(errors::SESSION_EXPIRED),
             };
         };

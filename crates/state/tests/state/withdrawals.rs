@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tidewater_state::{
-    Builder, CallId, Join, NodeRun, Op, Orphans, Place, Release, Rules, Withdrawal, has,
+    Builder, CallId, Caller, Join, NodeRun, Op, Orphans, Place, Release, Rules, Withdrawal, has,
 };
 use tidewater_wire::{
-    KeyRange,
+    KeyRange, errors,
     pb::{self, compare::TargetUnion, request_op::Request},
 };
 
@@ -207,6 +207,37 @@ fn a_waiter_that_wins_while_it_is_taken_for_an_orphan_keeps_the_lock() {
     store.unlock(&holder.key);
     store.apply(due.remove(0)).unwrap();
     assert_eq!(store.line(), [2]);
+}
+
+#[test]
+fn a_withdrawal_that_a_node_has_forgotten_is_not_reported_as_an_expiry() {
+    let mut store = store(Rules::Format4);
+    let withdraw = |store: &mut Store, lease| {
+        let place = store.join(lock(lease, 1));
+        let op = place
+            .clone()
+            .into_withdrawal()
+            .op_while_waiting(&store.state);
+        store.apply(op.unwrap()).unwrap();
+        place
+    };
+    let failure =
+        |store: &Store, place: &Place| place.position(&store.state, &Caller::Anonymous).err();
+    store.join(lock(1, 1));
+    let withdrawn = withdraw(&mut store, 2);
+    assert_eq!(failure(&store, &withdrawn), None);
+
+    let mut from_snapshot = store.clone();
+    from_snapshot.state = reload(&store.state);
+    (0..5000).for_each(|_| drop(withdraw(&mut store, 3)));
+    for mut store in [store, from_snapshot] {
+        assert_eq!(failure(&store, &withdrawn), Some(Place::LOST));
+        let deleted = store.join(lock(4, 1));
+        store.unlock(&deleted.key);
+        assert_eq!(failure(&store, &deleted), Some(errors::SESSION_EXPIRED));
+        store.pass(61_000);
+        assert_eq!(failure(&store, &withdrawn), Some(errors::SESSION_EXPIRED));
+    }
 }
 
 #[test]
