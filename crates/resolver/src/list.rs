@@ -31,8 +31,8 @@ pub struct List {
     pub instances: Vec<Instance>,
     /// When the held instances will be dropped, if there are any and the time is known.
     pub held_until: Option<Instant>,
-    /// Filled in by the first DNS query.
-    pub dns_records: OnceLock<EncodedRecords>,
+    /// Filled in by DNS queries.
+    pub dns_records: EncodedRecords,
     version: OnceLock<u64>,
 }
 

@@ -1,6 +1,6 @@
 //! Turns the bytes of a query into the bytes of its answer.
 
-use std::{slice, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use hickory_proto::{
     op::{Edns, Header, HeaderCounts, Message, MessageType, Metadata, OpCode, Query, ResponseCode},
@@ -13,7 +13,7 @@ use hickory_proto::{
 
 use super::{
     names::{Domain, Subject},
-    records::{Encoded, EncodedRecords, SRV_TARGET_OFFSET},
+    records::{Encoded, EncodedRecords, SRV_TARGET_OFFSET, Slot},
 };
 use crate::directory::{Directory, Found};
 
@@ -129,19 +129,26 @@ impl Zone {
         if list.instances.is_empty() {
             return reply.fail(ResponseCode::NXDomain);
         }
-        let records = list
-            .dns_records
-            .get_or_init(|| EncodedRecords::new(list, &self.domain, self.ttl_seconds));
-        let has_only_host_names =
-            records.a.is_empty() && records.aaaa.is_empty() && !records.cname.is_empty();
+        let rotation = reply.rotation;
         match wanted {
-            RecordType::A | RecordType::AAAA if has_only_host_names => {
-                let chosen = reply.rotation as usize % records.cname.len();
-                reply.send(slice::from_ref(&records.cname[chosen]));
+            RecordType::A | RecordType::AAAA => {
+                let (hosts, max_records) = match EncodedRecords::hosts(list) {
+                    // A name may have only one CNAME record.
+                    [[], [], names] => (names, 1),
+                    [ipv4, ..] if wanted == RecordType::A => (ipv4, usize::MAX),
+                    [_, ipv6, _] => (ipv6, usize::MAX),
+                };
+                reply.send(
+                    rotated(hosts, rotation, |host| host.encode(self.ttl_seconds))
+                        .take(max_records),
+                );
             }
-            RecordType::A => reply.send(&records.a),
-            RecordType::AAAA => reply.send(&records.aaaa),
-            RecordType::SRV => reply.send(&records.srv),
+            RecordType::SRV => {
+                let targets = EncodedRecords::targets(list);
+                reply.send(rotated(targets, rotation, |target| {
+                    target.encode(&self.domain, self.ttl_seconds)
+                }));
+            }
             // ANY gets one small record set, as RFC 8482 allows.
             RecordType::TXT | RecordType::ANY => {
                 let text = TXT::try_from(describe(found, now)).expect("a description is short");
@@ -164,6 +171,19 @@ impl Zone {
         );
         Encoded::new(RData::SOA(soa), self.ttl_seconds)
     }
+}
+
+/// Every record, beginning with the one that `rotation` selects.
+fn rotated<Data>(
+    slots: &[Slot<Data>],
+    rotation: u32,
+    encode: impl Fn(&Data) -> Encoded,
+) -> impl Iterator<Item = &Encoded> {
+    let (last, first) = slots.split_at(rotation as usize % slots.len().max(1));
+    first
+        .iter()
+        .chain(last)
+        .map(move |(data, encoded)| encoded.get_or_init(|| encode(data)))
 }
 
 fn describe(found: &Found, now: Instant) -> String {
@@ -199,7 +219,8 @@ impl Reply<'_> {
         self.send(&[]);
     }
 
-    fn send(mut self, records: &[Encoded]) {
+    fn send<'r>(mut self, records: impl IntoIterator<Item = &'r Encoded>) {
+        let mut records = records.into_iter().peekable();
         let code = self.metadata.response_code;
         self.metadata.authoritative =
             matches!(code, ResponseCode::NoError | ResponseCode::NXDomain);
@@ -213,7 +234,7 @@ impl Reply<'_> {
                 Transport::Udp { max_bytes } => request.max_payload().min(max_bytes),
                 Transport::Tcp => u16::MAX,
             };
-            if !records.is_empty() {
+            if records.peek().is_some() {
                 let room = usize::from(max_bytes) - opt.as_ref().map_or(0, Vec::len);
                 self.write_records(records, room, &mut counts);
             } else if self.metadata.authoritative {
@@ -242,10 +263,14 @@ impl Reply<'_> {
 
     /// Writes as many whole records as fit in a message of `room` bytes, and then as many of their
     /// targets' addresses.
-    fn write_records(&mut self, records: &[Encoded], room: usize, counts: &mut HeaderCounts) {
-        let (last, first) = records.split_at(self.rotation as usize % records.len());
+    fn write_records<'r>(
+        &mut self,
+        records: impl Iterator<Item = &'r Encoded>,
+        room: usize,
+        counts: &mut HeaderCounts,
+    ) {
         let mut targets = Vec::new();
-        for record in first.iter().chain(last) {
+        for record in records {
             let start = self.out.len() + POINTER_BYTES;
             if start + record.bytes.len() > room {
                 // A client has nothing larger than TCP to try, and many discard a truncated answer.

@@ -1,6 +1,9 @@
 //! A list's DNS records, encoded once so that answering a query only copies bytes.
+//!
+//! Each record is encoded when an answer first includes it. Encoding a whole list after each change
+//! would let one large, changing service occupy every thread that answers queries.
 
-use std::{collections::BTreeMap, collections::BTreeSet, net::IpAddr};
+use std::{net::IpAddr, sync::OnceLock};
 
 use hickory_proto::{
     rr::{
@@ -17,14 +20,29 @@ use crate::list::List;
 /// take 10 bytes, and the priority, weight and port, which take 6.
 pub const SRV_TARGET_OFFSET: usize = 16;
 
-/// The records of a list's serving instances, without duplicates.
+/// The records of a list's serving instances, sorted and without duplicates.
 #[derive(Default)]
 pub struct EncodedRecords {
-    pub(super) a: Vec<Encoded>,
-    pub(super) aaaa: Vec<Encoded>,
-    pub(super) srv: Vec<Encoded>,
-    /// One for each instance that registered a host name.
-    pub(super) cname: Vec<Encoded>,
+    hosts: OnceLock<Vec<Slot<Host>>>,
+    targets: OnceLock<Vec<Slot<Target>>>,
+}
+
+/// What a record says, and its encoding once that has been needed.
+pub type Slot<Data> = (Data, OnceLock<Encoded>);
+
+/// Hosts sort with IPv4 addresses first, then IPv6 addresses, and then names.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Host {
+    Ip(IpAddr),
+    Named(Box<Name>),
+}
+
+/// The data of an SRV record.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Target {
+    host: Host,
+    port: u16,
+    weight: u16,
 }
 
 /// A record in wire format without its owner's name. It has no compression pointer, so it can be
@@ -48,52 +66,70 @@ impl Encoded {
 }
 
 impl EncodedRecords {
-    pub(super) fn new(list: &List, domain: &Domain, ttl_seconds: u32) -> Self {
-        let mut weights = BTreeMap::new();
-        let mut hosts = BTreeSet::new();
-        for record in list.serving().map(|instance| &instance.record) {
-            let Some(host) = Host::parse(&record.address) else {
-                continue;
-            };
-            if let Some(port) = record.port {
-                weights.insert((host.clone(), port), record.weight);
-            }
-            hosts.insert(host);
-        }
-        let encode = |data| Encoded::new(data, ttl_seconds);
-        let mut records = Self::default();
-        for host in hosts {
-            match host {
-                Host::Ip(ip) if ip.is_ipv4() => records.a.push(encode(ip.into())),
-                Host::Ip(ip) => records.aaaa.push(encode(ip.into())),
-                Host::Named(name) => records.cname.push(encode(RData::CNAME(CNAME(name)))),
-            }
-        }
-        for ((host, port), weight) in weights {
-            let (target, target_address) = match host {
-                Host::Ip(ip) => (domain.target_for(ip, port), Some(encode(ip.into()).bytes)),
-                Host::Named(name) => (name, None),
-            };
-            let srv = encode(RData::SRV(SRV::new(1, weight, port, target)));
-            records.srv.push(Encoded {
-                target_address,
-                ..srv
-            });
-        }
-        records
+    /// The IPv4 addresses, the IPv6 addresses and the host names.
+    pub(super) fn hosts(list: &List) -> [&[Slot<Host>]; 3] {
+        let hosts = list
+            .serving()
+            .filter_map(|instance| Host::parse(&instance.record.address));
+        let hosts = list.dns_records.hosts.get_or_init(|| slots(hosts));
+        let (ips, names) =
+            hosts.split_at(hosts.partition_point(|(host, _)| matches!(host, Host::Ip(_))));
+        let (ipv4, ipv6) =
+            ips.split_at(ips.partition_point(|(host, _)| matches!(host, Host::Ip(IpAddr::V4(_)))));
+        [ipv4, ipv6, names]
+    }
+
+    pub(super) fn targets(list: &List) -> &[Slot<Target>] {
+        let targets = list.serving().filter_map(|instance| {
+            let record = &instance.record;
+            Some(Target {
+                host: Host::parse(&record.address)?,
+                port: record.port?,
+                weight: record.weight,
+            })
+        });
+        list.dns_records.targets.get_or_init(|| slots(targets))
     }
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Host {
-    Ip(IpAddr),
-    Named(Name),
+fn slots<Data: Ord>(data: impl Iterator<Item = Data>) -> Vec<Slot<Data>> {
+    let mut data: Vec<_> = data.collect();
+    data.sort_unstable();
+    data.dedup();
+    data.into_iter()
+        .map(|data| (data, OnceLock::new()))
+        .collect()
 }
 
 impl Host {
     fn parse(address: &str) -> Option<Self> {
         let labels = address.split_terminator('.').map(str::as_bytes);
         let ip = address.parse().ok().map(Self::Ip);
-        ip.or_else(|| Name::from_labels(labels).ok().map(Self::Named))
+        ip.or_else(|| Some(Self::Named(Name::from_labels(labels).ok()?.into())))
+    }
+
+    pub fn encode(&self, ttl_seconds: u32) -> Encoded {
+        let data = match self {
+            Self::Ip(ip) => RData::from(*ip),
+            Self::Named(name) => RData::CNAME(CNAME(Name::clone(name))),
+        };
+        Encoded::new(data, ttl_seconds)
+    }
+}
+
+impl Target {
+    pub fn encode(&self, domain: &Domain, ttl_seconds: u32) -> Encoded {
+        let (name, target_address) = match &self.host {
+            Host::Ip(ip) => (
+                domain.target_for(*ip, self.port),
+                Some(self.host.encode(ttl_seconds).bytes),
+            ),
+            Host::Named(name) => (Name::clone(name), None),
+        };
+        let srv = RData::SRV(SRV::new(1, self.weight, self.port, name));
+        Encoded {
+            target_address,
+            ..Encoded::new(srv, ttl_seconds)
+        }
     }
 }
