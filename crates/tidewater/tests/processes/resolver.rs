@@ -1,5 +1,7 @@
 //! `tidewater resolver`, asked by real programs: dig, curl, HAProxy and Prometheus.
 
+mod access;
+mod consumers;
 mod outages;
 
 use std::{
@@ -17,6 +19,7 @@ use crate::support::{Background, LONG_TTL, TestCluster, eventually, fail, succee
 #[derive(Clone, Copy, serde::Deserialize)]
 struct Listeners {
     dns: SocketAddr,
+    dns_tls: Option<SocketAddr>,
     http: SocketAddr,
 }
 

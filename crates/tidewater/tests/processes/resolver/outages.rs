@@ -144,6 +144,6 @@ async fn a_hold_ends_after_its_time_or_with_a_drain() {
     cluster.run(&["del", "/services/api/1"]);
     eventually(async || short.dig("api.service").contains("NXDOMAIN")).await;
     eventually(async || live_and_held(&long) == (0, 1)).await;
-    cluster.run(&["put", "/drains/api/1", "retired"]);
+    cluster.run(&["drain", "api", "1", "--force"]);
     eventually(async || long.dig("api.service").contains("NXDOMAIN")).await;
 }

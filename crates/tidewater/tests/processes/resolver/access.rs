@@ -1,0 +1,112 @@
+//! Who may see what.
+
+use std::fs;
+
+use super::{curl, dig, fetch, saved_state, start};
+use crate::{
+    certificates::Authority,
+    support::{TestCluster, eventually, succeed},
+};
+
+#[tokio::test]
+async fn a_resolver_shows_only_what_its_user_may_read() {
+    let cluster = TestCluster::start(1).await;
+    fs::write(cluster.dir().join("password"), "secret").unwrap();
+    let run = |line: &str| {
+        succeed(
+            cluster
+                .tidewater(&[])
+                .args(line.split(' '))
+                .current_dir(cluster.dir()),
+        )
+    };
+    for line in [
+        "put /services/api/1 127.0.0.2:80",
+        "put /services/vault/1 127.0.0.3:80",
+        "user add root --new-password-file=password",
+        "role add root",
+        "user grant-role root root",
+        "user add web --new-password-file=password",
+        "role add web",
+        "role grant-permission web read /services/api/ --prefix",
+        "user grant-role web web",
+        "auth enable",
+    ] {
+        run(line);
+    }
+    let (_resolver, at) = start(
+        &cluster,
+        &["--user=web:secret", "--service=api", "--service=vault"],
+    );
+    eventually(async || at.get("status").0 == 200).await;
+    assert_eq!(at.records("api.service", "A"), ["127.0.0.2"]);
+    for hidden in ["vault", "unfollowed"] {
+        assert!(at.dig(&format!("{hidden}.service")).contains("REFUSED"));
+        assert_eq!(at.get(&format!("services/{hidden}")).0, 403);
+    }
+    assert_eq!(at.get("prometheus").1.as_array().unwrap().len(), 1);
+    eventually(async || saved_state(&cluster).contains("127.0.0.2")).await;
+    assert!(!saved_state(&cluster).contains("secret"));
+
+    // A permission that is taken away removes the list from the answers and from the file.
+    run("role revoke-permission web /services/api/ --prefix --user=root:secret");
+    eventually(async || at.dig("api.service").contains("REFUSED")).await;
+    eventually(async || !saved_state(&cluster).contains("127.0.0.2")).await;
+    assert_eq!(at.get("prometheus").0, 403);
+
+    run("role grant-permission web read /services/vault/ --prefix --user=root:secret");
+    eventually(async || at.records("vault.service", "A") == ["127.0.0.3"]).await;
+}
+
+#[tokio::test]
+async fn the_listeners_offer_tls_and_can_require_a_client_certificate() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run(&["put", "/services/api/1", "127.0.0.2:80"]);
+    let authority = Authority::new(cluster.dir(), "ca");
+    authority.issue(
+        "resolver",
+        &[
+            cluster.client_address(0).ip().to_string(),
+            "127.0.0.1".into(),
+        ],
+    );
+    authority.issue("client", &[]);
+    let (_resolver, at) = start(
+        &cluster,
+        &[
+            "--listen-cert=resolver.pem",
+            "--listen-key=resolver.key",
+            "--listen-client-ca=ca.pem",
+            "--dns-tls=127.0.0.1:0",
+        ],
+    );
+
+    let get = |scheme: &str, flags: &[&str]| {
+        let mut command = curl(&format!("{scheme}://{}/v1/services/api?wait=50s", at.http));
+        fetch(
+            command
+                .current_dir(cluster.dir())
+                .args(["--cacert", "ca.pem"])
+                .args(flags),
+        )
+        .0
+    };
+    assert_eq!(
+        get("https", &["--cert", "client.pem", "--key", "client.key"]),
+        200
+    );
+    assert_eq!([get("https", &[]), get("http", &[])], [0, 0]);
+
+    let finds = |flags: &str| {
+        dig(
+            at.dns_tls.unwrap(),
+            &format!("{flags} api.service.tidewater.internal"),
+        )
+        .contains("127.0.0.2")
+    };
+    assert!(finds(&format!(
+        "+tls-ca={0}/ca.pem +tls-certfile={0}/client.pem +tls-keyfile={0}/client.key",
+        cluster.dir().display()
+    )));
+    assert!(!finds("+tls +tries=1"));
+}
