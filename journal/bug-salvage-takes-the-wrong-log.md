@@ -52,6 +52,8 @@ The survey's answers were the first idea, and the wrong place. By the survey, th
 
 Applying the rule to folders of every format was rejected. Two late logs of five beside one whole one would then wait, after nothing but crashes and slow disks, and from format 3 on the count of moves tells a leftover anyway. The simulator runs only the newest format, so it does not reach this rule.
 
-**What is left.** Two leftovers of five that cannot reach each other as they start each pass for the only one. That is two old disks, and the survey allows for one.
+**Two leftovers that cannot reach each other** as they start each pass for the only one. On real processes, two of five then made the survey's four with two lagging voters, and a write was lost. So the log now keeps `LogDoubt::Outrun` until it has caught up, and two such logs are no witnesses for each other. `RolledBack` would not do, since nobody can vouch for that, and the log may only be late.
+
+**What is left.** Two such leftovers of three pass the survey once every voter answers.
 
 **Tests.** The four with `outrun` in their names in `crates/node/tests/cluster/old_logs.rs`.

@@ -273,9 +273,10 @@ impl Asker<'_> {
     }
 
     /// A node that has not finished its own survey counts, since only one disk is assumed to be old: if
-    /// it is that node's, it is not the asker's. Copies and proved rollbacks are beyond that assumption.
+    /// it is that node's, it is not the asker's. Copies, proved rollbacks and outrun logs are beyond that
+    /// assumption.
     fn is_witness(&self, answer: &Answer) -> bool {
-        let are_both_old = self.doubt == LogDoubt::RolledBack && answer.is_rolled_back;
+        let are_both_old = self.doubt >= LogDoubt::Outrun && answer.is_rolled_back;
         answer.standing() == Standing::Sound || !(self.copied || are_both_old)
     }
 

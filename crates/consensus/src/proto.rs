@@ -543,7 +543,7 @@ pub struct Answer {
     /// The newest version of the membership in the sender's log, committed or not.
     #[prost(uint64, optional, tag = "32")]
     pub logged_version: Option<u64>,
-    /// The sender knows that its log was rolled back, and has not caught up.
+    /// The sender knows that its log was rolled back or outrun, and has not caught up.
     #[prost(bool, tag = "33")]
     pub is_rolled_back: bool,
 }

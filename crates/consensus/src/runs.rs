@@ -66,6 +66,8 @@ pub enum LogDoubt {
     None,
     /// A bad last frame was dropped. It was either torn before its sync, or damaged after it.
     DroppedFrame,
+    /// The log ended before a checkpoint of an older format. It was either late, or left over from a move.
+    Outrun,
     /// The restart note or a peer has seen a later state of this log.
     RolledBack,
 }
@@ -120,6 +122,10 @@ impl SurveyState {
         self.doubt = self.doubt.max(LogDoubt::DroppedFrame);
     }
 
+    pub fn note_outrun(&mut self) {
+        self.doubt = self.doubt.max(LogDoubt::Outrun);
+    }
+
     /// What it shows about this log that a later run of it is known elsewhere.
     pub(crate) fn doubt_if_displaced(&self) -> LogDoubt {
         match self.is_count_erased {
@@ -157,6 +163,7 @@ impl SurveyState {
         let doubt = match flags & !COUNT_ERASED {
             0 => LogDoubt::None,
             1 => LogDoubt::DroppedFrame,
+            2 => LogDoubt::Outrun,
             _ => LogDoubt::RolledBack,
         };
         let peers = 0..bytes.try_get_u8().ok()?;

@@ -283,7 +283,7 @@ impl Core {
             runs: Some(self.known_runs()),
             settled_version: self.survey_state.settled_version,
             logged_version: Some(self.members.logged_version()),
-            is_rolled_back: self.survey_state.doubt == LogDoubt::RolledBack,
+            is_rolled_back: self.survey_state.doubt >= LogDoubt::Outrun,
             saved_version: Some(self.members.saved),
             stalled_at: stalled_at.map(Into::into),
             abdication,

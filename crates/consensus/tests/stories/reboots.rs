@@ -135,6 +135,28 @@ fn nobody_can_vouch_for_a_log_that_falls_short_of_its_note() {
 }
 
 #[test]
+fn two_outrun_logs_are_no_witnesses_for_each_other() {
+    let mut cluster = Cluster::new(5);
+    (1..=5).for_each(|id| cluster.stop(id));
+    for id in [2, 3] {
+        cluster
+            .disks
+            .get_mut(&id)
+            .unwrap()
+            .survey_state
+            .note_outrun();
+    }
+    power_cut(&mut cluster, &[2, 3, 4, 5]);
+    cluster.run(60 * SECOND);
+    for id in [2, 3] {
+        let wait = cluster.core(id).survey_wait().expect("it waits");
+        assert!(wait.doubt == LogDoubt::Outrun && wait.may_be_vouched_for);
+    }
+    cluster.reboot(1);
+    cluster.within(5 * SECOND, Cluster::all_serve);
+}
+
+#[test]
 fn a_process_that_never_caught_up_leaves_no_note() {
     let mut cluster = Cluster::new(5);
     let old = write_on_a_bare_majority(&mut cluster);

@@ -131,6 +131,10 @@ fn explain(wait: &SurveyWait, data_dir: &Path) -> String {
         if wait.doubt == LogDoubt::DroppedFrame {
             text += ". Its last write was torn or damaged, and may have been acknowledged";
         }
+        if wait.doubt == LogDoubt::Outrun {
+            text +=
+                ". Its log ended before its checkpoint, so it may have run with another --wal-dir";
+        }
         let path = std::path::absolute(data_dir).unwrap_or_else(|_| data_dir.to_owned());
         text += &format!(
             ". Start an absent voter. If none can come back, and this disk has not been rolled back \

@@ -120,6 +120,9 @@ async fn the_only_outrun_log_keeps_its_vote_if_the_majority_needs_it() {
     let recovery = recover(late, vec![answer(&members[1])]).unwrap();
     assert_eq!(recovery.store.id, incarnation);
     assert!(!recovery.recovered.copied);
+    let mut outrun = recovery.recovered.survey_state.clone();
+    outrun.note_outrun();
+    assert_eq!(recovery.recovered.survey_state, outrun);
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_consensus::{Committed, Position, Recovered};
+use tidewater_consensus::{Committed, Position, Recovered, SurveyState};
 use tidewater_state::State;
 use tidewater_storage::{self as storage, HardState, History, Log, StorageError};
 use tidewater_wire::{LogIndex, NodeId, planted::Bug};
@@ -185,6 +185,11 @@ pub(super) fn open(
     }
     let (id, stamp_once_sound) = stamp_log(&mut log, &disks, &identity, &enrolled)?;
     let is_copy = stamp_once_sound.is_some();
+    if enrolled.allows_outrun && enrolled.tenure == Tenure::Kept {
+        // A second outrun log may have been out of reach so far, and must not vouch for this one.
+        log::stage_survey_state(&mut log, SurveyState::note_outrun);
+        log.sync()?;
+    }
 
     let history = History::open(
         history_folder,

@@ -59,12 +59,19 @@ pub fn stage(log: &mut Log, write: Write) {
 
 /// If opening the log dropped a bad last frame, has the frame that will take its place say so.
 pub(crate) fn stage_dropped_frame(log: &mut Log) {
+    if log.dropped_frame() {
+        stage_survey_state(log, SurveyState::note_dropped_frame);
+    }
+}
+
+/// Changes the survey's state in the log's next frame, unless no frame has named the log's owner yet.
+pub(crate) fn stage_survey_state(log: &mut Log, change: impl FnOnce(&mut SurveyState)) {
     let stored = log.hard_state().clone();
-    if !log.dropped_frame() || stored.floor.len() < NAMES_END {
+    if stored.floor.len() < NAMES_END {
         return;
     }
     let (mut floor, mut survey_state) = (stored.floor.to_vec(), survey_state(log));
-    survey_state.note_dropped_frame();
+    change(&mut survey_state);
     floor.resize(WRITES_END, 0);
     survey_state.encode(&mut floor);
     log.set_hard_state(storage::HardState {
