@@ -246,12 +246,20 @@ async fn the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent() {
         .await
         .expect("a node asks the silent one for its hash");
 
-    for member in cluster.members[..2].iter().cycle().take(6) {
+    let mut intervals = Vec::new();
+    for member in &cluster.members[..2] {
         let note = || read_small_file(&member.disk.disk(), "log-reach").unwrap();
-        let before = note();
-        put(member.node(), "key").await;
-        eventually("the note follows the log", || note() != before).await;
+        let mut noted_at = None;
+        for _ in 0..4 {
+            let before = note();
+            put(member.node(), "key").await;
+            eventually("the note follows the log", || note() != before).await;
+            intervals.extend(noted_at.replace(Instant::now()).map(|at| at.elapsed()));
+        }
     }
+    // A busy machine lengthens some intervals, so the shortest shows the node's own pace.
+    let interval = intervals.into_iter().min().unwrap();
+    assert!(interval < Duration::from_millis(2500), "{interval:?}");
 }
 
 /// Relays the greetings between `caller` and the node at `address`. Then it sends an endless frame,
