@@ -46,5 +46,6 @@ have excused one full disk of five. Now:
 - The first turn of history's thread with room must put every dropped revision that is still in memory into a file. Without the fix,
   6 of the 600 fixed seeds fail that.
 - A loss is excused only if most voters dropped that revision and have had no file for it since. Members that another fault has left
-  short of data count among them.
+  short of data count among them. The older excuse, a stop with history unsealed behind a checkpoint, now needs most voters too.
+  About one random seed in 1,000 is still excused. Of 8,000 seeds, all six such were lone voters.
 - The simulated thread sheds history and relieves the disk after a seal has failed, as the real one does. It used to skip both.

@@ -121,11 +121,16 @@ impl World {
     }
 
     /// Whether the guarantees let full disks cost `revision`: no running member has it, and most
-    /// voters have dropped it for room. A member that another fault has left short of data counts
-    /// among those. A dropped revision that was written or fetched again does not.
+    /// voters have dropped it for room, or stopped while it was unsealed behind a checkpoint. A member
+    /// that another fault has left short of data counts among those. A dropped revision that was
+    /// written or fetched again does not.
     pub fn was_dropped_by_most(&self, revision: Revision) -> bool {
         let members = || (self.machines.iter()).filter(|it| !it.is_replica());
-        let has_dropped = |machine: &Machine| covers(&machine.dropped_history, revision);
+        let overdue = (self.overdue_history.iter()).filter(|(_, span)| covers(&[**span], revision));
+        let overdue_on = Vec::from_iter(overdue.map(|(origin, _)| Some(origin.node)));
+        let has_dropped = |machine: &Machine| {
+            covers(&machine.dropped_history, revision) || overdue_on.contains(&machine.id)
+        };
         let faulty = members().filter(|it| has_dropped(it) || it.loss.is_some() || it.damaged);
         let membership = &self.oracle.membership;
         let mut running = (members().filter(|it| !it.stranger))

@@ -178,17 +178,19 @@ impl World {
             // The faults that excuse the loss may heal before every node has compacted past it.
             self.excused_history.insert(lost);
             let is_ordinary = !self.nemesis.reckless;
-            (self.coverage).add("node: history lost on a full disk", is_ordinary.into());
+            let what = match self.oracle.membership.voters().count() {
+                1 => "node: history lost on a lone voter's full disk",
+                _ => "node: history lost on most voters' full disks",
+            };
+            self.coverage.add(what, is_ordinary.into());
         }
     }
 
     /// Within the limit, the last copy of a revision's history goes only for a full disk.
     fn may_have_lost(&self, revision: Revision) -> bool {
-        let mut spans = self.overdue_history.values();
         self.nemesis.reckless
             || self.excused_history.contains(&revision)
             || self.was_dropped_by_most(revision)
-            || spans.any(|span| span.after < revision && revision <= span.through)
     }
 
     fn open_stream(&mut self, index: usize, out: &mut Output) -> Option<Stream> {
