@@ -25,6 +25,7 @@ class Step:
     name: str
     cores: int
     needs: list[str]
+    in_background: bool
 
     def is_among(self, names: list[str]) -> bool:
         return self.name in names or self.name.partition(":")[0] in names
@@ -39,7 +40,11 @@ class Outcome:
 
 def read_steps() -> list[Step]:
     rows = (line.partition("#")[0].split() for line in sys.stdin)
-    return [Step(name, int(cores), needs) for name, cores, *needs in filter(None, rows)]
+    is_machine_small = len(os.sched_getaffinity(0)) < 4
+    return [
+        Step(name, int(cores.rstrip("*")), needs, is_machine_small and cores.endswith("*"))
+        for name, cores, *needs in filter(None, rows)
+    ]
 
 
 def select(steps: list[Step], names: list[str]) -> set[str]:
@@ -73,6 +78,8 @@ def run(step: Step, cores: list[int]) -> Outcome:
     started, before = time.monotonic(), pressure(cores)
     with log.open("w") as output:
         command = ["taskset", "-c", lane, "bash", ".ci/run", "--only", *step.name.split(":")]
+        if step.in_background:
+            command = ["chrt", "--idle", "0", *command]
         status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
     seconds, after = time.monotonic() - started, pressure(cores)
 
@@ -89,17 +96,20 @@ def run(step: Step, cores: list[int]) -> Outcome:
 
 def run_all(waiting: list[Step]) -> dict[str, Outcome]:
     """Runs every step whose needs pass. Of those that are ready, the first listed starts first."""
-    free = sorted(os.sched_getaffinity(0))
-    total = len(free)
+    allowed = free = sorted(os.sched_getaffinity(0))
     running: dict[Future[Outcome], tuple[Step, list[int]]] = {}
     outcomes: dict[str, Outcome] = {}
-    with ThreadPoolExecutor(total) as pool:
+    with ThreadPoolExecutor(len(waiting)) as pool:
         while True:
             passed = {name for name, outcome in outcomes.items() if outcome.passed}
-            for step in [step for step in waiting if passed.issuperset(step.needs)]:
-                if len(free) < min(step.cores, total):
+            ready = [step for step in waiting if passed.issuperset(step.needs)]
+            for step in sorted(ready, key=lambda step: not step.in_background):
+                if step.in_background:
+                    cores = allowed
+                elif len(free) < min(step.cores, len(allowed)):
                     break  # Smaller steps may not overtake this one, or it could wait to the end.
-                cores, free = free[: step.cores], free[step.cores :]
+                else:
+                    cores, free = free[: step.cores], free[step.cores :]
                 waiting = [other for other in waiting if other is not step]
                 running[pool.submit(run, step, cores)] = step, cores
                 print(f"=== {step.name}: started on cores {cores}", flush=True)
@@ -107,7 +117,8 @@ def run_all(waiting: list[Step]) -> dict[str, Outcome]:
                 return outcomes
             for future in wait(running, return_when=FIRST_COMPLETED).done:
                 step, cores = running.pop(future)
-                free = sorted(free + cores)
+                if not step.in_background:
+                    free = sorted(free + cores)
                 outcome = outcomes[step.name] = future.result()
                 print(f"=== {outcome.summary}\n{outcome.details}", end="", flush=True)
 
