@@ -99,7 +99,8 @@ fn serve(config: &str) -> Result<()> {
         thread::Builder::new()
             .name(RELAY_THREAD.into())
             .spawn(move || {
-                Priority::Clients.apply();
+                // A relay stands for the links from replicas, which the consensus thread reads.
+                Priority::Commit.apply();
                 runtime.block_on(voter.relay(stream))
             })?;
     }
