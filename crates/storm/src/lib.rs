@@ -16,6 +16,7 @@
 //! | `node`, `front` | a machine's queues, and the front end that drives the policies |
 //! | `flood` | writers on replicas |
 //! | `entrance` | an admission that is known to collapse, by which the model is checked |
+//! | [`replicas`] | a coarser model, of hundreds of thousands of instances behind replicas |
 //! | [`scenarios`], [`variants`] | the loads with their bounds, and the policies with a part changed |
 
 mod client;
@@ -24,6 +25,7 @@ mod flood;
 mod front;
 mod node;
 mod outcome;
+pub mod replicas;
 pub mod scenarios;
 mod setting;
 pub mod variants;

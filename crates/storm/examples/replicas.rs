@@ -1,0 +1,58 @@
+//! Prints the outcome of each scenario with replicas: as shipped, and with each feedback loop cut.
+//!
+//! `cargo run -p tidewater-storm --example replicas -- [PART_OF_A_NAME] [SEEDS]`
+
+use rayon::prelude::*;
+use tidewater_storm::{
+    Policy,
+    replicas::{Setting, play, scenarios},
+};
+
+type Change = fn(&mut Setting);
+
+const VARIANTS: [(&str, Change); 4] = [
+    ("shipping", |_| {}),
+    ("without shedding", |setting| setting.sheds_clients = false),
+    ("without repeats", |setting| {
+        setting.repeats_renewals = false
+    }),
+    ("without either", |setting| {
+        (setting.sheds_clients, setting.repeats_renewals) = (false, false)
+    }),
+];
+
+fn main() -> Result<(), String> {
+    let wanted = std::env::args().nth(1).unwrap_or_default();
+    let seeds = std::env::args().nth(2).map_or(Ok(1), |text| text.parse());
+    let seeds: u64 = seeds.map_err(|_| "the second argument is a count of seeds")?;
+    let mut runs = Vec::new();
+    for scenario in scenarios::ALL
+        .iter()
+        .filter(|scenario| scenario.name.contains(&wanted))
+    {
+        for variant in VARIANTS {
+            runs.extend((1..=seeds).map(|seed| (scenario, variant, seed)));
+        }
+    }
+    if runs.is_empty() {
+        return Err(format!("no seeds, or no scenario's name holds '{wanted}'"));
+    }
+    let lines = runs
+        .into_par_iter()
+        .map(|(scenario, (variant, change), seed)| {
+            let mut setting = Setting {
+                seed,
+                ..scenario.setting
+            };
+            change(&mut setting);
+            let outcome = play(setting, Policy::SHIPPING);
+            let verdict = if scenario.is_met_by(&outcome) {
+                "ok"
+            } else {
+                "FAILS"
+            };
+            format!("{} | {variant} | {verdict} | {outcome}\n", scenario.name)
+        });
+    print!("{}", lines.collect::<String>());
+    Ok(())
+}

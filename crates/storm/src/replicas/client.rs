@@ -1,0 +1,257 @@
+//! An instance with one connection, as in the drill: it starts, renews, and moves when it must.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tidewater_flow::{Ticket, starts::Waiting};
+
+use super::{
+    costs,
+    node::SHARDS,
+    world::{TTL, VOTERS, World},
+};
+
+/// A grant, three puts and a campaign.
+const WRITES: u8 = 5;
+/// After this long a client repeats a renewal, or asks after the health of a node that holds it.
+const OVERDUE: Duration = Duration::from_millis(500);
+const LEAST_BACKOFF: Duration = Duration::from_millis(50);
+const MOST_BACKOFF: Duration = Duration::from_secs(1);
+
+/// Names a client's connection. Whatever names an earlier one is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Connection {
+    pub client: u32,
+    pub generation: u32,
+}
+
+#[derive(Clone, Copy)]
+pub enum Timer {
+    Dial,
+    Renew,
+    CheckHealth,
+}
+
+#[derive(Default)]
+pub struct Client {
+    pub due_at: Duration,
+    pub ready_at: Option<Duration>,
+    pub generation: u32,
+    pub node: Option<usize>,
+    /// Its place in line, until it is admitted.
+    ticket: Option<Ticket>,
+    writes_done: u8,
+    /// Whether its watches are open on its present connection.
+    is_watching: bool,
+    next_renewal: Duration,
+    /// When its oldest unanswered renewal was sent.
+    renewal_sent_at: Option<Duration>,
+    unanswered_renewals: u8,
+    backoff: Duration,
+}
+
+impl Client {
+    pub fn is_starting(&self) -> bool {
+        self.writes_done < WRITES || !self.is_watching
+    }
+
+    fn has_lease(&self) -> bool {
+        self.writes_done > 0
+    }
+}
+
+impl Connection {
+    pub fn index(self) -> usize {
+        self.client as usize
+    }
+
+    fn shard(self) -> usize {
+        self.index() % SHARDS
+    }
+}
+
+impl World {
+    /// The node at the other end, if the connection is still open.
+    pub fn node_of(&self, connection: Connection) -> Option<usize> {
+        let client = &self.clients[connection.index()];
+        client
+            .node
+            .filter(|_| client.generation == connection.generation)
+    }
+
+    pub fn fire(&mut self, connection: Connection, timer: Timer) {
+        match (timer, self.node_of(connection)) {
+            (Timer::Dial, _) => self.dial(connection),
+            (Timer::Renew, Some(node)) => self.renew(connection, node),
+            (Timer::CheckHealth, Some(node)) => self.check_health(connection, node),
+            (_, None) => {}
+        }
+    }
+
+    fn dial(&mut self, connection: Connection) {
+        let (index, instant) = (
+            self.random.random_range(VOTERS..self.nodes.len()),
+            self.instant(),
+        );
+        let (client, node) = (
+            &mut self.clients[connection.index()],
+            &mut self.nodes[index],
+        );
+        if !node.is_serving {
+            return self.redial(connection, Duration::ZERO);
+        }
+        let starts = &mut node.shards[connection.shard()].starts;
+        let ticket = starts.ticket(instant);
+        let waiting = if client.has_lease() {
+            Waiting::Begun
+        } else {
+            Waiting::WithCall
+        };
+        starts.join(ticket, waiting, connection);
+        (client.node, client.ticket) = (Some(index), Some(ticket));
+        node.clients += 1;
+        node.accepted.push(connection);
+        node.sessions += u32::from(client.has_lease());
+        self.outcome.most_clients = self.outcome.most_clients.max(node.clients);
+        let (at, timer) = match client.has_lease() {
+            true => (self.now, Timer::Renew),
+            false => (self.now + OVERDUE, Timer::CheckHealth),
+        };
+        self.set_timer(at, connection, timer);
+    }
+
+    fn redial(&mut self, connection: Connection, pause: Duration) {
+        let client = &mut self.clients[connection.index()];
+        client.backoff = (client.backoff * 2).clamp(LEAST_BACKOFF, MOST_BACKOFF);
+        let backoff = client.backoff.mul_f64(self.random.random_range(0.5..1.5));
+        self.set_timer(self.now + pause + backoff, connection, Timer::Dial);
+    }
+
+    /// Closes an open connection. Its client dials again after `pause` and its own backoff.
+    pub fn disconnect(&mut self, connection: Connection, pause: Duration) {
+        let client = &mut self.clients[connection.index()];
+        let node = &mut self.nodes[client.node.take().expect("the connection is open")];
+        node.clients -= 1;
+        node.sessions -= u32::from(client.has_lease());
+        let starts = &mut node.shards[connection.shard()].starts;
+        if let Some(ticket) = client.ticket.take() {
+            starts.leave(ticket);
+        }
+        starts.end(|&other| other == connection);
+        (client.next_renewal, client.renewal_sent_at) = (self.now, None);
+        client.unanswered_renewals = 0;
+        client.is_watching = false;
+        client.generation += 1;
+        let generation = client.generation;
+        self.redial(
+            Connection {
+                generation,
+                ..connection
+            },
+            pause,
+        );
+    }
+
+    fn check_health(&mut self, connection: Connection, node: usize) {
+        if self.clients[connection.index()].ticket.is_none() || !self.policy.sends_away {
+            return;
+        }
+        let instant = self.instant();
+        match self.nodes[node].shards[connection.shard()].retry_after(instant) {
+            Some(pause) => self.disconnect(connection, pause),
+            None => self.set_timer(self.now + OVERDUE, connection, Timer::CheckHealth),
+        }
+    }
+
+    /// Makes the next call of an admitted client. It opens its watches before it campaigns.
+    pub fn proceed(&mut self, connection: Connection) {
+        let Some(node) = self.node_of(connection) else {
+            return;
+        };
+        let instant = self.instant();
+        let (client, node) = (&mut self.clients[connection.index()], &mut self.nodes[node]);
+        client.ticket = None;
+        if client.writes_done >= WRITES - 1 && !client.is_watching {
+            let work = client.ready_at.map_or(costs::START, |_| costs::RESUME);
+            node.read(connection, self.log.len(), work);
+        } else if client.writes_done < WRITES {
+            node.write(Some(connection), instant);
+        } else {
+            client.ready_at.get_or_insert(self.now);
+            client.backoff = Duration::ZERO;
+        }
+    }
+
+    pub fn read_answered(&mut self, connection: Connection) {
+        if self.node_of(connection).is_some() {
+            self.clients[connection.index()].is_watching = true;
+            self.proceed(connection);
+        }
+    }
+
+    pub fn write_answered(&mut self, connection: Connection) {
+        let Some(node) = self.node_of(connection) else {
+            return;
+        };
+        let client = &mut self.clients[connection.index()];
+        client.writes_done += 1;
+        if client.writes_done == 1 {
+            self.nodes[node].sessions += 1;
+            self.renew_after(TTL / 3, connection);
+        }
+        self.proceed(connection);
+    }
+
+    fn renew_after(&mut self, delay: Duration, connection: Connection) {
+        self.clients[connection.index()].next_renewal = self.now + delay;
+        self.set_timer(self.now + delay, connection, Timer::Renew);
+    }
+
+    fn renew(&mut self, connection: Connection, node: usize) {
+        let client = &mut self.clients[connection.index()];
+        // An answer has put the next renewal off since this timer was set.
+        if self.now < client.next_renewal {
+            return;
+        }
+        let sent_at = *client.renewal_sent_at.get_or_insert(self.now);
+        if self.now >= sent_at + TTL / 3 {
+            self.outcome.renewals_timed_out += 1;
+            return self.disconnect(connection, Duration::ZERO);
+        }
+        client.unanswered_renewals += 1;
+        self.nodes[node].renewals.push(connection);
+        if self.setting.repeats_renewals {
+            self.renew_after(OVERDUE, connection);
+        }
+    }
+
+    /// `is_fresh` is false if the round outlasted its slack, so that the node must renew again.
+    pub fn renewal_applied(&mut self, connection: Connection, is_fresh: bool) {
+        let Some(node) = self.node_of(connection) else {
+            return;
+        };
+        let client = &mut self.clients[connection.index()];
+        let Some(sent_at) = client.renewal_sent_at else {
+            return;
+        };
+        if !is_fresh {
+            return self.nodes[node].renewals.push(connection);
+        }
+        client.unanswered_renewals -= 1;
+        // A client keeps repeating until none is unanswered, so for as long as its node lags.
+        if client.unanswered_renewals > 0 {
+            client.renewal_sent_at = Some(sent_at + OVERDUE);
+            return;
+        }
+        client.renewal_sent_at = None;
+        let is_quiet = !client.is_starting();
+        self.renew_after((sent_at + TTL / 3).saturating_sub(self.now), connection);
+        let node = &mut self.nodes[node];
+        let is_rebalanced = is_quiet && node.moves_made < node.moves_allowed;
+        node.moves_made += u32::from(is_rebalanced);
+        if is_rebalanced || node.lag.is_slow_replica {
+            self.outcome.moves += 1;
+            self.disconnect(connection, Duration::ZERO);
+        }
+    }
+}

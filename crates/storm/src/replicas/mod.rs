@@ -1,0 +1,82 @@
+//! A fleet of hundreds of thousands behind replicas, in steps of 10 ms.
+//!
+//! The rest of this crate follows each packet, which is too fine for 100 nodes. This model keeps
+//! what decides whether such a fleet settles: every node applies every write, clients take CPU from
+//! apply, and a node that lags sends its clients to the others.
+//!
+//! ```text
+//! apply lags --> renewals are repeated, and clients are sent away --> more to apply, and less CPU
+//!      ^------------------------------------------------------------------------'
+//! ```
+//!
+//! Admission, write credit, the fair queue, slack and rebalancing are `tidewater-flow`'s own, and a
+//! replica judges its lag with consensus's `LagMonitor`. Three rules of the consensus core are
+//! restated, and must follow any change there: when a node stops serving (`node`), when slowness
+//! counts as load, and roughly how expiry is paced (both in `world`).
+
+mod client;
+mod costs;
+mod node;
+pub mod scenarios;
+mod world;
+
+use std::{fmt, time::Duration};
+
+pub use world::play;
+
+/// What a run plays. The fleet starts evenly over 30 s, while as many dead sessions expire.
+#[derive(Clone, Copy, Debug)]
+pub struct Setting {
+    pub instances: usize,
+    pub replicas: usize,
+    /// The replicas' mean speed, where the voters' is 1.
+    pub replica_speed: f64,
+    /// When the leader and a fifth of the replicas are killed.
+    pub failover_at: Option<Duration>,
+    /// Whether a replica that is slow or 3 s behind sends its clients away, as it does today.
+    pub sheds_clients: bool,
+    /// Whether clients repeat an overdue renewal every 500 ms, and move after a third of the TTL,
+    /// as the drill's do.
+    pub repeats_renewals: bool,
+    pub seed: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    /// An instance that never gets ready counts with its wait until the end of the run.
+    pub ready_p50: Duration,
+    pub ready_p99: Duration,
+    pub never_ready: usize,
+    /// How long after the TTL the last dead lease's end was committed, if it was.
+    pub expiry_late: Option<Duration>,
+    /// Times that a replica stopped serving and sent all its clients away.
+    pub evictions: u64,
+    /// Clients that were moved by an eviction, a slow replica or rebalancing.
+    pub moves: u64,
+    pub most_clients: usize,
+    pub renewals_timed_out: u64,
+    pub puts_refused: u64,
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "ready p50 {:.2?}, p99 {:.2?}, {} never ready, ",
+            self.ready_p50, self.ready_p99, self.never_ready
+        )?;
+        match self.expiry_late {
+            Some(late) => write!(f, "expiry {late:.1?} late, ")?,
+            None => write!(f, "expiry unfinished, ")?,
+        }
+        write!(
+            f,
+            "{} evictions, {} moves, at most {} clients on a replica, {} renewals timed out, {} puts refused",
+            self.evictions,
+            self.moves,
+            self.most_clients,
+            self.renewals_timed_out,
+            self.puts_refused
+        )
+    }
+}

@@ -1,0 +1,179 @@
+//! A voter or a replica: its apply thread, its shards' CPU, and the shipped policies that it runs.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tidewater_consensus::{LagMonitor, Timing};
+use tidewater_flow::{
+    Scheduler,
+    credit::{self, Credit, Loan},
+    fair_queue::{self, FairQueue, Flow},
+    freshness::{AckDeadline, Slack},
+    rebalance::Rebalancer,
+};
+
+use super::{client::Connection, costs, world::STEP};
+use crate::Policy;
+
+pub const SHARDS: usize = 5;
+/// The gap between a shard's rounds of renewals in the server.
+const RENEWAL_SPACING: Duration = Duration::from_millis(30);
+
+/// All that was committed in one step.
+pub struct Entry {
+    pub committed_at: Duration,
+    pub apply_cost: Duration,
+}
+
+/// Something that is answered once the node has applied an entry.
+pub enum Round {
+    /// A background put has no connection.
+    Writes(Loan, Vec<Option<Connection>>),
+    Renewals(AckDeadline, Vec<Connection>),
+    Read(Connection),
+}
+
+pub struct Node {
+    base_speed: f64,
+    /// Its speed now, less what its host takes.
+    speed: f64,
+    pub is_dead: bool,
+    pub is_serving: bool,
+    /// The connections since it last closed them all, and how many are still open.
+    pub accepted: Vec<Connection>,
+    pub clients: usize,
+    /// Those of its clients that have a lease.
+    pub sessions: u32,
+    pub shards: Vec<Scheduler<Connection, ()>>,
+    pub credit: Credit,
+    pub writes: FairQueue<Option<Connection>>,
+    pub renewals: Vec<Connection>,
+    next_renewal_round: Duration,
+    pub slack: Slack,
+    pub lag: LagMonitor,
+    pub rebalancer: Rebalancer,
+    /// How many sessions rebalancing may move in this second, and how many it has.
+    pub moves_allowed: u32,
+    pub moves_made: u32,
+    /// Rounds in flight, each with the index of the entry that it waits for.
+    rounds: VecDeque<(usize, Round)>,
+    /// Applied rounds, each with the time at which a shard gets to it.
+    answers: VecDeque<(Duration, Round)>,
+    /// How many entries are applied, and the work done on the next.
+    applied: usize,
+    apply_progress: Duration,
+    /// The part of the last step in which the shards had work.
+    pub utilization: f64,
+}
+
+impl Node {
+    pub fn new(speed: f64, policy: &Policy, epoch: Instant) -> Self {
+        Self {
+            base_speed: speed,
+            speed,
+            is_dead: false,
+            is_serving: true,
+            accepted: Vec::new(),
+            clients: 0,
+            sessions: 0,
+            shards: (0..SHARDS)
+                .map(|_| Scheduler::new(policy.flow, epoch))
+                .collect(),
+            credit: Credit::new(policy.credit, epoch),
+            writes: FairQueue::new(fair_queue::Tuning::DEFAULT),
+            renewals: Vec::new(),
+            next_renewal_round: Duration::ZERO,
+            slack: Slack::default(),
+            lag: LagMonitor::default(),
+            rebalancer: Rebalancer::default(),
+            moves_allowed: 0,
+            moves_made: 0,
+            rounds: VecDeque::new(),
+            answers: VecDeque::new(),
+            applied: 0,
+            apply_progress: Duration::ZERO,
+            utilization: 0.0,
+        }
+    }
+
+    pub fn set_steal(&mut self, part: f64) {
+        self.speed = self.base_speed * (1.0 - part);
+    }
+
+    pub fn write(&mut self, from: Option<Connection>, now: Instant) {
+        let weight = credit::weight(costs::WRITE_BYTES, 0);
+        let pushed = self.writes.push(&Flow::default(), from, weight, now);
+        assert!(pushed.is_ok(), "a flow's first write is always queued");
+    }
+
+    /// Starts linearizable reads, which wait for entry `index` and cost the shards `work`.
+    pub fn read(&mut self, from: Connection, index: usize, work: Duration) {
+        self.lag.front_end += work.div_f64(self.speed * costs::SHARD_CORES);
+        self.rounds.push_back((index, Round::Read(from)));
+    }
+
+    /// Sends what may leave for entry `index`, and returns what that will cost every node to apply.
+    pub fn propose(&mut self, index: usize, now: Duration, instant: Instant) -> Duration {
+        let mut cost = Duration::ZERO;
+        while let Some((loan, writes)) = self.credit.take_round(0, &mut self.writes, instant) {
+            let starts = writes.iter().flatten().count() as u32;
+            cost += costs::APPLY_START_WRITE * starts
+                + costs::APPLY_PUT * (writes.len() as u32 - starts);
+            self.rounds.push_back((index, Round::Writes(loan, writes)));
+        }
+        if now >= self.next_renewal_round && !self.renewals.is_empty() {
+            self.next_renewal_round = now + RENEWAL_SPACING;
+            cost += costs::APPLY_RENEWAL * self.renewals.len() as u32;
+            let round = Round::Renewals(
+                self.slack.begin_round(now),
+                std::mem::take(&mut self.renewals),
+            );
+            self.rounds.push_back((index, round));
+        }
+        cost
+    }
+
+    /// Runs the shards and apply for one step.
+    pub fn work(&mut self, log: &[Entry], now: Duration) {
+        // Events are held and merged when CPU is short, so running clients never take all of it.
+        let running = f64::from(self.sessions) * costs::CORES_PER_CLIENT;
+        let running = (running / (self.speed * costs::SHARD_CORES)).min(0.75);
+        let done = self.lag.front_end.min(STEP.mul_f64(1.0 - running));
+        self.lag.front_end -= done;
+        self.utilization = running + done.div_duration_f64(STEP);
+
+        self.apply_progress +=
+            STEP.mul_f64(self.speed / (1.0 + costs::APPLY_CONTENTION * self.utilization.powi(3)));
+        while let Some(entry) = log.get(self.applied)
+            && entry.apply_cost <= self.apply_progress
+        {
+            self.apply_progress -= entry.apply_cost;
+            self.applied += 1;
+        }
+        match log.get(self.applied) {
+            Some(entry) => self.lag.apply = now - entry.committed_at,
+            None => (self.lag.apply, self.apply_progress) = (Duration::ZERO, Duration::ZERO),
+        }
+        while let Some((_, round)) = self.rounds.pop_front_if(|(index, _)| *index < self.applied) {
+            self.answers.push_back((now + self.lag.front_end, round));
+        }
+    }
+
+    pub fn next_answer(&mut self, now: Duration) -> Option<Round> {
+        self.answers
+            .pop_front_if(|(at, _)| *at <= now)
+            .map(|(_, round)| round)
+    }
+
+    /// Whether the node has applied all that was committed a short while ago, and so may serve.
+    pub fn is_current(&self, log: &[Entry], now: Duration, timing: &Timing) -> bool {
+        let newest = log[..self.applied].last();
+        now < newest.map_or(Duration::ZERO, |entry| entry.committed_at) + timing.health.current_for
+    }
+
+    pub fn is_fit(&self) -> bool {
+        self.is_serving && !self.lag.is_slow_replica
+    }
+}

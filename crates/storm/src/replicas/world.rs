@@ -1,0 +1,359 @@
+//! The loop over steps: the log, the expiry, the fault, and what nodes decide about their clients.
+
+use std::time::{Duration, Instant};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tidewater_consensus::Timing;
+use tidewater_flow::{Turn, credit::Grant, rebalance::Standing};
+
+use super::{
+    Outcome, Setting,
+    client::{Client, Connection, Timer},
+    costs,
+    node::{Entry, Node, Round},
+};
+use crate::{Policy, outcome::percentile, setting::SECOND};
+
+pub const STEP: Duration = Duration::from_millis(10);
+pub const TTL: Duration = Duration::from_secs(8);
+/// The first nodes are the voters. They take the background puts, and none of the fleet.
+pub const VOTERS: usize = 5;
+const RAMP: Duration = Duration::from_secs(30);
+/// A run gives up 65 s after the last instance was due.
+const LONGEST_RUN: Duration = Duration::from_secs(95);
+const HEARTBEAT: Duration = Duration::from_millis(100);
+/// Nothing commits for this long after the leader is killed.
+const ELECTION: Duration = Duration::from_millis(500);
+const PUTS_PER_INSTANCE_SECOND: f64 = 0.075;
+/// The lease clock stands while over a tenth of the replicas lag by this much.
+const EXPIRY_LAG: Duration = Duration::from_millis(300);
+/// A node with this many clients starting or waiting does not rebalance.
+const CROWD: usize = 32;
+
+pub struct World {
+    pub setting: Setting,
+    pub policy: Policy,
+    pub now: Duration,
+    pub random: Xoshiro256PlusPlus,
+    pub clients: Vec<Client>,
+    pub nodes: Vec<Node>,
+    pub log: Vec<Entry>,
+    pub outcome: Outcome,
+    epoch: Instant,
+    timing: Timing,
+    /// The clients' timers, by the step in which they fire.
+    timers: Vec<Vec<(Connection, Timer)>>,
+    /// What the proposals for the next entry will cost to apply.
+    proposed: Duration,
+    leaderless_until: Duration,
+    dead_leases: usize,
+    puts: usize,
+}
+
+/// The same arguments always give the same outcome.
+pub fn play(setting: Setting, policy: Policy) -> Outcome {
+    let mut world = World::new(setting, policy);
+    while world.now < LONGEST_RUN && !world.has_settled() {
+        world.step();
+    }
+    let wait = |client: &Client| client.ready_at.unwrap_or(world.now) - client.due_at;
+    let mut waits: Vec<Duration> = world.clients.iter().map(wait).collect();
+    Outcome {
+        ready_p50: percentile(&mut waits, 50),
+        ready_p99: percentile(&mut waits, 99),
+        never_ready: world
+            .clients
+            .iter()
+            .filter(|client| client.ready_at.is_none())
+            .count(),
+        ..world.outcome
+    }
+}
+
+fn steps_in(time: Duration) -> usize {
+    (time.as_nanos() as u64).div_ceil(STEP.as_nanos() as u64) as usize
+}
+
+impl World {
+    fn new(setting: Setting, policy: Policy) -> Self {
+        let (epoch, mut random) = (
+            Instant::now(),
+            Xoshiro256PlusPlus::seed_from_u64(setting.seed),
+        );
+        let replicas =
+            (0..setting.replicas).map(|_| setting.replica_speed * random.random_range(0.85..1.15));
+        let speeds = [1.0; VOTERS].into_iter().chain(replicas);
+        let mut world = Self {
+            nodes: speeds
+                .map(|speed| Node::new(speed, &policy, epoch))
+                .collect(),
+            setting,
+            policy,
+            now: Duration::ZERO,
+            random,
+            clients: (0..setting.instances).map(|_| Client::default()).collect(),
+            log: Vec::new(),
+            outcome: Outcome::default(),
+            epoch,
+            timing: Timing::new(HEARTBEAT, SECOND),
+            timers: vec![Vec::new(); steps_in(LONGEST_RUN) + 1],
+            proposed: Duration::ZERO,
+            leaderless_until: Duration::ZERO,
+            dead_leases: setting.instances,
+            puts: 0,
+        };
+        for client in 0..setting.instances as u32 {
+            let due_at = RAMP * client / setting.instances as u32;
+            world.clients[client as usize].due_at = due_at;
+            world.set_timer(
+                due_at,
+                Connection {
+                    client,
+                    generation: 0,
+                },
+                Timer::Dial,
+            );
+        }
+        world
+    }
+
+    /// Now, as the policies are told it.
+    pub fn instant(&self) -> Instant {
+        self.epoch + self.now
+    }
+
+    pub fn set_timer(&mut self, at: Duration, connection: Connection, timer: Timer) {
+        if let Some(timers) = self.timers.get_mut(steps_in(at.max(self.now + STEP))) {
+            timers.push((connection, timer));
+        }
+    }
+
+    fn is_whole_second(&self) -> bool {
+        self.now.subsec_nanos() == 0
+    }
+
+    fn has_settled(&self) -> bool {
+        self.is_whole_second()
+            && self.dead_leases == 0
+            && !self.clients.iter().any(Client::is_starting)
+    }
+
+    fn has_leader(&self) -> bool {
+        self.now >= self.leaderless_until
+    }
+
+    fn live_replicas(&self) -> impl Iterator<Item = &Node> {
+        self.nodes[VOTERS..].iter().filter(|node| !node.is_dead)
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let step = steps_in(self.now);
+        if self
+            .setting
+            .failover_at
+            .is_some_and(|at| steps_in(at).max(1) == step)
+        {
+            self.fail_over();
+        }
+        for (connection, timer) in std::mem::take(&mut self.timers[step]) {
+            self.fire(connection, timer);
+        }
+        if self.is_whole_second() {
+            self.vary_steal();
+        }
+        self.put_in_background();
+        let live: Vec<usize> = (0..self.nodes.len())
+            .filter(|&node| !self.nodes[node].is_dead)
+            .collect();
+        let grant = Grant {
+            nodes: live.len() as u32,
+            rate: None,
+        };
+        for node in live {
+            self.nodes[node].work(&self.log, self.now);
+            self.judge_health(node);
+            self.answer(node);
+            self.admit(node);
+            self.propose(node, grant);
+        }
+        if self.has_leader() {
+            self.expire();
+            let apply_cost = std::mem::take(&mut self.proposed);
+            self.log.push(Entry {
+                committed_at: self.now,
+                apply_cost,
+            });
+            if self.is_whole_second() {
+                self.name_slow_replicas();
+                self.rebalance();
+            }
+        }
+    }
+
+    fn vary_steal(&mut self) {
+        for node in &mut self.nodes[VOTERS..] {
+            if self.random.random_ratio(1, costs::STEAL_SECONDS) {
+                let exponential = -self.random.random_range(1e-9..1.0_f64).ln();
+                node.set_steal((costs::MEAN_STEAL * exponential).min(0.5));
+            }
+        }
+    }
+
+    fn fail_over(&mut self) {
+        self.leaderless_until = self.now + ELECTION;
+        for node in (VOTERS..self.nodes.len()).step_by(5).chain([0]) {
+            (self.nodes[node].is_dead, self.nodes[node].is_serving) = (true, false);
+            self.disconnect_all(node);
+        }
+    }
+
+    fn disconnect_all(&mut self, node: usize) {
+        let mut connections = std::mem::take(&mut self.nodes[node].accepted);
+        connections.retain(|&connection| self.node_of(connection).is_some());
+        connections.sort_unstable_by_key(|connection| connection.client);
+        for connection in connections {
+            self.disconnect(connection, Duration::ZERO);
+        }
+    }
+
+    fn put_in_background(&mut self) {
+        let rate = self.setting.instances as f64 * PUTS_PER_INSTANCE_SECOND;
+        let (due, instant) = ((self.now.as_secs_f64() * rate) as usize, self.instant());
+        let mut voters: Vec<_> = self.nodes[..VOTERS]
+            .iter_mut()
+            .filter(|node| !node.is_dead)
+            .collect();
+        for put in std::mem::replace(&mut self.puts, due)..due {
+            let voter = put % voters.len();
+            voters[voter].write(None, instant);
+        }
+    }
+
+    /// Dead leases fall due over the last third of their TTL, while the lease clock runs.
+    fn expire(&mut self) {
+        let lagging = self
+            .live_replicas()
+            .filter(|node| node.lag.apply > EXPIRY_LAG);
+        let is_held = lagging.count() * 10 > self.live_replicas().count();
+        if is_held || self.now < TTL * 2 / 3 || self.dead_leases == 0 {
+            return;
+        }
+        let due = self
+            .setting
+            .instances
+            .div_ceil(steps_in(TTL / 3))
+            .min(self.dead_leases);
+        self.dead_leases -= due;
+        self.proposed += costs::APPLY_EXPIRY * due as u32;
+        if self.dead_leases == 0 {
+            self.outcome.expiry_late = Some(self.now.saturating_sub(TTL));
+        }
+    }
+
+    fn judge_health(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let is_current = node.is_current(&self.log, self.now, &self.timing);
+        node.lag.observe(self.now, is_current, &self.timing.health);
+        node.is_serving = is_current || !self.setting.sheds_clients;
+        if !node.is_serving && node.clients > 0 {
+            self.outcome.evictions += 1;
+            self.outcome.moves += node.clients as u64;
+            self.disconnect_all(index);
+        }
+    }
+
+    /// The leader names the slow replicas, unless over a quarter have lagged: that is load.
+    fn name_slow_replicas(&mut self) {
+        let now = self.now;
+        let lagging = self
+            .live_replicas()
+            .filter(|node| node.lag.is_slow(now) || node.lag.is_strained(now));
+        let few_lag = lagging.count() * 4 <= self.live_replicas().count();
+        for node in &mut self.nodes[VOTERS..] {
+            if !few_lag {
+                node.lag.forgive(now);
+            }
+            node.lag.is_slow_replica = self.setting.sheds_clients && node.lag.is_slow(now);
+        }
+    }
+
+    fn rebalance(&mut self) {
+        let fit = || self.live_replicas().filter(|node| node.is_fit());
+        let all_sessions = fit().map(|node| u64::from(node.sessions)).sum();
+        let (nodes, instant) = (fit().count() as u32, self.instant());
+        for node in &mut self.nodes[VOTERS..] {
+            let standing = Standing {
+                sessions: node.sessions,
+                all_sessions,
+                nodes,
+            };
+            let gauges = node.shards.iter().map(|shard| shard.gauges(instant));
+            let is_calm = gauges
+                .map(|shard| shard.starting + shard.waiting)
+                .sum::<usize>()
+                < CROWD;
+            let moved = std::mem::take(&mut node.moves_made);
+            node.moves_allowed = match node.is_fit() && is_calm {
+                true => node.rebalancer.step(instant, standing, moved),
+                false => 0,
+            };
+        }
+    }
+
+    fn answer(&mut self, node: usize) {
+        let (now, instant) = (self.now, self.instant());
+        while let Some(round) = self.nodes[node].next_answer(now) {
+            match round {
+                Round::Read(connection) => self.read_answered(connection),
+                Round::Writes(loan, writes) => {
+                    self.nodes[node].credit.repay(loan, instant);
+                    for connection in writes.into_iter().flatten() {
+                        self.write_answered(connection);
+                    }
+                }
+                Round::Renewals(deadline, renewals) => {
+                    self.nodes[node].slack.end_round(deadline, now);
+                    for connection in renewals {
+                        self.renewal_applied(connection, deadline.is_fresh(now));
+                    }
+                }
+            }
+        }
+    }
+
+    fn admit(&mut self, node: usize) {
+        let (instant, mut turns) = (self.instant(), Vec::new());
+        let node = &mut self.nodes[node];
+        let is_busy = |connection: &Connection| self.clients[connection.index()].is_starting();
+        for shard in &mut node.shards {
+            shard.starts.is_badly_linked = node.lag.is_slow_replica;
+            // A shard's timer waits behind its other work, which is how the scheduler sees that.
+            let late = instant.checked_duration_since(shard.tick_due());
+            if let Some(late) = late.filter(|&late| late >= node.lag.front_end) {
+                let busy = (self.policy.flow.tick + late).mul_f64(node.utilization);
+                shard.tick(instant, Duration::ZERO, node.lag.apply, busy, is_busy);
+            }
+            while shard.pass(instant, &mut turns).is_none() {}
+        }
+        for turn in turns {
+            if let Turn::Admit(connection) = turn {
+                self.proceed(connection);
+            }
+        }
+    }
+
+    fn propose(&mut self, node: usize, grant: Grant) {
+        let instant = self.instant();
+        let refused: Vec<_> =
+            std::iter::from_fn(|| self.nodes[node].writes.pop_refused(instant)).collect();
+        for write in refused {
+            match write {
+                Some(connection) => self.proceed(connection),
+                None => self.outcome.puts_refused += 1,
+            }
+        }
+        self.nodes[node].credit.set_grant(grant);
+        self.proposed += self.nodes[node].propose(self.log.len(), self.now, instant);
+    }
+}
