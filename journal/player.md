@@ -30,6 +30,10 @@ The targets, for three voters, are 0.1 s and 0.3 s at 400,000, 1 s and 1 s at 1,
 The rows with one voter agree with the prototype's 0.3 to 0.6 s and 1.5 to 2 s at 400,000, and are worse than its 6 s and 22 s at 1,000,000. There apply ran for 41 s of 43.
 The rows with three voters show only that one core each is too few: apply waited for a core for about as long as it ran. **A baseline for three voters still needs about 24 idle cores.**
 
+## The checks can fail
+
+Tests feed each check a wrong answer. One bug was also planted in a copy of the store, which ended leases 400 ms sooner, or 250 ms before their TTL. The player found all 2,000 of them early, and exited with 1.
+
 ## A wrong guess
 
 The relays first ran at the priority of the server's shards. At 1,000,000 they then waited 35 s for a core, and only 70% of the leases were probed in time. They stand for links from replicas, so they now have the consensus thread's priority. They waited 5 s, and every lease was probed.
