@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::{
-    fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags},
+    fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags, StatVfs},
     io::Errno,
 };
 
@@ -28,6 +28,8 @@ const FOLDER_MODE: u32 = 0o700;
 const FILE_MODE: u32 = 0o600;
 /// A read that takes less than this, and a nanosecond for each two bytes, came from the cache.
 const CACHED_READ: Duration = Duration::from_micros(40);
+/// The size and free space assumed for a file system that reports no size. Sums of it cannot overflow.
+const UNKNOWN_SIZE_BYTES: u64 = 1 << 50;
 /// How a read reports bad media or a failed checksum: most devices and btrfs; the block layer;
 /// ext4 and XFS; ZFS.
 const UNREADABLE: [Errno; 6] = [
@@ -239,16 +241,25 @@ impl Disk for RealDisk {
 
     fn available_bytes(&self) -> Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.folder);
-        at(&self.path, stats).map(|stats| stats.f_bavail.saturating_mul(stats.f_frsize))
+        at(&self.path, stats).map(|stats| bytes_in(stats.f_bavail, &stats))
     }
 
     fn capacity_bytes(&self) -> Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.folder);
-        at(&self.path, stats).map(|stats| stats.f_blocks.saturating_mul(stats.f_frsize))
+        at(&self.path, stats).map(|stats| bytes_in(stats.f_blocks, &stats))
     }
 
     fn birthmark(&self) -> Result<Birthmark> {
         at(&self.path, birthmark(&self.folder))
+    }
+}
+
+/// Converts one of the block counts in `stats`. A file system without a fixed size, such as ramfs or
+/// many FUSE drivers, reports zero for all of them. Only a failed write shows that it is full.
+fn bytes_in(blocks: u64, stats: &StatVfs) -> u64 {
+    match stats.f_blocks {
+        0 => UNKNOWN_SIZE_BYTES,
+        _ => blocks.saturating_mul(stats.f_frsize),
     }
 }
 
@@ -380,6 +391,16 @@ fn at<T>(path: impl AsRef<Path>, result: Result<T, impl Into<io::Error>>) -> Res
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_system_that_reports_no_size_is_not_full() {
+        let mut stats = rustix::fs::statvfs("/").unwrap();
+        (stats.f_blocks, stats.f_frsize) = (10, 4096);
+        assert_eq!(bytes_in(2, &stats), 8192);
+        assert_eq!(bytes_in(0, &stats), 0);
+        stats.f_blocks = 0;
+        assert!(bytes_in(0, &stats) > 1 << 40);
+    }
 
     #[test]
     fn a_failed_read_is_repeated_but_a_bad_sector_is_waited_for_only_once() {
