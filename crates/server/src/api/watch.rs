@@ -110,6 +110,7 @@ async fn send_long(call: &Call, out: Output, outbound: &Outbound) {
         let (own, shared) = out.take_chunk();
         sent += own.len() + shared.len();
         outbound.send_framed(own, shared);
+        outbound.set_mid_message(!out.is_empty());
         if out.is_empty() {
             return;
         }

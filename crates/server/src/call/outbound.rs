@@ -12,7 +12,7 @@ use std::{
 use bytes::{BufMut, Bytes, BytesMut};
 use prost::{Message, encoding};
 use smallvec::{SmallVec, smallvec};
-use tidewater_http2::{ResponseStream, Way};
+use tidewater_http2::{ErrorCode, ResponseStream, Way};
 use tidewater_state::Body;
 use tidewater_watch::Output;
 use tidewater_wire::{Code, Status, frame, pb};
@@ -102,6 +102,7 @@ pub(crate) struct Outbound {
     /// Most calls' replies leave at once, and they never have one.
     of_stream: OnceCell<Rc<Backlog>>,
     stale_ms: Cell<Option<NonZeroU32>>,
+    is_mid_message: Cell<bool>,
 }
 
 enum Sink {
@@ -137,6 +138,7 @@ impl Outbound {
             of_connection: Rc::clone(call.connection.backlogs.of(call.method)),
             of_stream: OnceCell::new(),
             stale_ms: Cell::new(None),
+            is_mid_message: Cell::new(false),
         }
     }
 
@@ -291,10 +293,17 @@ impl Outbound {
                 body.write_next(&mut own, copied);
             }
             self.queue(own, shared);
-            if block.is_empty() && body.is_empty() {
+            let is_whole = block.is_empty() && body.is_empty();
+            self.set_mid_message(!is_whole);
+            if is_whole {
                 return Ok(());
             }
         }
+    }
+
+    /// Records whether the bytes sent so far may end inside a message. See [`Outbound::finish`].
+    pub fn set_mid_message(&self, is_mid_message: bool) {
+        self.is_mid_message.set(is_mid_message);
     }
 
     /// How much to make at a time. It fits in the stream's window, unless that is all but shut.
@@ -369,6 +378,13 @@ impl Outbound {
     /// A pipe ends only when this is dropped.
     pub fn finish(&self, status: &Status) {
         match &self.sink {
+            // After half a message, Go's client reports Internal whatever the trailers say. It reads
+            // this reset as DeadlineExceeded, since its own deadline has passed too, and repeats nothing.
+            Sink::Grpc(stream)
+                if status.code == Code::DeadlineExceeded && self.is_mid_message.get() =>
+            {
+                stream.reset(ErrorCode::Cancel);
+            }
             Sink::Grpc(stream) => match self.stale_ms.get().filter(|_| status.code == Code::Ok) {
                 None => finish(stream, status),
                 stale_ms => finish(
