@@ -1,6 +1,6 @@
 //! Three series for each limit for a tenant.
 
-use std::fmt;
+use std::{collections::HashMap, fmt};
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use prometheus_client::{
@@ -14,7 +14,11 @@ use tidewater_wire::operatorpb::LimitUse;
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%').add(b'"').add(b'\\');
 
 #[derive(Debug)]
-pub(super) struct Limits(pub Vec<LimitUse>);
+pub(super) struct Limits {
+    pub uses: Vec<LimitUse>,
+    /// Without names, tenants are numbered from `#1` in the order of their limits, so alerts still fire.
+    pub names_tenants: bool,
+}
 
 impl Collector for Limits {
     #[rustfmt::skip]
@@ -36,9 +40,15 @@ impl Limits {
     ) -> fmt::Result {
         let kind = metric(0, &LimitUse::default()).metric_type();
         let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-        for (limit, used) in (self.0.iter()).filter_map(|it| Some((it.limit.as_ref()?, it))) {
+        let mut numbers = HashMap::new();
+        for (limit, used) in (self.uses.iter()).filter_map(|it| Some((it.limit.as_ref()?, it))) {
             let (kind, tenant) = limit.tenant_name();
-            let tenant = percent_encode(tenant, ESCAPED).to_string();
+            let tenant = if self.names_tenants {
+                percent_encode(tenant, ESCAPED).to_string()
+            } else {
+                let next = numbers.len() + 1;
+                format!("#{}", numbers.entry((kind, tenant)).or_insert(next))
+            };
             let labels = [
                 ("kind", kind),
                 ("tenant", &tenant),

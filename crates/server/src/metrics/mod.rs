@@ -59,17 +59,18 @@ pub(crate) async fn measure_expiry_lag(server: Arc<Server>) {
 }
 
 /// Prometheus's text format. Counting open files takes milliseconds, so keep this off a shard.
-pub(crate) fn render(server: &Server, summary: &Summary) -> String {
+pub(crate) fn render(server: &Server, summary: &Summary, names_tenants: bool) -> String {
     let mut readings = Readings(Registry::default());
     readings.of_node(server, summary);
     readings.of_front_end(server);
     readings.of_scheduling(server);
-    let limits = server
+    let uses = server
         .tenants
         .complete(&server.node, summary.limits.clone());
-    readings
-        .0
-        .register_collector(Box::new(limits::Limits(limits)));
+    readings.0.register_collector(Box::new(limits::Limits {
+        uses,
+        names_tenants,
+    }));
     readings.of_process(server.metrics.started);
     let mut text = String::new();
     for registry in [&server.metrics.registry, &readings.0] {

@@ -135,7 +135,9 @@ async fn route(connection: &Rc<Connection>, request: Request<RequestBody>) -> Re
             JSON,
             r#"{"code":5,"message":"Not Found"}"#,
         )),
-        (method, None) => whole(probes::respond(server, method, request.uri()).await),
+        (method, None) => {
+            whole(probes::respond(server, probes::Port::Client, method, request.uri()).await)
+        }
     };
     response.headers_mut().extend(for_browser);
     response

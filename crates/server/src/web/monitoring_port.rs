@@ -31,7 +31,15 @@ pub(crate) async fn serve(server: Arc<Server>, listener: TcpListener, tls: Optio
     let tls = tls.as_ref().map(for_http1);
     let service = service_fn(move |request: Request<Incoming>| {
         let server = Arc::clone(&server);
-        async move { Ok(probes::respond(&server, request.method(), request.uri()).await) }
+        async move {
+            Ok(probes::respond(
+                &server,
+                probes::Port::Monitoring,
+                request.method(),
+                request.uri(),
+            )
+            .await)
+        }
     });
     let serve = |stream| answer(stream, tls.clone(), service.clone());
     accept(&listener, &mut JoinSet::new(), serve).await;

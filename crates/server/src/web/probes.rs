@@ -25,7 +25,20 @@ const READY: &[&str] = &[
     "history",
 ];
 
-pub(super) async fn respond(server: &Arc<Server>, method: &Method, uri: &Uri) -> Response<String> {
+/// Where a request came in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Port {
+    Client,
+    /// One of `--listen-metrics-urls`, which tenants have no need to reach.
+    Monitoring,
+}
+
+pub(super) async fn respond(
+    server: &Arc<Server>,
+    port: Port,
+    method: &Method,
+    uri: &Uri,
+) -> Response<String> {
     if ![Method::GET, Method::HEAD].contains(method) {
         return page(
             StatusCode::METHOD_NOT_ALLOWED,
@@ -51,9 +64,13 @@ pub(super) async fn respond(server: &Arc<Server>, method: &Method, uri: &Uri) ->
         }
         ["metrics"] => {
             let (shared, summary) = (Arc::clone(server), server.summary().await);
+            let is_open = !server.node.auth().enabled() && !server.config.auth.needs_certificate;
+            let names_tenants = is_open || port == Port::Monitoring;
             match server
                 .workers
-                .run(Length::Metrics, move || metrics::render(&shared, &summary))
+                .run(Length::Metrics, move || {
+                    metrics::render(&shared, &summary, names_tenants)
+                })
                 .await
             {
                 Ok(text) => page(

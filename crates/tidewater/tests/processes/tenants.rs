@@ -17,7 +17,7 @@ use crate::{
     shortcuts::found,
     signals::metric,
     support::*,
-    web_client::base64,
+    web_client::{base64, get},
 };
 
 /// A cluster with the users `batch` and `app`, and a connection to its first node.
@@ -109,7 +109,7 @@ async fn bytes_and_leases_are_limited_exactly_across_nodes_restarts_and_a_restor
     assert_eq!(refusals, [over; 26]);
     let kept = callers[0].ok(Method::Range, under("batch")).await;
     assert_eq!(kept["count"], "10");
-    let series = r#"tidewater_limit_used{kind="prefix",tenant="/batch/",resource="bytes"}"#;
+    let series = r##"tidewater_limit_used{kind="prefix",tenant="#2",resource="bytes"}"##;
     assert_eq!(metric(cluster.client_address(0), series).await, 10240.0);
 
     let file = cluster.dir().join("backup").display().to_string();
@@ -292,4 +292,29 @@ async fn a_flood_that_cuts_the_history_short_is_logged_and_counted() {
     .await;
     let log = || fs::read_to_string(cluster.log_path(0)).unwrap();
     eventually(async || log().contains("history was cut short")).await;
+}
+
+#[tokio::test]
+async fn with_authentication_on_only_the_metrics_port_names_tenants() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    let spare = std::net::TcpListener::bind((cluster.client_address(0).ip(), 0));
+    let monitoring = spare.unwrap().local_addr().unwrap();
+    let flags = [
+        format!("--listen-metrics-urls=http://{monitoring}"),
+        "--bcrypt-cost=4".into(),
+    ];
+    cluster.extra_flags_mut().extend(flags.map(Into::into));
+    cluster.start_all().await;
+    Caller::at(&cluster, 0).await.secure(&["payroll"]).await;
+    as_root(&cluster, "limit set --for-user=payroll --leases=7");
+
+    let has_limit = async |address, tenant: &str| {
+        let series =
+            format!(r#"tidewater_limit_max{{kind="user",tenant="{tenant}",resource="leases"}} 7"#);
+        get(address, "/metrics").await.1.contains(&series)
+    };
+    eventually(async || has_limit(monitoring, "payroll").await).await;
+    assert!(has_limit(cluster.client_address(0), "#1").await);
+    let (_, page) = get(cluster.client_address(0), "/metrics").await;
+    assert!(!page.contains("payroll"));
 }
