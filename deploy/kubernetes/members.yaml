@@ -8,6 +8,8 @@ spec:
   serviceName: members
   # A cluster is founded only by all of its members, and no member is ready without a majority.
   podManagementPolicy: Parallel
+  # A rolling update of Parallel pods would delete one however many are down. Run rollout.sh instead.
+  updateStrategy: {type: OnDelete}
   minReadySeconds: 10
   selector:
     matchLabels: {app.kubernetes.io/name: tidewater}
@@ -43,9 +45,9 @@ spec:
             - serve
             - --name=$(POD_NAME)
             - --data-dir=/var/lib/tidewater/data
-            - --listen-client-urls=https://0.0.0.0:2379
-            - --listen-peer-urls=https://0.0.0.0:2380
-            - --listen-metrics-urls=http://0.0.0.0:2381
+            - --listen-client-urls=https://[::]:2379
+            - --listen-peer-urls=https://[::]:2380
+            - --listen-metrics-urls=http://[::]:2381
             - --advertise-client-urls=https://$(POD_NAME).members.tidewater.svc:2379
             - --initial-advertise-peer-urls=https://$(POD_NAME).members.tidewater.svc:2380
             - "--initial-cluster=\
