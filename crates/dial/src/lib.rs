@@ -4,6 +4,7 @@
 //! has no limit but the resolver's own, and the addresses are raced as in RFC 8305, each with the
 //! whole of the caller's limit.
 
+mod listen;
 mod resolver;
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+pub use listen::{bind, listen};
 pub use resolver::resolve;
 use tokio::{
     net::{TcpSocket, TcpStream},

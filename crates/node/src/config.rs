@@ -23,6 +23,9 @@ pub struct NodeConfig {
     pub runtime_dir: PathBuf,
     pub listen_peer_urls: Vec<String>,
     pub advertise_peer_urls: Vec<String>,
+    /// Another spelling of `advertise_peer_urls`, under which the cluster may list this member.
+    /// [`Node::start`](crate::Node::start) fills it in.
+    pub peer_url_aliases: Vec<String>,
     pub advertise_client_urls: Vec<String>,
     /// Each member's name and peer URLs; empty means this node alone. Read only while the data
     /// folder is empty.
@@ -43,7 +46,7 @@ pub struct NodeConfig {
     pub election_timeout: Duration,
     /// The most live data that the store accepts.
     pub quota_bytes: u64,
-    /// Memory for live data, if that is to lower the quota.
+    /// Memory for live data at the start, if that is to lower the quota.
     pub data_memory_bytes: Option<u64>,
     /// Also write a checkpoint after this many writes, however cheap they are to replay, and
     /// keep no more than this many log entries behind it.
@@ -66,6 +69,7 @@ impl Default for NodeConfig {
             runtime_dir: "/dev/shm".into(),
             listen_peer_urls: vec!["http://127.0.0.1:2380".into()],
             advertise_peer_urls: vec!["http://127.0.0.1:2380".into()],
+            peer_url_aliases: Vec::new(),
             advertise_client_urls: vec!["http://127.0.0.1:2379".into()],
             initial_cluster: Vec::new(),
             cluster_state_existing: false,
@@ -99,11 +103,16 @@ impl NodeConfig {
     /// The quota for this node's proposals while the store has `keys` keys. It travels in the log,
     /// so it may differ from node to node and from moment to moment.
     pub fn quota_with(&self, keys: usize) -> u64 {
+        self.quota_within(self.data_memory_bytes, keys)
+    }
+
+    /// As [`Self::quota_with`], when the memory for live data has changed since the start.
+    pub(crate) fn quota_within(&self, data_memory_bytes: Option<u64>, keys: usize) -> u64 {
         /// A checkpoint or a backup holds on to every value that is replaced meanwhile.
         const MEMORY_PER_QUOTA_BYTE: u64 = 2;
         /// Beyond that: its place in the trees, and its event when all keys are deleted at once.
         const MEMORY_PER_KEY: u64 = 320;
-        let fits = self.data_memory_bytes.map_or(u64::MAX, |memory| {
+        let fits = data_memory_bytes.map_or(u64::MAX, |memory| {
             let live = memory.saturating_sub(keys as u64 * MEMORY_PER_KEY) / MEMORY_PER_QUOTA_BYTE;
             live - live / (RESERVE_DIVISOR + 1)
         });

@@ -12,6 +12,7 @@ pub mod machine;
 mod metrics;
 mod node;
 mod peer;
+mod peer_url_aliases;
 mod priority;
 mod runtime;
 mod status;

@@ -44,13 +44,21 @@ impl Node {
     /// Recovers the data folder and starts the threads. That blocks while the checkpoint loads,
     /// and before that, until a new node's peers have all founded the cluster or have a leader.
     /// The node may answer clients once its [`Health`] says so.
-    pub fn start(config: NodeConfig) -> Result<Self, StartError> {
+    pub fn start(mut config: NodeConfig) -> Result<Self, StartError> {
         let disks = config.open_disks()?;
+        let has_new_aliases = config.find_peer_url_aliases(&disks.data);
         let tuning = Tuning {
             checkpoint_writes: config.snapshot_count,
             ..Tuning::default()
         };
-        Self::start_on(config, disks, tuning)
+        let node = Self::start_on(config, disks, tuning)?;
+        if has_new_aliases {
+            let shared = &node.shared;
+            shared
+                .config
+                .save_peer_url_aliases(&shared.store.disks.data);
+        }
+        Ok(node)
     }
 
     /// Like [`start`](Self::start), on disks that a test can break.
@@ -206,6 +214,11 @@ impl Node {
         overdue: oneshot::Sender<()>,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
         self.shared.submit(proposal, Some(overdue))
+    }
+
+    /// Replaces [`NodeConfig::data_memory_bytes`]. A node that was started without it keeps its quota.
+    pub fn set_data_memory(&self, bytes: u64) {
+        self.shared.admission.set_data_memory(bytes);
     }
 
     /// The write credit that the leader allows.

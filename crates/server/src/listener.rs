@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Socket, TcpKeepalive};
 use tokio::io::{Interest, unix::AsyncFd};
 use tokio_rustls::TlsAcceptor;
 
@@ -34,12 +34,7 @@ impl Listener {
         reason = "AsyncFd is unsound only for a borrowed descriptor, and Socket owns its own"
     )]
     pub fn bind(address: SocketAddr, tls: Option<Arc<rustls::ServerConfig>>) -> io::Result<Self> {
-        let socket = Socket::new(
-            Domain::for_address(address),
-            Type::STREAM.nonblocking(),
-            None,
-        )?;
-        socket.set_reuse_address(true)?;
+        let socket = tidewater_dial::bind(address)?;
         // Accepted sockets inherit these, which saves eight system calls on each.
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
@@ -49,7 +44,6 @@ impl Listener {
         // under BBR it never is for a quiet connection. Reno is the one algorithm that is always allowed.
         socket.set_tcp_thin_linear_timeouts(true)?;
         socket.set_tcp_congestion(b"reno")?;
-        socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         // Otherwise each of a connection's first packets is acknowledged by a packet of its own, just
         // before the answer that would have done it. Listening resets this.
@@ -69,10 +63,10 @@ impl Listener {
         let nonblocking = rustix::net::SocketFlags::NONBLOCK | rustix::net::SocketFlags::CLOEXEC;
         let accept = |socket: &Socket| {
             let (stream, address) = rustix::net::acceptfrom_with(socket, nonblocking)?;
-            Ok((
-                stream,
-                SocketAddr::try_from(address.ok_or(io::ErrorKind::NotConnected)?)?,
-            ))
+            let mut address = SocketAddr::try_from(address.ok_or(io::ErrorKind::NotConnected)?)?;
+            // A dual-stack socket gives an IPv4 client as `::ffff:A.B.C.D`.
+            address.set_ip(address.ip().to_canonical());
+            Ok((stream, address))
         };
         loop {
             match self.socket.async_io(Interest::READABLE, accept).await {

@@ -23,6 +23,7 @@ use crate::{
     config::{Config, ConfigError, ServeArgs, Url},
     listener::Listener,
     logging, metrics,
+    resources::memory_limit,
     server::Server,
     serving::Front,
     tls, web,
@@ -69,7 +70,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
         peer_tls: tls::peer_port(&config)?,
         ..config.node.clone()
     };
-    let mut ports = Ports::bind(&config).await?;
+    let mut ports = Ports::bind(&config)?;
     let mut stop = StopSignals::listen()?;
 
     info!(version = env!("CARGO_PKG_VERSION"), name = node_config.name, data_dir = %node_config.data_dir.display(), "starting");
@@ -91,6 +92,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
         ));
     }
     tokio::spawn(Arc::clone(&server).extend_used_tokens());
+    tokio::spawn(memory_limit::follow(Arc::clone(&server)));
     tokio::spawn(metrics::measure_expiry_lag(Arc::clone(&server)));
 
     let outcome = tokio::select! {
@@ -190,7 +192,7 @@ struct Ports {
 }
 
 impl Ports {
-    async fn bind(config: &Config) -> anyhow::Result<Self> {
+    fn bind(config: &Config) -> anyhow::Result<Self> {
         let tls = tls::client_port(config)?;
         let mut ports = Self {
             clients: Vec::new(),
@@ -209,7 +211,9 @@ impl Ports {
                     .push(Listener::bind(address, tls).with_context(problem)?);
             } else {
                 ports.monitoring.push((
-                    TcpListener::bind(address).await.with_context(problem)?,
+                    tidewater_dial::listen(address)
+                        .and_then(TcpListener::from_std)
+                        .with_context(problem)?,
                     tls.map(Into::into),
                 ));
             }

@@ -19,18 +19,23 @@ const WATCHES_PER_CALL: usize = 16;
 /// A connection's first calls count for less, so that they too are within its little.
 const FIRST_CALLS: usize = 64;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Stock {
-    room: usize,
+    room: AtomicUsize,
     taken: AtomicUsize,
 }
 
 impl Stock {
     pub fn within(bytes: u64) -> Self {
-        Self {
-            room: (bytes.min(MOST_BYTES) / WATCH_BYTES) as usize,
-            taken: AtomicUsize::new(0),
-        }
+        let stock = Self::default();
+        stock.resize(bytes);
+        stock
+    }
+
+    /// Connections keep what they have, even if it no longer fits.
+    pub fn resize(&self, bytes: u64) {
+        let watches = bytes.min(MOST_BYTES) / WATCH_BYTES;
+        self.room.store(watches as usize, Relaxed);
     }
 }
 
@@ -56,7 +61,8 @@ impl Holding {
         if now != before {
             taken.fetch_add(now.wrapping_sub(before), Relaxed);
         }
-        now == 0 || now < self.stock.room.saturating_sub(taken.load(Relaxed)) / 2
+        let room = self.stock.room.load(Relaxed);
+        now == 0 || now < room.saturating_sub(taken.load(Relaxed)) / 2
     }
 }
 
@@ -71,6 +77,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_new_size_applies_to_open_connections() {
+        let stock = Arc::new(Stock::within(1 << 20));
+        let holding = Holding::new(&stock);
+        assert!(!holding.recount(10_000, 1));
+        stock.resize(1 << 30);
+        assert!(holding.recount(10_000, 1));
+    }
+
+    #[test]
     fn greedy_connections_stay_within_the_stock_and_leave_room_for_modest_ones() {
         const MOST: usize = 131_072;
         let stock = Arc::new(Stock::within(u64::MAX));
@@ -78,7 +93,7 @@ mod tests {
         let greedy: Vec<_> = (0..100).map(|_| Holding::new(&stock)).collect();
         let got: Vec<_> = greedy.iter().map(grab).collect();
         assert_eq!(got[0], MOST);
-        assert!(got.iter().sum::<usize>() <= stock.room + got.len() * LEAST_WATCHES);
+        assert!(got.iter().sum::<usize>() <= stock.room.load(Relaxed) + got.len() * LEAST_WATCHES);
         assert!(Holding::new(&stock).recount(20, 20));
         drop(greedy);
         assert!(Holding::new(&stock).recount(MOST, 24_576));

@@ -17,10 +17,9 @@ impl Listener {
         if url.tls {
             credentials.tls()?;
         }
-        let socket = TcpListener::bind((url.bare_host(), url.port))?;
-        socket.set_nonblocking(true)?;
+        let address = url.socket_addr().ok_or(io::ErrorKind::AddrNotAvailable)?;
         Ok(Self {
-            socket,
+            socket: tidewater_dial::listen(address)?,
             secure: url.tls,
         })
     }

@@ -26,8 +26,9 @@ pub fn read(path: &Path) -> Result<Contents, ConfigError> {
 }
 
 pub fn parse(text: &str, path: &Path) -> Result<Contents, String> {
-    let documents = YamlLoader::load_from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|error| format!("not valid YAML: {error}"))?;
+    let text = decode_surrogate_pairs(text.trim_start_matches('\u{feff}'));
+    let documents =
+        YamlLoader::load_from_str(&text).map_err(|error| format!("not valid YAML: {error}"))?;
     let documents: Vec<_> = documents
         .iter()
         .filter(|document| !matches!(document, Yaml::Null | Yaml::BadValue))
@@ -40,6 +41,31 @@ pub fn parse(text: &str, path: &Path) -> Result<Contents, String> {
         _ => return Err("holds more than one YAML document".into()),
     }
     Ok(contents)
+}
+
+/// JSON is YAML, except that it escapes a character beyond U+FFFF as two halves. If `text` is JSON,
+/// this writes each such character out.
+fn decode_surrogate_pairs(text: &str) -> String {
+    const PAIR_LEN: usize = r"\ud83c\udf0a".len();
+    if serde_json::from_str::<serde_json::Value>(text).is_err() {
+        return text.to_owned();
+    }
+    let (mut decoded, mut rest) = (String::new(), text);
+    while let Some(at) = rest.find('\\') {
+        let pair = rest.get(at..at + PAIR_LEN);
+        if let Some(Ok(character)) =
+            pair.map(|pair| serde_json::from_str::<char>(&format!("\"{pair}\"")))
+        {
+            decoded.push_str(&rest[..at]);
+            decoded.push(character);
+            rest = &rest[at + PAIR_LEN..];
+        } else {
+            // In JSON one ASCII character follows, which may be another backslash.
+            decoded.push_str(&rest[..at + 2]);
+            rest = &rest[at + 2..];
+        }
+    }
+    decoded + rest
 }
 
 fn collect(
@@ -66,7 +92,11 @@ fn collect(
         let origin = format!("`{shown}` in {}", path.display());
         let Some(flag) = flag_for(section, key) else {
             // etcd ignores what it does not know.
-            if section.is_some_and(|it| it.ends_with("security")) || seems_vital(key, value) {
+            let is_vital =
+                section.is_some_and(|it| it.ends_with("security")) || seems_vital(key, value);
+            // An entry without a value asks for nothing. Old samples have `ca-file:`.
+            let is_blank = !value.is_hash() && as_text(value).is_some_and(|text| text.is_empty());
+            if is_vital && !is_blank {
                 return Err(format!(
                     "unknown setting `{shown}`, which may be unsafe to ignore"
                 ));
@@ -77,7 +107,8 @@ fn collect(
         let mut text =
             as_text(value).ok_or_else(|| format!("`{shown}` must be a value or a list"))?;
         // etcd's file gives durations in nanoseconds.
-        if flag.name.ends_with("watch-progress-notify-interval")
+        if (flag.value_name == Some("DURATION")
+            || flag.name.ends_with("watch-progress-notify-interval"))
             && value.as_str().is_none()
             && let Some(nanos) = in_digits(&text)
         {
@@ -133,6 +164,7 @@ fn as_text(value: &Yaml) -> Option<String> {
         Yaml::Integer(number) => number.to_string(),
         Yaml::Boolean(on) => on.to_string(),
         Yaml::Null => String::new(),
+        Yaml::Hash(entries) if entries.is_empty() => String::new(),
         Yaml::Array(items) => items
             .iter()
             .map(as_text)

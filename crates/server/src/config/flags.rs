@@ -82,6 +82,8 @@ const USED: &[(Group, &[Row])] = &[
         ("max-request-bytes", "BYTES", "Largest request [default: 1572864]"),
         ("max-txn-ops", "COUNT", "Most operations in a transaction [default: 128]"),
         ("max-concurrent-streams", "COUNT", "Most calls open on one connection"),
+        ("grpc-keepalive-interval", "DURATION", "A client that is silent for this plus the timeout is disconnected; 0 for never [default: 2h]"),
+        ("grpc-keepalive-timeout", "DURATION", "Added to the interval; 0 for never [default: 20s]"),
         ("watch-progress-notify-interval", "DURATION", "Time between progress notices to idle watches [default: 10m]"),
     ]),
     (Group::Security, &[
@@ -164,7 +166,7 @@ const OTHERS: &[(Effect, &[&str])] = &[
         "experimental-enable-lease-checkpoint?", "experimental-enable-lease-checkpoint-persist?",
     ]),
     (Effect::Ignored("Tidewater manages its connections and timers itself"), &[
-        "grpc-keepalive-min-time", "grpc-keepalive-interval", "grpc-keepalive-timeout",
+        "grpc-keepalive-min-time",
         "socket-reuse-port?", "socket-reuse-address?", "raft-read-timeout", "raft-write-timeout",
         "initial-election-tick-advance?", "experimental-wait-cluster-ready-timeout",
     ]),

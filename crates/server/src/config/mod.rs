@@ -14,6 +14,7 @@ mod setting;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod wildcards;
 
 use std::{collections::HashSet, env, path::PathBuf, time::Duration};
 
@@ -30,6 +31,9 @@ pub use tidewater_wire::Url;
 /// A request travels in one log entry, and heartbeats wait while it is written.
 const LARGEST_MAX_REQUEST_BYTES: usize = 64 << 20;
 const DEFAULT_PROGRESS_INTERVAL: Duration = Duration::from_mins(10);
+/// etcd's defaults.
+const DEFAULT_KEEPALIVE_INTERVAL: Duration = Duration::from_hours(2);
+const DEFAULT_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Everything that one node needs to start.
@@ -57,6 +61,8 @@ pub struct Limits {
     pub requests: tidewater_state::Limits,
     pub max_concurrent_streams: Option<u32>,
     pub watch_progress_interval: Duration,
+    /// How long a client with open calls may leave a ping unanswered. `None` is for ever.
+    pub max_client_silence: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -105,7 +111,8 @@ impl Config {
     /// notices about settings that are not in force.
     pub fn load_node(args: &ServeArgs) -> Result<(NodeConfig, Vec<String>), ConfigError> {
         let settings = Settings::gather(args, environment())?;
-        let node = node::read(&settings, &PeerUrls::read(&settings)?, &[])?;
+        let mut node = node::read(&settings, &PeerUrls::read(&settings)?, &[])?;
+        node.resolve_peer_url_aliases();
         Ok((node, settings.notices))
     }
 
@@ -135,9 +142,9 @@ impl Config {
         let mut config = Self {
             audit: AuditConfig::read(&settings, &node.data_dir)?,
             node,
-            listen_client_urls,
+            listen_client_urls: wildcards::widen(&settings, &listen_client_urls)?,
             advertise_client_urls,
-            listen_metrics_urls,
+            listen_metrics_urls: wildcards::widen(&settings, &listen_metrics_urls)?,
             peer_tls: TlsConfig::for_peers(&settings, &peers)?,
             limits: Limits::read(&settings)?,
             client_tls,
@@ -195,8 +202,18 @@ impl Limits {
                 .number("max-txn-ops", 1..=u32::MAX as usize)?
                 .unwrap_or(defaults.max_txn_ops),
         };
+        // As in etcd, zero for either flag switches the check off.
+        let keepalive = |name, default| -> Result<_, ConfigError> {
+            let time = settings.get(name, parse_duration)?.unwrap_or(default);
+            Ok((!time.is_zero()).then_some(time))
+        };
+        let interval = keepalive("grpc-keepalive-interval", DEFAULT_KEEPALIVE_INTERVAL)?;
+        let timeout = keepalive("grpc-keepalive-timeout", DEFAULT_KEEPALIVE_TIMEOUT)?;
         Ok(Self {
             requests,
+            max_client_silence: interval
+                .zip(timeout)
+                .map(|(interval, timeout)| interval.saturating_add(timeout)),
             max_concurrent_streams: settings.number("max-concurrent-streams", 1..=u32::MAX)?,
             watch_progress_interval: progress
                 .unwrap_or(DEFAULT_PROGRESS_INTERVAL)

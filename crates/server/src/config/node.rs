@@ -7,6 +7,7 @@ use tidewater_wire::ClusterId;
 
 use super::{
     ConfigError, Url, advertised_urls, listen_urls, memory, parse_duration, settings::Settings,
+    wildcards,
 };
 
 /// etcd's limit, beyond which a failover takes longer than most leases last.
@@ -105,7 +106,7 @@ pub fn read(
         wal_dir: settings.path("wal-dir"),
         runtime_dir: (settings.path("runtime-dir")).unwrap_or(defaults.runtime_dir.clone()),
         trusts_disk: settings.is_on("trust-disk")?,
-        listen_peer_urls: texts(&peers.listen),
+        listen_peer_urls: texts(&wildcards::widen(settings, &peers.listen)?),
         advertise_peer_urls: texts(&peers.advertise),
         advertise_client_urls: texts(advertise_client_urls),
         initial_cluster: peers

@@ -375,3 +375,94 @@ fn the_shipped_unit_and_manifests_found_no_cluster_unless_told_to() {
         assert!(load("", &variables).unwrap().node.cluster_state_existing);
     }
 }
+
+#[test]
+fn a_leftover_setting_without_a_value_stops_nothing() {
+    let text =
+        "cors: {}\nclient-transport-security:\n  ca-file:\npeer-transport-security:\n  ca-file: ''";
+    assert_eq!(load_file(text, "").unwrap().notices.len(), 2);
+    let error = load_file(&text.replace("''", "ca.pem"), "").unwrap_err();
+    assert!(error.contains("peer-transport-security.ca-file"), "{error}");
+}
+
+#[test]
+fn a_json_file_may_escape_a_character_as_a_surrogate_pair() {
+    for (text, name) in [
+        (
+            r#"{"name": "\u00e9\ud83c\udf0a\uD83C\uDF0A\"é"}"#,
+            "é🌊🌊\"é",
+        ),
+        (
+            r#"{"name": "\\ud83c\\udf0a\\\ud83c\udf0a"}"#,
+            r"\ud83c\udf0a\🌊",
+        ),
+        (r"name: '\ud83c\udf0a\é'", r"\ud83c\udf0a\é"),
+    ] {
+        assert_eq!(load_file(text, "").unwrap().node.name, name);
+    }
+    for text in [r#"{"name": "\ud83c"}"#, r#"{"name": "a", "name": "b"}"#] {
+        assert!(load_file(text, "").unwrap_err().contains("not valid"));
+    }
+}
+
+#[test]
+fn the_keepalive_flags_add_up_as_in_etcd() {
+    for (loaded, seconds) in [
+        (load("", &[]), Some(7220)),
+        (load("--grpc-keepalive-interval 1m", &[]), Some(80)),
+        (load("--grpc-keepalive-interval 0", &[]), None),
+        (load("--grpc-keepalive-timeout 0s", &[]), None),
+        (
+            load_file(
+                "grpc-keepalive-interval: 1e+10\ngrpc-keepalive-timeout: 5s",
+                "",
+            ),
+            Some(15),
+        ),
+    ] {
+        let limit = loaded.unwrap().limits.max_client_silence;
+        assert_eq!(limit, seconds.map(Duration::from_secs));
+    }
+}
+
+#[test]
+fn the_ipv4_wildcard_serves_ipv6_unless_a_firewall_may_be_the_only_guard() {
+    let flags = "--listen-client-urls http://0.0.0.0:1 --advertise-client-urls http://a:1 \
+        --listen-peer-urls https://0.0.0.0:2 --initial-advertise-peer-urls https://a:2 \
+        --listen-metrics-urls http://0.0.0.0:3,http://0.0.0.0:4,http://[::]:4 \
+        --peer-cert-file c --peer-key-file k --peer-trusted-ca-file ca";
+    for (more, host) in [("", "[::]"), ("--allow-unauthenticated", "0.0.0.0")] {
+        let config = load(&format!("{flags} {more}"), &[]).unwrap();
+        assert_eq!(config.listen_client_urls[0].host, host);
+        assert_eq!(config.node.listen_peer_urls, [format!("https://{host}:2")]);
+        let metrics = config.listen_metrics_urls.iter().map(|url| &url.host);
+        assert_eq!(Vec::from_iter(metrics), [host, "[::]"]);
+    }
+}
+
+fn shipped_stateful_set() -> yaml_rust2::Yaml {
+    let text = include_str!("../../../../deploy/kubernetes/members.yaml");
+    yaml_rust2::YamlLoader::load_from_str(text).unwrap()[0]["spec"].clone()
+}
+
+/// The controller's rolling update of `Parallel` pods deletes one however many others are down.
+#[test]
+fn the_shipped_stateful_set_deletes_no_pod_by_itself() {
+    let strategy = &shipped_stateful_set()["updateStrategy"]["type"];
+    assert_eq!(strategy.as_str(), Some("OnDelete"));
+}
+
+#[test]
+fn the_shipped_pod_listens_on_both_families() {
+    let args = &shipped_stateful_set()["template"]["spec"]["containers"][0]["args"];
+    let flags = args.as_vec().unwrap()[1..]
+        .iter()
+        .filter_map(|it| it.as_str());
+    let flags = Vec::from_iter(flags)
+        .join(" ")
+        .replace("$(POD_NAME)", "tidewater-0");
+    let config = load(&flags, &[]).unwrap();
+    assert_eq!(config.listen_client_urls[0].host, "[::]");
+    assert_eq!(config.listen_metrics_urls[0].host, "[::]");
+    assert_eq!(config.node.listen_peer_urls, ["https://[::]:2380"]);
+}

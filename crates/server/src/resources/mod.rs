@@ -4,6 +4,7 @@ pub(crate) mod call_metrics;
 pub(crate) mod connection_limit;
 pub(crate) mod load;
 pub(crate) mod long_revisions;
+pub(crate) mod memory_limit;
 pub(crate) mod metrics_registry;
 pub(crate) mod read_workers;
 pub(crate) mod rebalancing;

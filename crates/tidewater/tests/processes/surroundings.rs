@@ -5,6 +5,7 @@ use std::{
     sync::LazyLock,
 };
 
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tidewater_client::wire::{Method, errors};
 use tidewater_cluster::Spec;
 use tokio::net::{TcpSocket, TcpStream};
@@ -222,4 +223,77 @@ async fn the_default_quota_is_what_fits_in_memory() {
     cluster.start_all().await;
     assert_eq!(status(&cluster.client()).await.db_size_quota, 8 << 30);
     assert!(has_logged(&cluster, 0, &["may be killed"]));
+}
+
+#[tokio::test]
+async fn the_default_quota_follows_a_change_of_the_memory_limit() {
+    let mut cluster = after(&format!("ulimit -S -d {}", 4 << 20), 1);
+    cluster.start_all().await;
+    let client = cluster.client();
+    let quota = async || status(&client).await.db_size_quota;
+    let set_limit = |gibibytes: u64| {
+        let node = Pid::from_raw(cluster.pid(0).unwrap().cast_signed()).unwrap();
+        let limit = Rlimit {
+            current: Some(gibibytes << 30),
+            ..getrlimit(Resource::Data)
+        };
+        prlimit(Some(node), Resource::Data, limit).unwrap();
+    };
+    let first = quota().await;
+    set_limit(3);
+    eventually(async || (1..first).contains(&quota().await)).await;
+    set_limit(4);
+    eventually(async || quota().await == first).await;
+}
+
+/// The flag that lists each node at the host name of `address(node)`.
+fn listed_by_name(cluster: &TestCluster, address: impl Fn(usize) -> SocketAddr) -> OsString {
+    let member = |node| format!("{}=http://{}", cluster.name(node), by_name(address(node)));
+    let members: Vec<_> = cluster.nodes().map(member).collect();
+    format!("--initial-cluster={}", members.join(",")).into()
+}
+
+#[tokio::test]
+async fn members_that_advertise_addresses_may_be_listed_by_name() {
+    let mut cluster = shimmed("");
+    *cluster.extra_flags_mut() = vec![listed_by_name(&cluster, |node| {
+        peer_address(&cluster, node)
+    })];
+    cluster.start_all().await;
+    cluster.client().put("key", "value").await.unwrap();
+
+    cluster.kill(2).unwrap();
+    cluster.wipe(2).unwrap();
+    cluster.restart(2).unwrap();
+    cluster.wait_for(2).await;
+    let is_healthy = || {
+        cluster
+            .tidewater(&["status"])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    eventually(async || is_healthy()).await;
+
+    // The flags no longer have the names, so each node must remember that its name is its own.
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    cluster.extra_flags_mut().clear();
+    cluster.restart(0).unwrap();
+    cluster.restart(1).unwrap();
+    assert!(cluster.client_of(&[0]).get("key").await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_founder_whose_listed_name_leads_elsewhere_is_refused() {
+    let mut cluster = shimmed("");
+    let of_next = |node: usize| {
+        let mut address = peer_address(&cluster, node);
+        address.set_ip(peer_address(&cluster, (node + 1) % 3).ip());
+        address
+    };
+    *cluster.extra_flags_mut() = vec![listed_by_name(&cluster, of_next)];
+    cluster.restart(0).unwrap();
+    eventually(async || cluster.check_alive().is_err()).await;
+    assert!(has_logged(&cluster, 0, &["resolve to the same addresses"]));
 }

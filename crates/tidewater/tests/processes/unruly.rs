@@ -165,7 +165,13 @@ async fn a_connection_is_refused_watches_past_its_limit_and_others_are_not() {
 
 #[tokio::test]
 async fn a_client_that_goes_silent_is_hung_up_on_and_one_that_answers_pings_is_not() {
-    let cluster = TestCluster::start(1).await;
+    let mut cluster = TestCluster::stopped(crate::support::spec(1));
+    let flags = [
+        "--grpc-keepalive-interval=5s",
+        "--grpc-keepalive-timeout=5s",
+    ];
+    cluster.extra_flags_mut().extend(flags.map(Into::into));
+    cluster.start_all().await;
     let options = Options {
         keepalive: None,
         ..Options::default()
@@ -186,6 +192,44 @@ async fn a_client_that_goes_silent_is_hung_up_on_and_one_that_answers_pings_is_n
     tokio::time::sleep(Duration::from_secs(2)).await;
     cluster.client().put("key", "value").await.unwrap();
     assert_eq!(next_response(&mut events).await.events.len(), 1);
+}
+
+#[tokio::test]
+async fn a_frozen_client_keeps_its_watch_and_a_dead_machine_is_hung_up_on() {
+    /// The BPF instruction `ret #0`.
+    const DROP_EVERY_PACKET: socket2::SockFilter = socket2::SockFilter::new(6, 0, 0, 0);
+    let cluster = TestCluster::start(1).await;
+    let options = Options {
+        keepalive: None,
+        ..Options::default()
+    };
+    let endpoint = cluster.client_url(0).parse().unwrap();
+    let watch_and_freeze = async || {
+        let (near, mut far) = tokio::io::duplex(1 << 16);
+        let mut socket = TcpStream::connect(cluster.client_address(0)).await.unwrap();
+        let stream = tokio::select! {
+            _ = tokio::io::copy_bidirectional(&mut far, &mut socket) => panic!("hung up early"),
+            stream = async { watch(&Connection::over(near, &endpoint, &options).await.unwrap(), "key").await } => stream,
+        };
+        (socket, far, stream)
+    };
+    // This one has been silent for longer, so a rule of time alone would close it no later.
+    let (mut frozen, mut relay, (_sender, mut events)) = watch_and_freeze().await;
+    let (dead, _relay, _stream) = watch_and_freeze().await;
+    let dead = socket2::SockRef::from(&dead);
+    // Otherwise its kernel would go on repeating its last packet, which is a sign of life.
+    dead.set_tcp_user_timeout(Some(Duration::from_secs(1)))
+        .unwrap();
+    dead.attach_filter(&[DROP_EVERY_PACKET]).unwrap();
+    let watches = async || metric(cluster.client_address(0), "tidewater_watches").await;
+    eventually(async || watches().await == 2.0).await;
+    eventually(async || watches().await < 2.0).await;
+
+    cluster.client().put("key", "value").await.unwrap();
+    tokio::select! {
+        _ = tokio::io::copy_bidirectional(&mut relay, &mut frozen) => panic!("the frozen client was hung up on"),
+        response = next_response(&mut events) => assert_eq!(response.events.len(), 1),
+    }
 }
 
 #[tokio::test]

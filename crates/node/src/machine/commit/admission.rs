@@ -5,7 +5,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use tidewater_consensus::Bounds;
@@ -15,12 +15,16 @@ use tidewater_wire::{Revision, Status, errors};
 
 use crate::{NodeConfig, config::RESERVE_DIVISOR, machine::store::Store};
 
+const NOT_LOADED: usize = usize::MAX;
+
 /// The limits in force on this node. Every front-end thread reads them, so they take no lock.
 pub struct WriteAdmission {
     store: Arc<Store>,
     pub(super) config: NodeConfig,
-    /// See [`NodeConfig::quota_with`]. Zero until the state is loaded.
-    own_quota_bytes: AtomicU64,
+    /// The number of live keys, or [`NOT_LOADED`].
+    keys: AtomicUsize,
+    /// Memory for live data. It counts only if the configuration has such a figure.
+    data_memory_bytes: AtomicU64,
     /// The smallest quota among the other voters.
     voters_quota_bytes: AtomicU64,
     /// The cluster's format, as of the last entries applied.
@@ -53,8 +57,9 @@ impl WriteAdmission {
     pub fn new(store: Arc<Store>, config: NodeConfig) -> Self {
         Self {
             store,
+            keys: NOT_LOADED.into(),
+            data_memory_bytes: config.data_memory_bytes.unwrap_or_default().into(),
             config,
-            own_quota_bytes: 0.into(),
             voters_quota_bytes: u64::MAX.into(),
             format: 0.into(),
             own_half_retention: 0.into(),
@@ -84,7 +89,21 @@ impl WriteAdmission {
 
     /// The quota in force for writes that this node takes.
     pub fn quota_bytes(&self) -> u64 {
-        (self.own_quota_bytes.load(Relaxed)).min(self.voters_quota_bytes.load(Relaxed))
+        self.own_quota_bytes()
+            .min(self.voters_quota_bytes.load(Relaxed))
+    }
+
+    /// See [`NodeConfig::quota_with`]. Zero until the state is loaded.
+    fn own_quota_bytes(&self) -> u64 {
+        let memory = (self.config.data_memory_bytes).map(|_| self.data_memory_bytes.load(Relaxed));
+        match self.keys.load(Relaxed) {
+            NOT_LOADED => 0,
+            keys => self.config.quota_within(memory, keys),
+        }
+    }
+
+    pub fn set_data_memory(&self, bytes: u64) {
+        self.data_memory_bytes.store(bytes, Relaxed);
     }
 
     /// The newest rules that every member and connected replica knows. They never go back.
@@ -102,8 +121,7 @@ impl WriteAdmission {
 
     /// Call with the number of live keys once the state is loaded, and after entries are applied.
     pub fn handle_applied(&self, keys: usize) {
-        let quota = self.config.quota_with(keys);
-        self.own_quota_bytes.store(quota, Relaxed);
+        self.keys.store(keys, Relaxed);
         self.format.store(self.store.format(), Relaxed);
     }
 
@@ -132,7 +150,7 @@ impl WriteAdmission {
 
     pub(super) fn own_bounds(&self) -> Bounds {
         Bounds {
-            quota_bytes: self.own_quota_bytes.load(Relaxed),
+            quota_bytes: self.own_quota_bytes(),
             half_retention: self.own_half_retention.load(Relaxed),
         }
     }

@@ -109,7 +109,7 @@ impl Identity {
                     "--initial-cluster gives a peer URL of {name} to another member too"
                 )));
             }
-            if name == config.name && peer_urls == sorted(&config.advertise_peer_urls) {
+            if name == config.name && own_spellings(config).any(|own| own == peer_urls) {
                 own = Some(id);
             }
             membership.members.insert(
@@ -123,7 +123,7 @@ impl Identity {
         }
         let id = own.ok_or_else(|| {
             StartError::Config(format!(
-                "--initial-cluster must list {}={}, as given by --name and --initial-advertise-peer-urls",
+                "--initial-cluster must list {}={}, as given by --name and --initial-advertise-peer-urls, or URLs that resolve to the same addresses",
                 config.name,
                 config.advertise_peer_urls.join(",")
             ))
@@ -240,9 +240,10 @@ impl Identity {
 
     /// The member that has the configured peer URLs.
     pub(crate) fn find(&self, config: &NodeConfig) -> Option<NodeId> {
-        let urls = sorted(&config.advertise_peer_urls);
-        let mut members = self.membership.members.values();
-        members.find_map(|member| (sorted(&member.peer_urls) == urls).then_some(member.id))
+        own_spellings(config).find_map(|urls| {
+            let mut members = self.membership.members.values();
+            members.find_map(|member| (sorted(&member.peer_urls) == urls).then_some(member.id))
+        })
     }
 
     /// Whether the configured peer URLs are its member's.
@@ -318,6 +319,14 @@ impl Identity {
 
 fn token(config: &NodeConfig) -> u64 {
     xxh3_64_with_seed(config.cluster_token.as_bytes(), 0)
+}
+
+/// The lists of peer URLs that mean this node, with the advertised one first.
+fn own_spellings(config: &NodeConfig) -> impl Iterator<Item = Vec<String>> {
+    let aliases = Some(&config.peer_url_aliases).filter(|urls| !urls.is_empty());
+    std::iter::once(&config.advertise_peer_urls)
+        .chain(aliases)
+        .map(|urls| sorted(urls))
 }
 
 fn sorted(urls: &[String]) -> Vec<String> {

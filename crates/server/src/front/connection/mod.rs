@@ -4,14 +4,15 @@
 //! open that stays silent is first pinged, then sent no more events, then closed:
 //!
 //! ```text
-//! silent for   3-4 s   4-5 s                20 s
-//!              ping    deliveries pause     closed
+//! silent for   3-4 s   4-5 s                20 s                        --grpc-keepalive-*, 2 h
+//!              ping    deliveries pause     closed if its host is dead  closed
 //! ```
 //!
 //! Pausing loses nothing, since a watch is a cursor. It keeps a dead fleet from being told about
 //! its own expiry, which is millions of events.
 
 pub(crate) mod client_identity;
+mod dead_host;
 pub(crate) mod http2_session;
 pub(crate) mod lease_holders;
 pub(crate) mod read_backpressure;
@@ -45,11 +46,10 @@ use super::{
 use crate::{audit::Outcome, auth::Credentials, counted::Counted};
 
 pub(crate) const CHECK_EVERY: Duration = Duration::from_secs(1);
-pub(super) const DEAD_AFTER: Duration = Duration::from_secs(20);
 // These count checks.
 const PING_AT: u64 = 4;
 const PAUSE_AT: u64 = 5;
-const CLOSE_AT: u64 = DEAD_AFTER.as_secs() / CHECK_EVERY.as_secs();
+const DEAD_HOST_AT: u64 = 20;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls open at once on one connection, unless the operator says otherwise. A client queues the rest itself.
@@ -224,9 +224,18 @@ impl Connection {
         match self.silence.get() {
             PING_AT => self.give(Order::Ping),
             PAUSE_AT => self.backlogs.streams.set_paused(true),
-            CLOSE_AT => self.give(Order::Close),
+            checks if checks > PAUSE_AT && self.is_lost_after(checks) => self.give(Order::Close),
             _ => {}
         }
+    }
+
+    /// Whether to give up on a client that has been silent for this many checks.
+    fn is_lost_after(&self, checks: u64) -> bool {
+        let silence = Duration::from_secs(checks * CHECK_EVERY.as_secs());
+        let limit = self.shard.server.config.limits.max_client_silence;
+        let is_host_dead = |link: Rc<Link>| link.socket.borrow().is_host_dead();
+        limit.is_some_and(|limit| silence >= limit)
+            || (checks >= DEAD_HOST_AT && self.link.borrow().upgrade().is_none_or(is_host_dead))
     }
 
     fn check_memory(&self) {

@@ -20,7 +20,7 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::Connection;
+use super::{Connection, dead_host};
 use crate::front::scheduling::work_line::Place;
 
 /// Nothing announces a hang-up that comes behind unread bytes.
@@ -123,6 +123,10 @@ impl Socket {
             hang_up_check: None,
             connection,
         }
+    }
+
+    pub(super) fn is_host_dead(&self) -> bool {
+        dead_host::is_dead(self.io.tcp())
     }
 
     /// hyper does not read, and so does not see the socket's end, while it holds any byte beyond the
