@@ -215,12 +215,19 @@ async fn a_frozen_client_keeps_its_watch_and_a_dead_machine_is_hung_up_on() {
     };
     // This one has been silent for longer, so a rule of time alone would close it no later.
     let (mut frozen, mut relay, (_sender, mut events)) = watch_and_freeze().await;
-    let (dead, _relay, _stream) = watch_and_freeze().await;
-    let dead = socket2::SockRef::from(&dead);
-    // Otherwise its kernel would go on repeating its last packet, which is a sign of life.
-    dead.set_tcp_user_timeout(Some(Duration::from_secs(1)))
+    let (mut dead, _relay, _stream) = watch_and_freeze().await;
+    // The answer to this HTTP/2 ping acknowledges all that was sent. Otherwise the kernel would go on
+    // repeating its last packet, which is a sign of life.
+    dead.write_all(b"\0\0\x08\x06\0\0\0\0\0farewell")
+        .await
         .unwrap();
-    dead.attach_filter(&[DROP_EVERY_PACKET]).unwrap();
+    let mut received = Vec::new();
+    while !received.ends_with(b"farewell") {
+        received.push(soon(dead.read_u8()).await.unwrap());
+    }
+    socket2::SockRef::from(&dead)
+        .attach_filter(&[DROP_EVERY_PACKET])
+        .unwrap();
     let watches = async || metric(cluster.client_address(0), "tidewater_watches").await;
     eventually(async || watches().await == 2.0).await;
     eventually(async || watches().await < 2.0).await;
