@@ -8,6 +8,7 @@
 //! part of `cargo test`. `guided/run` uses libFuzzer, and builds with storage's checksums off so
 //! that it reaches the parsers behind them.
 
+mod certificate;
 mod files;
 mod http2;
 mod network;
@@ -28,6 +29,7 @@ pub const TARGETS: &[Target] = &[
     state::RECORD,
     state::PROPOSAL,
     state::CHUNKS,
+    certificate::CERTIFICATE,
     http2::HTTP2,
     network::GRPC_FRAMES,
     network::GRPC_TRAILERS,

@@ -2,12 +2,14 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustls::{
-    RootCertStore, ServerConfig,
+    ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    server::WebPkiClientVerifier,
+    server::{NoClientAuth, danger::ClientCertVerifier},
+    sign::SingleCertAndKey,
 };
+use tidewater_x509::{Authorities, certified_key};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
@@ -43,22 +45,25 @@ impl TlsFiles {
         };
         let key = PrivateKeyDer::from_pem_file(&self.key)
             .with_context(|| format!("cannot read a private key from {}", self.key.display()))?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let verifier = match &self.client_ca {
-            None => WebPkiClientVerifier::no_client_auth(),
+        let provider = Arc::new(tidewater_x509::provider());
+        let verifier: Arc<dyn ClientCertVerifier> = match &self.client_ca {
+            None => Arc::new(NoClientAuth),
             Some(path) => {
-                let mut roots = RootCertStore::empty();
-                roots.add_parsable_certificates(certificates(path)?);
-                WebPkiClientVerifier::builder_with_provider(roots.into(), Arc::clone(&provider))
-                    .build()
-                    .with_context(|| format!("{} has no usable authority", path.display()))?
+                let authorities = Authorities::from_well_formed(certificates(path)?);
+                ensure!(
+                    !authorities.is_empty(),
+                    "{} has no usable authority",
+                    path.display()
+                );
+                Arc::new(authorities)
             }
         };
+        let identity = certified_key(certificates(&self.cert)?, key, &provider)
+            .with_context(|| format!("cannot use {} with its key", self.cert.display()))?;
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier)
-            .with_single_cert(certificates(&self.cert)?, key)
-            .with_context(|| format!("cannot use {} with its key", self.cert.display()))?;
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
         // Some clients of DNS over TLS hang up unless the server confirms the protocol.
         config.alpn_protocols = vec![b"dot".into(), b"http/1.1".into(), b"http/1.0".into()];
         Ok(Arc::new(config).into())

@@ -7,15 +7,16 @@ use std::{
 };
 
 use rustls::{
-    ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    ClientConfig, SignatureScheme,
     client::{
-        ResolvesClientCert, Resumption, WebPkiServerVerifier,
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+        ResolvesClientCert, Resumption,
+        danger::{ServerCertVerified, ServerCertVerifier},
     },
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     sign::CertifiedKey,
 };
+use tidewater_x509::Authorities;
 
 /// Where a client's certificates are.
 #[derive(Clone, Debug, Default)]
@@ -54,23 +55,22 @@ impl TlsFiles {
     /// connection, so renewing them in place is enough. While they are unusable, as they may be
     /// half-way through a renewal, the last good ones stand.
     pub fn load(&self) -> Result<Arc<ClientConfig>, TlsError> {
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?;
-        let builder = match &self.ca {
-            Some(path) => {
-                let authorities = Renewable::load([path.clone()], provider.clone(), verifier)?;
-                // It is rustls's own verifier, built again when the authorities change.
-                builder
-                    .dangerous()
-                    .with_custom_certificate_verifier(Arc::new(authorities))
-            }
+        let provider = Arc::new(tidewater_x509::provider());
+        let verifier: Arc<dyn ServerCertVerifier> = match &self.ca {
+            Some(path) => Arc::new(Renewable::load(
+                [path.clone()],
+                provider.clone(),
+                authorities,
+            )?),
             None => {
-                let mut roots = RootCertStore::empty();
-                roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-                builder.with_root_certificates(roots)
+                let system = rustls_native_certs::load_native_certs().certs;
+                Arc::new(Authorities::from_well_formed(system))
             }
         };
+        let builder = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier);
         let mut config = match self.identity.clone() {
             Some(paths) => {
                 let identity = Renewable::load(paths.into(), provider, certified_key)?;
@@ -154,20 +154,16 @@ fn certified_key(
     let key = key
         .items::<PrivateKeyDer>("unencrypted private key")?
         .swap_remove(0);
-    Ok(Arc::new(CertifiedKey::from_der(chain, key, provider)?))
+    Ok(Arc::new(tidewater_x509::certified_key(
+        chain, key, provider,
+    )?))
 }
 
-fn verifier(
-    [authorities]: &[Pem; 1],
-    provider: &Arc<CryptoProvider>,
-) -> Result<Arc<WebPkiServerVerifier>, TlsError> {
-    let mut roots = RootCertStore::empty();
-    for certificate in authorities.items("certificate")? {
-        roots.add(certificate)?;
-    }
-    WebPkiServerVerifier::builder_with_provider(Arc::new(roots), provider.clone())
-        .build()
-        .map_err(|error| unusable(&authorities.path, error))
+fn authorities([file]: &[Pem; 1], _: &Arc<CryptoProvider>) -> Result<Arc<Authorities>, TlsError> {
+    let authorities = Authorities::new(file.items("certificate")?);
+    authorities
+        .map(Arc::new)
+        .map_err(|error| unusable(&file.path, error))
 }
 
 impl ResolvesClientCert for Renewable<CertifiedKey, 2> {
@@ -180,7 +176,9 @@ impl ResolvesClientCert for Renewable<CertifiedKey, 2> {
     }
 }
 
-impl ServerCertVerifier for Renewable<WebPkiServerVerifier, 1> {
+impl ServerCertVerifier for Renewable<Authorities, 1> {
+    tidewater_x509::signature_checks!();
+
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
@@ -191,30 +189,6 @@ impl ServerCertVerifier for Renewable<WebPkiServerVerifier, 1> {
     ) -> Result<ServerCertVerified, rustls::Error> {
         self.renewed()
             .verify_server_cert(certificate, intermediates, name, ocsp, now)
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.latest()
-            .verify_tls12_signature(message, certificate, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.latest()
-            .verify_tls13_signature(message, certificate, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.latest().supported_verify_schemes()
     }
 }
 
