@@ -12,7 +12,7 @@ use rustls::{
 };
 use time::{Duration, OffsetDateTime};
 use tracing::warn;
-use x509_parser::{parse_x509_certificate, x509::X509Version};
+use x509_parser::parse_x509_certificate;
 
 use super::{TlsError, read_pem, reloading::Reloading};
 use crate::config::{Identity, Url};
@@ -64,13 +64,7 @@ fn read_pair(
     let pair = CertifiedKey::new(read_pem(cert, "certificate")?, private);
     let (_, leaf) =
         parse_x509_certificate(&pair.cert[0]).map_err(|error| TlsError::file(cert, error))?;
-    if leaf.version() != X509Version::V3 {
-        return Err(TlsError::file(
-            cert,
-            "is not X.509 version 3: issue it again, with a subjectAltName",
-        ));
-    }
-    pair.keys_match().map_err(|error| match error {
+    tidewater_x509::check_key_pair(&pair).map_err(|error| match error {
         rustls::Error::InconsistentKeys(_) => {
             TlsError::file(cert, format!("is not the certificate of {}", key.display()))
         }

@@ -23,12 +23,8 @@ use std::{
 
 use prometheus_client::registry::Registry;
 use rustls::{
-    ClientConfig, ServerConfig, SupportedCipherSuite, SupportedProtocolVersion,
-    client::Resumption,
-    crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::pem::PemObject,
-    server::NoServerSessionStorage,
-    version,
+    ClientConfig, ServerConfig, SupportedCipherSuite, SupportedProtocolVersion, client::Resumption,
+    crypto::CryptoProvider, pki_types::pem::PemObject, server::NoServerSessionStorage, version,
 };
 use tidewater_node::PeerTls;
 
@@ -71,8 +67,7 @@ pub fn client_port(config: &Config) -> Result<Option<Arc<ServerConfig>>, TlsErro
 
 /// What open client connections are checked against.
 pub fn client_verifier(config: &Config) -> Result<Option<Arc<Verifier>>, TlsError> {
-    let verifier = |tls| Verifier::new(tls, &provider(tls)?);
-    config.client_tls.as_ref().map(verifier).transpose()
+    config.client_tls.as_ref().map(Verifier::new).transpose()
 }
 
 /// What nodes accept and dial each other with.
@@ -88,7 +83,7 @@ pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
     if tls.dial_identity.is_some() {
         certificate = expiry::track("peer-client-cert-file", certificate);
     }
-    let verifier = Verifier::new(tls, &provider)?;
+    let verifier = Verifier::new(tls)?;
     let mut client = ClientConfig::builder_with_provider(Arc::clone(&provider))
         .with_protocol_versions(&versions(tls))?
         .dangerous()
@@ -137,7 +132,7 @@ fn server_config(
     let certificate = OwnCertificate::new(&tls.identity, urls, &provider)?;
     let mut server = ServerConfig::builder_with_provider(Arc::clone(&provider))
         .with_protocol_versions(&versions(tls))?
-        .with_client_cert_verifier(Verifier::new(tls, &provider)?)
+        .with_client_cert_verifier(Verifier::new(tls)?)
         .with_cert_resolver(expiry::track(flag, certificate));
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
@@ -158,7 +153,7 @@ fn versions(tls: &TlsConfig) -> Vec<&'static SupportedProtocolVersion> {
 
 /// As in etcd, `--cipher-suites` narrows TLS 1.2 only.
 fn provider(tls: &TlsConfig) -> Result<Arc<CryptoProvider>, TlsError> {
-    let mut provider = aws_lc_rs::default_provider();
+    let mut provider = tidewater_x509::provider();
     let name = |suite: &SupportedCipherSuite| format!("{:?}", suite.suite());
     if !tls.cipher_suites.is_empty() {
         let (modern, older): (Vec<_>, Vec<_>) = provider

@@ -7,10 +7,8 @@ use std::sync::LazyLock;
 
 use aws_lc_rs::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use quick_cache::sync::Cache;
-use rustls::{
-    crypto::aws_lc_rs::default_provider,
-    pki_types::{AlgorithmIdentifier, InvalidSignature, SignatureVerificationAlgorithm},
-};
+use rustls::pki_types::{AlgorithmIdentifier, InvalidSignature, SignatureVerificationAlgorithm};
+use tidewater_x509::provider;
 
 /// A fleet in which every instance has a certificate of its own fits, in about 10 MiB.
 const SIGNATURES: usize = 131_072;
@@ -19,7 +17,7 @@ static GOOD: LazyLock<Cache<[u8; SHA256_OUTPUT_LEN], ()>> =
     LazyLock::new(|| Cache::new(SIGNATURES));
 
 static ALL: LazyLock<Vec<Remembering>> = LazyLock::new(|| {
-    let algorithms = default_provider().signature_verification_algorithms.all;
+    let algorithms = provider().signature_verification_algorithms.all;
     algorithms.iter().copied().map(Remembering).collect()
 });
 
@@ -69,9 +67,15 @@ impl SignatureVerificationAlgorithm for Remembering {
 #[cfg(test)]
 mod tests {
     use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-    use webpki::aws_lc_rs::{ECDSA_P256_SHA256, ED25519};
+    use rustls::pki_types::alg_id::{ECDSA_P256, ED25519};
 
     use super::*;
+
+    fn for_key(kind: AlgorithmIdentifier) -> &'static Remembering {
+        ALL.iter()
+            .find(|it| it.public_key_alg_id() == kind)
+            .unwrap()
+    }
 
     #[test]
     fn a_good_signature_vouches_for_no_other_key_message_signature_or_algorithm() {
@@ -79,7 +83,7 @@ mod tests {
         let (key, signature) = (signer.public_key().as_ref(), signer.sign(b"text"));
         let signature = signature.as_ref();
         let passes = |key, text, signature| {
-            Remembering(ED25519)
+            for_key(ED25519)
                 .verify_signature(key, text, signature)
                 .is_ok()
         };
@@ -91,7 +95,7 @@ mod tests {
             assert!(!passes(key, b"text", forged.as_ref()));
             assert!(!passes(key, b"tex", &shifted));
             assert!(
-                Remembering(ECDSA_P256_SHA256)
+                for_key(ECDSA_P256)
                     .verify_signature(key, b"text", signature)
                     .is_err()
             );

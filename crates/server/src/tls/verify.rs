@@ -3,33 +3,24 @@
 use std::{
     net::IpAddr,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use rustls::{
-    CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme,
-    client::{
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-        verify_server_name,
-    },
-    crypto::{
-        CryptoProvider, WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature,
-    },
+    CertificateError, DistinguishedName, Error,
+    client::danger::{ServerCertVerified, ServerCertVerifier},
     pki_types::{CertificateDer, ServerName, UnixTime},
-    server::{
-        ParsedCertificate,
-        danger::{ClientCertVerified, ClientCertVerifier},
-    },
+    server::danger::{ClientCertVerified, ClientCertVerifier},
 };
-use x509_parser::{extensions::GeneralName, parse_x509_certificate};
+use tidewater_x509::{Certificate, Side, signature_checks};
 
 use super::{
     TlsError,
     clock::OwnDates,
     outlived::Outlived,
     reloading::Reloading,
-    trust::{Authorities, Revocations, Side, Trust},
+    trust::{Authorities, Revocations, Trust},
 };
 use crate::config::{Identity, TlsConfig};
 
@@ -44,11 +35,10 @@ pub struct Verifier {
     pub(crate) outlived: Outlived,
     allowed_common_names: Vec<String>,
     allowed_hostnames: Vec<String>,
-    algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl Verifier {
-    pub fn new(config: &TlsConfig, provider: &Arc<CryptoProvider>) -> Result<Arc<Self>, TlsError> {
+    pub fn new(config: &TlsConfig) -> Result<Arc<Self>, TlsError> {
         let authorities = (config.trusted_ca_file.clone())
             .map(|ca| Reloading::new(vec![ca.clone()], move || Authorities::read(&ca)));
         let crl = config.crl_file.clone();
@@ -67,7 +57,6 @@ impl Verifier {
             outlived: Outlived::default(),
             allowed_common_names: config.allowed_common_names.clone(),
             allowed_hostnames: config.allowed_hostnames.clone(),
-            algorithms: provider.signature_verification_algorithms,
         }))
     }
 
@@ -83,6 +72,9 @@ impl Verifier {
     pub fn still_trusts(&self, chain: &[CertificateDer<'static>]) -> bool {
         let [leaf, intermediates @ ..] = chain else {
             return true;
+        };
+        let Ok(leaf) = &Certificate::parse(leaf) else {
+            return false;
         };
         let verdict = self.with_trust(|trust| {
             let passes = |side, at| trust.verify(leaf, intermediates, side, at).is_ok();
@@ -100,7 +92,7 @@ impl Verifier {
 
     fn verify(
         &self,
-        leaf: &CertificateDer<'_>,
+        leaf: &Certificate<'_>,
         intermediates: &[CertificateDer<'_>],
         side: Side,
         now: UnixTime,
@@ -127,13 +119,11 @@ impl Verifier {
         }))
     }
 
-    fn is_allowed(&self, certificate: &CertificateDer<'_>) -> bool {
+    fn is_allowed(&self, certificate: &Certificate<'_>) -> bool {
         let (names, hosts) = (&self.allowed_common_names, &self.allowed_hostnames);
-        let valid_for = |host: &String| {
-            ServerName::try_from(&host[..]).is_ok_and(|host| is_valid_for(certificate, &host))
-        };
-        (names.is_empty() || common_name(certificate).is_some_and(|name| names.contains(&name)))
-            && (hosts.is_empty() || hosts.iter().any(valid_for))
+        let is_named = |name: &String| certificate.common_name() == Some(name);
+        (names.is_empty() || names.iter().any(is_named))
+            && (hosts.is_empty() || hosts.iter().any(|host| certificate.is_valid_for(host)))
     }
 }
 
@@ -141,40 +131,13 @@ impl Verifier {
 /// had expired already were not needed.
 pub(crate) fn first_expiry(chain: &[CertificateDer<'_>]) -> Option<SystemTime> {
     let now = SystemTime::now();
-    let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
+    let parsed = chain.iter().flat_map(|der| Certificate::parse(der));
     // A certificate is good to the end of its last second.
-    let ends = parsed.map(|(_, it)| {
-        SystemTime::from(it.validity().not_after.to_datetime()) + Duration::from_secs(1)
+    let ends = parsed.map(|it| {
+        UNIX_EPOCH + Duration::from_secs((it.validity.end() + 1).try_into().unwrap_or(0))
     });
     let needed = ends.enumerate().filter(|&(at, end)| at == 0 || end > now);
     needed.map(|(_, end)| end).min()
-}
-
-/// The methods that both of rustls's verifier traits ask for.
-macro_rules! signature_checks {
-    () => {
-        fn verify_tls12_signature(
-            &self,
-            message: &[u8],
-            certificate: &CertificateDer<'_>,
-            signed: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            verify_tls12_signature(message, certificate, signed, &self.algorithms)
-        }
-
-        fn verify_tls13_signature(
-            &self,
-            message: &[u8],
-            certificate: &CertificateDer<'_>,
-            signed: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            verify_tls13_signature(message, certificate, signed, &self.algorithms)
-        }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            self.algorithms.supported_schemes()
-        }
-    };
 }
 
 impl ClientCertVerifier for Verifier {
@@ -185,7 +148,7 @@ impl ClientCertVerifier for Verifier {
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
+        (self.authorities.as_ref()).map_or(&[], |authorities| authorities.get().hints)
     }
 
     fn verify_client_cert(
@@ -194,7 +157,7 @@ impl ClientCertVerifier for Verifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.verify(leaf, intermediates, Side::Client, now)?;
+        self.verify(&Certificate::parse(leaf)?, intermediates, Side::Client, now)?;
         Ok(ClientCertVerified::assertion())
     }
 }
@@ -211,8 +174,9 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         if self.authorities.is_some() {
-            self.verify(leaf, intermediates, Side::Server, now)?;
-            verify_server_name(&ParsedCertificate::try_from(leaf)?, name)?;
+            let leaf = Certificate::parse(leaf)?;
+            self.verify(&leaf, intermediates, Side::Server, now)?;
+            leaf.check_server_name(name)?;
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -220,35 +184,20 @@ impl ServerCertVerifier for Verifier {
 
 /// The subject's common name, which `--client-cert-auth` takes as a user name.
 pub fn common_name(certificate: &CertificateDer<'_>) -> Option<String> {
-    let (_, parsed) = parse_x509_certificate(certificate).ok()?;
-    // Go, and so etcd, takes the last of several.
-    let name = parsed.subject().iter_common_name().last()?.as_str().ok()?;
-    (!name.is_empty()).then(|| name.to_owned())
+    Some(Certificate::parse(certificate).ok()?.common_name()?.into())
 }
 
 /// Whether the certificate names `address`, itself or through DNS.
 pub async fn names_address(certificate: &CertificateDer<'_>, address: IpAddr) -> bool {
     let address = address.to_canonical();
-    if is_valid_for(certificate, &address.into()) {
+    let Ok(certificate) = Certificate::parse(certificate) else {
+        return false;
+    };
+    if certificate.is_valid_for(&address.to_string()) {
         return true;
     }
-    let Ok((_, parsed)) = parse_x509_certificate(certificate) else {
-        return false;
-    };
-    let Ok(Some(names)) = parsed.subject_alternative_name() else {
-        return false;
-    };
     // All at once: a name that is slow to fail must not hold up the one that matches.
-    let look_up = |name: &GeneralName| match name {
-        GeneralName::DNSName(host) => Some((*host).to_owned()),
-        _ => None,
-    };
-    let hosts: Vec<String> = names
-        .value
-        .general_names
-        .iter()
-        .filter_map(look_up)
-        .collect();
+    let hosts = Vec::from_iter(certificate.dns_names().iter().map(ToString::to_string));
     let (wildcards, hosts): (Vec<_>, Vec<_>) = hosts.iter().partition(|it| it.starts_with("*."));
     let resolves = async |host: &String| {
         let found = tidewater_dial::resolve(host).await;
@@ -276,11 +225,6 @@ async fn name_of(address: IpAddr) -> Option<String> {
 fn covers(wildcard: &str, name: &str) -> bool {
     let name = name.trim_end_matches('.').to_ascii_lowercase();
     name.ends_with(&wildcard[1..].to_ascii_lowercase())
-}
-
-fn is_valid_for(certificate: &CertificateDer<'_>, host: &ServerName<'_>) -> bool {
-    ParsedCertificate::try_from(certificate)
-        .is_ok_and(|parsed| verify_server_name(&parsed, host).is_ok())
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use http_body_util::BodyExt;
 use hyper::{Request, StatusCode, Uri, client::conn::http1, header};
 use hyper_util::rt::TokioIo;
+use tidewater_x509::Authorities;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -13,8 +14,7 @@ use tokio::{
 use tokio_rustls::{
     TlsConnector,
     rustls::{
-        ClientConfig, RootCertStore,
-        crypto::aws_lc_rs,
+        ClientConfig,
         pki_types::{CertificateDer, ServerName, pem::PemObject},
     },
 };
@@ -120,15 +120,15 @@ fn connector(ca_file: Option<&Path>) -> anyhow::Result<TlsConnector> {
             .with_context(|| format!("cannot read {path:?}"))?,
         None => rustls_native_certs::load_native_certs().certs,
     };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
+    let roots = Authorities::from_well_formed(certificates);
     ensure!(
         !roots.is_empty(),
         "no certificate authority was found: give check-ca a PEM file"
     );
-    let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+    let config = ClientConfig::builder_with_provider(Arc::new(tidewater_x509::provider()))
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(roots))
         .with_no_client_auth();
     Ok(Arc::new(config).into())
 }

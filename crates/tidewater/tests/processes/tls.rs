@@ -1,5 +1,6 @@
 //! TLS on both ports: who gets in, as whom, and what happens when the files change.
 
+mod company;
 mod trust;
 
 use std::{ffi::OsString, fs, io::Write, net::TcpStream, sync::Arc, time::Duration};
