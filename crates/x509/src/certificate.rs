@@ -65,10 +65,42 @@ struct Validity {
     not_after: Time,
 }
 
-impl<'a> Certificate<'a> {
+/// A certificate's outer structure, without its names and extensions decoded or checked. It is
+/// for reading one field of a certificate that is verified elsewhere, at a fraction of the cost.
+pub struct Outline<'a> {
+    signed: Signed<'a>,
+    tbs: TbsCertificate<'a>,
+}
+
+impl<'a> Outline<'a> {
     pub fn parse(der: &'a [u8]) -> Result<Self, Invalid> {
         let signed: Signed = asn1::parse_single(der)?;
-        let tbs: TbsCertificate = signed.tbs.parse()?;
+        Ok(Self {
+            tbs: signed.tbs.parse()?,
+            signed,
+        })
+    }
+
+    /// See [`Certificate::common_name`].
+    pub fn common_name(&self) -> Option<Cow<'a, str>> {
+        der::common_name(self.tbs.subject)
+            .ok()
+            .filter(|name| !name.is_empty())
+    }
+
+    /// The last second of validity, counted from 1970.
+    pub fn not_after(&self) -> Result<i64, Invalid> {
+        self.tbs.validity.not_after.unix_seconds()
+    }
+
+    pub(crate) fn key(&self) -> Result<PublicKey<'a>, Invalid> {
+        PublicKey::parse(self.tbs.key)
+    }
+}
+
+impl<'a> Certificate<'a> {
+    pub fn parse(der: &'a [u8]) -> Result<Self, Invalid> {
+        let Outline { signed, tbs } = Outline::parse(der)?;
         require(tbs.version <= Some(2), "the X.509 version is unknown")?;
         require(
             !tbs.serial.is_negative(),

@@ -2,7 +2,10 @@
 
 use std::borrow::Cow;
 
-use asn1::{Asn1Read, Sequence, Set, SimpleAsn1Readable, Tlv, UtcTime, X509GeneralizedTime};
+use asn1::{
+    Asn1Read, ObjectIdentifier, Sequence, Set, SimpleAsn1Readable, Tlv, UtcTime,
+    X509GeneralizedTime,
+};
 
 use crate::{Invalid, require};
 
@@ -10,17 +13,23 @@ const COMMON_NAME: &[u8] = &[0x55, 4, 3];
 
 /// The contents of an object identifier, whose arcs may be of any size.
 pub fn large_oid<'a>(element: Tlv<'a>) -> Result<&'a [u8], Invalid> {
-    element.parse::<asn1::ObjectIdentifier>()?;
-    Ok(element.data())
+    oid_with_arcs(element, |_| true)
 }
 
 /// The contents of an object identifier. Outside policies, Go takes arcs of up to 31 bits.
 pub fn oid<'a>(element: Tlv<'a>) -> Result<&'a [u8], Invalid> {
-    let contents = large_oid(element)?;
-    let mut arcs = contents.split_inclusive(|&byte| byte < 0x80);
+    oid_with_arcs(element, |arc| (arc.len(), arc[0]) < (5, 0x88))
+}
+
+/// An arc is written in base 128 without leading zeros. All digits but its last have the top bit set.
+fn oid_with_arcs<'a>(element: Tlv<'a>, fits: impl Fn(&[u8]) -> bool) -> Result<&'a [u8], Invalid> {
+    let contents = element.data();
+    let mut arcs = contents.split_inclusive(|&digit| digit < 0x80);
     require(
-        arcs.all(|arc| (arc.len(), arc[0]) < (5, 0x88)),
-        "an object identifier has an arc of over 31 bits",
+        element.tag() == ObjectIdentifier::TAG
+            && matches!(contents, [.., 0..0x80])
+            && arcs.all(|arc| arc[0] != 0x80 && fits(arc)),
+        "an object identifier is malformed, or has an arc of over 31 bits",
     )?;
     Ok(contents)
 }

@@ -18,7 +18,7 @@ use rustls::{
     sign::CertifiedKey,
 };
 
-use crate::{Authorities, Certificate, Side, VerifyOptions};
+use crate::{Authorities, Certificate, Outline, Side, VerifyOptions};
 
 /// rustls's signature algorithms, for the types of key that Go knows.
 static ALGORITHMS: LazyLock<WebPkiSupportedAlgorithms> = LazyLock::new(|| {
@@ -71,7 +71,7 @@ pub fn check_key_pair(pair: &CertifiedKey) -> Result<(), Error> {
 }
 
 /// The other end's proof that it has the certificate's private key.
-impl Certificate<'_> {
+impl Outline<'_> {
     pub fn verify_tls12_signature(
         &self,
         message: &[u8],
@@ -80,7 +80,8 @@ impl Certificate<'_> {
         let (_, algorithms) = (ALGORITHMS.mapping.iter())
             .find(|(scheme, _)| *scheme == signed.scheme)
             .ok_or(PeerMisbehaved::SignedHandshakeWithUnadvertisedSigScheme)?;
-        self.key.verify(*algorithms, message, signed.signature())?;
+        self.key()?
+            .verify(*algorithms, message, signed.signature())?;
         Ok(HandshakeSignatureValid::assertion())
     }
 
@@ -89,13 +90,14 @@ impl Certificate<'_> {
         message: &[u8],
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.key.check_size()?;
-        verify_tls13_signature_with_raw_key(message, &self.key.der.into(), signed, &ALGORITHMS)
+        let key = self.key()?;
+        key.check_size()?;
+        verify_tls13_signature_with_raw_key(message, &key.der.into(), signed, &ALGORITHMS)
     }
+}
 
-    pub fn signature_schemes() -> Vec<SignatureScheme> {
-        ALGORITHMS.supported_schemes()
-    }
+pub fn signature_schemes() -> Vec<SignatureScheme> {
+    ALGORITHMS.supported_schemes()
 }
 
 /// Defines the methods on handshake signatures that both of rustls's verifier traits ask for.
@@ -106,7 +108,7 @@ macro_rules! signature_checks {
         $crate::signature_checks!(verify_tls13_signature);
 
         fn supported_verify_schemes(&self) -> Vec<rustls::SignatureScheme> {
-            $crate::Certificate::signature_schemes()
+            $crate::signature_schemes()
         }
     };
     ($method:ident) => {
@@ -116,7 +118,7 @@ macro_rules! signature_checks {
             certificate: &rustls::pki_types::CertificateDer<'_>,
             signed: &rustls::DigitallySignedStruct,
         ) -> Result<rustls::client::danger::HandshakeSignatureValid, rustls::Error> {
-            $crate::Certificate::parse(certificate)?.$method(message, signed)
+            $crate::Outline::parse(certificate)?.$method(message, signed)
         }
     };
 }

@@ -8,6 +8,11 @@
 //! The invariant is that a chain that Go refuses is refused here too. `tests/go_oracle.rs` checks
 //! it against Go's handshakes, and docs/security.md lists the few chains that only Go accepts.
 
+#![expect(
+    clippy::result_large_err,
+    reason = "the derived decoders return `asn1::ParseError`"
+)]
+
 mod algorithm;
 mod certificate;
 mod constraints;
@@ -21,8 +26,8 @@ mod policy;
 
 use std::{fmt, sync::Arc};
 
-pub use certificate::Certificate;
-pub use handshake::{certified_key, check_key_pair, provider};
+pub use certificate::{Certificate, Outline};
+pub use handshake::{certified_key, check_key_pair, provider, signature_schemes};
 pub use path::{Authorities, Side, VerifyOptions};
 use rustls::{CertificateError, OtherError};
 

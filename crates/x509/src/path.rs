@@ -25,9 +25,18 @@ const MAX_HINT_BYTES: usize = 4096;
 /// Trusted certificates. One that is no authority admits only itself.
 #[derive(Default)]
 pub struct Authorities {
-    by_subject: HashMap<Vec<u8>, Vec<CertificateDer<'static>>>,
+    by_subject: HashMap<Vec<u8>, Vec<Trusted>>,
     hints: Vec<DistinguishedName>,
 }
+
+self_cell::self_cell!(
+    /// A certificate that is parsed once, for all handshakes.
+    struct Trusted {
+        owner: CertificateDer<'static>,
+        #[covariant]
+        dependent: Certificate,
+    }
+);
 
 /// Which end of a connection shows the certificate.
 #[derive(Clone, Copy, Debug)]
@@ -93,15 +102,8 @@ impl Authorities {
             }
         }
         leaf.check_usable(options.time)?;
-        let mut issuers = Vec::from_iter(sent.iter().chain([leaf]).map(|it| it.issuer));
-        issuers.sort_unstable();
-        issuers.dedup();
-        let trusted = issuers.into_iter().flat_map(|name| self.named(name));
-        let trusted: Vec<_> = trusted
-            .map(|der| Certificate::parse(der))
-            .collect::<Result<_, _>>()?;
         let mut search = Search {
-            trusted: &trusted,
+            trusted: self,
             sent: &sent,
             options,
             path: vec![leaf],
@@ -120,28 +122,29 @@ impl Authorities {
     }
 
     fn add(&mut self, der: CertificateDer<'static>) -> Result<(), Invalid> {
-        let Certificate {
-            subject, issuer, ..
-        } = Certificate::parse(&der)?;
+        let trusted = Trusted::try_new(der, |der| Certificate::parse(der))?;
+        let certificate = trusted.borrow_dependent();
+        if self.contains(certificate) {
+            return Ok(());
+        }
         // A client whose own certificate is trusted looks for its issuer's name.
-        for name in [subject, issuer].map(DistinguishedName::in_sequence) {
+        for name in [certificate.subject, certificate.issuer].map(DistinguishedName::in_sequence) {
             if !self.hints.iter().any(|hint| hint.as_ref() == name.as_ref()) {
                 self.hints.push(name);
             }
         }
-        let namesakes = self.by_subject.entry(subject.to_vec()).or_default();
-        if !namesakes.contains(&der) {
-            namesakes.push(der);
-        }
+        let namesakes = self.by_subject.entry(certificate.subject.to_vec());
+        namesakes.or_default().push(trusted);
         Ok(())
     }
 
-    fn named(&self, subject: &[u8]) -> &[CertificateDer<'static>] {
-        self.by_subject.get(subject).map_or(&[], Vec::as_slice)
+    fn named(&self, subject: &[u8]) -> impl Iterator<Item = &Certificate<'_>> {
+        let namesakes = self.by_subject.get(subject).into_iter().flatten();
+        namesakes.map(Trusted::borrow_dependent)
     }
 
     fn contains(&self, certificate: &Certificate<'_>) -> bool {
-        (self.named(certificate.subject).iter()).any(|der| **der == *certificate.der)
+        (self.named(certificate.subject)).any(|trusted| trusted.der == certificate.der)
     }
 }
 
@@ -152,8 +155,7 @@ impl fmt::Debug for Authorities {
 }
 
 struct Search<'a> {
-    /// The trusted certificates that the leaf or an intermediate names as its issuer.
-    trusted: &'a [Certificate<'a>],
+    trusted: &'a Authorities,
     sent: &'a [Certificate<'a>],
     options: &'a VerifyOptions<'a>,
     /// Starts with the leaf. Each certificate is signed by the next.
@@ -167,8 +169,11 @@ impl<'a> Search<'a> {
     fn extend(&mut self) -> Result<(), CertificateError> {
         let child = *self.path.last().expect("a path starts with its leaf");
         let mut failure = CertificateError::UnknownIssuer;
-        for (pool, is_trusted) in [(self.trusted, true), (self.sent, false)] {
-            for issuer in possible_issuers(pool, child) {
+        let trusted = Vec::from_iter(self.trusted.named(child.issuer));
+        let sent = Vec::from_iter(self.sent.iter().filter(|it| it.subject == child.issuer));
+        for (mut issuers, is_trusted) in [(trusted, true), (sent, false)] {
+            sort_by_key_id(&mut issuers, child.extensions.authority_key_id);
+            for issuer in issuers {
                 self.issuers_tried += 1;
                 if self.issuers_tried > MAX_ISSUERS_TRIED {
                     return Err(self.path[0].refusal("has too many possible issuers"));
@@ -263,18 +268,11 @@ impl<'a> Search<'a> {
     }
 }
 
-/// The certificates that have the name of `child`'s issuer. Key identifiers only set the order:
-/// first those that match, then those where one is missing, then the rest.
-fn possible_issuers<'a>(
-    pool: &'a [Certificate<'a>],
-    child: &Certificate<'_>,
-) -> Vec<&'a Certificate<'a>> {
-    let wanted = child.extensions.authority_key_id;
-    let mut issuers = Vec::from_iter(pool.iter().filter(|it| it.subject == child.issuer));
+/// Key identifiers only set the order: first those that match, then those where one is missing.
+fn sort_by_key_id(issuers: &mut [&Certificate<'_>], wanted: &[u8]) {
     issuers.sort_by_key(|issuer| match issuer.extensions.subject_key_id {
         id if id == wanted => 0,
         id if id.is_empty() || wanted.is_empty() => 1,
         _ => 2,
     });
-    issuers
 }

@@ -217,6 +217,6 @@ impl ServerCertVerifier for AnyServer {
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        Certificate::signature_schemes()
+        tidewater_x509::signature_schemes()
     }
 }

@@ -13,7 +13,7 @@ use rustls::{
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::danger::{ClientCertVerified, ClientCertVerifier},
 };
-use tidewater_x509::{Certificate, Side, signature_checks};
+use tidewater_x509::{Certificate, Outline, Side, signature_checks};
 
 use super::{
     TlsError,
@@ -131,11 +131,12 @@ impl Verifier {
 /// had expired already were not needed.
 pub(crate) fn first_expiry(chain: &[CertificateDer<'_>]) -> Option<SystemTime> {
     let now = SystemTime::now();
-    let parsed = chain.iter().flat_map(|der| Certificate::parse(der));
+    let last_seconds = chain
+        .iter()
+        .flat_map(|der| Outline::parse(der)?.not_after());
     // A certificate is good to the end of its last second.
-    let ends = parsed.map(|it| {
-        UNIX_EPOCH + Duration::from_secs((it.validity.end() + 1).try_into().unwrap_or(0))
-    });
+    let ends = last_seconds
+        .map(|last| UNIX_EPOCH + Duration::from_secs((last + 1).try_into().unwrap_or(0)));
     let needed = ends.enumerate().filter(|&(at, end)| at == 0 || end > now);
     needed.map(|(_, end)| end).min()
 }
@@ -184,7 +185,7 @@ impl ServerCertVerifier for Verifier {
 
 /// The subject's common name, which `--client-cert-auth` takes as a user name.
 pub fn common_name(certificate: &CertificateDer<'_>) -> Option<String> {
-    Some(Certificate::parse(certificate).ok()?.common_name()?.into())
+    Some(Outline::parse(certificate).ok()?.common_name()?.into())
 }
 
 /// Whether the certificate names `address`, itself or through DNS.
