@@ -25,11 +25,17 @@ not come back with a good certificate doubles the wait before the next, and each
 
 **Cost.** A client that is moved reopens its streams, and a Lock call that was waiting fails.
 
-**What cannot be fixed.** Many expired connections that do not come back are closed slowly, a dozen an hour on each node: they
+**A bound.** With pacing alone, enough connections outlived their certificate for as long as the node ran. Now all are closed 24 hours
+after expiry, by the date and by a monotonic deadline that is fixed at the handshake, so a clock that jumps does not bring it forward.
+An hour was considered, but is too short to repair a fleet's renewal. Counting any new name as a return would ease core-68, and was
+not built: a healthy fleet's arrivals would then speed the closing of an unrenewed one.
+
+**What cannot be fixed.** Within those 24 hours, many expired connections that do not come back are closed slowly, a dozen an hour on each node: they
 are just what that fleet looks like. Links between nodes are left open, since members' certificates expire together and closing
 theirs stops the cluster.
 
-**Tests:** `a_connection_ends_with_its_certificate`, `a_fleet_is_sent_away_only_as_fast_as_it_comes_back`.
+**Tests:** `a_connection_ends_with_its_certificate`, `a_fleet_is_sent_away_only_as_fast_as_it_comes_back`,
+`every_connection_is_closed_once_both_clocks_are_past_the_grace`.
 
 ## A 0.1.0 node never expired a new node's token
 

@@ -53,7 +53,7 @@ pub(crate) struct Credentials {
     chain: Box<[CertificateDer<'static>]>,
     /// The chain passes all TLS files that were read before this.
     chain_checked_at: Cell<Option<Instant>>,
-    chain_expires: Option<SystemTime>,
+    chain_expires: Option<tls::Expiry>,
     certificate_user: Option<Arc<str>>,
     certificate_user_existed: Cell<bool>,
     lacks_certificate: bool,
@@ -110,7 +110,8 @@ impl Credentials {
             address,
             chain: chain.into(),
             chain_checked_at: Cell::new(Instant::now().checked_sub(HANDSHAKE_MARGIN)),
-            chain_expires: tls::first_expiry(chain),
+            chain_expires: tls::first_expiry(chain)
+                .map(|date| tls::Expiry::new(date, SystemTime::now(), Instant::now())),
             certificate_user: (chain.first())
                 .filter(|_| config.trusts_common_name)
                 .and_then(tls::common_name)
@@ -199,9 +200,10 @@ impl Credentials {
 
     /// Whether the certificate has expired, and it is this connection's turn to be closed for that.
     pub fn must_leave_as_expired(&self, verifier: &tls::Verifier) -> bool {
-        self.chain_expires
-            .is_some_and(|end| end <= SystemTime::now())
-            && (verifier.outlived).take_turn(|| self.common_name(), Instant::now())
+        self.chain_expires.is_some_and(|expiry| {
+            let name = || self.common_name();
+            (verifier.outlived).must_close(expiry, name, SystemTime::now(), Instant::now())
+        })
     }
 
     /// Call it after the handshake.

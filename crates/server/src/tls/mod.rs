@@ -30,6 +30,7 @@ use tidewater_node::PeerTls;
 
 use crate::config::{Config, TlsConfig, TlsVersion, Url};
 use identity::OwnCertificate;
+pub(crate) use outlived::Expiry;
 pub(crate) use refusals::log_refusal;
 pub(crate) use verify::first_expiry;
 pub use verify::{Verifier, common_name};

@@ -2,9 +2,9 @@
 //!
 //! A client that has a new certificate comes straight back. But a whole fleet's may expire unrenewed,
 //! or seem to under a clock that has jumped, and TLS alone would let it run on. So each client that
-//! does not come back doubles the wait before the next is sent away.
+//! does not come back doubles the wait before the next is sent away. Only after [`GRACE`] are all closed.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
@@ -14,6 +14,24 @@ const AWAITED_FOR: Duration = Duration::from_hours(1);
 /// Each return lets one more client be away at a time, up to so many, and for so long.
 const MOST_AWAY: usize = 64;
 const TRUSTED_FOR: Duration = Duration::from_mins(1);
+
+/// The longest that a connection outlives its certificate: the time to repair a failed renewal.
+const GRACE: Duration = Duration::from_hours(24);
+
+/// When a connection's certificate expires, on both clocks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Expiry {
+    date: SystemTime,
+    /// Fixed at the handshake, so a later jump of the date does not move it.
+    monotonic: Instant,
+}
+
+impl Expiry {
+    pub fn new(date: SystemTime, today: SystemTime, now: Instant) -> Self {
+        let monotonic = now + date.duration_since(today).unwrap_or_default();
+        Self { date, monotonic }
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Outlived(Mutex<Pace>);
@@ -34,8 +52,19 @@ impl Pace {
 }
 
 impl Outlived {
-    /// Whether to close one such connection now.
-    pub fn take_turn(&self, name: impl FnOnce() -> Option<String>, now: Instant) -> bool {
+    /// Whether to close a connection now because its certificate has expired.
+    pub fn must_close(
+        &self,
+        expiry: Expiry,
+        name: impl FnOnce() -> Option<String>,
+        today: SystemTime,
+        now: Instant,
+    ) -> bool {
+        let is_past_grace = today >= expiry.date + GRACE && now >= expiry.monotonic + GRACE;
+        is_past_grace || today >= expiry.date && self.take_turn(name, now)
+    }
+
+    fn take_turn(&self, name: impl FnOnce() -> Option<String>, now: Instant) -> bool {
         let mut pace = self.0.lock();
         pace.awaited.retain(|(_, at)| now < *at + AWAITED_FOR);
         let missed = pace.awaited.len().checked_sub(1 + pace.returns(now));
@@ -74,6 +103,32 @@ mod tests {
             outlived.note_arrival(|| Some(arriving.into()), now);
         }
         closed
+    }
+
+    #[test]
+    fn every_connection_is_closed_once_both_clocks_are_past_the_grace() {
+        let (today, now, hours) = (SystemTime::now(), Instant::now(), Duration::from_hours);
+        let expiry = Expiry::new(today + hours(2), today, now);
+        // Hours since the handshake by the date and by the monotonic clock; how many of 20 close.
+        for (by_date, really, expected) in [
+            (1, 1, 0),
+            (25, 25, 1),
+            (26, 26, 20),
+            (999, 25, 1),
+            (1, 999, 0),
+        ] {
+            let (outlived, today, now) = (
+                Outlived::default(),
+                today + hours(by_date),
+                now + hours(really),
+            );
+            let closed = (0..20).filter(|_| outlived.must_close(expiry, || None, today, now));
+            assert_eq!(
+                closed.count(),
+                expected,
+                "{by_date} h by the date, {really} h really"
+            );
+        }
     }
 
     #[test]
