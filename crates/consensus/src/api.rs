@@ -123,8 +123,9 @@ pub struct SurveyWait {
     /// A peer URL of each member that does not answer.
     pub absent_urls: Vec<String>,
     pub doubt: LogDoubt,
-    /// Whether [`Core::vouch`](crate::Core::vouch) would count. It does not for a copy, or for a log
-    /// that is known to have been rolled back.
+    /// Whether the operator's word would count. It does not for a copy, or for a log that is known to
+    /// have been rolled back. A [displaced](LogDoubt::Displaced) log needs
+    /// [`Core::vouch_despite_later_run`](crate::Core::vouch_despite_later_run).
     pub may_be_vouched_for: bool,
 }
 

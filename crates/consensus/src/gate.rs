@@ -56,6 +56,8 @@ pub struct Asker<'a> {
     pub doubt: LogDoubt,
     /// Its log meets its restart note, and so has forgotten nothing.
     pub meets_note: bool,
+    /// Its log is known to be old, and its machine has kept running.
+    pub is_short_of_note: bool,
     /// The operator has vouched for its disk since it started.
     pub is_vouched_for: bool,
     /// A majority of the present voters is known to hold all that earlier voters committed.
@@ -275,9 +277,13 @@ impl Asker<'_> {
     /// A node that has not finished its own survey counts, since only one disk is assumed to be old: if
     /// it is that node's, it is not the asker's. Copies, proved rollbacks and outrun logs are beyond that
     /// assumption.
+    ///
+    /// A log that is short of its note counts as dark, so that one more disk may be silently old. A log
+    /// that is found to be old after a reboot cannot: four of five must go on after a power cut.
     fn is_witness(&self, answer: &Answer) -> bool {
         let are_both_old = self.doubt >= LogDoubt::Outrun && answer.is_rolled_back;
-        answer.standing() == Standing::Sound || !(self.copied || are_both_old)
+        let is_either_dark = self.is_short_of_note || answer.is_short_of_note;
+        answer.standing() == Standing::Sound || !(self.copied || are_both_old || is_either_dark)
     }
 
     fn may_be_vouched_for(&self) -> bool {

@@ -534,7 +534,7 @@ pub struct Answer {
     pub committed: Option<Mark>,
     #[prost(message, optional, tag = "24")]
     pub term_nonces: Option<TermNonces>,
-    /// This and the next three are absent before format 4.
+    /// This and the next four are absent before format 4.
     #[prost(message, optional, tag = "30")]
     pub runs: Option<Runs>,
     /// As in a heartbeat.
@@ -543,9 +543,12 @@ pub struct Answer {
     /// The newest version of the membership in the sender's log, committed or not.
     #[prost(uint64, optional, tag = "32")]
     pub logged_version: Option<u64>,
-    /// The sender knows that its log was rolled back or outrun, and has not caught up.
+    /// The sender knows that its log was copied, rolled back or outrun, and has not caught up.
     #[prost(bool, tag = "33")]
     pub is_rolled_back: bool,
+    /// That happened to its log while its machine kept running, so not in a power cut.
+    #[prost(bool, tag = "34")]
+    pub is_short_of_note: bool,
 }
 
 /// The sender has led this term since it started, and no longer does.

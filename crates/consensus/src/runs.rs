@@ -57,6 +57,18 @@ pub struct RestartNote {
     pub run: RunId,
     /// The last synced [`HardState::writes`](crate::HardState::writes).
     pub writes: u64,
+    /// The log's disk has left the machine since the note was written, so it may have run elsewhere.
+    /// The note can then still show a rollback, but cannot rule one out.
+    pub was_detached: bool,
+}
+
+/// How a log compared with its machine's [`RestartNote`] when the process started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoteCheck {
+    /// There was no note, as after a reboot.
+    Absent,
+    Met,
+    Unmet,
 }
 
 /// What suggests that a log lacks something that its node has acknowledged.
@@ -68,7 +80,10 @@ pub enum LogDoubt {
     DroppedFrame,
     /// The log ended before a checkpoint of an older format. It was either late, or left over from a move.
     Outrun,
-    /// The restart note or a peer has seen a later state of this log.
+    /// A peer knows a later run of this log. That run may never have acknowledged anything, as when the
+    /// wrong image of the disk was started and only waited.
+    Displaced,
+    /// The restart note or the leader has seen a later state of this log.
     RolledBack,
 }
 
@@ -100,12 +115,18 @@ impl SurveyState {
     ) -> bool {
         self.is_count_erased |= self.own_run == RunId::default();
         match note {
-            Some(note) if note.run == self.own_run && note.writes <= writes => return true,
+            Some(note) if note.run == self.own_run && note.writes <= writes => {
+                if !note.was_detached {
+                    return true;
+                }
+                self.begin_run_after(self.own_run, doubt, random);
+            }
             Some(note) if note.run == self.own_run => {
                 self.begin_run_after(note.run, LogDoubt::RolledBack, random);
             }
             Some(note) if note.run.count() >= self.own_run.count() => {
-                self.begin_run_after(note.run, doubt.max(self.doubt_if_displaced()), random);
+                let shown = self.unless_count_erased(LogDoubt::RolledBack);
+                self.begin_run_after(note.run, doubt.max(shown), random);
             }
             _ => self.begin_run_after(self.own_run, doubt, random),
         }
@@ -126,11 +147,11 @@ impl SurveyState {
         self.doubt = self.doubt.max(LogDoubt::Outrun);
     }
 
-    /// What it shows about this log that a later run of it is known elsewhere.
-    pub(crate) fn doubt_if_displaced(&self) -> LogDoubt {
+    /// A later run of this log that is known elsewhere raises `doubt`, unless the log has lost its count.
+    pub(crate) fn unless_count_erased(&self, doubt: LogDoubt) -> LogDoubt {
         match self.is_count_erased {
             true => LogDoubt::None,
-            false => LogDoubt::RolledBack,
+            false => doubt,
         }
     }
 
@@ -164,6 +185,7 @@ impl SurveyState {
             0 => LogDoubt::None,
             1 => LogDoubt::DroppedFrame,
             2 => LogDoubt::Outrun,
+            3 => LogDoubt::Displaced,
             _ => LogDoubt::RolledBack,
         };
         let peers = 0..bytes.try_get_u8().ok()?;

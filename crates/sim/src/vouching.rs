@@ -1,6 +1,16 @@
 //! The restart note in a machine's memory, and the operator who vouches for a disk.
 
+use crate::machine::{Loss, Machine};
 use crate::world::World;
+
+impl Machine {
+    /// Whether it runs on an old log beside that log's restart note. Such a voter counts as dark.
+    fn is_short_of_note(&self) -> bool {
+        let running = self.process.as_ref().map(|process| process.store.id);
+        let has_note = (self.restart_note).is_some_and(|(id, _)| Some(id) == running);
+        has_note && !self.can_prove_log && self.loss >= Some(Loss::Stale)
+    }
+}
 
 impl World {
     /// Call after each round of consensus, before its effects.
@@ -26,7 +36,12 @@ impl World {
             .iter()
             .any(|machine| machine.has_logged_change);
         let needs_a_spare = wait.voters % 2 == 1 || may_change;
-        let is_bare = needs_a_spare && wait.answering == wait.voters / 2 + 1;
+        let dark = self
+            .members()
+            .filter(|(_, it)| it.is_short_of_note())
+            .count();
+        let majority = wait.voters / 2 + 1;
+        let is_bare = needs_a_spare && (majority..=majority + dark).contains(&wait.answering);
         let machine = &self.machines[index];
         if is_bare && !machine.can_prove_log && !machine.may_have_forgotten {
             tracing::info!("the operator vouches for the disk");

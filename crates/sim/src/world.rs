@@ -248,6 +248,9 @@ impl World {
         }
         self.check_a_slow_minority_is_bounded();
         self.check_an_outage_ends_unattended();
+        if self.scenario == Scenario::LateBoots {
+            self.check_two_rollbacks_lose_nothing();
+        }
         if self.oracle.membership.voters().count() > 2
             && (self.dice.one_in(6) || self.scenario == Scenario::AbandonedHistory)
         {

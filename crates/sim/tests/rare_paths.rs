@@ -29,6 +29,7 @@ fn late_boots() {
         Scenario::LateBoots,
         &[
             "run: a rolled-back disk with late boots",
+            "run: two disks lost the last writes",
             "consensus: Passed(Vouched)",
         ],
     );

@@ -49,6 +49,7 @@ use crate::lease_clock::Loads;
 use crate::log::Log;
 use crate::proto::Body;
 use crate::raft::{Raft, State};
+use crate::runs::NoteCheck;
 use crate::timing::Timing;
 use crate::{
     ApplyTime, Committed, Config, Event, FORMAT, LogDoubt, Message, Origin, Output, Position,
@@ -128,8 +129,12 @@ impl Core {
             false => LogDoubt::None,
         };
         let note = restart_note.filter(|_| !copied);
-        let meets_note = survey_state.resume(note, state.writes, doubt, rng.random());
-        if !meets_note && !config.replica {
+        let note_check = match survey_state.resume(note, state.writes, doubt, rng.random()) {
+            true => NoteCheck::Met,
+            false if restart_note.is_some() => NoteCheck::Unmet,
+            false => NoteCheck::Absent,
+        };
+        if note_check != NoteCheck::Met && !config.replica {
             durability.write_survey_state();
         }
         // Entries and checkpoints can reach the disk before the state that goes with them.
@@ -166,7 +171,7 @@ impl Core {
             last_led: None,
             role: match config.replica {
                 true => RoleState::Replica(Box::default()),
-                false => RoleState::Recovering(Box::new(Recovery::new(copied, meets_note))),
+                false => RoleState::Recovering(Box::new(Recovery::new(copied, note_check))),
             },
             survey_state,
             settling: None,

@@ -14,6 +14,7 @@ use super::role::RoleState;
 use crate::gate::{Asker, Gate, Grounds, Pass, notes_are_proof};
 use crate::health::Symptom;
 use crate::proto::{Abdication, Answer, Body, LogPiece, Standing, Survey};
+use crate::runs::NoteCheck;
 use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
 
 /// How often a node that waits to be admitted says so in its log.
@@ -25,19 +26,20 @@ pub struct Recovery {
     passed_at: Option<Duration>,
     fetch: LogFetch,
     copied: bool,
-    meets_note: bool,
-    is_vouched_for: bool,
+    note_check: NoteCheck,
+    /// The gravest doubt that the operator has overruled, if they have vouched for the disk.
+    vouched_despite: Option<LogDoubt>,
     next_survey: Duration,
     next_reminder: Duration,
 }
 
 impl Recovery {
-    pub fn new(copied: bool, meets_note: bool) -> Self {
+    pub fn new(copied: bool, note_check: NoteCheck) -> Self {
         Self {
             gate: Gate::default(),
             copied,
-            meets_note,
-            is_vouched_for: false,
+            note_check,
+            vouched_despite: None,
             floor: None,
             passed_at: None,
             fetch: LogFetch::default(),
@@ -47,15 +49,28 @@ impl Recovery {
     }
 
     pub fn meets_note(&self) -> bool {
-        self.meets_note
+        self.note_check == NoteCheck::Met
+    }
+
+    fn is_short_of_note(&self, doubt: LogDoubt) -> bool {
+        self.note_check == NoteCheck::Unmet && (self.copied || doubt >= LogDoubt::Displaced)
     }
 }
 
 impl Core {
     /// The operator's word that this disk has lost nothing, so that a bare majority's answers will do.
     pub fn vouch(&mut self) {
+        self.vouch_despite(LogDoubt::Outrun);
+    }
+
+    /// The same, and also that the later run of this log that peers know of never took part.
+    pub fn vouch_despite_later_run(&mut self) {
+        self.vouch_despite(LogDoubt::Displaced);
+    }
+
+    fn vouch_despite(&mut self, doubt: LogDoubt) {
         if let Some(recovery) = self.role.recovery_mut() {
-            recovery.is_vouched_for = true;
+            recovery.vouched_despite = recovery.vouched_despite.max(Some(doubt));
         }
     }
 
@@ -71,8 +86,12 @@ impl Core {
     /// Takes no more part until a new survey has passed, as after a reboot.
     pub(super) fn survey_again(&mut self) {
         let copied = (self.role.recovery()).is_some_and(|recovery| recovery.copied);
+        let note_check = match self.role.recovery().map(|recovery| recovery.note_check) {
+            Some(NoteCheck::Met | NoteCheck::Unmet) => NoteCheck::Unmet,
+            Some(NoteCheck::Absent) | None => NoteCheck::Absent,
+        };
         self.become_follower(self.term());
-        self.role = RoleState::Recovering(Box::new(Recovery::new(copied, false)));
+        self.role = RoleState::Recovering(Box::new(Recovery::new(copied, note_check)));
     }
 
     pub(super) fn may_take_part(&self) -> bool {
@@ -118,8 +137,9 @@ impl Core {
             term: self.term(),
             last: self.raft.log().last(),
             doubt: self.survey_state.doubt,
-            meets_note: recovery.meets_note,
-            is_vouched_for: recovery.is_vouched_for,
+            meets_note: recovery.meets_note(),
+            is_short_of_note: recovery.is_short_of_note(self.survey_state.doubt),
+            is_vouched_for: recovery.vouched_despite >= Some(self.survey_state.doubt),
             is_settled: self.is_settled(),
             copied: recovery.copied,
         }
@@ -279,11 +299,13 @@ impl Core {
                 term: term.0,
                 reached: inherited.max(self.committed_position()).into(),
             });
+        let (doubt, recovery) = (self.survey_state.doubt, self.role.recovery());
         let answer = Answer {
             runs: Some(self.known_runs()),
             settled_version: self.survey_state.settled_version,
             logged_version: Some(self.members.logged_version()),
-            is_rolled_back: self.survey_state.doubt >= LogDoubt::Outrun,
+            is_rolled_back: doubt >= LogDoubt::Outrun || recovery.is_some_and(|it| it.copied),
+            is_short_of_note: recovery.is_some_and(|it| it.is_short_of_note(doubt)),
             saved_version: Some(self.members.saved),
             stalled_at: stalled_at.map(Into::into),
             abdication,
@@ -331,7 +353,7 @@ impl Core {
             answer.term >= self.term().0 && LogIndex(answer.acknowledged) > self.last_index();
         let recovery = self.role.recovery_mut().expect("it is recovering");
         let is_news = went_backwards && self.survey_state.doubt != LogDoubt::RolledBack;
-        let has_stale_note = went_backwards && recovery.meets_note;
+        let has_stale_note = went_backwards && recovery.meets_note();
         recovery.gate.record(from, answer, self.now);
         if is_news {
             tracing::warn!(leader = %from, "this disk lacks entries that the node has acknowledged");

@@ -32,6 +32,7 @@ impl Core {
             RestartNote {
                 run: self.survey_state.own_run,
                 writes: self.durability.synced_writes,
+                was_detached: false,
             },
         )
     }
@@ -98,8 +99,8 @@ impl Core {
 
     /// Another run of this log may have acknowledged what this one lacks, so it surveys afresh.
     pub(super) fn begin_run_after(&mut self, latest: RunId) {
-        let doubt = self.survey_state.doubt_if_displaced();
-        if doubt == LogDoubt::RolledBack {
+        let doubt = self.survey_state.unless_count_erased(LogDoubt::Displaced);
+        if doubt == LogDoubt::Displaced {
             tracing::warn!(
                 "a peer knows a later run of this log: the disk was rolled back, or has a clone"
             );

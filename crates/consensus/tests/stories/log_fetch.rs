@@ -1,6 +1,6 @@
 //! A rebooted voter copies the log that sets its floor, when the node that holds it cannot be elected.
 
-use tidewater_consensus::{Event, Lane, Limits, Message};
+use tidewater_consensus::{Event, Grounds, Lane, Limits, Message};
 use tidewater_wire::{LogIndex, NodeId};
 
 use crate::cluster::*;
@@ -252,4 +252,31 @@ fn a_slow_link_carries_each_piece_about_once() {
         pipes.run(&mut cluster, 40 * SECOND);
         assert_eq!(cluster.payloads(4).len(), 11);
     }
+}
+
+/// A copier in an earlier term would let that term's leader replace what it has copied.
+#[test]
+fn the_copier_moves_to_the_term_of_the_log_that_it_copies() {
+    let mut cluster = Cluster::new(5);
+    strand_an_entry_on_node_2(&mut cluster, "unknown");
+    cluster.within(SECOND, |it| it.saw(3, Event::Passed(Grounds::Fence)));
+    // Node 3 has taken its term from the survey. The others go on to a later one without it.
+    cluster.cut.clear();
+    cluster.separate(&[3], &[1, 2, 4, 5]);
+    cluster.start(1);
+    cluster.write(4, "a");
+    cluster.run(50 * MS);
+    let later_term = cluster.status(4).term;
+    cluster.separate(&[1, 2, 4, 5], &[1, 2, 4, 5]);
+    cluster.run(3 * SECOND);
+
+    cluster.cut.retain(|(from, to)| *from != 3 && *to != 3);
+    for _ in 0..5000 {
+        assert!(cluster.status(3).term < later_term);
+        cluster.run(MS);
+        if cluster.saw(3, Event::LogCopied) {
+            break;
+        }
+    }
+    assert_eq!(cluster.status(3).term, later_term);
 }

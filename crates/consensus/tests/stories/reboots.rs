@@ -128,6 +128,7 @@ fn nobody_can_vouch_for_a_log_that_falls_short_of_its_note() {
     for start in [Cluster::start, Cluster::start, Cluster::reboot] {
         start(&mut cluster, 3);
         cluster.core(3).vouch();
+        cluster.core(3).vouch_despite_later_run();
         assert_waits(&mut cluster);
         let wait = cluster.core(3).survey_wait().unwrap();
         assert_eq!(wait.doubt, LogDoubt::RolledBack);
@@ -272,4 +273,195 @@ fn a_dead_run_that_one_follower_recorded_does_not_stop_the_next_election() {
 
     (1..=2).for_each(|id| cluster.stop(id));
     cluster.write(3, "a");
+}
+
+/// Both processes are in one run, so only the boot number tells their answers apart.
+#[test]
+fn answers_to_an_earlier_process_of_the_same_run_do_not_count() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(10 * MS);
+    cluster.start(3);
+    cluster.delayed.extend([1, 2, 4, 5].map(|peer| (peer, 3)));
+    cluster.run(20 * MS);
+    let answers = cluster.in_flight.clone();
+    cluster.delayed.clear();
+    cluster.run(MS);
+    assert!(cluster.saw(3, Event::Passed(Grounds::RestartNote)));
+
+    cluster.cut.extend([1, 2, 4, 5].map(|peer| (3, peer)));
+    cluster.start(3);
+    cluster.in_flight = answers;
+    cluster.run(SECOND);
+    assert!(!cluster.saw(3, Event::Passed(Grounds::RestartNote)));
+}
+
+#[test]
+fn a_candidate_gives_up_a_vote_whose_run_turns_out_to_be_displaced() {
+    for has_a_clone in [false, true] {
+        let mut cluster = Cluster::new(5);
+        cluster.run(10 * MS);
+        [1, 5].into_iter().for_each(|id| cluster.stop(id));
+        cluster.within(3 * SECOND, |cluster| cluster.status(2).term.0 == 2);
+        // Node 2 has node 3's vote, and its request to node 4 is slow.
+        cluster.delayed.insert((2, 4));
+        cluster.run(10 * MS);
+        assert_eq!(cluster.disks[&3].state.vote, Some(NodeId(2)));
+        cluster.separate(&[2], &[3]);
+        if has_a_clone {
+            cluster.reboot(3);
+        }
+        cluster.run(20 * MS);
+        cluster.delayed.clear();
+        cluster.run(10 * MS);
+        assert_eq!(cluster.disks[&4].state.vote, Some(NodeId(2)));
+        assert_eq!(cluster.leader(), (!has_a_clone).then_some(2));
+    }
+}
+
+/// Nodes 2 and 3 have both lost the write. Node 2's note shows that, and node 3 has none.
+#[test]
+fn a_log_that_falls_short_of_its_note_and_a_rebooted_one_are_no_witnesses_for_each_other() {
+    for start in [Cluster::start, Cluster::reboot] {
+        let mut cluster = Cluster::new(5);
+        let second = cluster.disks[&2].clone();
+        let third = write_on_a_bare_majority(&mut cluster);
+        cluster.stop(1);
+        cluster.cut.clear();
+        cluster.in_flight.clear();
+        cluster.disks.insert(2, second);
+        cluster.restart_with(3, third);
+        (4..=5).for_each(|id| start(&mut cluster, id));
+        // The second process finds a log that has begun a later run than the note's.
+        for _ in 0..2 {
+            cluster.start(2);
+            assert_waits(&mut cluster);
+        }
+        cluster.start(1);
+        cluster.within(3 * SECOND, Cluster::all_serve);
+        assert_eq!(cluster.payloads(3), ["a"]);
+    }
+}
+
+#[test]
+fn a_log_that_falls_short_of_its_note_catches_up_from_a_majority_that_is_vouched_for() {
+    let mut cluster = Cluster::new(5);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster.stop(1);
+    cluster.cut.clear();
+    cluster.disks.insert(3, old);
+    cluster.start(3);
+    for id in [2, 4, 5] {
+        cluster.reboot(id);
+        cluster.core(id).vouch();
+    }
+    cluster.within(3 * SECOND, Cluster::all_serve);
+    assert_eq!(cluster.payloads(3), ["a"]);
+}
+
+/// Reboots node 3 twice, so that its peers can tell the disk that this returns from a current one.
+fn image_of_an_earlier_run(cluster: &mut Cluster) -> Disk {
+    let old = cluster.disks[&3].clone();
+    for _ in 0..2 {
+        cluster.reboot(3);
+        cluster.within(SECOND, Cluster::is_whole);
+    }
+    old
+}
+
+#[test]
+fn four_of_five_go_on_after_a_power_cut_even_if_one_log_is_known_to_be_old() {
+    let mut cluster = Cluster::new(5);
+    let old = image_of_an_earlier_run(&mut cluster);
+    write_on_a_bare_majority(&mut cluster);
+    cluster.disks.insert(3, old);
+    power_cut(&mut cluster, &[2, 3, 4, 5]);
+    cluster.within(SECOND, Cluster::all_serve);
+    assert!(cluster.saw(3, Event::RunDisplaced));
+    assert_eq!(cluster.payloads(3), ["a"]);
+}
+
+/// A log also counts as a copy if its data folder has seen it longer.
+#[test]
+fn a_copy_is_no_witness_for_a_log_that_is_known_to_be_old() {
+    let mut cluster = Cluster::new(5);
+    let third = image_of_an_earlier_run(&mut cluster);
+    let second = Disk {
+        copied: true,
+        ..cluster.disks[&2].clone()
+    };
+    write_on_a_bare_majority(&mut cluster);
+    cluster.disks.extend([(2, second), (3, third)]);
+    power_cut(&mut cluster, &[2, 3, 4, 5]);
+    assert_waits(&mut cluster);
+    cluster.start(1);
+    cluster.within(3 * SECOND, Cluster::all_serve);
+    assert_eq!(cluster.payloads(3), ["a"]);
+}
+
+/// Only nodes 1 and 2 hear of the run on the other machine, since the operator vouches for it.
+#[test]
+fn a_note_proves_nothing_once_its_disk_has_been_detached() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(10 * MS);
+    let (old, mut stale_note) = (cluster.disks[&3].clone(), cluster.notes[&3]);
+    cluster.separate(&[1, 2, 3], &[4, 5]);
+    cluster.reboot(3);
+    cluster.core(3).vouch();
+    cluster.write(1, "a");
+    (1..=2).for_each(|id| cluster.stop(id));
+    cluster.cut.clear();
+    cluster.in_flight.clear();
+    stale_note.was_detached = true;
+    cluster.disks.insert(3, old);
+    cluster.notes.insert(3, stale_note);
+    cluster.start(3);
+    assert_waits(&mut cluster);
+    assert_eq!(cluster.core(3).survey_wait().unwrap().doubt, LogDoubt::None);
+    cluster.start(2);
+    cluster.within(5 * SECOND, |cluster| cluster.payloads(3) == ["a"]);
+}
+
+#[test]
+fn the_right_disk_can_be_vouched_for_after_the_wrong_image_was_started() {
+    for start in [Cluster::start, Cluster::reboot] {
+        let mut cluster = Cluster::new(5);
+        let wrong = write_on_a_bare_majority(&mut cluster);
+        (1..=2).for_each(|id| cluster.stop(id));
+        cluster.cut.clear();
+        for disk in [wrong, cluster.disks[&3].clone()] {
+            cluster.disks.insert(3, disk);
+            start(&mut cluster, 3);
+            assert_waits(&mut cluster);
+        }
+        // A further restart must neither forget the doubt nor make it graver.
+        start(&mut cluster, 3);
+        cluster.core(3).vouch();
+        assert_waits(&mut cluster);
+        cluster.core(3).vouch_despite_later_run();
+        cluster.write(4, "b");
+        assert_eq!(cluster.payloads(4), ["a", "b"]);
+    }
+}
+
+/// Node 3 is displaced while it surveys, and the answers to its first run are still on their way.
+#[test]
+fn answers_to_an_earlier_run_of_the_same_process_do_not_count() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(10 * MS);
+    let old = cluster.disks[&3].clone();
+    cluster.separate(&[3], &[1, 2, 4]);
+    cluster.reboot(3);
+    cluster.run(50 * MS);
+    cluster.cut.clear();
+    cluster.delayed.extend([1, 2, 4].map(|peer| (peer, 3)));
+    cluster.delayed.insert((5, 3));
+    cluster.restart_with(3, old);
+    cluster.run(20 * MS);
+    cluster.cut.extend([1, 2, 4].map(|peer| (3, peer)));
+    cluster.delayed.remove(&(5, 3));
+    cluster.within(SECOND, |cluster| cluster.saw(3, Event::RunDisplaced));
+    cluster.delayed.clear();
+    cluster.run(SECOND);
+    assert!(!cluster.saw(3, Event::Passed(Grounds::Leader)));
+    assert!(!cluster.saw(3, Event::Passed(Grounds::Everyone)));
 }

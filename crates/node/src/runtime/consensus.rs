@@ -157,6 +157,7 @@ impl ConsensusThread {
                 }
             }
             Input::Vouch => core.vouch(),
+            Input::VouchDespiteLaterRun => core.vouch_despite_later_run(),
             Input::Wake => {}
         }
     }

@@ -8,6 +8,9 @@
 //! | On a tmpfs | It could be rolled back together with the log |
 //! | In a folder that only this user can enter | Another user could put an older one in its place |
 //! | Of this boot and this incarnation, with a good checksum | It is about another log, or was restored from somewhere |
+//!
+//! It also names the attachment of the log's disk. A disk that has been detached may have run on another
+//! machine, and come back as an image that meets the note.
 
 use std::{
     fs::{self, File},
@@ -16,31 +19,38 @@ use std::{
     path::Path,
 };
 
-use rustix::fs::{AtFlags, Dir, Mode, OFlags};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, major, minor};
 use tidewater_consensus::{RestartNote, RunId};
 use tidewater_wire::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const BLOCK_DEVICES: &str = "/sys/dev/block";
 const TMPFS_MAGIC: i128 = 0x0102_1994;
 /// Notes outlive their data folders, and each takes a page of memory. Past this many for one user,
 /// the oldest are deleted, except those of running nodes.
 const MAX_NOTES: usize = 1024;
 
-/// The run, the count of writes, and their checksum.
-type Fields = [[u8; 8]; 3];
+/// The run, the count of writes, the attachment, and their checksum.
+type Fields = [[u8; 8]; 4];
 
 pub struct NoteFile {
     /// Locked for as long as it is open, which shows that its node is running.
     file: File,
     /// Ties the checksum to the boot and the incarnation.
     seed: u64,
+    attachment: u64,
     note: Option<RestartNote>,
 }
 
 impl NoteFile {
-    /// The caller must hold the lock on `data_dir`.
-    pub fn open(runtime_dir: &Path, data_dir: &Path, incarnation: NodeId) -> io::Result<Self> {
+    /// The caller must hold the lock on `data_dir`. `attachment` is from [`attachment_of`].
+    pub fn open(
+        runtime_dir: &Path,
+        data_dir: &Path,
+        incarnation: NodeId,
+        attachment: u64,
+    ) -> io::Result<Self> {
         let data = fs::metadata(data_dir)?;
         let seed = xxh3_64_with_seed(&fs::read(BOOT_ID)?, incarnation.0);
         let folder = open_private_folder(runtime_dir)?;
@@ -52,10 +62,19 @@ impl NoteFile {
         file.read_at(fields.as_flattened_mut(), 0)?;
         // Takes the page now, so that a full tmpfs cannot fail a later write.
         file.write_all_at(fields.as_flattened(), 0)?;
-        let [run, writes, _] = fields.map(u64::from_le_bytes);
-        let run = RunId(run);
-        let note = Some(RestartNote { run, writes }).filter(|note| encode(*note, seed) == fields);
-        Ok(Self { file, seed, note })
+        let [run, writes, noted_attachment, _] = fields.map(u64::from_le_bytes);
+        let note = RestartNote {
+            run: RunId(run),
+            writes,
+            was_detached: noted_attachment != attachment,
+        };
+        let note = (encode(note, noted_attachment, seed) == fields).then_some(note);
+        Ok(Self {
+            file,
+            seed,
+            attachment,
+            note,
+        })
     }
 
     pub fn note(&self) -> Option<RestartNote> {
@@ -65,17 +84,38 @@ impl NoteFile {
     /// After an error the node must stop, since its note no longer covers what it acknowledges.
     pub fn store(&mut self, note: RestartNote) -> io::Result<()> {
         if self.note != Some(note) {
-            (self.file).write_all_at(encode(note, self.seed).as_flattened(), 0)?;
+            let fields = encode(note, self.attachment, self.seed);
+            self.file.write_all_at(fields.as_flattened(), 0)?;
             self.note = Some(note);
         }
         Ok(())
     }
 }
 
-fn encode(note: RestartNote, seed: u64) -> Fields {
-    let [run, writes] = [note.run.0, note.writes].map(u64::to_le_bytes);
-    let checksum = xxh3_64_with_seed([run, writes].as_flattened(), seed);
-    [run, writes, checksum.to_le_bytes()]
+fn encode(note: RestartNote, attachment: u64, seed: u64) -> Fields {
+    let [run, writes, attachment] = [note.run.0, note.writes, attachment].map(u64::to_le_bytes);
+    let checksum = xxh3_64_with_seed([run, writes, attachment].as_flattened(), seed);
+    [run, writes, attachment, checksum.to_le_bytes()]
+}
+
+/// Linux's `diskseq` of the block device that holds `folder`: a number that is new each time a disk
+/// is attached. It is zero without one, as in memory, on NFS, Btrfs and ZFS, and before Linux 5.15.
+pub fn attachment_of(folder: &Path) -> u64 {
+    let diskseq = fs::metadata(folder).ok().and_then(|metadata| {
+        let name = format!("{}:{}", major(metadata.dev()), minor(metadata.dev()));
+        read_diskseq(&Path::new(BLOCK_DEVICES).join(name))
+    });
+    diskseq.unwrap_or(0)
+}
+
+/// A partition's folder is inside its disk's, and only the disk has the number.
+fn read_diskseq(device: &Path) -> Option<u64> {
+    let read = |name| fs::read_to_string(device.join(name)).ok();
+    read("diskseq")
+        .or_else(|| read("../diskseq"))?
+        .trim()
+        .parse()
+        .ok()
 }
 
 /// Anyone may create names in `/dev/shm`, so the checks are made on the folder once it is open.
@@ -138,6 +178,7 @@ mod tests {
     const NOTE: RestartNote = RestartNote {
         run: RunId(7),
         writes: 9,
+        was_detached: false,
     };
 
     struct Machine {
@@ -154,7 +195,12 @@ mod tests {
         }
 
         fn open(&self, incarnation: u64) -> io::Result<NoteFile> {
-            NoteFile::open(self.runtime.path(), self.data.path(), NodeId(incarnation))
+            self.open_attached(incarnation, 0)
+        }
+
+        fn open_attached(&self, incarnation: u64, attachment: u64) -> io::Result<NoteFile> {
+            let (runtime, data) = (self.runtime.path(), self.data.path());
+            NoteFile::open(runtime, data, NodeId(incarnation), attachment)
         }
 
         fn folder(&self) -> PathBuf {
@@ -175,6 +221,32 @@ mod tests {
         machine.open(1).unwrap().store(NOTE).unwrap();
         assert_eq!(machine.open(1).unwrap().note(), Some(NOTE));
         assert_eq!(machine.open(2).unwrap().note(), None);
+    }
+
+    #[test]
+    fn a_note_shows_that_its_disk_was_detached_until_it_is_written_again() {
+        let machine = Machine::new();
+        let open = |attachment| machine.open_attached(1, attachment).unwrap();
+        open(5).store(NOTE).unwrap();
+        for _ in 0..2 {
+            let note = open(6).note().unwrap();
+            assert_eq!((note.writes, note.was_detached), (NOTE.writes, true));
+        }
+        open(6).store(NOTE).unwrap();
+        assert_eq!(open(6).note(), Some(NOTE));
+    }
+
+    #[test]
+    fn a_partition_has_the_attachment_of_its_disk() {
+        let sysfs = tempdir().unwrap();
+        let path = |name| sysfs.path().join(name);
+        fs::create_dir_all(path("sda/sda1")).unwrap();
+        fs::write(path("sda/diskseq"), "12\n").unwrap();
+        for (link, device) in [("8:0", "sda"), ("8:1", "sda/sda1")] {
+            symlink(device, path(link)).unwrap();
+            assert_eq!(read_diskseq(&path(link)), Some(12));
+        }
+        assert_eq!(read_diskseq(&path("0:30")), None);
     }
 
     #[test]
@@ -225,7 +297,7 @@ mod tests {
             fs::write(machine.folder().join(number.to_string()), "").unwrap();
         }
         let other = tempdir().unwrap();
-        NoteFile::open(machine.runtime.path(), other.path(), NodeId(2)).unwrap();
+        NoteFile::open(machine.runtime.path(), other.path(), NodeId(2), 0).unwrap();
         assert!(machine.files().len() < MAX_NOTES);
         assert!(oldest.exists());
     }

@@ -55,6 +55,8 @@ pub enum Input {
     Snapshot(crate::machine::Point, oneshot::Sender<()>),
     /// The operator has vouched for this node's disk.
     Vouch,
+    /// The operator has also vouched that the later run of its log never took part.
+    VouchDespiteLaterRun,
     /// Something changed that the thread would otherwise notice only at its next deadline.
     Wake,
 }

@@ -20,7 +20,7 @@ use super::{
     fetching, log,
     log_repair::repair_log,
     notary,
-    restart_note::NoteFile,
+    restart_note::{NoteFile, attachment_of},
     shared::Shared,
     vouching,
 };
@@ -28,7 +28,7 @@ use crate::{
     Fatal, NodeConfig, Priority, StartError,
     machine::{
         Checkpointer, Disks, Launched, LoadOutcome, PeerSession, Recovery, RunOptions, StartStep,
-        Startup, Tuning, Unloaded,
+        Startup, Tuning, Unloaded, disk::folders::LOG_FOLDER,
     },
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
@@ -236,7 +236,15 @@ fn open_note_file(config: &NodeConfig, incarnation: NodeId) -> Option<NoteFile> 
              node will wait if only a bare majority is up"
         );
     };
-    let opened = NoteFile::open(&config.runtime_dir, &config.data_dir, incarnation);
+    let log_dir =
+        (config.separate_wal_dir()).map_or_else(|| config.data_dir.join(LOG_FOLDER), Into::into);
+    let attachment = attachment_of(&log_dir);
+    let opened = NoteFile::open(
+        &config.runtime_dir,
+        &config.data_dir,
+        incarnation,
+        attachment,
+    );
     opened.inspect_err(warn).ok()
 }
 

@@ -20,8 +20,12 @@ use super::shared::{Input, Shared};
 use crate::{Fatal, machine::IDENTITY_FILE};
 
 const REQUEST: &str = "vouch-request";
+const REQUEST_DESPITE_LATER_RUN: &str = "vouch-request-despite-later-run";
 const ACCEPTED: &str = "vouch-accepted";
 const REFUSED: &str = "vouch-refused";
+const REFUSED_AS_DISPLACED: &str = "vouch-refused-as-displaced";
+const REQUESTS: [&str; 2] = [REQUEST, REQUEST_DESPITE_LATER_RUN];
+const ANSWERS: [&str; 3] = [ACCEPTED, REFUSED, REFUSED_AS_DISPLACED];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a node waits before it first says so in its log, and then between reminders.
@@ -30,6 +34,9 @@ const REMINDER: Duration = Duration::from_secs(10);
 
 const KNOWN_TO_BE_OLD: &str =
     "log is a copy, or is known to have been rolled back, so nobody can vouch for it";
+const DISPLACED: &str = "peers know a later run of its log, so its disk was rolled back, or another \
+    image or a clone of it was started. Start an absent voter. If none can come back, this disk is \
+    the newest, and the other never took part and is stopped for good,";
 
 #[derive(Debug, thiserror::Error)]
 pub enum VouchError {
@@ -41,17 +48,24 @@ pub enum VouchError {
     NobodyWaits,
     #[error("its {KNOWN_TO_BE_OLD}. Start another voter")]
     Refused,
+    #[error("its {DISPLACED} add --despite-later-run")]
+    Displaced,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
-/// Tells the node that is waiting on `data_dir` that its disk has lost nothing.
-pub fn vouch(data_dir: &Path, timeout: Duration) -> Result<(), VouchError> {
+/// Tells the node that is waiting on `data_dir` that its disk has lost nothing. With
+/// `despite_later_run`, that holds even if its peers know a later run of its log.
+pub fn vouch(
+    data_dir: &Path,
+    despite_later_run: bool,
+    timeout: Duration,
+) -> Result<(), VouchError> {
     if !fs::exists(data_dir.join(IDENTITY_FILE))? {
         return Err(VouchError::NotADataFolder);
     }
     let clear = || {
-        [REQUEST, ACCEPTED, REFUSED].iter().try_for_each(|name| {
+        REQUESTS.iter().chain(&ANSWERS).try_for_each(|name| {
             match fs::remove_file(data_dir.join(name)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                 removed => removed,
@@ -59,10 +73,14 @@ pub fn vouch(data_dir: &Path, timeout: Duration) -> Result<(), VouchError> {
         })
     };
     clear()?;
+    let request = match despite_later_run {
+        true => REQUEST_DESPITE_LATER_RUN,
+        false => REQUEST,
+    };
     let started = Instant::now();
     let outcome = loop {
         // Exclusive, so that root follows no link that the node's user has put here.
-        match fs::File::create_new(data_dir.join(REQUEST)) {
+        match fs::File::create_new(data_dir.join(request)) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             created => drop(created?),
         }
@@ -71,6 +89,8 @@ pub fn vouch(data_dir: &Path, timeout: Duration) -> Result<(), VouchError> {
             break Ok(());
         } else if fs::exists(data_dir.join(REFUSED))? {
             break Err(VouchError::Refused);
+        } else if fs::exists(data_dir.join(REFUSED_AS_DISPLACED))? {
+            break Err(VouchError::Displaced);
         } else if started.elapsed() >= timeout {
             break Err(VouchError::NobodyWaits);
         }
@@ -86,27 +106,42 @@ pub(super) fn answer_requests(shared: &Shared, data: &dyn Disk) -> Result<(), Fa
         let wait = shared.consensus.survey_wait.lock().clone();
         match (wait, next_warning) {
             (None, _) => next_warning = None,
-            (Some(_), None) => match data.remove(REQUEST) {
-                Ok(()) | Err(StorageError::NotFound(_)) => {
-                    next_warning = Some(shared.now() + FIRST_WARNING);
+            (Some(_), None) => {
+                for request in REQUESTS {
+                    match data.remove(request) {
+                        Ok(()) | Err(StorageError::NotFound(_)) => {}
+                        Err(error) => return Err(error.into()),
+                    }
                 }
-                Err(error) => return Err(error.into()),
-            },
+                next_warning = Some(shared.now() + FIRST_WARNING);
+            }
             (Some(wait), Some(due)) => {
                 if shared.now() >= due {
                     next_warning = Some(shared.now() + REMINDER);
                     tracing::warn!("this node {}", explain(&wait, &shared.config.data_dir));
                 }
-                if !wait.may_be_vouched_for {
-                    let _ = data.rename(REQUEST, REFUSED);
-                } else if data.rename(REQUEST, ACCEPTED).is_ok() {
-                    tracing::warn!("an operator has vouched for this node's disk");
-                    shared.send(Input::Vouch);
-                }
+                answer_request(shared, data, &wait);
             }
         }
         if !shared.pause(POLL_INTERVAL) {
             return Ok(());
+        }
+    }
+}
+
+/// A rename fails if there is no such request.
+fn answer_request(shared: &Shared, data: &dyn Disk, wait: &SurveyWait) {
+    for (request, input) in [
+        (REQUEST, Input::Vouch),
+        (REQUEST_DESPITE_LATER_RUN, Input::VouchDespiteLaterRun),
+    ] {
+        if !wait.may_be_vouched_for {
+            let _ = data.rename(request, REFUSED);
+        } else if wait.doubt == LogDoubt::Displaced && request == REQUEST {
+            let _ = data.rename(request, REFUSED_AS_DISPLACED);
+        } else if data.rename(request, ACCEPTED).is_ok() {
+            tracing::warn!(doubt = ?wait.doubt, "an operator has vouched for this node's disk");
+            shared.send(input);
         }
     }
 }
@@ -136,11 +171,17 @@ fn explain(wait: &SurveyWait, data_dir: &Path) -> String {
                 ". Its log ended before its checkpoint, so it may have run with another --wal-dir";
         }
         let path = std::path::absolute(data_dir).unwrap_or_else(|_| data_dir.to_owned());
-        text += &format!(
-            ". Start an absent voter. If none can come back, and this disk has not been rolled back \
-             or damaged, run this on the node's machine: tidewater vouch --data-dir '{}'",
+        let command = format!(
+            "run this on the node's machine: tidewater vouch --data-dir '{}'",
             path.to_string_lossy().replace('\'', r"'\''")
         );
+        text += &match wait.doubt {
+            LogDoubt::Displaced => format!(". Its {DISPLACED} {command} --despite-later-run"),
+            _ => format!(
+                ". Start an absent voter. If none can come back, and this disk has not been rolled \
+                 back or damaged, {command}"
+            ),
+        };
     }
     text
 }

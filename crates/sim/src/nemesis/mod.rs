@@ -14,6 +14,7 @@ mod losses;
 mod overload;
 mod stranding;
 mod twins;
+mod two_rollbacks;
 mod unattended;
 
 use std::time::Duration;
@@ -289,7 +290,7 @@ impl World {
         }
     }
 
-    fn members(&self) -> impl Iterator<Item = (usize, &Machine)> {
+    pub fn members(&self) -> impl Iterator<Item = (usize, &Machine)> {
         self.machines
             .iter()
             .enumerate()

@@ -17,6 +17,10 @@ pub struct VouchArgs {
     /// The waiting node's data folder
     #[arg(long, env = "ETCD_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
+    /// Also vouch that the other image or clone of this disk that was started never took part, and is
+    /// stopped for good
+    #[arg(long)]
+    despite_later_run: bool,
     /// How long to wait for the node's answer
     #[arg(long, default_value = "5s", value_parser = parse_duration, value_name = "TIME")]
     timeout: Duration,
@@ -25,7 +29,7 @@ pub struct VouchArgs {
 }
 
 pub fn run(args: VouchArgs) -> anyhow::Result<ExitCode> {
-    tidewater_node::vouch(&args.data_dir, args.timeout)
+    tidewater_node::vouch(&args.data_dir, args.despite_later_run, args.timeout)
         .with_context(|| format!("cannot vouch for {}", args.data_dir.display()))?;
     args.format.print(
         || "vouched: this node now needs only a majority".into(),

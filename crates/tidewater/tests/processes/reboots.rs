@@ -51,6 +51,7 @@ fn vouch(data_dir: &Path) -> Command {
 }
 
 /// A stopped cluster of three, with a write that nodes 0 and 1 committed and node 1 has lost.
+/// The folder `newest` has node 1's disk from before it went back.
 async fn with_a_rolled_back_disk() -> TestCluster {
     let mut cluster = start_ready(3).await;
     let (image, data_dir) = (cluster.dir().join("image"), cluster.data_dir(1));
@@ -60,6 +61,7 @@ async fn with_a_rolled_back_disk() -> TestCluster {
     cluster.wait_for(1).await;
     cluster.client_of(&[1]).put("key", "value").await.unwrap();
     cluster.kill_together(&[0, 1]).unwrap();
+    copy_in_place(&data_dir, &cluster.dir().join("newest"));
     delete_files_not_in(&image, &data_dir);
     copy_in_place(&image, &data_dir);
     cluster
@@ -115,11 +117,32 @@ async fn nobody_can_vouch_for_a_disk_that_went_back_on_a_running_machine() {
     let mut cluster = with_a_rolled_back_disk().await;
     start(&mut cluster, &[1, 2]);
     says(&cluster, 1, "2 of 3 answer").await;
-    let refusal = fail(vouch(&cluster.data_dir(1)).arg("--timeout=60s"), 1);
-    assert!(refusal.contains("rolled back"), "{refusal}");
+    for flags in [&[][..], &["--despite-later-run"]] {
+        let mut command = vouch(&cluster.data_dir(1));
+        let refusal = fail(command.arg("--timeout=60s").args(flags), 1);
+        assert!(refusal.contains("rolled back, so nobody"), "{refusal}");
+    }
 
     start(&mut cluster, &[0]);
     assert_has_the_write(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn the_right_disk_can_be_vouched_for_after_the_wrong_image_was_started() {
+    let mut cluster = with_a_rolled_back_disk().await;
+    let (newest, data_dir) = (cluster.dir().join("newest"), cluster.data_dir(1));
+    start(&mut cluster, &[1, 2]);
+    says(&cluster, 1, "2 of 3 answer").await;
+    cluster.kill_together(&[1]).unwrap();
+    delete_files_not_in(&newest, &data_dir);
+    copy_in_place(&newest, &data_dir);
+    start(&mut cluster, &[1]);
+    says(&cluster, 1, "--despite-later-run").await;
+    let refusal = fail(vouch(&data_dir).arg("--timeout=60s"), 1);
+    assert!(refusal.contains("add --despite-later-run"), "{refusal}");
+
+    succeed(vouch(&data_dir).args(["--timeout=60s", "--despite-later-run"]));
+    assert_has_the_write(&cluster, 2).await;
 }
 
 #[tokio::test]
