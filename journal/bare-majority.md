@@ -63,9 +63,53 @@ The late boots lost nothing in 12 variants: a damaged frame or an image, with th
 
 The simulator used to ease all faults 1.5 election timeouts after a silent rollback, which is why it never found this. It no longer does, and it catches the old rule as the planted bug `timed-pass`.
 
+## A stale note that no peer knows of
+
+A volume leaves its machine, runs on another, and comes back as the image from when it left. If that start was vouched for, or made beside `d0e4c37`, the peers that answer now may know nothing of it. The note is met, and a write is lost.
+
+**No rule of the survey can fix that.** Take the same history without the trip: the process is killed, the same voters die, and it restarts. Each disk, note and message of the running nodes is the same in both, and the second must go on. So the evidence has to come from the machine.
+
+| Option | Result |
+|---|---|
+| Count only the answers of new builds | Stops a mixed bare majority after a plain kill, and misses the vouched start |
+| Have more peers record a vouched start | There are none: that is why it was vouched for |
+| Void a note by age, or once the term has moved | Both also happen while a killed process is down |
+| Let systemd delete the note at each stop | A stop and a start would wait, and a rollback between them would go unnoticed |
+| Tie the note to a file's change time | A block snapshot takes that back too, and `chown -R` would void the note |
+| Tie it to the mount's id | A container or a sandboxed unit has a new one at each start |
+| **Tie it to the disk's `diskseq`, which is new at each attachment** | Chosen. Only this one was built |
+
+With a node on an ext4 loop device that was detached, imaged and put back, the write was lost and its revision used again. Now the node waits, and a plain kill on that device still needs only a majority. The note is kept as evidence against the log, so a detached disk that falls short of it is still refused. It has grown to 32 bytes.
+
+That leaves a disk which the machine never sees leave (shared storage, or files overwritten in place after a downgrade), and file systems without a device number.
+
+## A proved rollback beside a silent one
+
+Of five voters, `a`, `b` and `c` hold a write. `a` is absent, `b` falls short of its note, and `c` has rebooted on an old image. Refusing `b` as a witness is not enough, since `b` passes on `c`'s answer and is then sound. It has to go both ways: `b` is no witness, and counts only sound ones. Then `c` needs three intact logs, and so does whoever `b` relies on.
+
+**The price** is a wait in the harmless twin of that case, where `c` is intact. Three of the four that answer have usable logs, which is a bare majority, so the operator vouches for the rebooted ones. The simulator's seed 155 failed P8 there, and its operator now counts such a voter as dark. In return, `late-boots` ends with the double rollback.
+
+**After a power cut there is no fix.** The peers may still prove `b` old, by its run. But they see the same whether `c` was rolled back or was just behind, and four of five must go on. So the rule holds only while `b` has a note. To drop that condition from `Recovery::is_short_of_note` would close the case, and make those four wait.
+
+Reading for this showed a third loss, with **two proved rollbacks**. A log that its data folder shows to be old counts as a copy, and a copy did not say so in its answers. A log that peers had shown to be old took it for a witness, and on real processes a write was lost after a power cut. Answers now say so.
+
+## The wrong image, and then the right one
+
+A survey alone displaces a run. So after the wrong image had been started once, the right disk looked rolled back, and nobody could vouch for it.
+
+| Option | Result |
+|---|---|
+| Record a run only once it has passed | It could act before its witnesses know, or every start would take a second round of syncs |
+| Write in the note that the other run never passed | No help after a reboot, or on another machine, which is when images get mixed up |
+| Let plain `vouch` overrule it | The wrong image looks the same after a power cut, and its refusal is the operator's only warning |
+| **A second, explicit word: `--despite-later-run`** | Chosen |
+
+The flag overrules only a later run that peers know of (`LogDoubt::Displaced`). A note or a leader that has seen more of the log is proof of a loss, and still cannot be overruled.
+
 ## Left open
 
-- Two disks that are rolled back silently in one power cut.
+- Two disks that are rolled back in one power cut, if either goes unnoticed.
 - A clone or a snapshot of a machine with its memory.
 - A process that is killed before it has caught up leaves no note. That includes a founder's first few milliseconds.
-- A stale note that no answering peer knows of: see [bug-stale-restart-notes.md](bug-stale-restart-notes.md).
+- A stale note that no answering peer knows of, on a disk that was never seen to leave.
+- The wrong image of a log disk alone. The data folder then takes every log for a copy until it has caught up, so nobody can vouch for the right one.

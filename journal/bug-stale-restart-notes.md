@@ -12,7 +12,9 @@
 | In a story, a rollback undid what a restarted process had promised during its survey, unnoticed | The note stood still until the survey had passed | A process that meets its note keeps it up to date from the start |
 | `--trust-disk` would have trusted a log that had dropped a frame, after a second start | Opening the log erased the bad frame, before consensus stored the doubt | The bad frame stays until the next replaces it, and that one stores the doubt |
 
-## Not fixed
+## Not fixed here
+
+[bare-majority.md](bare-majority.md#a-stale-note-that-no-peer-knows-of) has a second attempt at each of these.
 
 **A stale note that no answering peer knows of.** It still loses a write beside a bare majority of old builds, or if the run elsewhere was vouched for and its one witness is absent. Counting only new peers' answers would close the first case. But a crash of one upgraded process would then stop a mixed cluster that has a bare majority, while its old members still pass by time and can lose the same write.
 
