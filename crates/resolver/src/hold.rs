@@ -106,8 +106,8 @@ impl ServiceState {
         self.list()
     }
 
-    /// Drops each vanished instance whose address is up under another id, and then the oldest one
-    /// for each newcomer that is left over.
+    /// Drops each vanished instance whose address is up, failing or drained under another id, and
+    /// then the oldest one for each newcomer that is left over.
     fn forget_replaced(&mut self) {
         let keep = self
             .vanished
@@ -117,11 +117,13 @@ impl ServiceState {
             self.vanished.clear();
             return;
         }
-        let up = self
+        let started = self
             .registered
             .values()
-            .filter(|record| record.state == State::Up);
-        let in_use: HashSet<_> = up.map(|record| (&record.address, record.port)).collect();
+            .filter(|record| record.state != State::Starting);
+        let in_use: HashSet<_> = started
+            .map(|record| (&record.address, record.port))
+            .collect();
         self.vanished
             .retain(|_, gone| !in_use.contains(&(&gone.record.address, gone.record.port)));
         if self.vanished.len() > keep {
@@ -244,6 +246,29 @@ mod tests {
         assert_eq!(story.set(7..8, Some(State::Failing)), (0, 2));
         story.service.set("8".into(), None, true, story.times.now);
         assert_eq!(story.wait(0), (0, 1));
+    }
+
+    #[test]
+    fn an_address_that_is_failing_or_drained_under_another_id_is_not_held() {
+        for (state, held) in [
+            (State::Failing, 9),
+            (State::Drained, 9),
+            (State::Starting, 10),
+        ] {
+            let mut story = Story::with_ten_up();
+            story.set(0..10, None);
+            let record = Record {
+                state,
+                ..Record::at("10.0.0.3:80").unwrap()
+            };
+            story.service.set(
+                "new".into(),
+                Some(record.into()),
+                state == State::Drained,
+                story.times.now,
+            );
+            assert_eq!(story.wait(0), (0, held));
+        }
     }
 
     #[test]
