@@ -7,6 +7,7 @@
 //! advertises others is still a member that has moved.
 
 use std::{
+    collections::BTreeSet,
     io,
     net::{SocketAddr, ToSocketAddrs},
     sync::Arc,
@@ -36,26 +37,32 @@ impl NodeConfig {
     /// Fills in [`Self::peer_url_aliases`] for a new data folder. It blocks on the resolver, but only if
     /// `--initial-cluster` lists this node at URLs other than the advertised ones.
     pub fn resolve_peer_url_aliases(&mut self) {
-        self.peer_url_aliases = self.look_up_aliases(LOOKUP_PATIENCE);
+        self.peer_url_aliases = self.look_up_aliases(LOOKUP_PATIENCE, Resolved::overlaps);
     }
 
     /// Fills in [`Self::peer_url_aliases`] for a start on `data`. Returns whether they are yet to be saved.
     pub(crate) fn find_peer_url_aliases(&mut self, data: &Arc<dyn Disk>) -> bool {
+        let identity = Identity::load(data);
         // A damaged file costs only another look-up.
         let saved = read_small_file(data, FILE).ok().flatten();
         if let Some(Ok(saved)) = saved.map(|bytes| Saved::decode(&bytes[..]))
             && is_same_set(&saved.advertised, &self.advertise_peer_urls, String::eq)
         {
             self.peer_url_aliases = saved.aliases;
-            return false;
+            if !matches!(&identity, Ok(Some(identity)) if !identity.is_at_home(self)) {
+                return false;
+            }
+            // A member update has replaced the saved URLs, and another member may have them now.
+            self.peer_url_aliases.clear();
         }
         if self.differing_own_entry().is_none() {
             return false;
         }
-        self.peer_url_aliases = match Identity::load(data) {
-            Ok(None) => self.look_up_aliases(LOOKUP_PATIENCE),
+        self.peer_url_aliases = match identity {
+            Ok(None) => self.look_up_aliases(LOOKUP_PATIENCE, Resolved::overlaps),
             Ok(Some(identity)) if identity.is_at_home(self) => Vec::new(),
-            _ => self.look_up_aliases(Duration::ZERO),
+            // A used folder may be a clone, whose original runs at another address of the same name.
+            _ => self.look_up_aliases(Duration::ZERO, Resolved::eq),
         };
         !self.peer_url_aliases.is_empty()
     }
@@ -79,7 +86,11 @@ impl NodeConfig {
         (!is_same_set(listed, &self.advertise_peer_urls, String::eq)).then_some(listed)
     }
 
-    fn look_up_aliases(&self, patience: Duration) -> Vec<String> {
+    fn look_up_aliases(
+        &self,
+        patience: Duration,
+        matches: fn(&Resolved, &Resolved) -> bool,
+    ) -> Vec<String> {
         let Some(listed) = self.differing_own_entry() else {
             return Vec::new();
         };
@@ -88,7 +99,7 @@ impl NodeConfig {
             match resolve(listed)
                 .and_then(|listed| Ok((listed, resolve(&self.advertise_peer_urls)?)))
             {
-                Ok((found, own)) if is_same_set(&found, &own, Resolved::overlaps) => {
+                Ok((found, own)) if is_same_set(&found, &own, matches) => {
                     return listed.to_vec();
                 }
                 Ok(_) => return Vec::new(),
@@ -105,14 +116,15 @@ impl NodeConfig {
 }
 
 /// Where one URL leads.
+#[derive(PartialEq)]
 struct Resolved {
     tls: bool,
-    addresses: Vec<SocketAddr>,
+    addresses: BTreeSet<SocketAddr>,
 }
 
 impl Resolved {
     fn overlaps(&self, other: &Self) -> bool {
-        self.tls == other.tls && self.addresses.iter().any(|it| other.addresses.contains(it))
+        self.tls == other.tls && !self.addresses.is_disjoint(&other.addresses)
     }
 }
 

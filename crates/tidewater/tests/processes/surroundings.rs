@@ -7,7 +7,7 @@ use std::{
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tidewater_client::wire::{Method, errors};
-use tidewater_cluster::Spec;
+use tidewater_cluster::{Process, Spec};
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::{
@@ -296,4 +296,91 @@ async fn a_founder_whose_listed_name_leads_elsewhere_is_refused() {
     cluster.restart(0).unwrap();
     eventually(async || cluster.check_alive().is_err()).await;
     assert!(has_logged(&cluster, 0, &["resolve to the same addresses"]));
+}
+
+#[tokio::test]
+async fn a_member_restarts_after_its_former_host_name_has_passed_to_another() {
+    let mut cluster = shimmed("");
+    let list = listed_by_name(&cluster, |node| peer_address(&cluster, node));
+    *cluster.extra_flags_mut() = vec![list];
+    cluster.start_all().await;
+    let former = format!("--peer-urls=http://{}", by_name(peer_address(&cluster, 2)));
+    let renamed = former.replace(".test", ".test.renamed");
+    for change in [
+        ["member", "update", &cluster.name(2), &renamed],
+        ["member", "add", "newcomer", &former],
+    ] {
+        eventually(async || {
+            cluster
+                .tidewater(&change)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        })
+        .await;
+    }
+    cluster.client().put("key", "value").await.unwrap();
+    assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());
+
+    // Under the shim the former name still leads to this node, so the flags must not list it.
+    cluster.extra_flags_mut().clear();
+    cluster.restart(2).unwrap();
+    cluster.wait_for(2).await;
+    assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_clone_at_the_second_address_of_its_members_host_name_waits() {
+    let mut cluster = shimmed("");
+    let original = peer_address(&cluster, 2);
+    let [a, b] = rand::random::<[u8; 2]>();
+    let elsewhere = SocketAddr::from(([127, a, b, 251], original.port()));
+    let urls = [
+        cluster.peer_url(0),
+        cluster.peer_url(1),
+        format!("http://{}", by_name(elsewhere)),
+    ];
+    let members = [0, 1, 2].map(|node| format!("{}={}", cluster.name(node), urls[node]));
+    *cluster.extra_flags_mut() = vec![format!("--initial-cluster={}", members.join(",")).into()];
+    // The name leads first to the original, and then to the clone.
+    let command = |cluster: &TestCluster, node| {
+        let mut command = cluster.command(node);
+        command.env("DEAD_ADDRESS", original.ip().to_string());
+        command
+    };
+    for node in cluster.nodes() {
+        let command = command(&cluster, node);
+        cluster.restart_as(node, command).unwrap();
+    }
+    cluster.client_of(&[2]).put("key", "value").await.unwrap();
+
+    cluster.kill(2).unwrap();
+    let (source, folder) = (cluster.data_dir(2), cluster.dir().join("clone"));
+    succeed(Command::new("cp").arg("-a").args([&source, &folder]));
+    fs::remove_file(folder.join("log/birthmark")).unwrap();
+    fs::hard_link(source.join("log/birthmark"), folder.join("log/birthmark")).unwrap();
+    let [restart, mut clone] = [2, 2].map(|node| command(&cluster, node));
+    cluster.restart_as(2, restart).unwrap();
+    assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());
+
+    let log = folder.with_extension("log");
+    clone.arg("--data-dir").arg(&folder).args([
+        format!("--listen-peer-urls=http://{elsewhere}"),
+        format!("--initial-advertise-peer-urls=http://{elsewhere}"),
+        format!(
+            "--listen-client-urls=http://{}:{}",
+            elsewhere.ip(),
+            cluster.client_address(2).port()
+        ),
+    ]);
+    clone.stderr(fs::File::create(&log).unwrap());
+    let _clone = Process::spawn(clone, &[]).unwrap();
+    eventually(async || {
+        fs::read_to_string(&log)
+            .unwrap()
+            .contains("stop one of the two")
+    })
+    .await;
+    assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());
 }
