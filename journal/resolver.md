@@ -22,6 +22,7 @@ Only the encoding of records was decided by measuring. The other alternatives we
 
 - The first version encoded a whole list at the first query after a change. For one service of 40,000 instances that took 111 ms, on the threads that answer every name. With that service changing about 50 times a second and taking a tenth of the queries, the resolver answered 686 queries a second. Encoding each record when an answer first includes it gave 72,642, and the slowest answer fell from 210 ms to 15 ms.
 - DNS over TLS did not work with dig at first. The server now confirms the ALPN name `dot`, and the test gives dig `+tls-ca`. The two were changed together, so which one was needed is not known.
+- Only an instance that was up freed its address from the hold. One that returned under a new id and was drained still got traffic under the old id. Now a failing or drained one frees it too.
 
 ## First figures
 
