@@ -36,3 +36,13 @@ tidewater drill blip failover --instances 40000 --give-up 30 --warm-up 12 --seed
 | | Leadership lag, s | 1.51 in each | 1.51 in each |
 
 No cost shows. Nor does a gain: the older build's slow runs are those with more steal.
+
+The Lock call was timed in the same way, with `gauge -shapes 'usual|callers' -only Lock`. Each figure is milliseconds for a call by gRPC.
+
+| Callers | `d0e4c37` | `b0ce957` |
+|---|---|---|
+| 1 | 1.07, 0.96, 1.01 | 1.08, 1.08, 1.37 |
+| 30 | 30, 28, 32 | 28, 31, 34 |
+| 300 | 219, 214, 216 | 194, 204, 210 |
+
+A lone caller was slower in all three pairs, by 7% at the median. That is not traced.
