@@ -113,3 +113,14 @@ The flag overrules only a later run that peers know of (`LogDoubt::Displaced`). 
 - A process that is killed before it has caught up leaves no note. That includes a founder's first few milliseconds.
 - A stale note that no answering peer knows of, on a disk that was never seen to leave.
 - The wrong image of a log disk alone. The data folder then takes every log for a copy until it has caught up, so nobody can vouch for the right one.
+
+## 100,000 fresh seeds
+
+At `11e6408`, 99,996 of the seeds from 52,000,000 on passed. None lost a write or gave a wrong answer. The four failures are open:
+
+| Seeds | Failure | What the trace shows |
+|---|---|---|
+| 52005275, 52052725, 52061583 | P8 (runs-1) | A voter that is taking part hears that a peer knows a later run of its log, and surveys again. The others that are whole are no majority without it. Where that run came from was not traced |
+| 52090190 | A list at an old revision fails as Unavailable (history-1) | It follows two voters' snapshots after lost checkpoints. The node's history reported no gap. Not traced further |
+
+Another 40,000, from 41,000,000 on, all passed at `b0ce957`.

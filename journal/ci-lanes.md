@@ -35,6 +35,54 @@ Seconds, from fresh clones on a 32-core machine that was busy with other work. C
 
 The longest chain is `release_build` and then `shipped_binary`. B and C failed the same four steps, for the same faults in the commit under test. Nothing failed by chance in A, B or C.
 
+## Five runs in a row
+
+The five whole runs that followed B all passed. Each was of a fresh clone of the newest commit, on 32 cores shared with other work, at load averages of 40 to 110. Times are in seconds.
+
+| Step | `d46e2bd` | `b0ce957` | `d8e5a6b` | `11e6408` | `627b96d` |
+|---|---|---|---|---|---|
+| **The whole run** | 782 | 686 | 763 | 639 | 664 |
+| `test_build` | 384 | 317 | 374 | 244 | 275 |
+| `server_build` | 261 | 196 | 243 | 154 | 176 |
+| `release_build` | 606 | 509 | 565 | 447 | 464 |
+| `go_build` | 14 | 8 | 5 | 3 | 4 |
+| `install_tools` | 65 | 45 | 48 | 34 | 42 |
+| `old_release_build` | 183 | 152 | 195 | 137 | 145 |
+| `rust_tests` | 309 | 328 | 341 | 383 | 378 |
+| `shipped_binary` | 155 | 158 | 155 | 158 | 154 |
+| `front_tests` | 269 | 284 | 274 | 285 | 280 |
+| `drill_tests` | 185 | 189 | 185 | 187 | 184 |
+| `quick_clients:java` | 273 | 177 | 194 | 198 | 192 |
+| `go_module` | 140 | 138 | 139 | 143 | 144 |
+| `fault_tests:1/8` | 109 | 112 | 108 | 147 | 144 |
+| `fault_tests:2/8` | 118 | 115 | 108 | 112 | 119 |
+| `fault_tests:3/8` | 176 | 160 | 137 | 134 | 137 |
+| `fault_tests:4/8` | 124 | 125 | 113 | 116 | 118 |
+| `fault_tests:5/8` | 67 | 66 | 69 | 67 | 76 |
+| `fault_tests:6/8` | 103 | 100 | 106 | 135 | 104 |
+| `fault_tests:7/8` | 72 | 72 | 76 | 78 | 77 |
+| `fault_tests:8/8` | 106 | 113 | 115 | 108 | 116 |
+| `rust_lints` | 259 | 181 | 260 | 156 | 178 |
+| `quick_clients:python` | 129 | 147 | 128 | 126 | 137 |
+| `planted_bugs` | 11 | 6 | 17 | 13 | 9 |
+| `go_tests` | 76 | 80 | 80 | 81 | 81 |
+| `beliefs` | 33 | 36 | 38 | 35 | 36 |
+| `witnesses` | 58 | 58 | 60 | 59 | 61 |
+| `client_on_etcd` | 56 | 53 | 55 | 56 | 55 |
+| `go_beliefs` | 35 | 36 | 36 | 37 | 37 |
+| `quick_clients:go35` | 4 | 4 | 5 | 5 | 5 |
+| `quick_clients:node` | 13 | 13 | 14 | 15 | 14 |
+| `disk_tests` | 1 | 1 | 1 | 1 | 1 |
+| `http2_conformance` | 0 | 0 | 0 | 0 | 0 |
+| `go_lints` | 13 | 2 | 2 | 2 | 3 |
+| `python_lints` | 2 | 2 | 2 | 2 | 3 |
+| `javascript_lints` | 0 | 0 | 0 | 0 | 0 |
+| `c_and_java_lints` | 3 | 2 | 3 | 3 | 5 |
+| `shell_lints` | 1 | 1 | 1 | 1 | 1 |
+| `alert_rules` | 3 | 2 | 3 | 2 | 2 |
+
+Two tests each failed once outside the gate, on cores that were far more crowded than a step's. Neither failure is traced. `a_watcher_that_stops_reading_shows_in_status_and_in_the_metrics` timed out, and then passed 60 runs at idle priority. `restarting_every_node_in_turn…` lost 5 of 20 sessions, with 24 tests at once on two cores.
+
 ## Choices
 
 | Choice | Why |
