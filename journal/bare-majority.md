@@ -124,3 +124,17 @@ At `11e6408`, 99,996 of the seeds from 52,000,000 on passed. None lost a write o
 | 52090190 | A list at an old revision fails as Unavailable (history-1) | It follows two voters' snapshots after lost checkpoints. The node's history reported no gap. Not traced further |
 
 Another 40,000, from 41,000,000 on, all passed at `b0ce957`.
+
+## Found last, and open
+
+- **full-6, a regression.** A voter whose full log disk holds a torn last frame exited at its start in 5 of 8 runs, against none of 8 on
+  `d0e4c37`. To show it, fill a small `--wal-dir`, kill the node, cut the end off its last frame, and start it. By reading, `stamp_log`
+  stages the dropped frame, so `write_to` has something to sync, and `Full` is fatal there. An untried fix is to accept `Full` when that
+  doubt is the only pending change, since it stays pending.
+- **A note is found by device and inode.** A snapshot that is attached as another device finds none, so it is not counted as dark, and
+  `vouch` accepts it, whatever is said of detached disks above. Beside a second old disk and a late voter, that lost a write in 2 of 2
+  runs. Two rollbacks are outside the promise. Finding notes by incarnation too should close it.
+- **The simulated operator vouches slightly too readily.** It counts a member that is short of its note even if that does not answer.
+  Counting only voters that answer passed 1,150 seeds.
+
+163 rounds of kills and emulated power cuts, on three to six voters, lost nothing. Nor did two recorded runs of 559,793 calls under 39 faults.
