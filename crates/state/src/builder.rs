@@ -7,7 +7,7 @@ use tidewater_wire::{LeaseId, Revision, authpb};
 use crate::{
     Auth, Change, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
-    lease::{Leases, millis_up},
+    lease::millis_up,
     tenants::{Grantees, Owners},
 };
 
@@ -39,7 +39,7 @@ impl From<State> for Builder {
             grantees: old.leases.grantees,
             former_ids: BTreeMap::new(),
             state: State {
-                keys: old.keys,
+                keys: old.keys.only_records(),
                 auth: old.auth,
                 revision: old.revision,
                 compacted: old.compacted,
@@ -149,10 +149,12 @@ impl Builder {
 
     /// A key whose lease is unknown was about to be deleted, so that lease gets the shortest TTL.
     /// Lease ids and the signing secret wait for [`State::begin_lineage`].
-    pub fn finish(self) -> State {
-        let mut leases = Leases::default();
+    pub fn finish(mut self) -> State {
+        let hold = self.state.grants_held();
+        let State { keys, leases, .. } = &mut self.state;
         for (id, ttl) in self.ttls {
-            leases.grant(id, ttl, self.state.grants_held());
+            leases.grant(id, ttl, hold);
+            keys.leased.add_lease(id);
             let former = *self.former_ids.get(&id).unwrap_or(&id);
             if let Some(user) = self.owners.of(former) {
                 leases.owners.note(id, user);
@@ -161,17 +163,14 @@ impl Builder {
                 leases.grantees.set(id, grantee.clone());
             }
         }
-        for record in self.state.keys.tree.iter() {
-            if !leases.attach(record) {
+        for record in keys.tree.iter() {
+            if !keys.leased.attach(record) {
                 leases.grant(record.lease(), MIN_TTL, Duration::ZERO);
-                leases.attach(record);
+                keys.leased.add_lease(record.lease());
+                keys.leased.attach(record);
             }
         }
-        let mut state = State {
-            leases,
-            ..self.state
-        };
-        state.count_usage();
-        state
+        self.state.count_usage();
+        self.state
     }
 }

@@ -1,11 +1,15 @@
 //! Ending leases. Each one that has keys takes one revision, with its deletions in key order.
 
+use tidewater_wire::LeaseId;
+
 use crate::{Cause, Change, State, Sweep, tree::Tree};
 
 /// How much of an expiry is done at a time, while readers wait.
 const EXPIRY_LEASES: usize = 16;
 /// A lease with this many keys by itself is large, and is swept.
 const EXPIRY_KEYS: usize = 128;
+/// The cache misses of this many leases' lookups overlap.
+const LOOKUP_LEASES: usize = 64;
 
 impl State {
     /// Ends the lease that is longest overdue, in one revision. False if none is due.
@@ -29,13 +33,43 @@ impl State {
         changes: &mut Vec<Change>,
         sweep: &mut Option<Sweep>,
     ) -> usize {
-        let ended = self.leases.remove_due(max, EXPIRY_KEYS);
+        let (ids, ended) = self.take_due(max, EXPIRY_KEYS);
+        ids.into_iter().for_each(|id| self.leases.remove(id));
         let count = ended.len();
         let before = changes.len();
         self.delete_leased(ended, Cause::Expired, changes, sweep);
-        self.usage.note(&changes[before..], sweep.as_ref());
-        self.forget_owners(&changes[before..], sweep.as_ref());
+        self.keys.account_for(&changes[before..], sweep.as_ref());
         count
+    }
+
+    /// Chooses up to `max_leases` overdue leases, the longest overdue first, and takes each one's list
+    /// of keys. It stops once they have `enough_keys`, and a large lease can only be the last. The
+    /// caller must remove the leases and delete their keys.
+    fn take_due(&mut self, max_leases: usize, enough_keys: usize) -> (Vec<LeaseId>, Vec<Tree>) {
+        let (mut ids, mut ended, leased) = (Vec::new(), Vec::new(), &mut self.keys.leased);
+        let (mut key_count, mut is_full) = (0, false);
+        while !is_full && ids.len() < max_leases {
+            let wanted = LOOKUP_LEASES.min(max_leases - ids.len());
+            let take = |due: &[LeaseId]| {
+                leased.of_all(due.iter().copied()).for_each(Tree::prefetch);
+                let before = ids.len();
+                for &id in due {
+                    let keys = leased.remove_lease(id).expect("the lease exists");
+                    key_count += keys.len();
+                    is_full = key_count >= enough_keys || keys.len() >= EXPIRY_KEYS;
+                    ids.push(id);
+                    ended.push(keys);
+                    if is_full {
+                        break;
+                    }
+                }
+                ids.len() - before
+            };
+            if !self.leases.offer_due(wanted, take) {
+                break;
+            }
+        }
+        (ids, ended)
     }
 
     /// Deletes the keys of leases that have been removed, in one revision for each that has any.

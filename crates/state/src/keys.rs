@@ -1,14 +1,21 @@
-//! The live keys, with running totals that make the quota and the state hash free to read.
+//! The live keys, and everything that is derived from them.
 
-use crate::{Change, Record, tree::Tree};
+use crate::{
+    Change, Record, Sweep, leased_keys::LeasedKeys, queue::KeyOwners, tenants::Usage, tree::Tree,
+};
 
 /// What a key costs against the quota beyond its own bytes and its value's.
 const RECORD_OVERHEAD_BYTES: u64 = 64;
 
+/// All that a write to a key changes, apart from the store's revision.
 #[derive(Clone, Default)]
-pub(crate) struct Keys {
+pub(crate) struct Keyspace {
     pub tree: Tree,
+    /// These make the quota and the state hash free to read.
     pub totals: Totals,
+    pub leased: LeasedKeys,
+    pub usage: Usage,
+    pub owners: KeyOwners,
 }
 
 /// Sums over a set of records. Neither depends on the order in which they came and went.
@@ -18,8 +25,24 @@ pub(crate) struct Totals {
     pub digest: u64,
 }
 
-impl Keys {
-    /// Stores what `make` returns for the present record of `key`.
+impl Keyspace {
+    /// The same records, with no leases, limits or owners.
+    pub fn only_records(self) -> Self {
+        Self {
+            tree: self.tree,
+            totals: self.totals,
+            ..Self::default()
+        }
+    }
+
+    /// Brings the tenants' usage and the keys' owners up to date after a command or an expiry.
+    #[inline]
+    pub fn account_for(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
+        self.usage.note(changes, sweep);
+        self.owners.forget_replaced(changes, sweep, &self.leased);
+    }
+
+    /// Stores what `make` returns for the present record of `key`, in the tree and the totals.
     pub fn put(&mut self, key: &[u8], make: impl FnOnce(Option<&Record>) -> Record) -> Change {
         let mut made = None;
         let prev = self.tree.upsert(key, |old| made.insert(make(old)).clone());

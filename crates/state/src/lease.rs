@@ -7,15 +7,13 @@ mod wheel;
 
 use std::time::Duration;
 
-use tidewater_wire::{KeyRange, LeaseId};
+use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::wheel::{Item, Wheel};
 use crate::{
-    Record,
     lease_map::LeaseMap,
     tenants::{Grantees, Owners},
-    tree::Tree,
 };
 
 /// Shorter TTLs are raised to this many seconds, as etcd does at its default election timeout.
@@ -29,8 +27,6 @@ const FIRST_PICKED_ID: i64 = 1 << 60;
 #[derive(Clone)]
 pub(crate) struct Leases {
     by_id: LeaseMap<Lease>,
-    /// Of the same leases. They are apart so that a renewal after a snapshot copies only numbers.
-    keys: LeaseMap<Tree>,
     by_deadline: Wheel,
     /// The sum of every lease's digest.
     digest: u64,
@@ -51,7 +47,6 @@ impl Default for Leases {
     fn default() -> Self {
         Self {
             by_id: LeaseMap::default(),
-            keys: LeaseMap::default(),
             by_deadline: Wheel::default(),
             digest: 0,
             owners: Owners::default(),
@@ -82,16 +77,6 @@ impl Leases {
 
     pub fn iter(&self) -> impl Iterator<Item = (LeaseId, &Lease)> {
         self.starting_at(LeaseId(i64::MIN))
-    }
-
-    /// The keys attached to a lease that exists.
-    pub fn keys(&self, id: LeaseId) -> Option<&Tree> {
-        self.keys.get(id)
-    }
-
-    pub fn keys_of_each(&self) -> impl Iterator<Item = &Tree> {
-        let all = self.keys.starting_at(LeaseId(i64::MIN));
-        all.map(|(_, keys)| keys)
     }
 
     /// Moves id picking to a stretch of 2^32 ids that `seed` chooses.
@@ -127,7 +112,6 @@ impl Leases {
         self.digest = self.digest.wrapping_add(lease.digest(id));
         self.by_deadline.insert((deadline_ms, id));
         self.by_id.insert(id, lease);
-        self.keys.insert(id, Tree::default());
     }
 
     /// Returns the TTL. A deadline never moves closer: an earlier renewal with more slack was
@@ -146,89 +130,49 @@ impl Leases {
         Some(ttl)
     }
 
-    /// Returns its keys.
-    pub fn remove(&mut self, id: LeaseId) -> Option<Tree> {
-        let lease = self.by_id.remove(id)?;
+    /// Removes a lease that exists.
+    pub fn remove(&mut self, id: LeaseId) {
+        let lease = self.by_id.remove(id).expect("the lease exists");
         self.by_deadline
             .remove((lease.deadline_ms, id), is_live(&self.by_id));
         self.digest = self.digest.wrapping_sub(lease.digest(id));
         self.owners.forget(id);
         self.grantees.forget(id);
-        self.keys.remove(id)
     }
 
     pub fn warm(&self, ids: impl Iterator<Item = LeaseId>) {
         drop(self.by_id.get_all(ids));
     }
 
-    pub fn time_until_ended(&self, items: usize, within: Duration) -> Option<Duration> {
-        let time_until = |deadline_ms: u64| {
-            Duration::from_millis(deadline_ms.saturating_sub(self.clock_ms).saturating_add(1))
-        };
-        let mut ended = 0;
+    /// The leases that end if the clock moves by `within`, soonest first, with how far it must move.
+    pub fn ending_within(&self, within: Duration) -> impl Iterator<Item = (Duration, LeaseId)> {
         let end_ms = self.clock_ms.saturating_add(millis_up(within));
-        let (deadline_ms, _) = self
-            .by_deadline
-            .before(end_ms, is_live(&self.by_id))
-            .take_while(|(deadline_ms, _)| time_until(*deadline_ms) <= within)
-            .find(|(_, id)| {
-                ended += 1 + self.keys(*id).map_or(0, Tree::len);
-                ended >= items
-            })?;
-        Some(time_until(deadline_ms))
+        (self.by_deadline.before(end_ms, is_live(&self.by_id)))
+            .map(|(deadline_ms, id)| (self.time_until_past(deadline_ms), id))
+            .take_while(move |(time, _)| *time <= within)
     }
 
-    /// Removes up to `max` overdue leases, longest first, and returns the keys of each. It stops
-    /// early once they have `enough_keys`, so a lease with that many can only be the last.
-    pub fn remove_due(&mut self, max: usize, enough_keys: usize) -> Vec<Tree> {
-        let (mut ended, mut keys) = (Vec::new(), 0);
-        while ended.is_empty() {
-            // The clock must have passed the deadline, because it counts in whole milliseconds.
-            let due = self.by_deadline.first_before(self.clock_ms, max).to_vec();
-            if due.is_empty() {
-                break;
-            }
-            ended.reserve(due.len());
-            let ids = due.iter().map(|(_, id)| *id);
-            self.warm(ids.clone());
-            self.keys.get_all(ids).for_each(Tree::prefetch);
-            for item in due {
-                self.by_deadline.pass();
-                if is_live(&self.by_id)(item) {
-                    let leased = self.remove(item.1).expect("it is live");
-                    keys += leased.len();
-                    ended.push(leased);
-                }
-                if keys >= enough_keys {
-                    break;
-                }
-            }
+    fn time_until_past(&self, deadline_ms: u64) -> Duration {
+        Duration::from_millis(deadline_ms.saturating_sub(self.clock_ms).saturating_add(1))
+    }
+
+    /// Offers up to `max` overdue leases to `take`, the longest overdue first. It returns how many of
+    /// them the caller will [remove](Self::remove), and those are not offered again. False if none is due.
+    pub fn offer_due(&mut self, max: usize, take: impl FnOnce(&[LeaseId]) -> usize) -> bool {
+        // The clock must have passed the deadline, because it counts in whole milliseconds.
+        let due = self.by_deadline.first_before(self.clock_ms, max);
+        if due.is_empty() {
+            return false;
         }
-        ended
-    }
-
-    /// Files `record` under its lease. Returns false if it names one that does not exist.
-    pub fn attach(&mut self, record: &Record) -> bool {
-        record.lease().0 == 0
-            || self
-                .keys
-                .get_mut(record.lease())
-                .map(|keys| keys.insert(record.clone()))
-                .is_some()
-    }
-
-    pub fn detach(&mut self, record: &Record) {
-        if record.lease().0 != 0
-            && let Some(keys) = self.keys.get_mut(record.lease())
-        {
-            keys.remove(record.key());
-        }
-    }
-
-    pub fn detach_range(&mut self, id: LeaseId, range: &KeyRange) {
-        if let Some(keys) = self.keys.get_mut(id) {
-            keys.remove_span(keys.span(range));
-        }
+        drop(self.by_id.get_all(due.iter().map(|(_, id)| *id)));
+        let (positions, ids): (Vec<usize>, Vec<LeaseId>) = (due.iter().enumerate())
+            .filter(|(_, item)| is_live(&self.by_id)(**item))
+            .map(|(position, (_, id))| (position, id))
+            .unzip();
+        let first_left = positions.get(take(&ids)).copied();
+        let passed = first_left.unwrap_or(due.len());
+        self.by_deadline.pass(passed);
+        true
     }
 }
 

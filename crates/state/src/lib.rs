@@ -39,6 +39,7 @@ mod expiry;
 mod keys;
 mod lease;
 mod lease_map;
+mod leased_keys;
 mod list_cache;
 mod lookahead;
 mod past;

@@ -91,7 +91,7 @@ impl State {
         }
         let is_session = |(lease, joining)| {
             self.lease_ttl(lease).is_some_and(|ttl| ttl <= SESSION_TTL)
-                && (self.leases.keys(lease))
+                && (self.keys.leased.of(lease))
                     .is_some_and(|keys| keys.len() + joining <= SESSION_KEYS)
         };
         (puts.iter()).all(|put| put.key.len() + put.value.len() <= SESSION_KEY_BYTES)
@@ -100,7 +100,7 @@ impl State {
 
     /// What a session counts against the quota.
     pub(crate) fn session_bytes(&self, lease: LeaseId) -> u64 {
-        let keys = self.leases.keys(lease).into_iter().flat_map(Tree::iter);
+        let keys = self.keys.leased.of(lease).into_iter().flat_map(Tree::iter);
         let costs = (keys.take(SESSION_KEYS)).map(|record| cost(record.key(), record.value_len()));
         LEASE_BYTES + costs.sum::<u64>()
     }

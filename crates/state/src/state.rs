@@ -11,10 +11,9 @@ use crate::{
     Auth, Body, Caller, Chronicle, ListCache, Past, Record, Reply,
     auth::Access,
     chosen::ChosenIds,
-    keys::Keys,
+    keys::Keyspace,
     lease::Leases,
     range::{self, Budget, key_range},
-    tenants::Usage,
     tree::Tree,
 };
 
@@ -23,13 +22,15 @@ pub(crate) const LEASE_BYTES: u64 = 256;
 
 /// Everything that the log determines. A clone is a snapshot and costs a few pointers.
 ///
+/// The three large parts are the keyspace, the lease table and the access rules. None of them refers
+/// to another, so different threads can change them at once.
+///
 /// Every lease that a key names exists, and lists that key.
 #[derive(Clone)]
 pub struct State {
-    pub(crate) keys: Keys,
+    pub(crate) keys: Keyspace,
     pub(crate) leases: Leases,
     pub(crate) auth: Auth,
-    pub(crate) usage: Usage,
     pub(crate) revision: Revision,
     pub(crate) compacted: Revision,
     /// The revisions that an import or a restore passed over. Another cluster may have used them for
@@ -53,7 +54,6 @@ pub struct State {
     pub(crate) members: Arc<Vec<pb::Member>>,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
-    pub(crate) key_owners: crate::queue::KeyOwners,
     pub(crate) withdrawals: crate::queue::Withdrawals,
     /// The revision at which `withdrawals` last lost an entry, or was emptied by loading a checkpoint.
     /// It is neither hashed nor saved.
@@ -74,10 +74,9 @@ pub struct Effort {
 impl Default for State {
     fn default() -> Self {
         Self {
-            keys: Keys::default(),
+            keys: Keyspace::default(),
             leases: Leases::default(),
             auth: Auth::default(),
-            usage: Usage::default(),
             revision: Revision(1),
             compacted: Revision(-1),
             skipped: Range::default(),
@@ -90,7 +89,6 @@ impl Default for State {
             members: Arc::default(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),
-            key_owners: Default::default(),
             withdrawals: Arc::default(),
             withdrawals_forgotten_at: Revision(0),
             effort: Effort::default(),
@@ -299,7 +297,7 @@ impl State {
         if !self.auth.enabled() {
             return Ok(());
         }
-        match self.leases.keys(id) {
+        match self.keys.leased.of(id) {
             Some(keys) if keys.len() > 0 => {
                 (self.auth).may_each(caller, Access::Write, [keys].into_iter())
             }
@@ -318,7 +316,7 @@ impl State {
         /// `LeaseTimeToLiveResponse.keys`.
         const KEYS: u32 = 5;
         let id = LeaseId(request.id);
-        let listed = self.leases.keys(id).filter(|_| request.keys);
+        let listed = self.keys.leased.of(id).filter(|_| request.keys);
         self.auth
             .may_each(caller, Access::Read, listed.into_iter())?;
         let lease = self.leases.get(id);
@@ -338,7 +336,7 @@ impl State {
 
     /// In id order. As in etcd, this takes read access to every leased key.
     pub fn list_leases(&self, caller: &Caller) -> Result<Reply, Status> {
-        let leased = self.leases.keys_of_each();
+        let leased = self.keys.leased.of_each();
         self.auth.may_each(caller, Access::Read, leased)?;
         let response = pb::LeaseLeasesResponse {
             header: None,
@@ -376,8 +374,8 @@ impl State {
             hasher.update(&self.chosen.digest().to_le_bytes());
         }
         // A state of format 3 has no such records, and must keep its hash.
-        if !self.key_owners.is_empty() {
-            hasher.update(&self.key_owners.digest().to_le_bytes());
+        if !self.keys.owners.is_empty() {
+            hasher.update(&self.keys.owners.digest().to_le_bytes());
         }
         for member in self.members() {
             hasher.update(&member.encode_length_delimited_to_vec());

@@ -41,7 +41,7 @@ impl State {
             if let Some(whole) = stub.filling()
                 && self.keys.tree.replace(stub, whole)
             {
-                self.leases.attach(whole);
+                self.keys.leased.attach(whole);
             }
         }
     }

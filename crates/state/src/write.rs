@@ -63,7 +63,7 @@ impl<'a> Writer<'a> {
         });
         let mut body = Body::default();
         if let Some(prev) = &change.prev {
-            self.state.leases.detach(prev);
+            self.state.keys.leased.detach(prev);
             if put.ignore_value {
                 self.state.effort.kept_bytes += prev.value_len();
             }
@@ -72,7 +72,7 @@ impl<'a> Writer<'a> {
             }
         }
         assert!(
-            self.state.leases.attach(&change.record),
+            self.state.keys.leased.attach(&change.record),
             "the lease was checked"
         );
         self.record(change);
@@ -162,14 +162,14 @@ impl<'a> Writer<'a> {
     /// Accounts for all the records of `range`, which have left the tree. Returns what they counted
     /// against the quota.
     fn forget(&mut self, removed: &[Record], range: &KeyRange) -> u64 {
-        let State { keys, leases, .. } = &mut *self.state;
+        let keys = &mut self.state.keys;
         let (bytes_before, mut detached) = (keys.totals.bytes, HashSet::new());
         for prev in removed {
             keys.totals.subtract(prev);
             if removed.len() < MANY_KEYS {
-                leases.detach(prev);
+                keys.leased.detach(prev);
             } else if prev.lease().0 != 0 && detached.insert(prev.lease()) {
-                leases.detach_range(prev.lease(), range);
+                keys.leased.detach_range(prev.lease(), range);
             }
         }
         bytes_before - keys.totals.bytes

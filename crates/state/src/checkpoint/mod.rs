@@ -220,7 +220,7 @@ impl State {
             next_lease = rest.next().map(|(id, _)| id);
             Some(tagged(LEASES, &list))
         });
-        let key_owners = self.key_owners.clone();
+        let key_owners = self.keys.owners.clone();
         let mut next_token = (!key_owners.is_empty()).then_some(i64::MIN);
         let owner_chunks = std::iter::from_fn(move || {
             let mut rest = key_owners.starting_at(next_token?);
@@ -290,6 +290,7 @@ impl State {
                             return Err(Malformed("a lease is repeated or out of range"));
                         }
                         state.leases.insert(LeaseId(id), ttl, deadline_ms);
+                        state.keys.leased.add_lease(LeaseId(id));
                         if let Some(user) = owner {
                             state.leases.owners.note(LeaseId(id), &user);
                         }
@@ -299,13 +300,13 @@ impl State {
                     }
                 }
                 Decoded::Owners(list) => {
-                    (list.owners.into_iter()).for_each(|owner| state.key_owners.insert(owner));
+                    (list.owners.into_iter()).for_each(|owner| state.keys.owners.insert(owner));
                 }
                 Decoded::Records(stretch) => {
                     if last.is_some_and(|last| last.key() >= stretch.first.key()) {
                         return Err(Malformed("chunks are out of order"));
                     }
-                    if !(stretch.leased.iter()).all(|record| state.leases.attach(record)) {
+                    if !(stretch.leased.iter()).all(|record| state.keys.leased.attach(record)) {
                         return Err(Malformed("a key names a lease that is missing"));
                     }
                     state.keys.totals.merge(stretch.totals);
@@ -325,7 +326,7 @@ impl State {
 
     fn head(&self) -> Head {
         Head {
-            version: if !self.key_owners.is_empty() {
+            version: if !self.keys.owners.is_empty() {
                 FORMAT_VERSION
             } else if self.needs_format_3() {
                 2

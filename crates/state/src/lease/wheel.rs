@@ -110,9 +110,9 @@ impl Wheel {
         &near[..due.count()]
     }
 
-    /// Drops the first of those.
-    pub fn pass(&mut self) {
-        self.passed += 1;
+    /// Drops the first `count` of those.
+    pub fn pass(&mut self, count: usize) {
+        self.passed += count;
     }
 
     /// All with a deadline before `end_ms`.
@@ -172,7 +172,7 @@ mod tests {
                     prop_assert!(wheel.before(clock + ahead, is_live).eq(before(clock + ahead)));
                     leaving.clear();
                     while leaving.len() < 2 && let [item, ..] = *wheel.first_before(clock, 2) {
-                        wheel.pass();
+                        wheel.pass(1);
                         leaving.extend(is_live(item).then_some(item.1));
                     }
                     prop_assert!(leaving.iter().copied().eq(before(clock).take(2).map(|item| item.1)));

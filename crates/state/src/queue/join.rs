@@ -209,7 +209,7 @@ impl State {
     /// searched, since a restore leaves keys with such names under other leases.
     pub(super) fn tenure_of(&self, lease_key: &[u8]) -> Option<&Record> {
         let digits = str::from_utf8(lease_key.rsplit(|&byte| byte == b'/').next()?).ok()?;
-        let keys = self.leases.keys(parse_lease(digits)?)?;
+        let keys = self.keys.leased.of(parse_lease(digits)?)?;
         let span = keys.span(&tenure_keys(lease_key));
         let tenures = keys.summarize(span.clone(), &(Revision(0)..=Revision::MAX));
         keys.created_at(span, tenures.oldest).filter(|found| {
@@ -222,7 +222,7 @@ impl State {
     pub(crate) fn set_owner(&mut self, key: &[u8], call: Option<CallId>) {
         if let Some(written) = self.get(key).filter(|written| written.lease().0 != 0) {
             let owner = KeyOwner::new(written, call);
-            self.key_owners.insert(owner);
+            self.keys.owners.insert(owner);
         }
     }
 }

@@ -58,7 +58,7 @@ impl Orphans {
         let before = std::mem::take(self);
         self.beginning = before.beginning;
         let mut due = Vec::new();
-        for owner in state.key_owners.starting_at(i64::MIN) {
+        for owner in state.keys.owners.starting_at(i64::MIN) {
             let Some(run) = owner
                 .call
                 .map(|call| call.run)
@@ -82,7 +82,7 @@ impl Orphans {
 }
 
 fn withdrawal_of(owner: &KeyOwner, state: &State) -> Option<Op> {
-    let key = Bytes::copy_from_slice(state.owned_key(owner)?.key());
+    let key = Bytes::copy_from_slice(owner.key_in(&state.keys.leased)?.key());
     let withdrawal = Withdrawal {
         prefix: key.slice(..=key.iter().rposition(|&byte| byte == b'/')?),
         key,

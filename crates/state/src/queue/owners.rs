@@ -16,7 +16,7 @@ use tidewater_wire::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::is_key_of;
-use crate::{Change, Record, Rules, State, Sweep, validate::requests};
+use crate::{Change, Record, Rules, State, Sweep, leased_keys::LeasedKeys, validate::requests};
 
 /// Identifies one attempt of a Lock or Campaign call to join its line.
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
@@ -92,6 +92,32 @@ impl KeyOwners {
         }
     }
 
+    /// Drops the records of the keys that a command or an expiry has just replaced or deleted.
+    #[inline]
+    pub fn forget_replaced(
+        &mut self,
+        changes: &[Change],
+        sweep: Option<&Sweep>,
+        leased: &LeasedKeys,
+    ) {
+        if self.is_empty() {
+            return;
+        }
+        for replaced in changes.iter().filter_map(|change| change.prev.as_ref()) {
+            self.forget(replaced);
+        }
+        let swept = sweep.map_or(&[][..], |sweep| &sweep.removed);
+        if swept.len() <= self.by_token.len() {
+            return swept.iter().for_each(|key| self.forget(key));
+        }
+        // A sweep may have millions of keys, so the shorter list is the one to go through.
+        for owner in self.by_token.clone().values() {
+            if owner.key_in(leased).is_none() {
+                self.remove(owner.token);
+            }
+        }
+    }
+
     fn forget(&mut self, replaced: &Record) {
         if replaced.lease().0 != 0 && self.of(replaced).is_some() {
             self.remove(replaced.create_revision().0);
@@ -107,6 +133,13 @@ impl KeyOwner {
             lease: key.lease().0,
             call,
         }
+    }
+
+    /// The version of the key that this describes, if that is live.
+    pub fn key_in<'a>(&self, leased: &'a LeasedKeys) -> Option<&'a Record> {
+        let keys = leased.of(LeaseId(self.lease))?;
+        keys.created_at(0..keys.len(), Revision(self.token))
+            .filter(|key| key.mod_revision().0 == self.modified)
     }
 
     fn digest(&self) -> u64 {
@@ -127,34 +160,7 @@ impl KeyOwner {
 impl State {
     /// The Lock or Campaign call that owns this version of a key.
     pub fn owning_call(&self, key: &Record) -> Option<CallId> {
-        self.key_owners.of(key)?.call
-    }
-
-    pub(super) fn owned_key(&self, owner: &KeyOwner) -> Option<&Record> {
-        let keys = self.leases.keys(LeaseId(owner.lease))?;
-        keys.created_at(0..keys.len(), Revision(owner.token))
-            .filter(|key| key.mod_revision().0 == owner.modified)
-    }
-
-    /// Drops the records of the keys that a command or an expiry has just replaced or deleted.
-    #[inline]
-    pub(crate) fn forget_owners(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
-        if self.key_owners.is_empty() {
-            return;
-        }
-        for replaced in changes.iter().filter_map(|change| change.prev.as_ref()) {
-            self.key_owners.forget(replaced);
-        }
-        let swept = sweep.map_or(&[][..], |sweep| &sweep.removed);
-        if swept.len() <= self.key_owners.by_token.len() {
-            return swept.iter().for_each(|key| self.key_owners.forget(key));
-        }
-        // A sweep may have millions of keys, so the shorter list is the one to go through.
-        for owner in self.key_owners.by_token.clone().values() {
-            if self.owned_key(owner).is_none() {
-                self.key_owners.remove(owner.token);
-            }
-        }
+        self.keys.owners.of(key)?.call
     }
 
     /// Gives the client each call's key that `txn` would have created, had the key been absent.
@@ -173,7 +179,7 @@ impl State {
                     || (rules >= Rules::Format4 && may_be_of_format_3_call(key)))
             {
                 let owner = KeyOwner::new(key, None);
-                self.key_owners.insert(owner);
+                self.keys.owners.insert(owner);
             }
         }
     }

@@ -42,7 +42,7 @@ impl Withdrawal {
 
     fn op_unless_held(&self, state: &State, may_be_granted: bool) -> Option<Op> {
         let own = self.own(state)?;
-        if state.key_owners.of(own).is_some() {
+        if state.keys.owners.of(own).is_some() {
             let command = Withdraw {
                 withdrawal: self.clone(),
                 may_be_granted,
@@ -103,7 +103,8 @@ impl State {
             && let Some(key) = self.get(&delete.key)
         {
             if self
-                .key_owners
+                .keys
+                .owners
                 .of(key)
                 .is_some_and(|owner| owner.call.is_none())
             {

@@ -90,7 +90,7 @@ impl Usage {
 impl State {
     /// Every limit, with its use if that is of bytes or leases.
     pub fn limit_uses(&self) -> Vec<LimitUse> {
-        let limits = self.usage.limits.limits.iter().enumerate();
+        let limits = self.keys.usage.limits.limits.iter().enumerate();
         let with_use = limits.map(|(at, limit)| LimitUse {
             limit: Some(limit.clone()),
             used: self.limit_used(at).unwrap_or(0),
@@ -100,7 +100,10 @@ impl State {
     }
 
     fn limit_used(&self, at: usize) -> Option<u64> {
-        let (limit, tally) = (&self.usage.limits.limits[at], &self.usage.tallies[at]);
+        let (limit, tally) = (
+            &self.keys.usage.limits.limits[at],
+            &self.keys.usage.tallies[at],
+        );
         match (limit.resource(), &limit.tenant) {
             (Resource::Bytes, _) => Some(tally.bytes),
             (Resource::Leases, Some(Tenant::User(user))) => Some(self.leases.owners.count(user)),
@@ -111,7 +114,7 @@ impl State {
 
     /// Follows the access rules' limits. Only those whose keys differ from before are counted.
     pub(crate) fn count_usage(&mut self) {
-        let (old, limits) = (&self.usage, self.auth.limits());
+        let (old, limits) = (&self.keys.usage, self.auth.limits());
         if Arc::ptr_eq(&old.limits, limits) {
             return;
         }
@@ -144,7 +147,7 @@ impl State {
             }
         }
         let tallies = kept.into_iter().zip(counted);
-        self.usage = Usage {
+        self.keys.usage = Usage {
             limits: Arc::clone(limits),
             tallies: Arc::new(tallies.map(|(kept, new)| kept.unwrap_or(new)).collect()),
         };
@@ -155,7 +158,7 @@ impl State {
         &self,
         caller: &'a Caller,
     ) -> Result<Option<&'a Arc<str>>, Status> {
-        let Some(at) = self.usage.limits.of_user(caller, Resource::Leases) else {
+        let Some(at) = self.keys.usage.limits.of_user(caller, Resource::Leases) else {
             return Ok(None);
         };
         self.check_limit(at, 1)?;
@@ -172,7 +175,7 @@ impl State {
         deletions: &Deletions,
         rules: Rules,
     ) -> Result<(), Status> {
-        match self.usage.limits.is_empty() {
+        match self.keys.usage.limits.is_empty() {
             true => Ok(()),
             false => self.check_each_limit(caller, puts, deletions, rules),
         }
@@ -185,7 +188,7 @@ impl State {
         deletions: &Deletions,
         rules: Rules,
     ) -> Result<(), Status> {
-        let limits = &*self.usage.limits;
+        let limits = &*self.keys.usage.limits;
         let mut touched = SmallVec::<[(usize, &pb::PutRequest); 8]>::new();
         for &put in puts {
             let binds = |at: &&usize| match &limits.limits[**at].tenant {
@@ -219,7 +222,7 @@ impl State {
                     }
                 }
                 Resource::Leases => {
-                    let known = &self.usage.tallies[at].leases;
+                    let known = &self.keys.usage.tallies[at].leases;
                     let mut new: SmallVec<[_; 8]> = (puts.clone().map(|put| self.lease_after(put)))
                         .filter(|lease| lease.0 != 0 && !known.contains_key(lease))
                         .collect();
@@ -248,14 +251,14 @@ impl State {
 
     /// A tenant that is over a limit that has been lowered may still do what adds nothing.
     fn is_within_limit(&self, at: usize, more: u64) -> bool {
-        let max = self.usage.limits.limits[at].max;
+        let max = self.keys.usage.limits.limits[at].max;
         more == 0 || self.limit_used(at).is_none_or(|used| used + more <= max)
     }
 
     fn check_limit(&self, at: usize, more: u64) -> Result<(), Status> {
         match self.is_within_limit(at, more) {
             true => Ok(()),
-            false => Err(self.usage.limits.limits[at].exceeded()),
+            false => Err(self.keys.usage.limits.limits[at].exceeded()),
         }
     }
 }
