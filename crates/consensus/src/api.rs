@@ -258,8 +258,20 @@ pub struct Status {
     pub recovering: bool,
     /// This voter's messages are often late, and another's are not. Clients are better off there.
     pub badly_linked: bool,
+    pub shedding: Shedding,
     /// For five election timeouts its log has not synced, or, if it leads, nothing has committed.
     pub stalled: bool,
+}
+
+/// Which clients a node asks to use another node, if they know one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Shedding {
+    #[default]
+    Nobody,
+    /// Those that are starting. The node cannot answer promptly, and may not know whether others can.
+    Starts,
+    /// All of them. Another node is known to be much better off.
+    Clients,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -26,7 +26,7 @@ pub use node::Node;
 pub use priority::Priority;
 pub use runtime::{VouchError, vouch};
 pub use status::{Health, NodeStatus};
-pub use tidewater_consensus::{FORMAT, Listing, QUIET_LAG, Role, Topology};
+pub use tidewater_consensus::{FORMAT, Listing, QUIET_LAG, Role, Shedding, Topology};
 
 /// Set by a program whose allocator keeps freed memory for the thread that had it. The values of a
 /// snapshot are loaded by another, and would come on top of those that it replaces.

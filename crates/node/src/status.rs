@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_consensus::Role;
+use tidewater_consensus::{Role, Shedding};
 use tidewater_wire::{LogIndex, NodeId, Revision, Term};
 
 /// The facts that the front end acts on. They change rarely.
@@ -19,6 +19,7 @@ pub struct Health {
     pub recovering: bool,
     /// Its messages are often late, and another voter's are not. Clients are better off there.
     pub badly_linked: bool,
+    pub shedding: Shedding,
     /// Its log has long not synced, or, if it leads, nothing has committed.
     pub stalled: bool,
 }

@@ -266,7 +266,7 @@ impl Core {
             Body::Pull(pull) => self.handle_pull(from, pull),
             Body::Feed(feed) => self.handle_feed(from, feed),
             Body::Probe(probe) => self.handle_probe(from, probe),
-            Body::Echo(echo) => self.monitors.links.note_echo(from, echo.number),
+            Body::Echo(echo) => self.handle_echo(from, &echo),
             Body::Listings(passed) => self.handle_listings(passed.listings),
             Body::Topology(topology) => self.handle_topology(from, topology),
             Body::Load(load) => {
@@ -423,6 +423,7 @@ impl Core {
             recovering,
             stalled: health.has(Symptom::LongStall),
             badly_linked: health.sheds_sessions(),
+            shedding: health.shedding(),
         }
     }
 }

@@ -5,6 +5,7 @@ use tidewater_wire::NodeId;
 
 use super::Core;
 use crate::RunId;
+use crate::health::{Findings, ReachMonitor};
 use crate::proto::{Body, Forward, Probe};
 use crate::timing::LINK_BLOCKED_AFTER;
 
@@ -40,13 +41,24 @@ impl Core {
             self.cooldowns
                 .note_peer_stepped_down(self.now, &self.timing.give_way);
         }
+        if self.leader() == Some(from) && probe.is_well_linked {
+            self.monitors.reach.note_served_peer(from);
+        }
         self.send(from, Body::Echo(probe));
+    }
+
+    pub(super) fn handle_echo(&mut self, from: NodeId, echo: &Probe) {
+        self.monitors.links.note_echo(from, echo.number);
+        self.monitors.reach.note_echo(from, echo.number);
     }
 
     /// Once a heartbeat, a voter probes the others and judges its links.
     pub(super) fn poll_probes(&mut self) {
         let is_probing = self.members.current.is_voter(self.config.id);
         self.monitors.links.are_late &= is_probing;
+        if !is_probing {
+            self.monitors.reach = ReachMonitor::default();
+        }
         if !(is_probing && self.may_take_part() && self.is_due(self.next_probe)) {
             return;
         }
@@ -55,6 +67,14 @@ impl Core {
         let links = &mut self.monitors.links;
         let number = links.beat(self.callers_now, heartbeat, &voters, self.role.is_leader());
         links.compare_with_peers(self.now);
+        let is_served = self.reads.current_at.is_some()
+            && self.now < self.reads.confirmed_at + self.timing.health.silent_after;
+        let findings = Findings {
+            is_served,
+            are_links_late: links.are_late,
+            has_well_linked_peer: links.well_linked_peers(self.now).next().is_some(),
+        };
+        self.monitors.reach.beat(number, &voters, findings);
         let probe = Probe {
             number,
             run: self.survey_state.own_run.0,

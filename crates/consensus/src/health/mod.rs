@@ -19,6 +19,7 @@ mod apply;
 mod bulk_lane;
 mod lag;
 mod links;
+mod reach;
 mod report;
 mod table;
 
@@ -26,6 +27,7 @@ pub use self::apply::{ApplyMonitor, WAIT_UNIT};
 pub use self::bulk_lane::{BulkLaneMonitor, WAITING_REPORT_GAP};
 pub use self::lag::LagMonitor;
 pub use self::links::LinkMonitor;
+pub use self::reach::{Findings, ReachMonitor};
 pub use self::report::Report;
 pub use self::table::{Condition, LeaseHold, Method, Serve, Successor, Symptom};
 
@@ -36,4 +38,5 @@ pub struct Monitors {
     pub bulk_lane: BulkLaneMonitor,
     pub lag: LagMonitor,
     pub links: LinkMonitor,
+    pub reach: ReachMonitor,
 }

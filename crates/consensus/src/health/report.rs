@@ -1,6 +1,7 @@
 //! The symptoms of one node at one moment, and the decisions that the table draws from them.
 
 use super::table::{Condition, GiveWay, Lead, LeaseHold, Row, Serve, Symptom, TABLE};
+use crate::Shedding;
 
 /// A set of symptoms. A healthy node's is empty, so its decisions read no row of the table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,6 +33,16 @@ impl Report {
 
     pub fn sheds_sessions(self) -> bool {
         self.rows().any(|row| row.serve == Serve::ShedSessions)
+    }
+
+    /// The most clients that any symptom has the node send elsewhere.
+    pub fn shedding(self) -> Shedding {
+        let each = self.rows().map(|row| match row.serve {
+            Serve::ShedClients => Shedding::Clients,
+            Serve::ShedStarts => Shedding::Starts,
+            _ => Shedding::Nobody,
+        });
+        each.max().unwrap_or_default()
     }
 
     /// Whether the node could stand for election, and then do the job.

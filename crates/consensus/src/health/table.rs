@@ -26,6 +26,12 @@ pub enum Symptom {
     LongStall,
     /// A majority often answers it late, and answers another voter promptly.
     LinksLate,
+    /// A majority is silent, or is very late while it answers another voter promptly.
+    OutOfReach,
+    /// Its links have been that bad, and have stayed worse than another voter's.
+    Outdone,
+    /// Its reads have long gone unconfirmed, while another voter's were confirmed.
+    Bypassed,
     /// Leader: a majority has answered it late more often than its own traffic explains.
     LinksLateInOffice,
     /// Leader: only small messages pass on links that every majority needs.
@@ -46,7 +52,7 @@ pub enum Symptom {
 
 /// One row for each symptom, in the same order. Of two reasons to give way, the first is acted on.
 #[rustfmt::skip]
-pub(super) const TABLE: [Row; 18] = {
+pub(super) const TABLE: [Row; 21] = {
     use {Condition::*, Lead::*, LeaseHold::*, Serve::*, Symptom as S};
     [
         //  symptom               serve         lead                    membership  lease clock
@@ -60,6 +66,9 @@ pub(super) const TABLE: [Row; 18] = {
         row(S::ApplyStuck,        Everything,   Unfit(STUCK_APPLY),     Unreliable, Run),
         row(S::LongStall,         Everything,   Fit,                    Current,    Run),
         row(S::LinksLate,         ShedSessions, Fit,                    Current,    Run),
+        row(S::OutOfReach,        ShedStarts,   Fit,                    Current,    Run),
+        row(S::Outdone,           ShedClients,  Fit,                    Current,    Run),
+        row(S::Bypassed,          ShedClients,  Fit,                    Current,    Run),
         row(S::LinksLateInOffice, Everything,   Unfit(LATE_LINKS),      Current,    Run),
         row(S::MajorityBlocked,   Everything,   Unfit(BLOCKED_LINKS),   Current,    Run),
         row(S::WritesBlocked,     StaleReads,   Fit,                    Current,    Run),
@@ -135,6 +144,11 @@ pub enum Serve {
     Nothing,
     /// Only serializable reads, and only while it knows of no leader to send their clients to.
     StaleReads,
+    /// Every client that stays, but it asks all of them to move to another node.
+    ShedClients,
+    /// Every client that stays, but it asks those that are starting to move. All nodes may be as badly
+    /// off, so clients that are up are left alone.
+    ShedStarts,
     /// Every request, but it asks its sessions to move to another node.
     ShedSessions,
     Everything,

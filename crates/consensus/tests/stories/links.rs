@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use tidewater_consensus::{Event, Lane, Message};
+use tidewater_consensus::{Event, Lane, Message, Shedding};
 
 use crate::cluster::*;
 
@@ -214,6 +214,59 @@ fn only_a_voter_that_is_worse_linked_than_another_says_so_and_only_while_it_is()
         assert_eq!(saying(&cluster), [0; 0], "{fault:?}");
         network.run(&mut cluster, 8 * SECOND, |_, _| true);
         assert_eq!(saying(&cluster), [0; 0], "{fault:?}");
+    }
+}
+
+fn shedding(cluster: &Cluster) -> Vec<(u64, Shedding)> {
+    let each = (cluster.nodes.keys()).map(|&id| (id, cluster.status(id).shedding));
+    each.filter(|(_, whom)| *whom != Shedding::Nobody).collect()
+}
+
+#[test]
+fn a_very_late_voter_sheds_starts_at_once_and_then_all_clients_until_it_recovers() {
+    let (mut cluster, mut network) = (settled(5), Network::new(FAULTS[0], 0));
+    network.run(&mut cluster, 600 * MS, |_, from| from == 4);
+    assert_eq!(shedding(&cluster), [(4, Shedding::Starts)]);
+    network.run(&mut cluster, SECOND, |_, from| from == 4);
+    assert_eq!(shedding(&cluster), [(4, Shedding::Clients)]);
+    network.run(&mut cluster, 5 * SECOND, |_, _| false);
+    assert_eq!(shedding(&cluster), []);
+    network.run(&mut cluster, 5 * SECOND, |_, _| true);
+    assert_eq!(shedding(&cluster), [], "no node is better than another");
+}
+
+#[test]
+fn a_distant_voter_sheds_no_start() {
+    let (mut cluster, mut network) = (settled(5), Network::new(Fault::Delay(300 * MS), 0));
+    for _ in 0..100 {
+        network.run(&mut cluster, 50 * MS, |_, from| from == 4);
+        assert_eq!(shedding(&cluster), []);
+    }
+}
+
+#[test]
+fn a_minority_that_hears_nobody_else_sheds_only_starts() {
+    let mut cluster = settled(5);
+    cluster.separate(&[1, 2, 3], &[4, 5]);
+    for time in [700 * MS, 10 * SECOND] {
+        cluster.run(time);
+        assert_eq!(shedding(&cluster), [4, 5].map(|id| (id, Shedding::Starts)));
+    }
+    cluster.cut.clear();
+    cluster.run(300 * MS);
+    assert_eq!(shedding(&cluster), []);
+}
+
+#[test]
+fn an_ordinary_election_sheds_nobody() {
+    for voters in [3, 5] {
+        let mut cluster = settled(voters);
+        cluster.stop(1);
+        for _ in 0..400 {
+            cluster.run(10 * MS);
+            assert_eq!(shedding(&cluster), []);
+        }
+        assert!(cluster.leader().is_some());
     }
 }
 

@@ -262,12 +262,16 @@ impl ConsensusThread {
                 "this node or its links are much slower than the others: sending sessions elsewhere"
             );
         }
+        if serving && status.shedding > before.shedding {
+            tracing::warn!(whom = ?status.shedding, "a majority answers late or not at all: sending clients elsewhere");
+        }
         self.shared.raise_term(term.0);
         self.shared.set_health(Health {
             leader,
             role: status.role,
             recovering: status.recovering,
             badly_linked: status.badly_linked,
+            shedding: status.shedding,
             stalled: status.stalled,
             cut_off: status.cut_off,
             serving,
