@@ -20,4 +20,7 @@ require (
 	google.golang.org/genproto v0.0.0-20210602131652-f16073e35f0c // indirect
 	google.golang.org/grpc v1.38.0 // indirect
 	google.golang.org/protobuf v1.26.0 // indirect
+	tidewater/failover v0.0.0
 )
+
+replace tidewater/failover => ../../../go/failover

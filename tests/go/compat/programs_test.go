@@ -11,6 +11,9 @@ package compat
 // connects there and takes its lease and its watch up again.
 //
 // In mode "catch-up" it watches "history/" from revision 2 and prints each event's revision.
+//
+// In mode "pause" it sets up a lease and a watch on "signal", and prints "ready". It then prints each
+// new value of that key, once the lease has been renewed after it.
 
 import (
 	"fmt"
@@ -76,6 +79,22 @@ func (p program) catchesUpWithoutGap(t *testing.T) {
 	}
 }
 
+func (p program) outlastsAPauseOfEachNode(t *testing.T) {
+	r := newRig(t)
+	running := p.start(r, "pause", r.Endpoints()...)
+	running.expect("ready")
+	for i, node := range r.Nodes() {
+		node.Pause()
+		other, signal := r.dial(r.Nodes()[(i+1)%len(r.Nodes())].ClientURL), fmt.Sprint("paused ", i)
+		// The put may fail while a leader is elected.
+		for _, err := other.Put(r.ctx, "signal", signal); err != nil; _, err = other.Put(r.ctx, "signal", signal) {
+			require.NoError(t, r.ctx.Err())
+		}
+		running.expect(signal)
+		node.Resume()
+	}
+}
+
 func TestPython(t *testing.T) {
 	for _, client := range []string{"aetcd", "etcd3gw"} {
 		t.Run(client, program{tool("python/bin/python"), "../../compat/python/with_" + client + ".py"}.onOneNode)
@@ -87,7 +106,8 @@ func TestPythonWithSeveralAddresses(t *testing.T) {
 }
 
 func TestOldGoClient(t *testing.T) {
-	program{tool("go35")}.onAllNodes(t)
+	t.Run("kill", program{tool("go35")}.onAllNodes)
+	t.Run("pause", program{tool("go35")}.outlastsAPauseOfEachNode)
 }
 
 func TestNode(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tidewater"
+	"tidewater/failover"
 )
 
 // instance is an application that must start: it repeats whatever fails.
@@ -37,6 +38,9 @@ func live(w *worker, number int) {
 		return
 	}
 	config.DialOptions = []grpc.DialOption{onFirstTxn(func() { i.tell(ready, "") })}
+	if w.DialOptions {
+		config.DialOptions = append(config.DialOptions, failover.DialOptions()...)
+	}
 	var err error
 	if i.client, err = clientv3.New(config); err != nil {
 		i.tell(broken, err.Error())

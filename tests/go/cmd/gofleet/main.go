@@ -115,6 +115,7 @@ func (b *blip) define(flags *flag.FlagSet, instances int) {
 	flags.IntVar(&b.Instances, "instances", instances, "size of the whole fleet")
 	flags.IntVar(&b.EndpointsEach, "endpoints-each", 0, "give each client this many endpoints at random (default all)")
 	flags.BoolVar(&b.Module, "module", false, "start each instance with Join from Tidewater's Go module, not with etcd's client")
+	flags.BoolVar(&b.DialOptions, "dial-options", false, "give etcd's client Tidewater's dial options, with which it leaves a silent node")
 	flags.IntVar(&b.TTL, "ttl", 8, "each session's TTL in `seconds`")
 	flags.DurationVar(&b.Ramp, "ramp", 30*time.Second, "the time over which a fleet starts")
 	flags.DurationVar(&b.giveUp, "give-up", time.Minute, "stop waiting for a fleet this long after its last instance was due")

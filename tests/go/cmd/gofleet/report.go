@@ -57,6 +57,8 @@ func (r *record) print(out io.Writer) {
 	client := "etcd's client"
 	if p.Module {
 		client = "the Go module"
+	} else if p.DialOptions {
+		client += " and the dial options"
 	}
 	fmt.Fprintf(out, "%s: %d instances of %s with %d endpoints each, from Unix time %.1f\n",
 		r.title(), p.Instances, client, p.EndpointsEach, float64(p.Start.UnixMilli())/1000)

@@ -45,6 +45,8 @@ type plan struct {
 	Shares        int
 	// Module has instances use Tidewater's Go module, in place of etcd's client.
 	Module bool
+	// DialOptions gives etcd's client the options of the package failover.
+	DialOptions bool
 	// Blip is when the fleet before this one was killed, if there was one.
 	Blip time.Time
 }

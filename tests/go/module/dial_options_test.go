@@ -1,0 +1,143 @@
+package module
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"tidewater/failover"
+	"tidewater/tidewatertest"
+)
+
+// etcdClient is etcd's own client with the dial options.
+type etcdClient struct {
+	*clientv3.Client
+	// streamNodes has the address on which each kind of stream was last opened.
+	streamNodes sync.Map
+}
+
+func (s *site) etcdClient(endpoints ...string) *etcdClient {
+	c := &etcdClient{}
+	noteStream := grpc.WithChainStreamInterceptor(func(
+		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		stream, err := open(ctx, desc, conn, method, options...)
+		if err == nil && desc.ClientStreams {
+			node, _ := peer.FromContext(stream.Context())
+			c.streamNodes.Store(method[strings.LastIndex(method, "/")+1:], node.Addr.String())
+		}
+		return stream, err
+	})
+	c.Client = must(clientv3.New(clientv3.Config{
+		Endpoints: endpoints, Logger: zap.NewNop(), DialOptions: append(failover.DialOptions(), noteStream),
+	}))
+	s.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (c *etcdClient) addressOf(stream string) string {
+	address, _ := c.streamNodes.Load(stream)
+	return address.(string)
+}
+
+// pathsTo returns a path of its own to each address.
+func (s *site) pathsTo(addresses ...string) (paths []*tidewatertest.Path, endpoints []string) {
+	for _, address := range addresses {
+		path := tidewatertest.NewPath(s, []string{address})
+		paths, endpoints = append(paths, path), append(endpoints, path.Config().Endpoints...)
+	}
+	return paths, endpoints
+}
+
+func TestDialOptionsMoveRenewalsAndWatchesOffTwoPausedNodes(t *testing.T) {
+	s := start(t, 5)
+	client := s.etcdClient(s.Endpoints()...)
+	lease := must(client.Grant(s.ctx, 12)).ID
+	renewals := must(client.KeepAlive(s.ctx, lease))
+	receive(s, renewals)
+	events := client.Watch(s.ctx, "key", clientv3.WithRev(s.put("other", "")))
+
+	at := slices.Index(s.Endpoints(), "http://"+client.addressOf("LeaseKeepAlive"))
+	s.Nodes()[at].Pause()
+	s.Nodes()[(at+1)%5].Pause()
+	revision := s.put("key", "value")
+	require.Equal(t, revision, receive(s, events).Events[0].Kv.ModRevision)
+	s.until("the lease is renewed on another node", func() bool {
+		renewal := receive(s, renewals)
+		require.NotNil(t, renewal, "the client gave its lease up")
+		return renewal.Revision >= revision
+	})
+}
+
+func TestDialOptionsMoveAWatchThatAsksForNothing(t *testing.T) {
+	s := start(t, 1)
+	paths, endpoints := s.pathsTo(s.Endpoints()[0], s.Endpoints()[0])
+	client := s.etcdClient(endpoints...)
+	events := client.Watch(s.ctx, "key", clientv3.WithRev(s.put("other", "")))
+	// The second round shows that a node which was left is used again once it answers.
+	for range 2 {
+		path := paths[slices.Index(endpoints, client.addressOf("Watch"))]
+		path.Cut()
+		revision := s.put("key", "value")
+		require.Equal(t, revision, receive(s, events).Events[0].Kv.ModRevision)
+		path.Heal()
+	}
+}
+
+func TestDialOptionsDoNotRepeatAWriteWhoseNodeWentSilent(t *testing.T) {
+	s := start(t, 1)
+	var pathTo sync.Map
+	applyAndGoSilent := func(p *proxy, c call) error {
+		if path, _ := pathTo.Load(p); c.kind == "Put" {
+			path.(*tidewatertest.Path).Cut()
+		}
+		return c.forward()
+	}
+	one, two := s.proxy(applyAndGoSilent), s.proxy(applyAndGoSilent)
+	paths, endpoints := s.pathsTo(one.address, two.address)
+	pathTo.Store(one, paths[0])
+	pathTo.Store(two, paths[1])
+
+	_, err := s.etcdClient(endpoints...).Put(s.ctx, "key", "value")
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.ErrorContains(t, err, "may or may not be applied")
+	s.untilCount("key", 1)
+	require.Equal(t, 1, one.count("Put")+two.count("Put"))
+}
+
+func TestDialOptionsWaitForASlowWriteWhileItsNodeAnswersProbes(t *testing.T) {
+	s := start(t, 1)
+	slow := func(p *proxy, c call) error {
+		for p.count("List") < 3 && c.ctx.Err() == nil {
+			time.Sleep(poll)
+		}
+		return c.forward()
+	}
+	must(s.etcdClient(s.proxy(slow).address, s.proxy(slow).address).Put(s.ctx, "key", "value"))
+}
+
+func TestDialOptionsEndNoWriteWhileEveryNodeIsSilent(t *testing.T) {
+	s := start(t, 1)
+	var cut atomic.Pointer[tidewatertest.Path]
+	stall := func(_ *proxy, c call) error {
+		if c.kind == "Put" {
+			cut.Load().Cut()
+			time.AfterFunc(3*time.Second, cut.Load().Heal)
+		}
+		return c.forward()
+	}
+	cut.Store(tidewatertest.NewPath(t, []string{s.proxy(stall).address, s.proxy(stall).address}))
+	must(s.etcdClient(cut.Load().Config().Endpoints...).Put(s.ctx, "key", "value"))
+}
