@@ -111,13 +111,17 @@ func (v *View) Updates(ctx context.Context) iter.Seq[Snapshot] {
 	}
 }
 
-// Leader returns the oldest key, or nil. In a view of an [Election] that is the leader's, and its
-// CreateRevision is the fencing token.
+// Leader returns the leader's key in a view of an [Election], or nil. Its CreateRevision is the
+// fencing token. The oldest key leads, unless it has no lease: nobody wins behind such a key.
 func (s Snapshot) Leader() *mvccpb.KeyValue {
 	if len(s.KVs) == 0 {
 		return nil
 	}
-	return slices.MinFunc(s.KVs, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) })
+	oldest := slices.MinFunc(s.KVs, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) })
+	if oldest.Lease == 0 {
+		return nil
+	}
+	return oldest
 }
 
 func (v *View) replace(kvs []*mvccpb.KeyValue, revision int64) {

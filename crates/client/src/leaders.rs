@@ -7,8 +7,17 @@ use crate::{Client, KeyValue, Result, View, queue::keys_of};
 /// Follows who holds a lock or leads an election.
 pub struct Leaders(View);
 
+/// The key that holds a lock or leads an election, among all the keys under its name.
+///
+/// That is the oldest key, unless it has no lease. Such a key belongs to no session, and no
+/// candidate wins while it is there, so there is no leader.
+pub fn leader_among<'a>(queue: impl IntoIterator<Item = &'a KeyValue>) -> Option<&'a KeyValue> {
+    let oldest = queue.into_iter().min_by_key(|entry| entry.create_revision);
+    oldest.filter(|entry| entry.lease != 0)
+}
+
 impl Client {
-    /// The holder of a lock or election, followed by those who wait, in order.
+    /// The keys of a lock or election, oldest first. The first is the holder's if it has a lease.
     pub async fn contenders(&self, name: impl AsRef<[u8]>) -> Result<Vec<KeyValue>> {
         let mut entries = self.list(keys_of(name.as_ref())).await?.entries;
         entries.sort_by_key(|entry| entry.create_revision);
@@ -23,9 +32,9 @@ impl Client {
 
 impl Leaders {
     /// The leader's key and value. Its `create_revision` is the fencing token.
+    /// There is none while a key without a lease heads the queue.
     pub fn current(&self) -> Option<&KeyValue> {
-        let entries = self.0.entries().values();
-        entries.min_by_key(|entry| entry.create_revision)
+        leader_among(self.0.entries().values())
     }
 
     /// Waits for another leader, another value, or for there to be no leader.

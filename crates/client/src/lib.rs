@@ -84,7 +84,7 @@ pub use error::{Error, Result};
 pub use grant::{Fence, Grant, GrantState};
 pub use join::Joined;
 pub use kv::{Listing, Scan};
-pub use leaders::Leaders;
+pub use leaders::{Leaders, leader_among};
 pub use login::{Credentials, read_password};
 pub use plan::Plan;
 pub use registration::{Registration, RegistrationState};

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidewater_client::{
     ChangedKeys,
     discovery::{Record, State},
+    leader_among,
 };
 
 use crate::{
@@ -40,7 +41,7 @@ pub fn update(
         bad_records.remove(&prefix);
         let queue = candidates.range(prefix.clone()..).map(|(_, entry)| entry);
         let queue = queue.take_while(|entry| entry.key.starts_with(&prefix));
-        let Some(leader) = queue.min_by_key(|entry| entry.create_revision) else {
+        let Some(leader) = leader_among(queue) else {
             continue;
         };
         let id = &leader.key[prefix.len()..];

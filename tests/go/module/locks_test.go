@@ -173,6 +173,9 @@ func TestAKeyWithoutALeaseNeverHoldsALockInSilence(t *testing.T) {
 	_, err = session.Lock(s.ctx, "/lock")
 	require.ErrorIs(t, err, tidewater.ErrPlainKey)
 	require.ErrorContains(t, err, "/lock/last-run")
+
+	require.NoError(t, holder.Release(s.ctx))
+	require.Nil(t, s.follow(s.admin, tidewater.Election("/lock")).Snapshot().Leader())
 }
 
 func TestCancelledWaitsLeaveNothingBehind(t *testing.T) {

@@ -443,9 +443,15 @@ async fn show_queue(client: &Client, name: &str, format: Format) -> anyhow::Resu
             .map(String::from)
             .to_vec(),
     ];
-    rows.extend(contenders.iter().enumerate().map(|(place, entry)| {
+    let holder = tidewater_client::leader_among(&contenders);
+    rows.extend(contenders.iter().map(|entry| {
+        let state = match entry.lease {
+            0 => "blocks",
+            _ if Some(entry) == holder => "holds",
+            _ => "waits",
+        };
         vec![
-            if place == 0 { "holds" } else { "waits" }.into(),
+            state.into(),
             entry.create_revision.to_string(),
             LeaseId(entry.lease).to_string(),
             escape(&entry.key),
@@ -461,8 +467,8 @@ async fn show_queue(client: &Client, name: &str, format: Format) -> anyhow::Resu
             }
         },
         || {
-            let mut entries = contenders.iter().map(entry_json);
-            json!({ "holder": entries.next(), "waiters": entries.collect::<Vec<_>>() })
+            let waiters = contenders.iter().skip(holder.iter().len()).map(entry_json);
+            json!({ "holder": holder.map(entry_json), "waiters": waiters.collect::<Vec<_>>() })
         },
     )?;
     Ok(ExitCode::SUCCESS)

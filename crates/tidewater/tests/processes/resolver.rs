@@ -12,6 +12,7 @@ use std::{
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use tidewater_client::{Operation, Txn};
 
 use crate::support::{Background, LONG_TTL, TestCluster, eventually, fail, succeed, tidewater};
 
@@ -236,7 +237,9 @@ async fn a_leaders_name_follows_the_election_and_is_never_held() {
         let _leadership = session.campaign(election, "127.0.0.2:80").await.unwrap();
         // The runner-up's key sorts first, but was created later.
         let runner_up = format!("{election}/0");
-        client.put(&runner_up, "127.0.0.3:80").await.unwrap();
+        let second = client.session(LONG_TTL).await.unwrap();
+        let stand = Operation::put_leased(&runner_up, "127.0.0.3:80", second.id());
+        client.txn(Txn::new().then(stand)).await.unwrap();
         eventually(async || leader() == ["127.0.0.2"]).await;
         session.close().await.unwrap();
         eventually(async || leader() == ["127.0.0.3"]).await;
@@ -247,6 +250,41 @@ async fn a_leaders_name_follows_the_election_and_is_never_held() {
         cluster.run(&["del", &runner_up]);
         eventually(async || at.dig(&format!("{name}.leader")).contains("NXDOMAIN")).await;
     }
+}
+
+#[tokio::test]
+async fn nobody_leads_while_a_key_without_a_lease_heads_the_queue() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    cluster.run(&["put", "/elections/ledger/primary", "127.0.0.9:80"]);
+    let session = client.session(LONG_TTL).await.unwrap();
+    let stand = Operation::put_leased("/elections/ledger/1", "127.0.0.2:80", session.id());
+    client.txn(Txn::new().then(stand)).await.unwrap();
+
+    let (_resolver, at) = start(&cluster, &[]);
+    assert_eq!(at.get("leaders/ledger?wait=50s").1["instances"], json!([]));
+    let observe = cluster.tidewater(&["elect", "/elections/ledger", "--observe"]);
+    let observer = Background::start(observe);
+    assert_eq!(observer.line(), "no leader");
+    let queue = || cluster.run(&["status", "--lock", "/elections/ledger"]);
+    assert!(queue().contains("blocks") && !queue().contains("holds"));
+
+    cluster.run(&["del", "/elections/ledger/primary"]);
+    assert!(observer.line().ends_with("127.0.0.2:80"));
+    eventually(async || at.records("ledger.leader", "A") == ["127.0.0.2"]).await;
+}
+
+#[tokio::test]
+async fn register_refuses_a_value_that_the_resolver_would_skip_unless_it_is_raw() {
+    let cluster = TestCluster::start(1).await;
+    for value in ["http://host:80", "10.0.0.256:80", "host:80000", ""] {
+        let mut register = cluster.tidewater(&["register", "api", value, "--id=1", "--dry-run"]);
+        assert!(fail(&mut register, 1).contains("--raw"));
+    }
+    let register = cluster.tidewater(&["register", "api", "http://host:80", "--id=1", "--raw"]);
+    let instance = Background::start(register);
+    assert_eq!(instance.line(), "registered\t/services/api/1");
+    assert_eq!(cluster.run(&["discover", "api"]), "1\thttp://host:80\n");
 }
 
 #[tokio::test]

@@ -46,7 +46,10 @@ func (i *instance) join(endpoints []string) error {
 }
 
 func (i *instance) hearGlobalKey(view *tidewater.View) {
-	last := view.Snapshot().Leader().GetVersion()
+	var last int64
+	for _, kv := range view.Snapshot().KVs {
+		last = kv.Version
+	}
 	for snapshot := range view.Updates(context.Background()) {
 		for _, kv := range snapshot.KVs {
 			var due time.Time

@@ -2,7 +2,7 @@
 
 use std::{ffi::OsString, num::NonZeroU32, path::PathBuf, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Deserializer, de::Error as _};
 use tidewater_client::discovery::{InstanceKeys, Record};
 
@@ -27,7 +27,7 @@ const CHECKS: &str = "Health checks";
 pub struct Definition {
     #[arg(required = false, required_unless_present = "from")]
     pub service: String,
-    /// Where the instance is, as HOST:PORT. Without a record or a check, it may be any value
+    /// Where the instance is, as HOST, HOST:PORT or [IPV6]:PORT
     #[arg(required = false, required_unless_present = "from")]
     #[serde(deserialize_with = "os_string")]
     pub address: OsString,
@@ -48,6 +48,10 @@ pub struct Definition {
     #[arg(long)]
     #[serde(skip, default = "always")]
     drainable: bool,
+    /// Announce ADDRESS as it is, even if it is no address. The resolver skips such a value
+    #[arg(long)]
+    #[serde(skip)]
+    raw: bool,
     /// Expect a 2xx status from this URL, or from this path on ADDRESS
     #[arg(long, value_name = "URL", help_heading = CHECKS)]
     check_http: Option<String>,
@@ -114,6 +118,19 @@ impl Definition {
             || self.weight.is_some()
             || !self.tags.is_empty()
             || !checks.is_empty();
+        ensure!(
+            !(self.raw && has_record),
+            "--raw allows no site, weight, tag, check or --drainable"
+        );
+        if !self.raw && !has_record {
+            Record::parse(self.address.as_encoded_bytes()).map_err(|error| {
+                anyhow!(
+                    "{:?} is not an address: {error}. With --raw it is announced as it is, for \
+                     `discover` and the libraries, but not for the resolver",
+                    self.address
+                )
+            })?;
+        }
         Ok(Instance {
             keys: InstanceKeys::checked(&self.service, &self.id())?,
             record: has_record.then(|| self.record()).transpose()?,
