@@ -5,10 +5,14 @@
 //! writes about 6 GB to `TMPDIR`. The final hash depends only on the arguments.
 //!
 //! With `-- uuid` the names in keys are UUIDs, as with the drill's `--key-style uuid`.
+//! With `-- small` the data's values have 64 bytes, not 1,024.
+//! With `-- secured` the fleet writes as 100 users, under limits on their bytes and leases.
 //! With `-- large-lease [KEYS]` it times the end of one lease with that many keys instead.
 
 #[path = "../../tidewater/src/allocator_options.rs"]
 mod allocator_options;
+#[path = "../examples/player/tenants.rs"]
+mod tenants;
 
 use std::{
     fs, io,
@@ -28,7 +32,7 @@ use tidewater_node::{
     NodeConfig,
     machine::{self, Applier, Call, Checkpointer, Disks, Identity, Peers, Progress, Store, Tuning},
 };
-use tidewater_state::{Caller, Command, Op, Proposal};
+use tidewater_state::{AuthOp, Caller, Command, Op, Proposal, Rules};
 use tidewater_storage::RealDisk;
 use tidewater_watch::{Hub, Output};
 use tidewater_wire::{LeaseId, NodeId, Revision, pb};
@@ -50,7 +54,11 @@ const BATCHES: usize = 150;
 const STEPS: u64 = 5;
 
 static VALUE: [u8; 1024] = [7; 1024];
-static HAS_UUIDS: LazyLock<bool> = LazyLock::new(|| std::env::args().any(|arg| arg == "uuid"));
+static HAS_UUIDS: LazyLock<bool> = LazyLock::new(|| has_argument("uuid"));
+
+fn has_argument(word: &str) -> bool {
+    std::env::args().any(|arg| arg == word)
+}
 
 fn main() {
     let size = std::env::args().find_map(|arg| arg.parse().ok());
@@ -90,7 +98,7 @@ fn main() {
             };
             repeat("shard", Box::new(follow));
         }
-        if std::env::args().any(|arg| arg == "large-lease") {
+        if has_argument("large-lease") {
             large_lease(store, size.unwrap_or(5_000_000));
         } else {
             blip(store, size.unwrap_or(400_000));
@@ -150,8 +158,12 @@ fn large_lease(store: &Arc<Store>, keys: u64) {
 
 fn blip(store: &Arc<Store>, size: u64) {
     let mut log = Log::new(store);
+    if has_argument("secured") {
+        log.secure();
+    }
+    let value_bytes = if has_argument("small") { 64 } else { 1024 };
     for first in (0..DATA_KEYS).step_by(1000) {
-        let puts = (first..first + 1000).map(|number| put(data_key(number), 1024, 0));
+        let puts = (first..first + 1000).map(|number| put(data_key(number), value_bytes, 0));
         log.commands(puts.map(Op::Put).collect());
     }
     let [dead, new] = [0, size].map(|first| Fleet::new(first, size));
@@ -179,7 +191,7 @@ fn blip(store: &Arc<Store>, size: u64) {
             expiries.add(log.tick());
         } else {
             renewals.add(log.renewals(dead.renewals(RAMP_TICKS + STEPS + tick)));
-            renewals.cpu += log.tick().cpu;
+            renewals.add(log.tick());
         }
     }
     assert_eq!(expiries.count, size);
@@ -194,7 +206,8 @@ fn blip(store: &Arc<Store>, size: u64) {
         ("renew", renewals),
         ("expire", expiries),
     ] {
-        println!("{what:<8}{:.2?}", cost.cpu / cost.count as u32);
+        let [cpu, elapsed] = [cost.cpu, cost.elapsed].map(|time| time / cost.count as u32);
+        println!("{what:<8}{cpu:.2?} of CPU, in {elapsed:.2?}");
     }
     for (name, before) in others {
         println!("{name:<12}{:.2?}", cpu_of(name) - before);
@@ -204,13 +217,16 @@ fn blip(store: &Arc<Store>, size: u64) {
 #[derive(Clone, Copy, Default)]
 struct Cost {
     count: u64,
+    /// Of the apply thread alone.
     cpu: Duration,
+    elapsed: Duration,
 }
 
 impl Cost {
     fn add(&mut self, other: Self) {
         self.count += other.count;
         self.cpu += other.cpu;
+        self.elapsed += other.elapsed;
     }
 }
 
@@ -218,6 +234,7 @@ struct Log<'a> {
     store: &'a Store,
     applier: Applier,
     position: Position,
+    callers: Vec<Caller>,
 }
 
 impl<'a> Log<'a> {
@@ -226,17 +243,28 @@ impl<'a> Log<'a> {
             store,
             applier: Applier::new(Arc::clone(store), Origin::default()),
             position: Position::default(),
+            callers: vec![Caller::Anonymous],
         }
     }
 
+    fn secure(&mut self) {
+        let users = tenants::users();
+        let limits = AuthOp::SetLimits(tenants::limits(&users));
+        let ops = tenants::enable_auth(&users).into_iter().chain([limits]);
+        let proposal = Proposal::of(Caller::Server, ops.map(Op::auth));
+        self.propose(&[()], |_| proposal.clone());
+        let caller = |user: String| Caller::Certificate { user: user.into() };
+        self.callers = users.into_iter().map(caller).collect();
+    }
+
     fn commands(&mut self, ops: Vec<Op>) -> Cost {
-        self.propose(&ops, |ops| Proposal {
-            commands: (ops.iter().cloned())
-                .map(|op| Command {
-                    caller: Caller::Anonymous,
-                    op,
-                })
-                .collect(),
+        let commands = ops.into_iter().map(|op| Command {
+            caller: self.callers[lease_of(&op) as usize % self.callers.len()].clone(),
+            op,
+        });
+        self.propose(&commands.collect::<Vec<_>>(), |commands| Proposal {
+            commands: commands.to_vec(),
+            rules: Rules::Format4,
             ..Proposal::default()
         })
     }
@@ -260,19 +288,19 @@ impl<'a> Log<'a> {
         });
         Cost {
             count: items.len() as u64,
-            cpu: self.apply(Duration::ZERO, batches.collect()),
+            ..self.apply(Duration::ZERO, batches.collect())
         }
     }
 
     /// Moves the lease clock, and counts the leases that end.
     fn tick(&mut self) -> Cost {
         let before = self.store.state().lease_count();
-        let cpu = self.apply(TICK, Vec::new());
+        let cost = self.apply(TICK, Vec::new());
         let count = (before - self.store.state().lease_count()) as u64;
-        Cost { count, cpu }
+        Cost { count, ..cost }
     }
 
-    fn apply(&mut self, advance: Duration, batches: Vec<Batch>) -> Duration {
+    fn apply(&mut self, advance: Duration, batches: Vec<Batch>) -> Cost {
         while self.store.history.is_backlogged() {
             thread::sleep(TICK);
         }
@@ -286,11 +314,15 @@ impl<'a> Log<'a> {
             date: None,
         };
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-        let before = cpu();
+        let (before, began) = (cpu(), Instant::now());
         self.applier
             .apply(entry, &mut Vec::new(), Duration::default, || ())
             .unwrap();
-        cpu() - before
+        Cost {
+            count: 0,
+            elapsed: began.elapsed(),
+            cpu: cpu() - before,
+        }
     }
 }
 
@@ -354,6 +386,18 @@ impl Fleet {
 
 fn lease(instance: u64) -> LeaseId {
     LeaseId((1 << 60) + instance as i64)
+}
+
+fn lease_of(op: &Op) -> i64 {
+    match op {
+        Op::LeaseGrant(grant) => grant.id,
+        Op::Put(put) => put.lease,
+        Op::Txn(txn) => match &txn.success[0].request {
+            Some(pb::request_op::Request::RequestPut(put)) => put.lease,
+            _ => 0,
+        },
+        _ => 0,
+    }
 }
 
 fn scatter(number: u64) -> u64 {

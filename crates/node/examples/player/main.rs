@@ -23,6 +23,7 @@ mod protocol;
 mod report;
 mod run;
 mod setup;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod usage;

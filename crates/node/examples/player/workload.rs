@@ -10,15 +10,8 @@ use tidewater_wire::pb::{self, request_op::Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::options::{Arrival, KeyShape, MAX_VALUE_BYTES, Options};
+pub use crate::tenants::{DATA_PREFIX, PREFIXES};
 
-pub const DATA_PREFIX: &str = "/data/";
-pub const PREFIXES: [&str; 5] = [
-    "/services/",
-    "/hosts/",
-    "/status/",
-    "/election/",
-    DATA_PREFIX,
-];
 /// An instance's keys: three that it puts, and last the one with which it campaigns.
 pub const KEYS: usize = 4;
 const INSTANCES_PER_SERVICE: u64 = 50;
