@@ -10,7 +10,7 @@ use tidewater_wire::{
 
 use crate::store::{Store, delete, put, range, reload, txn};
 
-fn credentials(name: &str) -> Credentials {
+pub fn credentials(name: &str) -> Credentials {
     Credentials {
         name: name.into(),
         password_hash: "hush".into(),
@@ -18,14 +18,14 @@ fn credentials(name: &str) -> Credentials {
     }
 }
 
-fn grant_role(user: &str, role: &str) -> AuthOp {
+pub fn grant_role(user: &str, role: &str) -> AuthOp {
     AuthOp::UserGrantRole(pb::AuthUserGrantRoleRequest {
         user: user.into(),
         role: role.into(),
     })
 }
 
-fn permit(role: &str, access: Type, key: &'static str, range_end: &'static str) -> AuthOp {
+pub fn permit(role: &str, access: Type, key: &'static str, range_end: &'static str) -> AuthOp {
     AuthOp::RoleGrantPermission(pb::AuthRoleGrantPermissionRequest {
         name: role.into(),
         perm: Some(Permission {

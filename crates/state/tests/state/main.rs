@@ -1,12 +1,14 @@
 //! The state machine through its public interface.
 
 mod access;
+mod differential;
 mod encodings;
 mod leases;
 mod limits;
 mod list_cache;
 mod model;
 mod paging;
+mod random_log;
 mod rebuilding;
 mod store;
 mod stubs;

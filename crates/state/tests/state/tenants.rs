@@ -19,7 +19,7 @@ use crate::{
     store::{Store, delete, put, reload, txn},
 };
 
-fn on_prefix(prefix: &'static str, resource: Resource, max: u64) -> Limit {
+pub fn on_prefix(prefix: &'static str, resource: Resource, max: u64) -> Limit {
     Limit {
         tenant: Some(Tenant::Prefix(prefix.into())),
         resource: resource.into(),
@@ -27,14 +27,14 @@ fn on_prefix(prefix: &'static str, resource: Resource, max: u64) -> Limit {
     }
 }
 
-fn on_user(user: &str, resource: Resource, max: u64) -> Limit {
+pub fn on_user(user: &str, resource: Resource, max: u64) -> Limit {
     Limit {
         tenant: Some(Tenant::User(user.into())),
         ..on_prefix("", resource, max)
     }
 }
 
-fn set(limits: &[Limit]) -> Op {
+pub fn set(limits: &[Limit]) -> Op {
     let limits = limits.to_vec();
     Op::auth(AuthOp::SetLimits(LimitList { limits }))
 }
@@ -53,11 +53,11 @@ fn together(puts: &[(&str, &str, i64)]) -> Op {
     Op::Txn(txn(puts.iter().map(each), []))
 }
 
-fn grant(id: i64, ttl: i64) -> Op {
+pub fn grant(id: i64, ttl: i64) -> Op {
     Op::LeaseGrant(pb::LeaseGrantRequest { id, ttl })
 }
 
-fn revoke(id: i64) -> Op {
+pub fn revoke(id: i64) -> Op {
     Op::LeaseRevoke(pb::LeaseRevokeRequest { id })
 }
 

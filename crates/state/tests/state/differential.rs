@@ -1,0 +1,113 @@
+//! A node's way of applying entries, against an oracle that takes one command and one lease at a time.
+
+use bytes::Bytes;
+use tidewater_state::{Op, Reply, State, Sweep};
+use tidewater_wire::{Revision, Status, pb};
+
+use crate::{
+    random_log::{Entry, RandomLog},
+    store::{Store, reload},
+};
+
+const ENTRIES: usize = 60;
+
+type Answer = Result<(Revision, Bytes), Status>;
+
+fn apply_one_by_one(
+    store: &mut Store,
+    entry: &Entry,
+    want_reply: bool,
+) -> Vec<Result<Reply, Status>> {
+    let (Store { state, history, .. }, terms) = (store, entry.proposal.terms());
+    begin(state, entry);
+    let commands = entry.proposal.commands.iter().cloned();
+    let replies =
+        (commands.map(|command| state.apply(command, terms, want_reply, history))).collect();
+    while state.expire_next(history) {}
+    replies
+}
+
+fn apply_as_a_node(
+    store: &mut Store,
+    entry: &Entry,
+    want_reply: bool,
+) -> Vec<Result<Reply, Status>> {
+    let (Store { state, history, .. }, terms) = (store, entry.proposal.terms());
+    begin(state, entry);
+    let (mut replies, mut sweep) = (Vec::new(), None);
+    for command in &entry.proposal.commands {
+        replies.push(state.apply_or_sweep(command.clone(), terms, want_reply, history, &mut sweep));
+        history.extend(sweep.take().iter().flat_map(Sweep::changes));
+    }
+    while state.expire_some(history, &mut sweep) > 0 {
+        history.extend(sweep.take().iter().flat_map(Sweep::changes));
+    }
+    replies
+}
+
+fn begin(state: &mut State, entry: &Entry) {
+    state.advance_clock(entry.advance);
+    for lease in &entry.proposal.renewals {
+        state.renew(*lease, entry.proposal.slack);
+    }
+}
+
+fn answers(store: &Store, replies: Vec<Result<Reply, Status>>) -> Vec<Answer> {
+    let answer = |reply: Reply| Ok((reply.revision, reply.finish(store)?.into_bytes()));
+    (replies.into_iter().map(|reply| reply.and_then(answer))).collect()
+}
+
+fn compare(seed: u64) {
+    let mut log = RandomLog::new(seed);
+    let (mut oracle, mut node) = (Store::default(), Store::default());
+    let (mut entry, mut snapshots) = (log.setup(), Vec::new());
+    for number in 0..ENTRIES {
+        let (place, want_reply) = (format!("seed {seed}, entry {number}"), number % 3 > 0);
+        let replies = apply_one_by_one(&mut oracle, &entry, want_reply);
+        let expected = answers(&oracle, replies);
+        let replies = apply_as_a_node(&mut node, &entry, want_reply);
+        let pairs = answers(&node, replies).into_iter().zip(expected);
+        for ((answer, expected), command) in pairs.zip(&entry.proposal.commands) {
+            assert_eq!(answer, expected, "{place}: {command:?}");
+            if let (Op::LeaseGrant(_), Ok((_, body))) = (&command.op, answer) {
+                let granted: pb::LeaseGrantResponse = prost::Message::decode(body).unwrap();
+                log.note_granted(granted.id);
+            }
+        }
+        let [found, expected] = [&mut node, &mut oracle].map(|Store { state, history, .. }| {
+            let effort = state.take_effort();
+            let sums = (
+                state.hash(),
+                state.live_bytes(),
+                effort.keys,
+                effort.kept_bytes,
+            );
+            (sums, state.limit_uses(), std::mem::take(history))
+        });
+        assert!(
+            found == expected,
+            "{place}: the states or their changes differ"
+        );
+        // Later entries must copy what a snapshot shares.
+        snapshots.extend((number % 10 == 9).then(|| (node.state.clone(), oracle.state.clone())));
+        entry = log.next(&oracle.state);
+    }
+    for (found, expected) in snapshots {
+        assert_eq!(
+            reload(&found).limit_uses(),
+            found.limit_uses(),
+            "seed {seed}"
+        );
+        assert!(
+            found.into_chunks().eq(expected.into_chunks()),
+            "seed {seed}: checkpoints differ"
+        );
+    }
+}
+
+/// `DIFFERENTIAL_SEEDS=20000` makes a longer search.
+#[test]
+fn a_node_gives_the_replies_history_and_hashes_of_a_serial_oracle() {
+    let seeds = std::env::var("DIFFERENTIAL_SEEDS").map_or(200, |count| count.parse().unwrap());
+    (0..seeds).for_each(compare);
+}
