@@ -6,7 +6,7 @@
 //!
 //! | Answers | Then |
 //! |---|---|
-//! | From every voter and every learner that awaits its vote | Pass |
+//! | From every voter and every learner that awaits its vote | Pass, unless this log is among a majority that is known to have lost entries |
 //! | From enough *witnesses* to meet every majority, the leader among them | Pass |
 //! | The same, without the leader | Fence them into a later term, then pass |
 //! | From a bare majority, and the log meets its [restart note](crate::RestartNote) | Pass, from format 4 with no floor |
@@ -181,7 +181,13 @@ impl Gate {
                 grounds: Grounds::RestartNote,
             });
         }
-        if everyone {
+        // A write that only such a majority held is in nobody's answer. A sole voter has nobody to wait
+        // for, and may have been put back to a snapshot on purpose.
+        let most_lack_entries = asker.doubt.shows_lost_entries()
+            && membership.is_voter(config.id)
+            && !answers.is_empty()
+            && count(&|answer| answer.lacks_entries) + 1 >= membership.majority();
+        if everyone && !most_lack_entries {
             return pass(Grounds::Everyone);
         }
 

@@ -534,7 +534,7 @@ pub struct Answer {
     pub committed: Option<Mark>,
     #[prost(message, optional, tag = "24")]
     pub term_nonces: Option<TermNonces>,
-    /// This and the next four are absent before format 4.
+    /// This and the fields below are absent before format 4.
     #[prost(message, optional, tag = "30")]
     pub runs: Option<Runs>,
     /// As in a heartbeat.
@@ -549,6 +549,9 @@ pub struct Answer {
     /// That happened to its log while its machine kept running, so not in a power cut.
     #[prost(bool, tag = "34")]
     pub is_short_of_note: bool,
+    /// The sender's log is known to have lost entries, and has not caught up. A copy may have lost none.
+    #[prost(bool, tag = "35")]
+    pub lacks_entries: bool,
 }
 
 /// The sender has led this term since it started, and no longer does.

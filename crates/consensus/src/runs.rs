@@ -87,6 +87,13 @@ pub enum LogDoubt {
     RolledBack,
 }
 
+impl LogDoubt {
+    /// Whether something has seen this log longer than it is.
+    pub(crate) fn shows_lost_entries(self) -> bool {
+        matches!(self, Self::Outrun | Self::RolledBack)
+    }
+}
+
 /// What the survey needs to remember across starts. It changes rarely, and is synced with the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SurveyState {

@@ -42,6 +42,9 @@ pub enum Fatal {
     /// A [`LogRepair`](crate::machine::LogRepair) can deal with it.
     #[error("{0}")]
     DamagedLog(StorageError),
+    /// A [`Startup`](crate::machine::Startup) deals with it by asking the node's peers.
+    #[error("the log ends before the data folder's record of it")]
+    RolledBackLog,
     #[error(
         "{0}. This node is the only voter, so no peer can repair it: use `tidewater restore`, \
          with a backup or with what `tidewater backup --from-data-dir` can still save. If the \

@@ -36,9 +36,21 @@ impl World {
             .iter()
             .any(|machine| machine.has_logged_change);
         let needs_a_spare = wait.voters % 2 == 1 || may_change;
-        let dark = self
-            .members()
-            .filter(|(_, it)| it.is_short_of_note())
+        let membership = &self.oracle.membership;
+        let is_answering_voter = |id| {
+            let mut urls = membership
+                .members
+                .get(&id)
+                .into_iter()
+                .flat_map(|it| &it.peer_urls);
+            membership.is_voter(id) && !urls.any(|url| wait.absent_urls.contains(url))
+        };
+        let dark = (self.members().filter(|(_, it)| it.is_short_of_note()))
+            .filter(|(_, it)| {
+                it.process
+                    .as_ref()
+                    .is_some_and(|it| is_answering_voter(it.store.id))
+            })
             .count();
         let majority = wait.voters / 2 + 1;
         let is_bare = needs_a_spare && (majority..=majority + dark).contains(&wait.answering);

@@ -306,6 +306,7 @@ impl Core {
             logged_version: Some(self.members.logged_version()),
             is_rolled_back: doubt >= LogDoubt::Outrun || recovery.is_some_and(|it| it.copied),
             is_short_of_note: recovery.is_some_and(|it| it.is_short_of_note(doubt)),
+            lacks_entries: doubt.shows_lost_entries(),
             saved_version: Some(self.members.saved),
             stalled_at: stalled_at.map(Into::into),
             abdication,

@@ -136,6 +136,45 @@ fn nobody_can_vouch_for_a_log_that_falls_short_of_its_note() {
 }
 
 #[test]
+fn a_majority_that_falls_short_of_its_notes_waits_for_the_right_logs() {
+    for (voters, rolled_back) in [(3, 2), (3, 3), (4, 3), (5, 3)] {
+        let mut cluster = Cluster::new(voters);
+        let old = cluster.disks.clone();
+        cluster.write(1, "a");
+        cluster.run(10 * MS);
+        (1..=voters).for_each(|id| cluster.stop(id));
+        let newest = cluster.disks.clone();
+        cluster
+            .disks
+            .extend((1..=rolled_back).map(|id| (id, old[&id].clone())));
+        (1..=voters).for_each(|id| cluster.start(id));
+        assert_waits(&mut cluster);
+        let all = Vec::from_iter(1..=voters);
+        power_cut(&mut cluster, &all);
+        assert_waits(&mut cluster);
+
+        cluster.disks = newest;
+        power_cut(&mut cluster, &all);
+        cluster.within(5 * SECOND, Cluster::all_serve);
+        assert_eq!(cluster.payloads(1), ["a"]);
+    }
+}
+
+#[test]
+fn a_majority_of_outrun_logs_waits_for_the_operator_though_every_voter_answers() {
+    let mut cluster = Cluster::new(3);
+    (1..=3).for_each(|id| cluster.stop(id));
+    for id in [2, 3] {
+        let disk = cluster.disks.get_mut(&id).unwrap();
+        disk.survey_state.note_outrun();
+    }
+    power_cut(&mut cluster, &[1, 2, 3]);
+    assert_waits(&mut cluster);
+    cluster.core(2).vouch();
+    cluster.within(5 * SECOND, Cluster::all_serve);
+}
+
+#[test]
 fn two_outrun_logs_are_no_witnesses_for_each_other() {
     let mut cluster = Cluster::new(5);
     (1..=5).for_each(|id| cluster.stop(id));

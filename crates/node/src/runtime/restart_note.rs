@@ -10,7 +10,8 @@
 //! | Of this boot and this incarnation, with a good checksum | It is about another log, or was restored from somewhere |
 //!
 //! It also names the attachment of the log's disk. A disk that has been detached may have run on another
-//! machine, and come back as an image that meets the note.
+//! machine, and come back as an image that meets the note. It may also come back as another device, so
+//! the latest note with the folder's inode counts, whichever device it names.
 
 use std::{
     fs::{self, File},
@@ -41,6 +42,8 @@ pub struct NoteFile {
     seed: u64,
     attachment: u64,
     note: Option<RestartNote>,
+    /// This folder's notes under other device numbers. The next note that is stored empties them.
+    superseded: Vec<File>,
 }
 
 impl NoteFile {
@@ -56,24 +59,25 @@ impl NoteFile {
         let folder = open_private_folder(runtime_dir)?;
         delete_oldest(&folder)?;
         let name = format!("{}-{}", data.dev(), data.ino());
-        let file = open_in(&folder, name, OFlags::CREATE)?;
+        let file = open_in(&folder, &name, OFlags::CREATE)?;
         file.lock_shared()?;
-        let mut fields = Fields::default();
-        file.read_at(fields.as_flattened_mut(), 0)?;
+        let fields = read_fields(&file)?;
         // Takes the page now, so that a full tmpfs cannot fail a later write.
         file.write_all_at(fields.as_flattened(), 0)?;
-        let [run, writes, noted_attachment, _] = fields.map(u64::from_le_bytes);
-        let note = RestartNote {
-            run: RunId(run),
-            writes,
+        let own = decode(fields, seed).map(|(note, noted_attachment)| RestartNote {
             was_detached: noted_attachment != attachment,
-        };
-        let note = (encode(note, noted_attachment, seed) == fields).then_some(note);
+            ..note
+        });
+        let (superseded, others) = notes_of_other_devices(&folder, &name, data.ino(), seed)?;
+        let note = (others.into_iter())
+            .chain(own)
+            .max_by_key(|note| (note.run.0, note.writes));
         Ok(Self {
             file,
             seed,
             attachment,
             note,
+            superseded,
         })
     }
 
@@ -87,6 +91,10 @@ impl NoteFile {
             let fields = encode(note, self.attachment, self.seed);
             self.file.write_all_at(fields.as_flattened(), 0)?;
             self.note = Some(note);
+            // A locked one is that of a clone which is running.
+            for file in self.superseded.drain(..).filter(|it| it.try_lock().is_ok()) {
+                file.set_len(0)?;
+            }
         }
         Ok(())
     }
@@ -96,6 +104,46 @@ fn encode(note: RestartNote, attachment: u64, seed: u64) -> Fields {
     let [run, writes, attachment] = [note.run.0, note.writes, attachment].map(u64::to_le_bytes);
     let checksum = xxh3_64_with_seed([run, writes, attachment].as_flattened(), seed);
     [run, writes, attachment, checksum.to_le_bytes()]
+}
+
+/// The note, as one of a disk that has been detached, and the attachment that it names.
+fn decode(fields: Fields, seed: u64) -> Option<(RestartNote, u64)> {
+    let [run, writes, attachment, _] = fields.map(u64::from_le_bytes);
+    let note = RestartNote {
+        run: RunId(run),
+        writes,
+        was_detached: true,
+    };
+    (encode(note, attachment, seed) == fields).then_some((note, attachment))
+}
+
+fn read_fields(file: &File) -> io::Result<Fields> {
+    let mut fields = Fields::default();
+    file.read_at(fields.as_flattened_mut(), 0)?;
+    Ok(fields)
+}
+
+/// The files and notes of this incarnation's data folder, under the other device numbers that it has had.
+fn notes_of_other_devices(
+    folder: &File,
+    own_name: &str,
+    inode: u64,
+    seed: u64,
+) -> io::Result<(Vec<File>, Vec<RestartNote>)> {
+    let suffix = format!("-{inode}");
+    let mut found = Vec::new();
+    for entry in Dir::read_from(folder)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        // Another node may be deleting old notes.
+        if name.ends_with(&suffix)
+            && name != own_name
+            && let Ok(file) = open_in(folder, name, OFlags::empty())
+            && let Some((note, _)) = decode(read_fields(&file)?, seed)
+        {
+            found.push((file, note));
+        }
+    }
+    Ok(found.into_iter().unzip())
 }
 
 /// Linux's `diskseq` of the block device that holds `folder`: a number that is new each time a disk
@@ -234,6 +282,31 @@ mod tests {
         }
         open(6).store(NOTE).unwrap();
         assert_eq!(open(6).note(), Some(NOTE));
+    }
+
+    #[test]
+    fn a_disk_that_returns_as_another_device_finds_its_latest_note() {
+        let machine = Machine::new();
+        let found = || machine.open(1).unwrap().note();
+        let store = |writes| {
+            machine
+                .open(1)
+                .unwrap()
+                .store(RestartNote { writes, ..NOTE })
+        };
+        store(NOTE.writes).unwrap();
+        let inode = fs::metadata(machine.data.path()).unwrap().ino();
+        let as_other_device = machine.folder().join(format!("0-{inode}"));
+        fs::rename(machine.files().remove(0), as_other_device).unwrap();
+        let detached = RestartNote {
+            was_detached: true,
+            ..NOTE
+        };
+        assert_eq!(found(), Some(detached));
+        assert_eq!(machine.open(2).unwrap().note(), None);
+        assert_eq!(found(), Some(detached), "a start that only waited keeps it");
+        store(1).unwrap();
+        assert_eq!(found(), Some(RestartNote { writes: 1, ..NOTE }));
     }
 
     #[test]

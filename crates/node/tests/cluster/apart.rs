@@ -7,7 +7,7 @@ use std::{
 };
 
 use prost::Message;
-use tidewater_consensus::Status;
+use tidewater_consensus::{Status, SurveyState};
 use tidewater_node::{
     Fatal, NodeConfig, StartError,
     machine::{
@@ -98,14 +98,11 @@ fn a_log_that_alone_was_rolled_back_is_in_doubt_until_the_node_is_sound_again() 
     assert!(!is_in_doubt(disk, disk));
 }
 
-#[test]
-fn a_dropped_frame_is_remembered_by_a_start_that_ends_before_consensus_runs() {
-    let mut founders = Founders::new();
-    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
-    let (disk, config) = (&founders.disks[0], Founders::config(0));
+/// Adds a frame to the log, and damages it. Returns what the survey must then know of that log.
+fn tear_last_frame(disk: &MemDisk, config: &NodeConfig) -> SurveyState {
     let Recovery {
         mut log, recovered, ..
-    } = start(disk, disk, &config).unwrap();
+    } = start(disk, disk, config).unwrap();
     // The mark's last write is lost, so the damaged frame passes for a torn one.
     let mark = disks(disk, disk).log.open("synced").unwrap();
     let old_mark = mark.read(0, 512).unwrap();
@@ -131,6 +128,42 @@ fn a_dropped_frame_is_remembered_by_a_start_that_ends_before_consensus_runs() {
 
     let mut expected = recovered.survey_state;
     expected.note_dropped_frame();
+    expected
+}
+
+#[test]
+fn a_voter_starts_with_a_torn_frame_on_a_full_disk() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let (disk, config) = (&founders.disks[0], Founders::config(0));
+    let expected = tear_last_frame(disk, &config);
+    // The disk filled in the middle of that frame, so the segment ends there.
+    let (path, at) = find(disk, "log/", "acknowledged write").unwrap();
+    let bytes = disk
+        .disk()
+        .open(&path)
+        .unwrap()
+        .read(0, at as usize)
+        .unwrap();
+    disk.disk().remove(&path).unwrap();
+    disk.disk().create(&path).unwrap().write(0, &bytes).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+
+    let mut recovery = start(disk, disk, &config).unwrap();
+    assert_eq!(recovery.recovered.survey_state, expected);
+    disk.set_capacity(None);
+    recovery.log.sync().unwrap();
+    drop(recovery);
+    let second = start(disk, disk, &config).unwrap().recovered;
+    assert_eq!(second.survey_state, expected);
+}
+
+#[test]
+fn a_dropped_frame_is_remembered_by_a_start_that_ends_before_consensus_runs() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let (disk, config) = (&founders.disks[0], Founders::config(0));
+    let expected = tear_last_frame(disk, &config);
     assert!(start(disk, disk, &config).unwrap().recovered.dropped_frame);
     let second = start(disk, disk, &config).unwrap().recovered;
     assert_eq!(second.survey_state, expected);

@@ -1,7 +1,8 @@
 //! Logs that may be older than the one that their node last ran with.
 
 use tidewater_node::machine::{
-    self, Description, Disks, Enrolment, Heard, Identity, Recovery, Salvaged, Stage, Step,
+    self, Description, Disks, Enrolment, Heard, Identity, Recovery, Salvaged, Stage, StartStep,
+    Startup, Step,
 };
 use tidewater_storage::{Disk, HardState, Log, MemDisk};
 
@@ -153,6 +154,61 @@ async fn an_outrun_log_keeps_its_vote_if_the_whole_majority_includes_a_copy() {
     let incarnation = answer(&members[0]).incarnation;
     let answers = members[1..].iter().map(answer).collect();
     assert_eq!(recover(&members[0], answers).unwrap().store.id, incarnation);
+}
+
+/// The enrolment with which a start goes on, once it has found that the log was rolled back in place.
+fn enrolment_after_rollback(member: &Member) -> Box<Enrolment> {
+    let (config, tuning) = (member.config.clone(), member.tuning.clone());
+    let mut startup = Startup::begin(disks(member), config, tuning).unwrap();
+    let Step::Ready(enrolled) = open(member).step(&Heard::default(), 2).unwrap() else {
+        panic!("an ordinary start asks nobody");
+    };
+    startup.handle_enrolled(*enrolled);
+    let StartStep::Enrol(enrolment) = startup.next_step(|| 3).unwrap() else {
+        panic!("the node did not ask its peers");
+    };
+    enrolment
+}
+
+#[tokio::test]
+async fn voters_whose_logs_were_overwritten_in_place_wait_and_go_on_with_the_right_ones() {
+    let no_checkpoints = |member: &mut Member| member.tuning.checkpoint_work = u64::MAX / 4;
+    let mut cluster = Cluster::start_members(3, no_checkpoints).await;
+    let old = Vec::from_iter(cluster.members.iter().map(|member| member.disk.image()));
+    put(cluster.node(0), "late").await;
+    cluster.converge().await;
+    let (mut newest, mut whole) = (Vec::new(), Vec::new());
+    for (member, old) in cluster.members.iter_mut().zip(&old) {
+        member.stop().await;
+        newest.push(member.disk.image());
+        whole.push(answer(member));
+        roll_back_log(&member.disk, old);
+    }
+    let step = |contacts: &[Description]| {
+        let heard = Heard {
+            contacts: contacts.to_vec(),
+            complete: true,
+            ..Heard::default()
+        };
+        let mut enrolment = enrolment_after_rollback(&cluster.members[0]);
+        enrolment.step(&heard, 4).unwrap()
+    };
+    let in_doubt = |number: usize| Description {
+        run: 0,
+        ..enrolment_after_rollback(&cluster.members[number]).description()
+    };
+    for second in [in_doubt(2), whole[2].clone()] {
+        let step = step(&[in_doubt(1), second]);
+        assert!(matches!(step, Step::Waiting(reason) if reason.contains("gone back in time")));
+    }
+    assert!(matches!(step(&whole[1..]), Step::Ready(_)));
+
+    for (member, newest) in cluster.members.iter().zip(&newest) {
+        roll_back_log(&member.disk, newest);
+    }
+    cluster.start_all();
+    cluster.node(0).confirm().await.unwrap();
+    assert!(cluster.node(0).state().get(b"late").is_some());
 }
 
 /// A running sole voter, and a copy of its folder that lacks the key `late`.

@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | A checkpoint and the log after it | Replays | Replays | `every_node_restarts_from_its_disk` |
 //! | An old image of that | Consensus notices, and it catches up | Cannot be known | `a_rolled_back_member_catches_up` |
-//! | A log that is older than the data folder has seen it | The same, and a bare majority will not do | Stops | `apart.rs` |
+//! | A log that is older than the data folder has seen it | The same, and a bare majority will not do. If most are, they wait | Stops | `apart.rs`, `old_logs.rs` |
 //! | A torn last write | Drops it | Drops it | storage's own tests |
 //! | A checkpoint ahead of the log | Continues from the checkpoint | The same | the simulator |
 //! | No log | Becomes a new incarnation | Stops | `a_wiped_member_rejoins` |
@@ -26,7 +26,7 @@ use tidewater_wire::{LogIndex, NodeId, planted::Bug};
 
 use super::{
     enrolment::{Enrolled, Tenure},
-    split_disks::{check_sole_log, weigh_folders},
+    split_disks::{check_sole_log, is_rolled_back, weigh_folders},
 };
 use crate::{
     Fatal, StartError,
@@ -63,9 +63,18 @@ pub struct Recovery {
 #[must_use]
 pub struct Unloaded(Arc<Store>);
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct OpenOptions {
+    /// An ordinary restart returns before the checkpoint is read. To its peers the node is then one
+    /// that is slow to apply.
+    pub log_first: bool,
+    /// A rollback that the enrolment did not know of fails with [`Fatal::RolledBackLog`].
+    pub can_enrol_again: bool,
+}
+
 /// Opens a node's folders, which the caller has locked.
 pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recovery, StartError> {
-    open(disks, tuning, enrolled, false).map(|(recovery, _)| recovery)
+    open(disks, tuning, enrolled, OpenOptions::default()).map(|(recovery, _)| recovery)
 }
 
 impl Unloaded {
@@ -87,13 +96,11 @@ impl Unloaded {
     }
 }
 
-/// With `log_first`, an ordinary restart returns before the checkpoint is read. To its peers the node
-/// is then one that is slow to apply.
 pub(super) fn open(
     disks: Disks,
     tuning: Tuning,
     mut enrolled: Enrolled,
-    log_first: bool,
+    options: OpenOptions,
 ) -> Result<(Recovery, Option<Unloaded>), StartError> {
     let checkpoint_store = CheckpointStore::open(&disks.data)?;
     let is_examined = enrolled.tenure != Tenure::Unexamined;
@@ -114,7 +121,7 @@ pub(super) fn open(
         let has_a_say = !identity.is_alone() && !identity.replica;
         enrolled.is_saved && has_a_say && log.term(index) == Some(term)
     };
-    let deferred = (footer.clone()).filter(|point| log_first && is_ordinary(point));
+    let deferred = (footer.clone()).filter(|point| options.log_first && is_ordinary(point));
     let is_deferred = deferred.is_some();
     let Loaded {
         image: Image { point, state },
@@ -173,6 +180,15 @@ pub(super) fn open(
         let is_copy = enrolled.tenure == Tenure::KeptByCopy;
         check_sole_log(&disks, &log, &identity, is_copy)?;
     }
+    if options.can_enrol_again
+        && !(identity.is_alone() || identity.replica || is_blank || log.hard_state().lost_entries)
+        && enrolled.is_saved
+        && enrolled.tenure == Tenure::Kept
+        && !enrolled.allows_outrun
+        && is_rolled_back(&disks, &log, &identity)?
+    {
+        return Err(Fatal::RolledBackLog.into());
+    }
     // Before the new stamp hides the loss.
     let joins_empty = !enrolled.is_saved && log.last().index == LogIndex(0);
     let is_mark_idle = is_loss_mark_idle(&disks, &identity, log.hard_state())?;
@@ -188,7 +204,7 @@ pub(super) fn open(
     if enrolled.allows_outrun && enrolled.tenure == Tenure::Kept {
         // A second outrun log may have been out of reach so far, and must not vouch for this one.
         log::stage_survey_state(&mut log, SurveyState::note_outrun);
-        log.sync()?;
+        sync_doubt(&mut log)?;
     }
 
     let history = History::open(
@@ -318,8 +334,21 @@ fn stamp_log(
         stamp.save(&disks.log)?;
     }
     log::stage_dropped_frame(log);
-    stamp.names.write_to(log)?;
+    if LogOwner::in_frames(log) == Some(stamp.names) && !log.hard_state().lost_entries {
+        sync_doubt(log)?;
+    } else {
+        stamp.names.write_to(log)?;
+    }
     Ok((incarnation, None))
+}
+
+/// Syncs a staged doubt about the log. On a full disk it stays staged, and the log's next frame
+/// carries it: the node must start, to trim its log and to be given the deletions that make room.
+fn sync_doubt(log: &mut Log) -> Result<(), StorageError> {
+    match log.sync() {
+        Err(StorageError::Full(_)) => Ok(()),
+        synced => synced,
+    }
 }
 
 /// Goes on after a loss only if there is a peer to make it good.

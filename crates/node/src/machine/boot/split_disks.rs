@@ -7,7 +7,7 @@
 //! | The data folder | The node ran on a bare mount point, and the volume is then mounted | Meanwhile the log keeps what that volume's checkpoint needs |
 
 use tidewater_consensus::Recovered;
-use tidewater_storage::Log;
+use tidewater_storage::{Log, StorageError};
 
 use crate::{
     Fatal, StartError,
@@ -26,6 +26,17 @@ use crate::{
 pub(crate) const GONE_BACK: &str =
     "the log has gone back in time: the data folder has seen it longer";
 
+/// Whether the data folder has seen this log longer than it is.
+pub(super) fn is_rolled_back(
+    disks: &Disks,
+    log: &Log,
+    identity: &Identity,
+) -> Result<bool, StorageError> {
+    let incarnation = LogOwner::in_frames(log).map_or(identity.id, |names| names.incarnation);
+    let noted = LogReach::noted(&disks.data, incarnation)?;
+    Ok(noted.shows_rollback(log.hard_state().term, log.last()))
+}
+
 /// Refuses a sole voter's log that is, or may be, older than the one that it last ran with. It writes
 /// nothing, so that the right log still starts afterwards.
 pub(super) fn check_sole_log(
@@ -34,11 +45,7 @@ pub(super) fn check_sole_log(
     identity: &Identity,
     is_copy: bool,
 ) -> Result<(), StartError> {
-    let incarnation = LogOwner::in_frames(log).map_or(identity.id, |names| names.incarnation);
-    let noted = LogReach::noted(&disks.data, incarnation)?;
-    if noted.shows_rollback(log.hard_state().term, log.last())
-        && (!is_copy || is_note_original(&disks.data)?)
-    {
+    if is_rolled_back(disks, log, identity)? && (!is_copy || is_note_original(&disks.data)?) {
         return Err(Fatal::NoPeerToRepair(GONE_BACK.into()).into());
     }
     if is_copy && disks.has_crashed_with_another_log()? {

@@ -3,7 +3,7 @@
 //! ```text
 //! sync the folders --> Enrol --> open the log --> Run --> load the checkpoint --> start the other jobs
 //!                       ^ ^        |     ^                     |
-//!                       | +------ RepairLog                    | damaged
+//!                       | +------ RepairLog, or rolled back    | damaged
 //!                       +--------------------------------------+
 //! ```
 //!
@@ -14,7 +14,7 @@ use tidewater_storage::StorageError;
 use super::{
     enrolment::{Enrolled, Enrolment},
     log_repair::LogRepair,
-    recovery::{self, Recovery, Unloaded},
+    recovery::{self, OpenOptions, Recovery, Unloaded},
 };
 use crate::{
     Fatal, NodeConfig, StartError,
@@ -78,11 +78,7 @@ impl Startup {
     /// Call once the last step is complete. `entropy` draws a random number.
     pub fn next_step(&mut self, entropy: impl FnOnce() -> u64) -> Result<StartStep, StartError> {
         match std::mem::replace(&mut self.phase, Phase::Unenrolled) {
-            Phase::Unenrolled => {
-                let disks = self.disks.clone();
-                let enrolment = Enrolment::open(disks, &self.config, &self.tuning, entropy())?;
-                Ok(StartStep::Enrol(enrolment.into()))
-            }
+            Phase::Unenrolled => Ok(StartStep::Enrol(self.enrolment(entropy())?)),
             // The phase stays `Unenrolled`, so the node enrols again once it can read whose log this is.
             Phase::Enrolled(enrolled) if enrolled.missed_log(&self.disks, &self.tuning)? => {
                 self.repair_log(&enrolled)
@@ -92,6 +88,12 @@ impl Startup {
                     let step = self.repair_log(&enrolled);
                     self.phase = Phase::LogRepaired(enrolled);
                     step
+                }
+                // The enrolment does not look for this itself, since it would read every log twice.
+                Err(StartError::Fatal(Fatal::RolledBackLog)) => {
+                    let mut enrolment = self.enrolment(entropy())?;
+                    enrolment.note_rollback();
+                    Ok(StartStep::Enrol(enrolment))
                 }
                 step => step,
             },
@@ -110,6 +112,10 @@ impl Startup {
         }
     }
 
+    fn enrolment(&self, entropy: u64) -> Result<Box<Enrolment>, StartError> {
+        Enrolment::open(self.disks.clone(), &self.config, &self.tuning, entropy).map(Box::new)
+    }
+
     fn repair_log(&self, enrolled: &Enrolled) -> Result<StartStep, StartError> {
         let repair = LogRepair::open(&self.disks, &self.tuning, enrolled)?;
         Ok(StartStep::RepairLog(repair.into()))
@@ -117,8 +123,11 @@ impl Startup {
 
     fn recover(&self, enrolled: &Enrolled) -> Result<StartStep, StartError> {
         let (disks, tuning) = (self.disks.clone(), self.tuning.clone());
-        let (recovery, unloaded) =
-            recovery::open(disks, tuning, enrolled.clone(), self.is_log_first)?;
+        let options = OpenOptions {
+            log_first: self.is_log_first,
+            can_enrol_again: true,
+        };
+        let (recovery, unloaded) = recovery::open(disks, tuning, enrolled.clone(), options)?;
         Ok(StartStep::Run(recovery.into(), unloaded))
     }
 }

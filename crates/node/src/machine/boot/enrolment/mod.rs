@@ -45,6 +45,8 @@ pub struct Enrolment {
     copied: bool,
     /// The log is [`outrun`], so the node must ask its peers before it uses it.
     is_outrun: bool,
+    /// The log is outrun because it was rolled back in place.
+    is_rolled_back: bool,
     /// The data folder is empty, though a cluster has used the log.
     is_bare: bool,
     /// The folders are unused, and the node would found a cluster alone if it had been told to.
@@ -203,6 +205,7 @@ impl Enrolment {
             copied,
             is_outrun: goal == Goal::Resume
                 && outrun::is_outrun(&disks, &identity, copy_of, tuning)?,
+            is_rolled_back: false,
             is_bare: is_empty && usage == Usage::Used,
             needs_init,
             run: entropy.max(1),
@@ -219,6 +222,11 @@ impl Enrolment {
             enrolment.name_log(entropy)?;
         }
         Ok(enrolment)
+    }
+
+    /// Call before the first step, if the data folder has seen the log longer than it is.
+    pub(super) fn note_rollback(&mut self) {
+        (self.is_outrun, self.is_rolled_back) = (true, true);
     }
 
     /// Begins again, if an identity that could not be read at first can be now.

@@ -1,5 +1,5 @@
 //! Starting on an *outrun* log: one that ends before a checkpoint which a build of format 1 or 2
-//! may have written, or a copy that ends before the data folder's note of the log's reach. After a
+//! may have written, or before the data folder's note of the log's reach. After a
 //! crash that note may be behind, so any copy of the log alone counts as outrun.
 //!
 //! Those builds did not record a move to `--wal-dir`. So the log is either *late*, because the node
@@ -32,6 +32,13 @@ use crate::{
         tuning::Tuning,
     },
 };
+
+pub(super) const BEFORE_CHECKPOINT: &str = "the log ends before the checkpoint: if this node last \
+    ran with --wal-dir, start it with that flag";
+pub(super) const OLD_COPY: &str = "the log is a copy that may be old: stop this node, copy the \
+    original again, and delete any file `log-in-use` in the data folder";
+pub(super) const ROLLED_BACK: &str = "the log has gone back in time, since the data folder has seen \
+    it longer: if a newer one exists, stop this node and put that back";
 
 /// Whether a member that has peers to ask has an outrun log. Damage is left to recovery.
 /// `copy_of` is the log's incarnation, if the log is a copy.
@@ -102,18 +109,8 @@ pub(super) fn judge<'a>(
     if has_listened && (meet_every_majority || is_the_only_doubt) {
         return Ok(tenure);
     }
-    let advice = match tenure {
-        Tenure::Kept => {
-            "the log ends before the checkpoint: if this node last ran with --wal-dir, start it \
-             with that flag"
-        }
-        _ => {
-            "the log is a copy that may be old: stop this node, copy the original again, and delete \
-             any file `log-in-use` in the data folder"
-        }
-    };
     Err(format!(
-        "{advice}. Otherwise it waits for more voters with whole logs; whole: {}, in doubt too: {}",
+        "waits for more voters with whole logs; whole: {}, in doubt too: {}",
         whole.len(),
         in_doubt.len()
     ))

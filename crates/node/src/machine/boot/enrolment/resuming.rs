@@ -189,13 +189,24 @@ impl Enrolment {
             return Ok(tenure);
         }
         let (own, answer_of) = (self.incarnation(), |voter| answers.of(voter));
-        outrun::judge(
+        let verdict = outrun::judge(
             tenure,
             own,
             answers.membership(),
             answer_of,
             answers.complete,
-        )
+        );
+        let advice = match tenure {
+            _ if self.is_rolled_back => outrun::ROLLED_BACK,
+            Tenure::Kept => outrun::BEFORE_CHECKPOINT,
+            _ => outrun::OLD_COPY,
+        };
+        match verdict {
+            // No original of this log can be running elsewhere, so the survey lets it keep its vote.
+            Ok(_) if self.is_rolled_back => Ok(tenure),
+            Ok(tenure) => Ok(tenure),
+            Err(wait) => Err(format!("{advice}. Otherwise it {wait}")),
+        }
     }
 
     /// A copy may be old, and its original may be running, so it is a stranger to Raft. But if the
