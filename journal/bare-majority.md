@@ -125,16 +125,13 @@ At `11e6408`, 99,996 of the seeds from 52,000,000 on passed. None lost a write o
 
 Another 40,000, from 41,000,000 on, all passed at `b0ce957`.
 
-## Found last, and open
+## Found by a test on real processes
 
-- **full-6, a regression.** A voter whose full log disk holds a torn last frame exited at its start in 5 of 8 runs, against none of 8 on
-  `d0e4c37`. To show it, fill a small `--wal-dir`, kill the node, cut the end off its last frame, and start it. By reading, `stamp_log`
-  stages the dropped frame, so `write_to` has something to sync, and `Full` is fatal there. An untried fix is to accept `Full` when that
-  doubt is the only pending change, since it stays pending.
-- **A note is found by device and inode.** A snapshot that is attached as another device finds none, so it is not counted as dark, and
-  `vouch` accepts it, whatever is said of detached disks above. Beside a second old disk and a late voter, that lost a write in 2 of 2
-  runs. Two rollbacks are outside the promise. Finding notes by incarnation too should close it.
-- **The simulated operator vouches slightly too readily.** It counts a member that is short of its note even if that does not answer.
-  Counting only voters that answer passed 1,150 seeds.
+- **full-6, a regression.** A voter whose full log disk held a torn last frame exited at its start in 5 of 8 runs, against none of 8 on
+  `d0e4c37`. The start synced its doubt about that frame, and `Full` was fatal there. The doubt now stays staged, and the next frame carries it.
+- **A note was found by device and inode.** A snapshot that was attached as another device found none, so it was not counted as dark.
+  Beside a second old disk and a late voter, that lost a write in 2 of 2 runs. Now the inode and the incarnation are enough, and such a
+  note counts as that of a detached disk. The incarnation alone was rejected: a rehearsal on a copy would make the original look rolled back.
+- **The simulated operator vouched too readily.** It counted a member that was short of its note even if that did not answer.
 
 163 rounds of kills and emulated power cuts, on three to six voters, lost nothing. Nor did two recorded runs of 559,793 calls under 39 faults.

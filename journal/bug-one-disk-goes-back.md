@@ -76,6 +76,21 @@ Of the two failing tests, one imitated an older build's folder and had kept the 
 
 An outrun log also gave up its vote beside a majority that included a copy, and that copy gave up its own. Only originals count for that now.
 
-**What is left.** Logs that are overwritten in place on every voter keep their birthmarks, and still serve the past.
-
 **Test.** `TestVotersWaitIfAllStartOnOldCopiesOfTheirLogs`.
+
+## Most logs overwritten in place (logs-1)
+
+**How it showed.** The same test with `cp -a old/. log/`. The logs keep their birthmarks, so they are no copies. Each node knew that its log had gone back, and the cluster still served the past.
+
+**Cause.** The survey passed whenever every voter answered. That is sound only if the logs that have lost nothing meet every majority.
+
+**Fix,** in two places, since the evidence comes at two times.
+
+- The data folder's note is compared as the log is opened. The start then goes back to enrolment, which waits and writes nothing. Leaving this to the survey was rejected: by then the note has been spoilt on purpose, so the right logs would be refused too. Comparing in the enrolment itself would read every log twice after a power cut.
+- A restart note is read later. So answers say whether the log is known to have lost entries, and a majority of such logs does not pass. That also covers two leftovers of format 1 or 2 that could not reach each other at first.
+
+**Tried and dropped.** A sole voter that falls short of its restart note waited too. Two tests showed what that costs: putting one node back to a snapshot is a reasonable thing to do, and it has nobody to wait for.
+
+**What is left.** After a power cut and without `--wal-dir`, nothing outside the log records writes since the last checkpoint.
+
+**Tests.** `old_logs::voters_whose_logs_were_overwritten_in_place_…`, and two in `reboots` that begin `a_majority_`.
