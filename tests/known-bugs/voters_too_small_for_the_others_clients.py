@@ -10,7 +10,10 @@ import time
 import certificates
 from certificates import authority, can_write, connect, issue
 from crowd import confine
-from rig import CONTROL, DIR, TIDEWATER, planned, spawn, until, verdict
+from rig import CONTROL, DIR, ENV, TIDEWATER, planned, spawn, until, verdict
+
+# The stopped nodes stand for silent machines.
+ENV["ETCD_FREEZE_GUARD"] = "false"
 
 INSTANCES = 3000
 authority("ca")

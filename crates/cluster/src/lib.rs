@@ -299,13 +299,13 @@ impl Cluster {
 
     /// Crashes the nodes in the same instant: none sees another go first.
     pub fn kill_together(&mut self, nodes: &[usize]) -> Result<(), Error> {
-        let doomed: Vec<_> = nodes
+        let mut doomed: Vec<_> = nodes
             .iter()
             .filter_map(|&node| self.processes[node].take())
             .collect();
         doomed
-            .iter()
-            .try_for_each(|process| process.signal(Signal::KILL))
+            .iter_mut()
+            .try_for_each(Process::kill_node)
             .map_err(cannot("kill a node"))
     }
 

@@ -3,20 +3,24 @@
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process,
+    Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process, kill_process_group,
     set_parent_process_death_signal, waitid,
 };
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tidewater_host::ProcessStat;
+use tidewater_host::{ProcessStat, children_of, has_exited};
+
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A child that is killed when this value is dropped or this process dies.
 pub struct Process {
     child: Child,
     reaped: bool,
+    /// The freeze guard of a node that has been killed. It dies a moment after the node.
+    orphans: Vec<u32>,
     /// The kernel sends the death signal when the *thread* that forked ends, and the caller's may
     /// be a short-lived one. So each child has a thread of its own, which ends when this is dropped.
     _parent_thread: mpsc::Sender<()>,
@@ -47,6 +51,7 @@ impl Process {
         Ok(Self {
             child,
             reaped: false,
+            orphans: Vec::new(),
             _parent_thread: parent_thread,
         })
     }
@@ -66,13 +71,26 @@ impl Process {
         self.child.wait()
     }
 
+    /// Sends a node SIGKILL. Dropping it then waits until its ports and files are closed.
+    pub(crate) fn kill_node(&mut self) -> io::Result<()> {
+        if !self.reaped {
+            self.orphans = children_of(self.id());
+        }
+        self.signal(Signal::KILL)
+    }
+
     pub(crate) fn signal(&self, signal: Signal) -> io::Result<()> {
         // Once reaped, the id may belong to a stranger.
         if self.reaped {
             return Ok(());
         }
         let pid = Pid::from_child(&self.child);
-        kill_process(pid, signal)?;
+        if signal == Signal::STOP || signal == Signal::CONT {
+            // A pause stands for a silent machine, so it includes the node's freeze guard.
+            kill_process_group(pid, signal)?;
+        } else {
+            kill_process(pid, signal)?;
+        }
         if signal == Signal::STOP {
             // On a busy machine its threads run on for a while, and could answer the next request.
             let stopped = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
@@ -87,6 +105,11 @@ impl Drop for Process {
         // Both fail only if the child is already gone.
         let _ = self.child.kill();
         let _ = self.child.wait();
+        // The child of a wrapper script, unlike a guard, may live on.
+        let deadline = Instant::now() + ORPHAN_TIMEOUT;
+        while !self.orphans.iter().copied().all(has_exited) && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 }
 

@@ -37,6 +37,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Socket> {
         socket.set_only_v6(false)?;
     }
     socket.set_reuse_address(true)?;
-    socket.bind(&address.into())?;
+    let is_held = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+    tidewater_host::retry_while_held(|| socket.bind(&address.into()), is_held)?;
     Ok(socket)
 }

@@ -1,10 +1,12 @@
 //! What the operating system tells: the time since boot, and facts about processes.
 
 mod process;
+mod release;
 
 use std::{io, time::Duration};
 
-pub use process::ProcessStat;
+pub use process::{ProcessStat, children_of, has_exited};
+pub use release::retry_while_held;
 use rustix::{
     process::{Resource, Rlimit, getrlimit, setrlimit},
     time::{ClockId, clock_gettime},

@@ -35,6 +35,17 @@ impl ProcessStat {
     }
 }
 
+/// The processes that the main thread of `pid` has started and not yet reaped.
+pub fn children_of(pid: u32) -> Vec<u32> {
+    let list = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
+    list.split_whitespace().flat_map(str::parse).collect()
+}
+
+/// Whether the process is gone, or is a zombie, which holds no descriptors.
+pub fn has_exited(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status")).map_or(true, |it| it.contains("\nState:\tZ"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -5,6 +5,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `run` | From a configuration to a running process, and its shutdown |
+//! | `guard` | A second process, which resets client connections if this one freezes |
 //! | `serving` | Accepts connections, and runs the threads that drive the handlers |
 //! | `web`, `metrics` | The JSON gateway, health checks and the page of metrics |
 //! | `api` | The handlers of etcd's calls and of the operator's |
@@ -24,6 +25,7 @@ mod counted;
 mod front;
 mod gauge;
 mod generation;
+mod guard;
 mod listener;
 mod logging;
 mod metrics;

@@ -1,13 +1,20 @@
 //! A client port, with the socket options that its connections inherit.
 
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    net::SocketAddr,
+    os::fd::{AsFd, BorrowedFd},
+    sync::Arc,
+    time::Duration,
+};
 
 use socket2::{Socket, TcpKeepalive};
 use tokio::io::{Interest, unix::AsyncFd};
 use tokio_rustls::TlsAcceptor;
 
 /// The kernel lowers this to `net.core.somaxconn`.
-const BACKLOG: i32 = 65_535;
+pub(crate) const BACKLOG: i32 = 65_535;
 /// Unsent bytes that the kernel holds for one connection, so that thousands of dead ones cost
 /// little. Bytes in flight do not count, so a fast link is not slowed.
 const UNSENT_BYTES: u32 = 64 << 10;
@@ -74,6 +81,12 @@ impl Listener {
                 Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
             }
         }
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.get_ref().as_fd()
     }
 }
 

@@ -21,6 +21,7 @@ use tracing::{info, warn};
 
 use crate::{
     config::{Config, ConfigError, ServeArgs, Url},
+    guard::Guard,
     listener::Listener,
     logging, metrics,
     resources::memory_limit,
@@ -71,6 +72,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
         ..config.node.clone()
     };
     let mut ports = Ports::bind(&config)?;
+    let guard = start_guard(&config, &ports);
     let mut stop = StopSignals::listen()?;
 
     info!(version = env!("CARGO_PKG_VERSION"), name = node_config.name, data_dir = %node_config.data_dir.display(), "starting");
@@ -90,6 +92,9 @@ async fn run(config: Config) -> anyhow::Result<()> {
             listener,
             tls,
         ));
+    }
+    if let Some(guard) = guard {
+        tokio::spawn(guard.supervise(Arc::clone(&server)));
     }
     tokio::spawn(Arc::clone(&server).extend_used_tokens());
     tokio::spawn(memory_limit::follow(Arc::clone(&server)));
@@ -116,6 +121,14 @@ async fn run(config: Config) -> anyhow::Result<()> {
         () = stop.next() => warn!("stopped without draining"),
     }
     outcome
+}
+
+/// A sandbox may forbid a second process. The node is still correct without one.
+fn start_guard(config: &Config, ports: &Ports) -> Option<Guard> {
+    let started = config.freeze_guard.then(|| Guard::start(&ports.clients))?;
+    started
+        .inspect_err(|error| warn!(%error, "cannot start the freeze guard"))
+        .ok()
 }
 
 async fn reopen_logs(mut hangups: Signal) {

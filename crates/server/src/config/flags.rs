@@ -55,6 +55,7 @@ const USED: &[(Group, &[Row])] = &[
         ("advertise-client-urls", "URLS", "How clients reach this node [default: the listen URLs]"),
         ("listen-peer-urls", "URLS", "Where to serve other nodes [default: http://localhost:2380]"),
         ("initial-advertise-peer-urls", "URLS", "How other nodes reach this one [default: the listen URLs]"),
+        ("freeze-guard", SWITCH, "Run a second process that resets client connections if this one freezes [default: true]"),
         ("config-file", "FILE", "A YAML file that replaces flags and variables"),
     ]),
     (Group::Cluster, &[
@@ -235,6 +236,7 @@ impl Flag {
                 | "ignore-successor"
                 | "replica-of"
                 | "history-budget-bytes"
+                | "freeze-guard"
                 | "runtime-dir"
                 | "trust-disk"
         ) || self.name.starts_with("audit-")

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use prometheus_client::{
-    metrics::{family::Family, gauge::Gauge as SharedGauge},
+    metrics::{counter::Counter, family::Family, gauge::Gauge as SharedGauge},
     registry::Registry,
 };
 use tidewater_node::{FORMAT, Node};
@@ -16,6 +16,8 @@ pub(crate) struct Metrics {
     pub started: SystemTime,
     /// Watches that are owed an event from at least a second ago. Each shard adds its own.
     pub lagging_watches: SharedGauge,
+    pub freezes: Counter,
+    pub freeze_guard_armed: SharedGauge,
 }
 
 impl Metrics {
@@ -40,7 +42,21 @@ impl Metrics {
             "Watches that are over a second behind",
             lagging_watches.clone(),
         );
+        let freezes = Counter::default();
+        registry.register(
+            "tidewater_freezes",
+            "Times that this process was frozen and its guard reset the client connections",
+            freezes.clone(),
+        );
+        let freeze_guard_armed = SharedGauge::default();
+        registry.register(
+            "tidewater_freeze_guard_armed",
+            "Whether a guard would reset the client connections if this process froze",
+            freeze_guard_armed.clone(),
+        );
         Self {
+            freeze_guard_armed,
+            freezes,
             lagging_watches,
             registry,
             expiry_lag_ms: Gauge::default(),

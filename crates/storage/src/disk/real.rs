@@ -230,7 +230,8 @@ impl Disk for RealDisk {
 
     fn lock(&self) -> Result<FolderLock> {
         let folder = self.open_at(".", OFlags::DIRECTORY)?;
-        match folder.try_lock() {
+        let is_held = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
+        match tidewater_host::retry_while_held(|| folder.try_lock(), is_held) {
             Ok(()) => Ok(Box::new(folder)),
             Err(TryLockError::WouldBlock) => {
                 Err(StorageError::Locked(self.path.display().to_string()))

@@ -15,6 +15,7 @@ mod discovery;
 mod drill;
 mod edge;
 mod formats;
+mod freeze_guard;
 mod gateway;
 mod history;
 mod jobs;

@@ -85,7 +85,7 @@ func (n *Node) Start() error {
 	cmd.Env = append(os.Environ(), n.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	// A test that panics or times out must leave no server behind.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
@@ -111,18 +111,31 @@ func (n *Node) signal(sig syscall.Signal) <-chan struct{} {
 	}
 	p.paused = sig == syscall.SIGSTOP
 	p.ended = p.ended || sig == syscall.SIGKILL || sig == syscall.SIGTERM
-	_ = p.handle.Signal(sig) // It fails only if the process has just exited.
+	// Either call fails only if the process has just exited.
+	if sig == syscall.SIGSTOP || sig == syscall.SIGCONT {
+		_ = syscall.Kill(-p.handle.Pid, sig)
+	} else {
+		_ = p.handle.Signal(sig)
+	}
 	return p.exited
 }
 
 // Kill sends SIGKILL to all the nodes at once and waits until they are gone.
 func Kill(nodes ...*Node) {
+	var guards []string
+	for _, node := range nodes {
+		guards = append(guards, children(node.PID())...)
+	}
 	var exits []<-chan struct{}
 	for _, node := range nodes {
 		exits = append(exits, node.signal(syscall.SIGKILL))
 	}
 	for _, exited := range exits {
 		<-exited
+	}
+	// A node's ports and files stay open until its freeze guard has died too.
+	for _, guard := range guards {
+		waitExited(guard)
 	}
 }
 
@@ -171,7 +184,7 @@ func (n *Node) Confine() error {
 	return nil
 }
 
-// Pause freezes the process. Its sockets stay open.
+// Pause freezes the process together with its freeze guard, so its sockets stay open.
 func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
 
 // Resume wakes a paused process.

@@ -83,6 +83,23 @@ func waitFrozen(pid int) error {
 	return nil
 }
 
+// children returns the ids of the processes that the main thread of pid has started.
+func children(pid int) []string {
+	list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", pid, pid)) // One that is gone has none.
+	return strings.Fields(string(list))
+}
+
+// waitExited waits until a process is gone or is a zombie, which holds no descriptors. It gives up
+// after a while, since the child of a wrapper script may live on.
+func waitExited(pid string) {
+	const timeout = 5 * time.Second
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if stat, err := os.ReadFile("/proc/" + pid + "/stat"); err != nil || bytes.Contains(stat, []byte(") Z ")) {
+			return
+		}
+	}
+}
+
 // holdsSocket reports whether the process has the socket open.
 func holdsSocket(pid int, inode uint32) bool {
 	dir := fmt.Sprintf("/proc/%d/fd/", pid)
