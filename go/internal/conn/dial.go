@@ -18,11 +18,15 @@ import (
 )
 
 const (
-	// A node gets a head start before the next is dialled beside it. Each further one gets longer,
-	// since in a storm every dial costs a node a descriptor and a handshake.
+	// A node that answers a knock gets a head start before the next is dialled beside it. Each further
+	// one gets longer, since in a storm every dial costs a node a descriptor and a handshake.
 	firstHeadStart   = 900 * time.Millisecond
 	headStartGrowth  = 4
 	maxDialsInFlight = 3
+	// A refused connection costs a node no handshake, so the next dial can come soon.
+	longestPauseAfterRefusal = 160 * time.Millisecond
+	// Rounds are shuffled, so with spaced dials almost two rounds can pass between two dials of a node.
+	leastTimeForSpacing = 4 * longestPause
 	// The kernel's own retries of a SYN soon come too seldom to notice a machine that is back.
 	socketTimeout   = 2500 * time.Millisecond
 	greetingTimeout = 10 * time.Second
@@ -36,18 +40,42 @@ var (
 	errNoGreeting = errors.New("the node did not greet")
 )
 
-// connect returns nil if ctx ends first.
-func (r *Router) connect(ctx context.Context) *Link {
+// connect returns nil if ctx ends first. It begins with the standIn, unless that is empty.
+func (r *Router) connect(ctx context.Context, standIn string) *Link {
+	next := round{isStranded: true, first: standIn}
 	for failures := 0; ctx.Err() == nil; failures++ {
-		if link := r.dialAny(ctx, true); link != nil {
+		if link := r.dialAny(ctx, &next); link != nil {
 			return link
 		}
 		if _, cause := r.current(); ctx.Err() == nil && r.Unreachable.Set(cause) {
 			r.Log.Warn("cannot reach the store", "cause", cause)
 		}
-		clock.Sleep(ctx, r.sessions.shorten(pauseAfter(failures+2)))
+		pause := pauseAfter(failures + 2)
+		// While every port is closed, the pause is spread between the dials. The client then finds a
+		// cluster that is back much sooner, for the same packets. A session near doubt cannot wait
+		// for a node's turn, so it keeps dialling them all together.
+		var spacing time.Duration
+		if next.dials > 0 && next.refusals == next.dials && r.sessions.timeLeft() > leastTimeForSpacing {
+			spacing = min(pause/time.Duration(next.dials), clock.Jitter(longestPauseAfterRefusal))
+			pause = spacing
+		}
+		next = round{isStranded: true, spacing: spacing}
+		clock.Sleep(ctx, r.sessions.shorten(pause))
 	}
 	return nil
+}
+
+// round is one pass over the nodes.
+type round struct {
+	// isStranded means that the client has no node that serves it.
+	isStranded bool
+	// first, if not empty, is the address to begin with.
+	first string
+	// spacing is the pause between a refused connection and the next dial.
+	spacing time.Duration
+
+	// These count the dials that failed, and those of them that found the port closed.
+	dials, refusals int
 }
 
 type dialled struct {
@@ -79,13 +107,13 @@ func report(race context.Context, results chan<- dialled, address string, dial f
 //
 // The given address that it has just left may be a proxy, with the learnt nodes behind a firewall. So
 // while those are silent, it is dialled beside each further one.
-func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
+func (r *Router) dialAny(ctx context.Context, round *round) *Link {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan dialled)
 	candidates := func() []string {
 		welcoming, avoided := r.nodes.inOrder()
-		if isStranded && r.sessions.any() {
+		if round.isStranded && r.sessions.any() {
 			return append(welcoming, avoided...)
 		}
 		return welcoming
@@ -96,17 +124,22 @@ func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
 		inFlight = append(inFlight, address)
 	}
 	var halfTime <-chan time.Time
-	for untried, room := candidates(), maxDialsInFlight; len(inFlight)+len(untried) > 0; {
+	var standIn <-chan string
+	for untried, room := toFront(candidates(), round.first), maxDialsInFlight; len(inFlight)+len(untried) > 0; {
 		if len(untried) > 0 && len(inFlight) < room {
 			address := untried[0]
 			learntAreSilent := r.nodes.isLearnt(address) && slices.ContainsFunc(inFlight, r.nodes.isLearnt)
 			untried = untried[1:]
 			start(address)
-			if last, ok := r.nodes.lastGiven(); ok && isStranded && learntAreSilent && slices.Contains(untried, last) {
+			// A node that has just come up is not frozen, and has a whole fleet at its door.
+			if standIn = nil; !r.wasDown[address] {
+				standIn = findStandIn(ctx, knockAfter, knockPatience, address, untried, r.knock)
+			}
+			if last, ok := r.nodes.lastGiven(); ok && round.isStranded && learntAreSilent && slices.Contains(untried, last) {
 				room++
 				start(last)
 			}
-			if isStranded {
+			if round.isStranded {
 				halfTime = time.After(max(r.sessions.timeLeft()/2, leastHeadStart))
 			}
 		}
@@ -119,12 +152,19 @@ func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
 				r.wasDown = nil
 				return result.link
 			}
-			if r.wasDown != nil {
-				r.wasDown[result.address] = errors.Is(result.err, syscall.ECONNREFUSED) || r.wasDown[result.address]
-			}
 			r.Log.Debug("cannot connect", "node", result.address, "cause", result.err)
 			r.note(fmt.Errorf("%s: %w", result.address, result.err))
 			inFlight = slices.Delete(inFlight, at, at+1)
+			if round.dials++; errors.Is(result.err, syscall.ECONNREFUSED) {
+				if round.refusals++; r.wasDown != nil {
+					r.wasDown[result.address] = true
+				}
+				if len(inFlight) == 0 && len(untried) > 0 {
+					clock.Sleep(ctx, round.spacing)
+				}
+			}
+		case address := <-standIn:
+			untried = toFront(untried, address)
 		case <-time.After(clock.Jitter(r.headStart(inFlight))):
 			// A node that is starting, or whose hint has run out, must not wait for a silent one.
 			if len(untried) == 0 {
@@ -160,11 +200,13 @@ func (r *Router) headStart(inFlight []string) time.Duration {
 // dialHost returns once the node has sent its HTTP/2 settings. The kernel accepts connections for a
 // paused process too, and a write sent there would have an unknown outcome.
 func (r *Router) dialHost(ctx context.Context, address, host string) (*Link, error) {
+	began := time.Now()
 	socket, err := (&net.Dialer{Timeout: socketTimeout}).DialContext(ctx, "tcp", host)
 	if err != nil {
 		return nil, err
 	}
 	link := newLink(r, address, host, socket)
+	link.roundTrip = min(time.Since(began), longestRoundTrip)
 	if link.conn, err = grpc.NewClient("passthrough:///"+address, r.dialOptions(link)...); err != nil {
 		link.leave(err)
 		return nil, errors.Join(err, socket.Close())

@@ -154,7 +154,7 @@ func TestANodeThatWasLeftForNotServingIsTriedAfterTheOthers(t *testing.T) {
 	defer cancel()
 	r := NewRouter(ctx, Options{Addresses: []string{listen(t, true)}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
 	cutOff := newLink(r, "cut-off:2379", "", nil)
-	for r.heed(cutOff, complaint{rpctypes.ErrNoLeader, true}) == nil {
+	for r.heed(cutOff, complaint{cause: rpctypes.ErrNoLeader, urgent: true}) == nil {
 		require.NoError(t, ctx.Err())
 	}
 	for range 20 {
@@ -171,7 +171,7 @@ func TestABalancerThatPicksAnotherNodeWithoutALeaderIsTriedAgainAtOnce(t *testin
 	for next == nil {
 		require.NoError(t, ctx.Err())
 		r.moves = moves{}
-		next = r.heed(newLink(r, balancer, "", nil), complaint{rpctypes.ErrNoLeader, true})
+		next = r.heed(newLink(r, balancer, "", nil), complaint{cause: rpctypes.ErrNoLeader, urgent: true})
 	}
 	require.False(t, next.redrawn.IsZero())
 

@@ -62,6 +62,8 @@ type failure struct {
 	// hint is how long the node wants to be left alone, or zero.
 	hint   time.Duration
 	unsent bool
+	// isCutOff means that the node has no leader, and knows that this is no mere election.
+	isCutOff bool
 	// replyTooLong means that the request was carried out, though the failure is final.
 	replyTooLong bool
 	// token is the login that the attempt used.
@@ -97,6 +99,10 @@ func classify(err error, trailer metadata.MD) *failure {
 	case slices.ContainsFunc(refusals, isSame):
 		if f.kind = turnedAway; len(trailer.Get(limitedTrailer)) > 0 {
 			f.kind = limited
+		}
+		// Such a node says so with a hint, which is not about its load.
+		if isSame(rpctypes.ErrGRPCNoLeader) {
+			f.isCutOff, f.hint = f.hint > 0, 0
 		}
 	case slices.ContainsFunc(expiredLogins, isSame):
 		f.kind = loginExpired

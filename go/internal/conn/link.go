@@ -29,6 +29,8 @@ type Link struct {
 	redrawn   time.Time
 	streams   *streamLimit
 	isProxied atomic.Bool
+	// wasCutOff means that the node has called itself cut off on this link.
+	wasCutOff atomic.Bool
 	// renewed is when the latest renewal to have been answered was sent, by any session.
 	renewed clock.Latest
 	repeats atomic.Int32

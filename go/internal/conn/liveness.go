@@ -12,13 +12,21 @@ import (
 const (
 	// A node that owes an answer is asked whether it is alive after this much silence.
 	firstProbe = 300 * time.Millisecond
+	// After earlyProbeRest without a probe, earlyProbe is enough. So a node that is usually quick is
+	// soon found silent, and one that is always slow gets few more probes for that.
+	earlyProbe     = 100 * time.Millisecond
+	earlyProbeRest = 5 * time.Second
 	// The interval doubles up to this. A fleet that waits for a busy node must not fill its link.
 	longestProbe = 4 * time.Second
+	// A TCP handshake that took longer than this is put down to a lost packet, and not to distance.
+	longestRoundTrip = 400 * time.Millisecond
 )
 
 // liveness knows for how long a node has owed an answer and sent nothing at all.
 type liveness struct {
 	asked chan struct{}
+	// roundTrip is how long the TCP handshake took, up to longestRoundTrip.
+	roundTrip time.Duration
 
 	mu    sync.Mutex
 	heard clock.Moment
@@ -27,6 +35,8 @@ type liveness struct {
 	firstAsked    clock.Moment
 	owed          int
 	probeInterval time.Duration
+	// probed is when the last probe was sent.
+	probed time.Time
 }
 
 func newLiveness() *liveness {
@@ -59,7 +69,18 @@ func (l *liveness) silence() (span, probeInterval time.Duration) {
 	if l.owed > 0 || l.firstAsked > l.heard {
 		span = max(max(l.firstAsked, l.heard).Elapsed(), 1)
 	}
-	return span, l.probeInterval
+	if time.Since(l.probed) > earlyProbeRest {
+		return span, earlyProbe + l.roundTrip
+	}
+	return span, l.probeInterval + l.roundTrip
+}
+
+// noteProbe reports whether the probe that is being sent is an early one.
+func (l *liveness) noteProbe() (isEarly bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	isEarly, l.probed = time.Since(l.probed) > earlyProbeRest, time.Now()
+	return isEarly
 }
 
 func (l *liveness) heardSince(moment clock.Moment) bool {

@@ -3,6 +3,7 @@ package conn
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -25,6 +26,9 @@ const (
 	// have none, so only this many searches follow each other at once.
 	mostRedraws = 8
 	redrawLasts = time.Second
+	// A client leaves this many cut-off nodes at once. If the next is cut off too, the cluster is
+	// probably down, and going round it would only cost handshakes.
+	maxHastyMoves = 2
 	// A search for a node that is merely better is given up after this long.
 	searchTimeout = 3 * time.Second
 	// A silent node's connection is closed after this long, even if there is no other.
@@ -40,10 +44,14 @@ var errBadlyLinked = status.Error(codes.Unavailable, "tidewater: this node or it
 type complaint struct {
 	cause  error
 	urgent bool
+	// isCutOff means that the client has not waited for an election, because the node says that none will help.
+	isCutOff bool
 }
 
 // SeekOther has the client move, if another node will have it.
-func (l *Link) SeekOther(cause error) { wake.Offer(l.complaints, complaint{cause, true}) }
+func (l *Link) SeekOther(cause error) {
+	wake.Offer(l.complaints, complaint{cause: cause, urgent: true})
+}
 
 // CannotDoBetter reports whether err only advises a move, and the client knows no other node or has
 // just looked in vain. Coming back to the same one would only cost a wait in its line of new clients.
@@ -104,6 +112,7 @@ func (r *Router) tend(link *Link) (next *Link) {
 
 // probe asks the node whether it is alive, and dials others for as long as it does not say.
 func (r *Router) probe(link *Link) *Link {
+	isEarly := link.noteProbe()
 	waiting, stop := context.WithCancel(r.ctx)
 	defer stop()
 	began := clock.Now()
@@ -114,19 +123,23 @@ func (r *Router) probe(link *Link) *Link {
 			stop()
 		}
 	}()
+	var standIn string
 	select {
+	case standIn = <-r.findStandInFor(waiting, link, began):
 	case <-time.After(clock.Jitter(min(r.moves.double(firstProbeWait), longestProbeWait))):
 	case <-waiting.Done():
 	case <-link.Left():
 	}
 	if link.heardSince(began) || !link.Usable() {
-		link.probeLessOften()
+		if !isEarly {
+			link.probeLessOften()
+		}
 		return nil
 	}
 	r.moves.add()
 	r.show(nil, errSilent)
 	defer time.AfterFunc(longestSilence, func() { link.leave(errSilent) }).Stop()
-	next := r.connect(waiting)
+	next := r.connect(waiting, standIn)
 	if link.heardSince(began) && link.Usable() {
 		if next != nil {
 			next.leave(errHungUp)
@@ -139,14 +152,32 @@ func (r *Router) probe(link *Link) *Link {
 	return next
 }
 
+// findStandInFor cuts short the wait for a probe that was sent at the given time, if the node's
+// process or machine has stopped. A node that answers knocks is only busy, and gets the whole wait.
+func (r *Router) findStandInFor(ctx context.Context, link *Link, probed clock.Moment) <-chan string {
+	others, _ := r.nodes.inOrder()
+	// A knock on a name goes to the host after the one in use, so a name with siblings can stand in for itself.
+	others = slices.DeleteFunc(others, func(address string) bool { return address == link.address && !link.hasSiblings })
+	patience := r.moves.double(knockPatience)
+	return findStandIn(ctx, patience+link.roundTrip, patience+2*link.roundTrip, link.host, others, func(ctx context.Context, address string) bool {
+		if address == link.host {
+			return link.heardSince(probed) || knockOn(ctx, link.host)
+		}
+		return r.knock(ctx, address)
+	})
+}
+
 func (r *Router) heed(link *Link, complaint complaint) *Link {
+	if complaint.isCutOff && r.moves.recent() >= maxHastyMoves {
+		return nil
+	}
 	if !complaint.urgent && time.Since(r.moves.last) < r.moves.double(firstRest) {
 		return nil
 	}
 	r.moves.add()
 	ctx, cancel := context.WithTimeout(r.ctx, searchTimeout)
 	defer cancel()
-	next := r.dialAny(ctx, complaint.urgent)
+	next := r.dialAny(ctx, &round{isStranded: complaint.urgent})
 	if next != nil {
 		link.leave(complaint.cause)
 		if complaint.urgent {

@@ -21,11 +21,13 @@ func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
 	inV6 := strings.Count(strings.Join(untried, ""), "[")
 	hasSiblings := max(inV6, len(untried)-inV6) > 1
 	results := make(chan dialled)
+	var standIn <-chan string
 	for inFlight := 0; inFlight+len(untried) > 0; {
 		if len(untried) > 0 && inFlight < maxDialsInFlight {
 			host := untried[0]
 			go report(ctx, results, host, func() (*Link, error) { return r.dialHost(ctx, address, host) })
 			untried, inFlight = untried[1:], inFlight+1
+			standIn = findStandIn(ctx, knockAfter, knockPatience, host, untried, knockOn)
 		}
 		select {
 		case result := <-results:
@@ -33,6 +35,8 @@ func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
 				result.link.hasSiblings = hasSiblings
 				return result.link, nil
 			}
+		case host := <-standIn:
+			untried = toFront(untried, host)
 		case <-time.After(headStartAmong(inFlight)):
 		case <-ctx.Done():
 			return nil, errNoGreeting

@@ -118,6 +118,8 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 	case refusing >= link.stayWithoutLeader():
 		r.refusedOn = nil
 		link.SeekOther(f.err)
+	case f.isCutOff && !link.wasCutOff.Swap(true):
+		wake.Offer(link.complaints, complaint{cause: f.err, urgent: true, isCutOff: true})
 	}
 }
 

@@ -86,12 +86,12 @@ func NewRouter(ctx context.Context, options Options) *Router {
 }
 
 func (r *Router) run() {
-	for link := r.connect(r.ctx); link != nil; {
+	for link := r.connect(r.ctx, ""); link != nil; {
 		r.Log.Info("connected", "node", link.address)
 		r.nodes.tryLast(link.address, link.host)
 		r.show(link, nil)
 		if link = r.tend(link); link == nil {
-			link = r.connect(r.ctx)
+			link = r.connect(r.ctx, "")
 		}
 	}
 }

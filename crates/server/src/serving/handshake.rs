@@ -65,6 +65,14 @@ fn note_failed_handshake(shard: &Shard, address: std::net::SocketAddr, error: &i
     (shard.server.audit).note_connection(HANDSHAKE, None, address, Outcome::Denied(reason));
 }
 
+/// Waits for the first bytes of a TLS handshake, and fails if the client has hung up.
+async fn await_hello(stream: &TcpStream) -> io::Result<()> {
+    match stream.ready(Interest::READABLE).await?.is_read_closed() {
+        true => Err(io::ErrorKind::ConnectionAborted.into()),
+        false => Ok(()),
+    }
+}
+
 /// Runs a connection from its first byte to its last.
 async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socket: AcceptedSocket) {
     let AcceptedSocket {
@@ -80,11 +88,11 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
         let credentials = |chain: &[_]| Credentials::new(&shard.server.config.auth, address, chain);
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
-                stream.readable().await?;
+                // A client that knocks closes its half at once, to see whether this process runs.
+                // Its answer must not wait in line, or a busy node would pass for a frozen one.
+                await_hello(&stream).await?;
                 Box::pin(floods.wait_for(start.turn_for_handshake(address.ip()))).await?;
-                if stream.ready(Interest::READABLE).await?.is_read_closed() {
-                    return Err(io::ErrorKind::ConnectionAborted.into());
-                }
+                await_hello(&stream).await?;
                 floods.note_handshake();
                 let secured = Box::pin(acceptor.accept(UnderTls(stream)))
                     .await
