@@ -23,11 +23,12 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
+use tidewater_dial::{KNOCK_AFTER, KNOCK_PATIENCE, Race, find_stand_in, knock};
 use tidewater_wire::{Code, Method, Status, pb};
 use tokio::{
     net::TcpStream,
     task::JoinSet,
-    time::{Instant, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use crate::{
@@ -36,11 +37,18 @@ use crate::{
     transport::{Connection, Endpoint, Metadata, NewestGeneration, Options},
 };
 
-/// A silent endpoint gets this head start before the next one is dialled beside it.
+/// An endpoint gets this head start before the next one is dialled beside it, unless it fails a knock.
 const DIAL_STAGGER: Duration = Duration::from_millis(500);
 /// However near a session is to doubt, a dial gets this head start.
 const LEAST_STAGGER: Duration = Duration::from_millis(100);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// While every port is closed, dials are about this far apart, in place of rounds with long pauses.
+/// A refused connection costs a node no handshake, and the client soon finds a cluster that is back.
+const SPACING_AFTER_REFUSAL: Duration = Duration::from_millis(160);
+/// A session that is nearer to doubt than this cannot wait for a node's turn, so all are dialled together.
+const LEAST_TIME_FOR_SPACING: Duration = Duration::from_secs(3);
+/// An answer that took longer than this is put down to load, and not to distance.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// How long a probe may go without a byte in return before another node is dialled. It doubles each
 /// time that happens, so that a fleet on slow nodes moves once at most, and not round and round.
@@ -82,7 +90,9 @@ struct State {
     nodes: Vec<Node>,
     in_use: Option<Endpoint>,
     /// What its name stood for.
-    address_in_use: Option<SocketAddr>,
+    peer_in_use: Option<Peer>,
+    /// Whether the last round of dials found every port closed.
+    are_ports_closed: bool,
     /// A connection that was made beside a silent one.
     spare: Option<Connection>,
     /// And when it last grew.
@@ -91,6 +101,14 @@ struct State {
     last_sign_of_crowds: Option<Instant>,
     /// When the client last left a node on its own advice.
     left_slow_node: Option<Instant>,
+}
+
+/// The other end of a connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Peer {
+    address: SocketAddr,
+    /// How long its first health check took, up to [`LONGEST_ROUND_TRIP`].
+    pub round_trip: Duration,
 }
 
 struct Node {
@@ -115,7 +133,8 @@ impl Dialler {
         let state = State {
             nodes: nodes.collect(),
             in_use: None,
-            address_in_use: None,
+            peer_in_use: None,
+            are_ports_closed: false,
             spare: None,
             patience: (FIRST_PATIENCE, not_before),
             last_sign_of_crowds: None,
@@ -211,6 +230,48 @@ impl Dialler {
     pub fn will_queue(&self) -> bool {
         let last_sign = self.state().last_sign_of_crowds;
         last_sign.is_some_and(|at| at.elapsed() < CROWDS_LAST)
+    }
+
+    /// Where the last dial led.
+    pub fn peer_in_use(&self) -> Option<Peer> {
+        self.state().peer_in_use
+    }
+
+    /// Returns another endpoint if that answers a knock while `peer` does not. Otherwise it never returns.
+    pub async fn stand_in_for(&self, peer: Peer) -> Endpoint {
+        let others = self.candidates().await;
+        let growth = self.state().patience().div_duration_f64(FIRST_PATIENCE);
+        let patience = KNOCK_PATIENCE.mul_f64(growth) + 2 * peer.round_trip;
+        let knocks = others.iter().map(|other| self.knock(other)).collect();
+        let index = find_stand_in(patience, knock(peer.address, self.options.bind), knocks).await;
+        others[index].clone()
+    }
+
+    fn knock(&self, endpoint: &Endpoint) -> impl Future<Output = bool> + use<> {
+        let (race, endpoint) = (self.race(), endpoint.clone());
+        async move { race.knock(endpoint.host(), endpoint.port()).await }
+    }
+
+    /// Each address of a name may be a node of its own. The one that the client was on is tried last.
+    fn race(&self) -> Race {
+        Race {
+            bind: self.options.bind,
+            limit: DIAL_TIMEOUT,
+            stagger: DIAL_STAGGER,
+            after: self.peer_in_use().map(|peer| peer.address),
+            knocks: true,
+        }
+    }
+
+    /// The pause before the next dial, if every port is closed and no session is in a hurry.
+    pub fn spacing(&self) -> Option<Duration> {
+        let are_ports_closed = self.state().are_ports_closed;
+        let has_time = || {
+            self.time_left()
+                .is_none_or(|it| it > LEAST_TIME_FOR_SPACING)
+        };
+        (are_ports_closed && has_time())
+            .then(|| SPACING_AFTER_REFUSAL.mul_f64(rand::random_range(0.75..1.25)))
     }
 
     /// Has the next [`Self::dial`] return this connection.
@@ -310,19 +371,28 @@ impl Dialler {
 
     /// Connects to the first endpoint that proves to be serving.
     pub async fn dial(&self) -> Result<Connection, Status> {
+        self.dial_from(None).await
+    }
+
+    /// As [`Self::dial`], but begins with the endpoint `first`.
+    pub async fn dial_from(&self, first: Option<Endpoint>) -> Result<Connection, Status> {
         if let Some(spare) = self.state().spare.take().filter(|spare| !spare.is_closed()) {
             return Ok(spare);
         }
         let (mut untried, mut failed) = (self.candidates().await, VecDeque::new());
+        if let Some(index) = untried.iter().position(|it| Some(it) == first.as_ref()) {
+            untried.swap(0, index);
+        }
         let (began, mut repeats) = (Instant::now(), untried.clone().into_iter().cycle());
-        let (left, mut half_time) = (self.state().address_in_use, None);
+        let (race, mut half_time, mut are_ports_closed) = (self.race(), None, true);
         let (given, in_use) = (self.given(), self.state().in_use.clone());
         let former = in_use.filter(|former| given.contains(former) && untried.contains(former));
         let (mut last_was_learned, mut learned_are_silent) = (false, false);
         let mut attempts = JoinSet::new();
         let mut failure = NO_ANSWER;
         loop {
-            match untried.pop_front() {
+            let dialled = untried.pop_front();
+            match dialled.clone() {
                 Some(endpoint) => {
                     let is_learned = !given.contains(&endpoint);
                     let beside = former.clone().filter(|_| is_learned && learned_are_silent);
@@ -330,7 +400,7 @@ impl Dialler {
                         let (options, generation) = (self.options.clone(), self.generation.clone());
                         attempts.spawn(async move {
                             (
-                                connect(&endpoint, &options, generation, left).await,
+                                connect(&endpoint, &options, generation, race).await,
                                 endpoint,
                             )
                         });
@@ -340,25 +410,50 @@ impl Dialler {
                     half_time = half.map(|half| Instant::now() + half);
                 }
                 None if attempts.is_empty() => {
-                    self.state().last_sign_of_crowds = Some(Instant::now());
+                    let mut state = self.state();
+                    state.last_sign_of_crowds = Some(Instant::now());
+                    state.are_ports_closed = are_ports_closed;
                     return Err(failure);
                 }
                 None => {}
             }
             let staggered = Instant::now() + DIAL_STAGGER;
             let due = half_time.map_or(staggered, |half_time| staggered.min(half_time));
-            let outcome = timeout_at(due, attempts.join_next()).await;
+            let stand_in = async {
+                // A node that has just come up is not frozen, and has a whole fleet at its door.
+                let suspect = dialled.filter(|_| !self.state().are_ports_closed)?;
+                sleep(KNOCK_AFTER).await;
+                let others = untried.iter().map(|other| self.knock(other)).collect();
+                Some(Box::pin(find_stand_in(KNOCK_PATIENCE, self.knock(&suspect), others)).await)
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = timeout_at(due, attempts.join_next()) => outcome,
+                Some(index) = stand_in => {
+                    untried.swap(0, index);
+                    continue;
+                }
+            };
             learned_are_silent = last_was_learned && outcome.is_err();
             match outcome {
-                Ok(Some(Ok((Ok((connection, address)), endpoint)))) => {
-                    self.state().settle_on(endpoint, address);
+                Ok(Some(Ok((Ok((connection, peer)), endpoint)))) => {
+                    self.state().settle_on(endpoint, peer);
                     return Ok(connection);
                 }
-                Ok(Some(Ok((Err(status), endpoint)))) => {
+                Ok(Some(Ok((Err(cause), endpoint)))) => {
+                    let status = Status::new(Code::Unavailable, format!("{endpoint}: {cause}"));
                     tracing::debug!(cause = %status.message, "cannot connect");
                     self.state().note_dial(&endpoint, Some(Instant::now()));
                     (failure, last_was_learned) = (status, false);
                     failed.push_back(endpoint);
+                    are_ports_closed &= cause.kind() == io::ErrorKind::ConnectionRefused;
+                    if are_ports_closed
+                        && attempts.is_empty()
+                        && !untried.is_empty()
+                        && let Some(spacing) = self.spacing()
+                    {
+                        sleep(spacing).await;
+                    }
                 }
                 Err(_) => {
                     // A node that is starting must not wait for a silent one to time out.
@@ -398,7 +493,7 @@ impl State {
     }
 
     /// The next dial starts with the given endpoint that follows this one.
-    fn settle_on(&mut self, endpoint: Endpoint, address: SocketAddr) {
+    fn settle_on(&mut self, endpoint: Endpoint, peer: Peer) {
         self.note_dial(&endpoint, None);
         let given = self
             .nodes
@@ -406,20 +501,20 @@ impl State {
         let given = &mut self.nodes[..given];
         let index = given.iter().position(|node| node.endpoint == endpoint);
         given.rotate_left(index.map_or(0, |index| index + 1));
-        (self.in_use, self.address_in_use) = (Some(endpoint), Some(address));
+        (self.in_use, self.peer_in_use) = (Some(endpoint), Some(peer));
+        self.are_ports_closed = false;
     }
 }
 
 /// The kernel accepts connections for a paused process too, and a write sent there would have an
 /// unknown outcome. So a connection counts only once the node has answered on it.
-/// The same goes for each address of a name, which may be a node of its own. The one that the client
-/// has `left` is tried last.
+/// The same goes for each address of a name, which may be a node of its own.
 async fn connect(
     endpoint: &Endpoint,
     options: &Options,
     generation: Arc<NewestGeneration>,
-    left: Option<SocketAddr>,
-) -> Result<(Connection, SocketAddr), Status> {
+    race: Race,
+) -> io::Result<(Connection, Peer)> {
     let settings = (endpoint.clone(), options.clone(), generation);
     let greet = move |socket: TcpStream| {
         let (endpoint, options, generation) = settings.clone();
@@ -427,23 +522,24 @@ async fn connect(
             let address = socket.peer_addr()?;
             let connection = Connection::over(socket, &endpoint, &options).await?;
             connection.share_generation(generation);
+            let asked = Instant::now();
             let answer = probe(&connection, false).await;
             answer.map_err(|status| io::Error::other(status.message))?;
-            Ok((connection, address))
+            let round_trip = asked.elapsed().min(LONGEST_ROUND_TRIP);
+            Ok((
+                connection,
+                Peer {
+                    address,
+                    round_trip,
+                },
+            ))
         };
         async {
             let outcome = timeout(DIAL_TIMEOUT, greeting).await;
             outcome.unwrap_or_else(|_| Err(io::Error::other("no answer")))
         }
     };
-    let race = tidewater_dial::Race {
-        bind: options.bind,
-        limit: DIAL_TIMEOUT,
-        stagger: DIAL_STAGGER,
-        after: left,
-    };
-    let connected = race.connect(endpoint.host(), endpoint.port(), greet).await;
-    connected.map_err(|cause| Status::new(Code::Unavailable, format!("{endpoint}: {cause}")))
+    race.connect(endpoint.host(), endpoint.port(), greet).await
 }
 
 #[cfg(test)]
@@ -490,9 +586,13 @@ mod tests {
         let endpoints = addresses.map(|address| address.to_string().parse::<Endpoint>().unwrap());
         let dialler = Dialler::new(endpoints[..1].to_vec(), Options::default());
         dialler.learn(1, &endpoints[1..]);
-        dialler
-            .state()
-            .settle_on(endpoints[0].clone(), addresses[0]);
+        dialler.state().settle_on(
+            endpoints[0].clone(),
+            Peer {
+                address: addresses[0],
+                round_trip: Duration::ZERO,
+            },
+        );
         assert!(dialler.dial().await.is_err());
 
         tokio::time::resume();

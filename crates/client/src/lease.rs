@@ -314,6 +314,9 @@ impl Lease {
                         continue;
                     }
                     // Move now, with time to spare.
+                    if cause.is(&errors::BADLY_LINKED) {
+                        route.leave(&cause);
+                    }
                     return Err(cause);
                 }
             }

@@ -6,6 +6,8 @@
 //!
 //! If not a byte comes back, another connection is made beside this one. The client moves only if
 //! that one is answered while this one is still silent, so it never trades a slow node for none.
+//! That dial comes within 0.3 s if the node fails a [knock](tidewater_dial::knock) that another passes.
+//! A node that passes is only busy, and gets longer.
 
 use std::{
     convert::Infallible,
@@ -13,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use tidewater_dial::KNOCK_PATIENCE;
 use tidewater_wire::{
     Code, Method, Status, frame,
     healthpb::{self, health_check_response::ServingStatus},
@@ -24,12 +27,16 @@ use tokio::{
 };
 
 use crate::{
-    dial::Dialler,
+    dial::{Dialler, Peer},
     transport::{Connection, Metadata},
 };
 
 /// Once a call has waited this long, the node is asked whether it is alive.
 const PROBE_INTERVAL: Duration = Duration::from_millis(300);
+/// After [`EARLY_PROBE_REST`] without a probe, this is enough. So a node that is usually quick is soon
+/// found silent, and one that is always slow gets few more probes for that.
+const EARLY_PROBE: Duration = Duration::from_millis(100);
+const EARLY_PROBE_REST: Duration = Duration::from_secs(5);
 /// The interval doubles up to this. A fleet that waits for a busy node must not fill its link.
 const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// A node that is silent for this long is left even if no other answers.
@@ -52,6 +59,9 @@ pub(crate) struct Link {
     id: LinkId,
     connection: Connection,
     dialler: Arc<Dialler>,
+    peer: Option<Peer>,
+    /// When the last probe was sent.
+    probed: Mutex<Option<Instant>>,
     /// Whether another connection is being made, because the node is silent.
     is_suspect: watch::Sender<bool>,
     /// Why the client has left the node, if it has.
@@ -71,10 +81,13 @@ pub(crate) const MOST_BLIND_REPEATS: usize = 8;
 struct Unanswered<'a>(Option<&'a Arc<Link>>);
 
 impl Link {
+    /// The `connection` must be the last that the `dialler` made.
     pub fn new(id: LinkId, connection: Connection, dialler: Arc<Dialler>) -> Arc<Self> {
         Arc::new(Self {
             id,
             connection,
+            peer: dialler.peer_in_use(),
+            probed: Mutex::default(),
             dialler,
             is_suspect: watch::Sender::new(false),
             left: watch::Sender::new(None),
@@ -145,6 +158,13 @@ impl Link {
             .send_modify(|left| _ = left.get_or_insert_with(|| cause.clone()));
     }
 
+    /// Follows the node's `advice` to move, unless the client knows no other node or has just moved.
+    pub async fn heed(&self, advice: &Status) {
+        if self.is_usable() && self.dialler.try_leaving(self.connection.endpoint()).await {
+            self.leave(advice);
+        }
+    }
+
     /// Waits for `reply`, unless the client leaves this node first.
     pub async fn unless_left<T>(
         &self,
@@ -172,11 +192,18 @@ impl Link {
 
     async fn keep_probing(self: &Arc<Self>) -> Infallible {
         let mut interval = PROBE_INTERVAL;
+        let probed = *self.probed.lock().unwrap();
+        let is_rested = probed.is_none_or(|at| at.elapsed() > EARLY_PROBE_REST);
+        sleep(self.round_trip() + if is_rested { EARLY_PROBE } else { interval }).await;
         loop {
-            sleep(interval).await;
             self.leave_if_dead();
             interval = LONGEST_PROBE_INTERVAL.min(interval * 2);
+            sleep(interval).await;
         }
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.peer.map_or(Duration::ZERO, |peer| peer.round_trip)
     }
 
     fn leave_if_dead(self: &Arc<Self>) {
@@ -188,6 +215,7 @@ impl Link {
             return;
         };
         *next_probe = None;
+        *self.probed.lock().unwrap() = Some(now);
         let link = self.clone();
         runtime.spawn(async move {
             let verdict = tokio::select! {
@@ -208,13 +236,21 @@ impl Link {
     async fn outwait_silence(&self) -> Result<(), Status> {
         let read = self.connection.bytes_read();
         let is_silent = || self.connection.bytes_read() == read;
+        let find_stand_in = async {
+            sleep(KNOCK_PATIENCE + self.round_trip()).await;
+            let peer = self.peer.filter(|_| is_silent())?;
+            Some(self.dialler.stand_in_for(peer).await)
+        };
         let find_another = async {
-            sleep(self.dialler.patience()).await;
+            let mut stand_in = tokio::select! {
+                () = sleep(self.dialler.patience()) => None,
+                Some(endpoint) = find_stand_in => Some(endpoint),
+            };
             while is_silent() {
                 if !self.is_suspect.send_replace(true) {
                     self.dialler.grow_patience();
                 }
-                match self.dialler.dial().await {
+                match self.dialler.dial_from(stand_in.take()).await {
                     Ok(other) if is_silent() => return self.dialler.keep_spare(other),
                     Ok(_) => {}
                     Err(_) => sleep(PROBE_INTERVAL).await,

@@ -90,6 +90,8 @@ pub(crate) struct Backoff {
     next_attempt: Option<Instant>,
     /// A node's hint, which binds only while the client stays with that node.
     hint: Option<(Arc<Route>, Instant)>,
+    /// A route whose node has advised the client to move.
+    slow_route: Option<Arc<Route>>,
 }
 
 impl Backoff {
@@ -102,8 +104,12 @@ impl Backoff {
     ) -> Result<()> {
         let (router, now) = (&client.router, Instant::now());
         router.note_failure(status);
-        self.next_attempt = Some(now + self.next_pause());
-        self.hint = route.cloned().zip(hint_of(status).map(|hint| now + hint));
+        let longest_pause = router.dialler.spacing().unwrap_or(LONGEST_PAUSE);
+        self.next_attempt = Some(now + self.next_pause().min(longest_pause));
+        // With a hint, "no leader" means that the node is cut off. It says nothing of its load.
+        let is_cut_off = status.is(&errors::NO_LEADER) && status.retry_after.is_some();
+        let hint = hint_of(status).filter(|_| !is_cut_off);
+        self.hint = route.cloned().zip(hint.map(|hint| now + hint));
         // A tenant's limit concerns only this call, and the node welcomes all others.
         if status.is_limited {
             return Ok(());
@@ -122,13 +128,15 @@ impl Backoff {
             }
             (Failure::TurnedAway, Some(route)) => {
                 let refusing_for = now - *self.turned_away_since.get_or_insert(now);
-                let should_move = match hint_of(status) {
+                let should_move = match hint {
                     Some(hint) => {
                         refusing_for + hint >= OVERLOAD_PATIENCE && router.dialler.has_alternative()
                     }
                     None if status.is(&errors::SUPERSEDED) => true,
                     // A refusal without a hint comes from a node that is going away.
                     None if status.is(&errors::REFUSED) => true,
+                    // A dial accepts only a node that serves, so this cannot go round a cluster that is down.
+                    None if is_cut_off => true,
                     None => {
                         let time_left = router.dialler.time_left().unwrap_or(PATIENCE);
                         refusing_for >= time_left.clamp(LEAST_PATIENCE, PATIENCE)
@@ -140,6 +148,9 @@ impl Backoff {
                 }
             }
             (Failure::Broken, _) if status.is(&SILENT_STREAM) => self.silences += 1,
+            (Failure::Broken, _) if status.is(&errors::BADLY_LINKED) => {
+                self.slow_route = route.cloned();
+            }
             (Failure::Broken, Some(route)) if !status.is(&errors::LEADER_CHANGED) => {
                 route.leave(status);
             }
@@ -166,6 +177,10 @@ impl Backoff {
 
     /// Waits until the next attempt is due. Cancelling the wait does not shorten it.
     pub async fn pause(&mut self) {
+        if let Some(route) = &self.slow_route {
+            Box::pin(route.heed(&errors::BADLY_LINKED)).await;
+        }
+        self.slow_route = None;
         if let Some(due) = self.next_attempt {
             sleep_until(due).await;
         }

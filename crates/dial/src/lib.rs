@@ -4,22 +4,25 @@
 //! has no limit but the resolver's own, and the addresses are raced as in RFC 8305, each with the
 //! whole of the caller's limit.
 
+mod knock;
 mod listen;
 mod resolver;
 
 use std::{
+    collections::VecDeque,
     future::ready,
     io,
     net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
+pub use knock::{KNOCK_AFTER, KNOCK_PATIENCE, find_stand_in, knock};
 pub use listen::{bind, listen};
 pub use resolver::resolve;
 use tokio::{
     net::{TcpSocket, TcpStream},
     task::JoinSet,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 /// A silent address gets this head start before the next one is tried beside it.
@@ -38,6 +41,7 @@ pub async fn connect(
         limit,
         stagger: STAGGER,
         after: None,
+        knocks: false,
     };
     race.connect(host, port, |stream| ready(Ok(stream))).await
 }
@@ -53,6 +57,8 @@ pub struct Race {
     pub stagger: Duration,
     /// An address that the caller has left. The race begins with the one that follows it.
     pub after: Option<SocketAddr>,
+    /// Whether an address loses the rest of its head start if it fails a [`knock`] that another passes.
+    pub knocks: bool,
 }
 
 impl Race {
@@ -74,21 +80,35 @@ impl Race {
         }
     }
 
+    /// Knocks on the address with which a race would begin.
+    pub async fn knock(self, host: &str, port: u16) -> bool {
+        let addresses = alternate_families(resolve(host).await.unwrap_or_default(), port);
+        match self.in_order(addresses).front() {
+            Some(&first) => knock(first, self.bind).await,
+            None => false,
+        }
+    }
+
+    fn in_order(self, mut addresses: Vec<SocketAddr>) -> VecDeque<SocketAddr> {
+        let left = addresses.iter().position(|&at| Some(at) == self.after);
+        addresses.rotate_left(left.map_or(0, |index| index + 1));
+        addresses.into()
+    }
+
     async fn run<T: Send + 'static, Greeting>(
         self,
-        mut addresses: Vec<SocketAddr>,
+        addresses: Vec<SocketAddr>,
         greet: impl FnOnce(TcpStream) -> Greeting + Clone + Send + 'static,
     ) -> io::Result<T>
     where
         Greeting: Future<Output = io::Result<T>> + Send,
     {
-        let left = addresses.iter().position(|&at| Some(at) == self.after);
-        addresses.rotate_left(left.map_or(0, |index| index + 1));
-        let mut untried = addresses.into_iter();
+        let mut untried = self.in_order(addresses);
         let mut attempts = JoinSet::new();
         let (mut kind, mut failures) = (io::ErrorKind::NotFound, Vec::new());
         loop {
-            match untried.next() {
+            let dialled = untried.pop_front();
+            match dialled {
                 Some(address) => {
                     let greet = greet.clone();
                     let greeted =
@@ -100,7 +120,21 @@ impl Race {
                 }
                 None => {}
             }
-            if let Ok(Some(ended)) = timeout(self.stagger, attempts.join_next()).await {
+            let stand_in = async {
+                let suspect = knock(dialled.filter(|_| self.knocks)?, self.bind);
+                sleep(KNOCK_AFTER).await;
+                let others = untried.iter().map(|&at| knock(at, self.bind)).collect();
+                Some(find_stand_in(KNOCK_PATIENCE, suspect, others).await)
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = timeout(self.stagger, attempts.join_next()) => outcome,
+                Some(index) = stand_in => {
+                    untried.swap(0, index);
+                    continue;
+                }
+            };
+            if let Ok(Some(ended)) = outcome {
                 match ended? {
                     (_, Ok(greeted)) => return Ok(greeted),
                     (address, Err(error)) => {
@@ -154,6 +188,7 @@ mod tests {
             limit,
             stagger: STAGGER,
             after: None,
+            knocks: false,
         }
     }
 
@@ -197,6 +232,25 @@ mod tests {
                 drop(live.accept().await.unwrap());
             }
         );
+        assert_eq!(winner.unwrap(), addresses[1]);
+    }
+
+    #[tokio::test]
+    async fn a_frozen_address_loses_its_head_start_to_one_that_answers_a_knock() {
+        let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let live = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&frozen, &live].map(|listener| listener.local_addr().unwrap());
+        tokio::spawn(async move { while live.accept().await.is_ok() {} });
+        let race = Race {
+            stagger: Duration::MAX,
+            knocks: true,
+            ..race_within(Duration::MAX)
+        };
+        let winner = race.run(addresses.to_vec(), |stream: TcpStream| async move {
+            stream.readable().await?;
+            stream.peer_addr()
+        });
+        let winner = timeout(Duration::from_secs(60), winner).await.unwrap();
         assert_eq!(winner.unwrap(), addresses[1]);
     }
 
