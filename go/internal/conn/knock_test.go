@@ -84,6 +84,7 @@ func TestDialsOfClosedPortsAreSpreadOutAndNoMoreFrequent(t *testing.T) {
 			return nil, syscall.ECONNREFUSED
 		}
 		require.Nil(t, r.connect(ctx, ""))
+		synctest.Wait()
 		require.LessOrEqual(t, longestGap, 200*time.Millisecond)
 		require.InEpsilon(t, len(r.Addresses)*int(outage/longestPause), dials, 0.25)
 	})
