@@ -130,6 +130,7 @@ methods! {
     "tidewaterpb.Operator" {
         Clients = "Clients", Unary;
         LeaseHolders = "LeaseHolders", Unary;
+        Sessions = "Sessions", Unary;
         Kick = "Kick", Unary;
         Locks = "Locks", Unary;
         Space = "Space", Unary;

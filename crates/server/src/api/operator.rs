@@ -5,6 +5,7 @@ mod limits;
 mod chronicle;
 
 mod clients;
+mod sessions;
 
 use std::time::UNIX_EPOCH;
 
@@ -26,6 +27,7 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
     match call.method {
         Method::Clients => clients::list(call, Message::decode(request)?).await,
         Method::LeaseHolders => clients::holders(call, Message::decode(request)?).await,
+        Method::Sessions => sessions::list(call).await,
         Method::Kick => clients::kick(call, Message::decode(request)?).await,
         Method::Locks => locks(call, Message::decode(request)?).await,
         Method::Space => space(call, Message::decode(request)?).await,

@@ -45,6 +45,7 @@ pub(super) async fn respond(
     request: Request<RequestBody>,
 ) -> Response<Body> {
     let (head, body) = request.into_parts();
+    connection.usage.client.uses_gateway.set(true);
     let call = match Call::new(Rc::clone(connection), method, &head.headers, &METADATA) {
         Ok(call) => call,
         Err(status) => return failure(method, &status),

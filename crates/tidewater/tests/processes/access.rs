@@ -86,6 +86,7 @@ fn table() -> Vec<Row> {
         (Downgrade, "maintenance/downgrade", Root, json!({"action": "CANCEL"}), Some(errors::NO_INFLIGHT_DOWNGRADE)),
         (Clients, "", Root, json!({}), None),
         (LeaseHolders, "", Root, json!({"leases": [1]}), None),
+        (Sessions, "", Root, json!({}), None),
         (Kick, "", Root, json!({"filter": {"user": "absent"}}), None),
         (Locks, "", Root, json!({}), None),
         (Space, "", Root, json!({}), None),

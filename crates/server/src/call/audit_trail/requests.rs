@@ -34,7 +34,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign
         | MemberList | Status | Defragment | Hash | HashKV | Downgrade
         | AuthStatus | UserGet | UserList | RoleGet | RoleList
-        | Clients | LeaseHolders | Locks
+        | Clients | LeaseHolders | Sessions | Locks
         | HealthCheck | HealthWatch
         | Space | FindTime | DateRevisions | LimitList => None,
     }

@@ -78,7 +78,7 @@ impl Clients {
         .await;
         measurement.finished.set(usize::MAX);
         let visit =
-            |lease, holder: &Holder| measurement.add(&holder.client, holding(lease, holder));
+            |lease, _, holder: &Holder| measurement.add(&holder.client, holding(lease, holder));
         self.leases.sweep(self.shard.node(), visit).await;
         let mut census = measurement.census.replace(Census::new(by_connection));
         census.is_partial |= self.leases.is_full();

@@ -12,4 +12,6 @@ pub(crate) struct Client {
     /// Those who have called on it, in order of name.
     pub users: RefCell<Arc<[Arc<str>]>>,
     pub is_connected: Cell<bool>,
+    /// Whether any call has come through the JSON gateway.
+    pub uses_gateway: Cell<bool>,
 }

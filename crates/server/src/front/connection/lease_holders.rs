@@ -50,8 +50,8 @@ impl LeaseHolders {
         self.0.borrow().get(&lease).cloned()
     }
 
-    /// Visits the leases that live, and forgets the others.
-    pub async fn sweep(&self, node: &Node, mut visit: impl FnMut(LeaseId, &Holder)) {
+    /// Visits the leases that live, each with its TTL in seconds, and forgets the others.
+    pub async fn sweep(&self, node: &Node, mut visit: impl FnMut(LeaseId, i64, &Holder)) {
         let mut from = Bound::Unbounded;
         loop {
             let slice: Vec<LeaseId> = (self.0.borrow().range((from, Bound::Unbounded)))
@@ -62,15 +62,15 @@ impl LeaseHolders {
                 return;
             };
             from = Bound::Excluded(last);
-            node.read(|state| {
+            let ttls: Vec<_> = node
+                .read(|state| slice.iter().map(|&id| state.lease_ttl(id)).collect())
+                .await;
+            for (lease, ttl) in slice.into_iter().zip(ttls) {
                 let mut holders = self.0.borrow_mut();
-                for lease in slice.iter().filter(|&&id| state.lease_ttl(id).is_none()) {
-                    holders.remove(lease);
+                match ttl.zip(holders.get(&lease)) {
+                    Some((ttl, holder)) => visit(lease, ttl, holder),
+                    None => drop(holders.remove(&lease)),
                 }
-            })
-            .await;
-            for (&lease, holder) in self.0.borrow().range(slice[0]..=last) {
-                visit(lease, holder);
             }
             yield_now().await;
         }
@@ -79,7 +79,7 @@ impl LeaseHolders {
     pub async fn forget_ended(self: Rc<Self>, node: Node) {
         loop {
             sleep(SWEEP_EVERY).await;
-            self.sweep(&node, |_, _| {}).await;
+            self.sweep(&node, |_, _, _| {}).await;
         }
     }
 }
