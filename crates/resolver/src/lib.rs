@@ -24,13 +24,16 @@ mod http;
 mod leaders;
 mod list;
 mod listen;
+mod metrics;
 mod resolver;
 mod scope;
 mod services;
 mod state_file;
+mod tls;
+pub mod web;
 
 pub use dns::Domain;
-pub use listen::TlsFiles;
 pub use resolver::{Addresses, Config, Resolver};
 pub use scope::Scope;
 pub use state_file::Owner;
+pub use tls::TlsFiles;

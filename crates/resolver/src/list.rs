@@ -60,6 +60,10 @@ impl List {
             .filter(|instance| instance.record.state == State::Up)
     }
 
+    pub fn is_held(&self) -> bool {
+        self.instances.iter().any(|instance| instance.held)
+    }
+
     pub fn held_for(&self, now: Instant) -> Option<Duration> {
         self.held_until
             .map(|until| until.saturating_duration_since(now))

@@ -1,22 +1,15 @@
 //! Accepting TCP connections, with or without TLS.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Context, ensure};
-use rustls::{
-    ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    server::{NoClientAuth, danger::ClientCertVerifier},
-    sign::SingleCertAndKey,
-};
-use tidewater_x509::{Authorities, certified_key};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
     sync::Semaphore,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
+
+use crate::tls::Tls;
 
 /// A listener closes further connections at once. Each takes about 20 KiB.
 const MAX_CONNECTIONS: usize = 4096;
@@ -26,49 +19,6 @@ const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
-
-/// The PEM files of the resolver's own listeners.
-#[derive(Clone, Debug)]
-pub struct TlsFiles {
-    pub cert: PathBuf,
-    pub key: PathBuf,
-    /// If given, clients must present a certificate that one of these authorities signed.
-    pub client_ca: Option<PathBuf>,
-}
-
-impl TlsFiles {
-    pub(crate) fn load(&self) -> anyhow::Result<TlsAcceptor> {
-        let certificates = |path: &PathBuf| {
-            CertificateDer::pem_file_iter(path)
-                .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-                .with_context(|| format!("cannot read certificates from {}", path.display()))
-        };
-        let key = PrivateKeyDer::from_pem_file(&self.key)
-            .with_context(|| format!("cannot read a private key from {}", self.key.display()))?;
-        let provider = Arc::new(tidewater_x509::provider());
-        let verifier: Arc<dyn ClientCertVerifier> = match &self.client_ca {
-            None => Arc::new(NoClientAuth),
-            Some(path) => {
-                let authorities = Authorities::from_well_formed(certificates(path)?);
-                ensure!(
-                    !authorities.is_empty(),
-                    "{} has no usable authority",
-                    path.display()
-                );
-                Arc::new(authorities)
-            }
-        };
-        let identity = certified_key(certificates(&self.cert)?, key, &provider)
-            .with_context(|| format!("cannot use {} with its key", self.cert.display()))?;
-        let mut config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier)
-            .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
-        // Some clients of DNS over TLS hang up unless the server confirms the protocol.
-        config.alpn_protocols = vec![b"dot".into(), b"http/1.1".into(), b"http/1.0".into()];
-        Ok(Arc::new(config).into())
-    }
-}
 
 /// Binds a listener on the runtime that the caller has entered.
 pub fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
@@ -81,7 +31,7 @@ pub fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
 /// Runs `serve` on each connection, in a task of its own.
 pub async fn accept<Served: Future<Output: Send> + Send>(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Tls>,
     serve: impl FnOnce(Box<dyn Stream>) -> Served + Clone + Send + 'static,
 ) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
@@ -100,7 +50,9 @@ pub async fn accept<Served: Future<Output: Send> + Send>(
             stream.set_nodelay(true)?;
             socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(CLIENT_TIMEOUT))?;
             let stream: Box<dyn Stream> = match tls {
-                Some(tls) => Box::new(timeout(CLIENT_TIMEOUT, tls.accept(stream)).await??),
+                Some(tls) => {
+                    Box::new(timeout(CLIENT_TIMEOUT, tls.acceptor().accept(stream)).await??)
+                }
                 None => Box::new(stream),
             };
             serve(stream).await;

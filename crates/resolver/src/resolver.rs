@@ -21,8 +21,10 @@ use crate::{
     Domain, Owner, Scope, TlsFiles,
     directory::Directory,
     dns::{self, Zone},
-    http, listen,
+    listen,
+    metrics::COUNTERS,
     state_file::StateFile,
+    web,
 };
 
 /// The least time between two saves.
@@ -122,7 +124,7 @@ fn start_listeners(config: &Config, directory: &Arc<Directory>) -> anyhow::Resul
         .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
     let _entered = handle.enter();
 
-    let tls = config.tls.as_ref().map(TlsFiles::load).transpose()?;
+    let tls = config.tls.as_ref();
     let mut addresses = config.listen;
     let cannot_listen = |flag, address| format!("cannot listen on {address} ({flag})");
 
@@ -139,21 +141,17 @@ fn start_listeners(config: &Config, directory: &Arc<Directory>) -> anyhow::Resul
     tokio::spawn(listen::accept(tcp, None, serve_dns.clone()));
 
     if let Some(address) = addresses.dns_tls {
-        ensure!(tls.is_some(), "DNS over TLS needs a certificate");
+        // Some clients of DNS over TLS hang up unless the server confirms the protocol.
+        let tls = tls
+            .context("DNS over TLS needs a certificate")?
+            .follow(&["dot"])?;
         let listener =
             listen::bind(address).with_context(|| cannot_listen("--dns-tls", address))?;
         addresses.dns_tls = Some(listener.local_addr()?);
-        tokio::spawn(listen::accept(listener, tls.clone(), serve_dns));
+        tokio::spawn(listen::accept(listener, Some(tls), serve_dns));
     }
 
-    let listener =
-        listen::bind(addresses.http).with_context(|| cannot_listen("--http", addresses.http))?;
-    addresses.http = listener.local_addr()?;
-    let is_local_only = tls.is_none() && addresses.http.ip().is_loopback();
-    let server = Arc::new(http::Server::new(Arc::clone(directory), is_local_only));
-    tokio::spawn(listen::accept(listener, tls, move |stream| {
-        server.serve(stream)
-    }));
+    addresses.http = web::serve(addresses.http, tls, Arc::clone(directory))?;
     Ok(addresses)
 }
 
@@ -187,6 +185,9 @@ impl Saver {
                 _ => {}
             }
             is_failing = outcome.is_err();
+            if is_failing {
+                COUNTERS.save_failures.increment();
+            }
             sleep(SAVE_INTERVAL).await;
             let _ = timeout(REFRESH_INTERVAL, changes.changed()).await;
         }

@@ -15,7 +15,10 @@ use tokio::{
 };
 
 use super::answer::{MAX_QUERY_BYTES, Transport, Zone};
-use crate::listen::{self, CLIENT_TIMEOUT, Stream};
+use crate::{
+    listen::{self, CLIENT_TIMEOUT, Stream},
+    metrics::COUNTERS,
+};
 
 const MAX_UDP_THREADS: usize = 4;
 /// Room for a burst of a few thousand queries. The system may grant less.
@@ -70,6 +73,7 @@ fn answer_datagrams(socket: &UdpSocket, zone: &Zone, max_remote_bytes: u16) {
             rand::random(),
             &mut answer,
         );
+        COUNTERS.count_dns(&answer);
         if !answer.is_empty() {
             let _ = socket.send_to(&answer, client);
         }
@@ -100,6 +104,7 @@ async fn answer_one(stream: &mut Box<dyn Stream>, zone: &Zone) -> io::Result<()>
     if answer.is_empty() {
         return Err(io::ErrorKind::InvalidData.into());
     }
+    COUNTERS.count_dns(&answer);
     answer.splice(..0, (answer.len() as u16).to_be_bytes());
     stream.write_all(&answer).await?;
     stream.flush().await

@@ -15,32 +15,10 @@ use crate::{
     directory::{Directory, Found, Freshness, Unanswerable},
     list::{Instance, List},
     scope::Kind,
+    web::Reply,
 };
 
 const MAX_BAD_RECORDS_SHOWN: usize = 100;
-
-pub struct Reply {
-    pub status: StatusCode,
-    /// JSON.
-    pub body: Vec<u8>,
-    pub freshness: Option<Freshness>,
-}
-
-impl Reply {
-    fn new(status: StatusCode, body: &impl Serialize, freshness: Option<Freshness>) -> Self {
-        let mut body = serde_json::to_vec(body).expect("an answer is plain data");
-        body.push(b'\n');
-        Self {
-            status,
-            body,
-            freshness,
-        }
-    }
-
-    pub fn error(status: StatusCode, message: &str) -> Self {
-        Self::new(status, &json!({ "error": message }), None)
-    }
-}
 
 pub fn respond(directory: &Directory, request: &Request, now: Instant) -> Reply {
     let reply = match &request.resource {
@@ -119,7 +97,7 @@ fn list(name: &str, found: &Found, filter: &Filter, now: Instant) -> Reply {
         held_for_seconds: found.list.held_for(now).map(seconds),
         instances: instances.collect(),
     };
-    Reply::new(StatusCode::OK, &body, Some(found.freshness))
+    Reply::dated(&body, found.freshness)
 }
 
 /// The lists of several services. There is no selection while one of them is not loaded, since a
@@ -168,11 +146,7 @@ impl Selection {
             .iter()
             .map(|(name, list)| (name, list.serving().count()))
             .collect();
-        Reply::new(
-            StatusCode::OK,
-            &json!({ "services": counts }),
-            Some(self.freshness),
-        )
+        Reply::dated(&json!({ "services": counts }), self.freshness)
     }
 
     /// Includes the instances that get no traffic, since their metrics say why they fail.
@@ -208,7 +182,7 @@ impl Selection {
                 },
             }));
         }
-        Reply::new(StatusCode::OK, &groups, Some(self.freshness))
+        Reply::dated(&groups, self.freshness)
     }
 }
 
@@ -220,10 +194,7 @@ fn status(directory: &Directory, now: Instant) -> Reply {
         match snapshot.and_then(|snapshot| Ok((snapshot, directory.freshness(snapshot, now)?))) {
             Ok((snapshot, freshness)) => {
                 has_answers = true;
-                let held = snapshot
-                    .lists
-                    .iter()
-                    .filter(|(_, list)| list.instances.iter().any(|instance| instance.held));
+                let held = snapshot.lists.iter().filter(|(_, list)| list.is_held());
                 let bad_records = snapshot.bad_records.iter().take(MAX_BAD_RECORDS_SHOWN);
                 let bad_records = bad_records.map(|(key, reason)| json!({ "key": key.escape_ascii().to_string(), "error": reason }));
                 scopes.push(json!({
@@ -249,11 +220,7 @@ fn status(directory: &Directory, now: Instant) -> Reply {
     } else {
         StatusCode::SERVICE_UNAVAILABLE
     };
-    Reply::new(
-        status,
-        &json!({ "ready": is_ready, "following": scopes }),
-        None,
-    )
+    Reply::json(status, &json!({ "ready": is_ready, "following": scopes }))
 }
 
 fn seconds(duration: Duration) -> f64 {

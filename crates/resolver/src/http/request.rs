@@ -6,8 +6,7 @@ use hyper::StatusCode;
 use percent_encoding::percent_decode_str;
 use tidewater_client::discovery::Record;
 
-use super::api::Reply;
-use crate::scope::Kind;
+use crate::{scope::Kind, web::Reply};
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(60);
 const MAX_WAIT: Duration = Duration::from_mins(10);
@@ -48,7 +47,7 @@ impl Request {
         let bad = |message: &str| Reply::error(StatusCode::BAD_REQUEST, message);
         let mut resource = resource_at(path).ok_or_else(|| {
             let paths =
-                "/v1/services, /v1/services/NAME, /v1/leaders/NAME, /v1/prometheus and /v1/status";
+                "/v1/services, /v1/services/NAME, /v1/leaders/NAME, /v1/prometheus, /v1/status and /metrics";
             Reply::error(StatusCode::NOT_FOUND, &format!("the paths are {paths}"))
         })?;
         let (mut filter, mut version, mut wait) = (Filter::default(), None, None);

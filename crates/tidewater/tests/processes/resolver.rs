@@ -187,6 +187,18 @@ async fn dig_and_curl_find_the_healthy_instances_and_a_bad_record_spoils_nothing
 
     let bad_records = || at.get("status").1["following"][0]["bad_records"].take();
     assert_eq!(bad_records()[0]["key"], "/services/api/junk");
+    let metrics = stdout_of(&mut curl(&format!("http://{}/metrics", at.http)));
+    for series in [
+        r#"answering{prefix="/services/"} 1"#,
+        r#"bad_records{prefix="/services/"} 1"#,
+        r#"dns_answers_total{code="REFUSED"} 1"#,
+        r#"http_answers_total{status="400"} 1"#,
+    ] {
+        assert!(
+            metrics.contains(&format!("\ntidewater_resolver_{series}\n")),
+            "{metrics}"
+        );
+    }
     client.put("/services/api/junk", "127.0.0.3").await.unwrap();
     eventually(async || at.records("api.service", "A") == ["127.0.0.2", "127.0.0.3"]).await;
     assert_eq!(bad_records(), json!([]));

@@ -109,4 +109,11 @@ async fn the_listeners_offer_tls_and_can_require_a_client_certificate() {
         cluster.dir().display()
     )));
     assert!(!finds("+tls +tries=1"));
+
+    // Every file is replaced by one from a new authority, which is all that curl now trusts.
+    let authority = Authority::new(cluster.dir(), "ca");
+    authority.issue("resolver", &[at.http.ip().to_string()]);
+    authority.issue("client", &[]);
+    eventually(async || get("https", &["--cert", "client.pem", "--key", "client.key"]) == 200)
+        .await;
 }

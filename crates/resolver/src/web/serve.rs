@@ -1,7 +1,12 @@
-//! Serves the API over HTTP/1.1.
+//! Serves GET requests over HTTP/1.1.
 
-use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Instant};
+use std::{
+    convert::Infallible,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
+use anyhow::Context;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::{
@@ -13,20 +18,17 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{
-    Request,
-    api::{Reply, respond, should_wait},
-};
+use super::Reply;
 use crate::{
-    directory::Directory,
-    listen::{CLIENT_TIMEOUT, Stream},
+    TlsFiles,
+    listen::{self, CLIENT_TIMEOUT, Stream},
 };
 
+/// A page may load only this server's files, and no script may turn a string into markup.
+const CONTENT_POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'";
 const MAX_HEAD_BYTES: usize = 16 << 10;
 /// The most that large answers may take while their clients read them. Further large answers get
 /// 503. Prometheus's list of 40,000 instances takes about 9 MiB.
@@ -34,8 +36,12 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// An answer up to this size is always sent. The limit on connections bounds their total.
 const SMALL_BODY_BYTES: usize = 16 << 10;
 
-pub struct Server {
-    directory: Arc<Directory>,
+pub trait Handler: Send + Sync + 'static {
+    fn get(&self, path: &str, query: &str) -> impl Future<Output = Reply> + Send;
+}
+
+struct Server<H> {
+    handler: Arc<H>,
     /// Whether listening on loopback is all that keeps strangers out.
     is_local_only: bool,
     unsent_bytes: Arc<Semaphore>,
@@ -53,16 +59,31 @@ impl AsRef<[u8]> for CountedBody {
     }
 }
 
-impl Server {
-    pub fn new(directory: Arc<Directory>, is_local_only: bool) -> Self {
-        Self {
-            directory,
-            is_local_only,
-            unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
-        }
-    }
+/// Starts serving on the current runtime, and returns the address that was bound.
+pub fn serve(
+    address: SocketAddr,
+    tls: Option<&TlsFiles>,
+    handler: Arc<impl Handler>,
+) -> anyhow::Result<SocketAddr> {
+    let tls = tls
+        .map(|files| files.follow(&["http/1.1", "http/1.0"]))
+        .transpose()?;
+    let listener =
+        listen::bind(address).with_context(|| format!("cannot listen on {address} (--http)"))?;
+    let address = listener.local_addr()?;
+    let server = Arc::new(Server {
+        handler,
+        is_local_only: tls.is_none() && address.ip().is_loopback(),
+        unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
+    });
+    tokio::spawn(listen::accept(listener, tls, move |stream| {
+        server.serve(stream)
+    }));
+    Ok(address)
+}
 
-    pub async fn serve(self: Arc<Self>, stream: Box<dyn Stream>) -> hyper::Result<()> {
+impl<H: Handler> Server<H> {
+    async fn serve(self: Arc<Self>, stream: Box<dyn Stream>) -> hyper::Result<()> {
         let service = service_fn(move |request: hyper::Request<Incoming>| {
             let (server, (head, _)) = (Arc::clone(&self), request.into_parts());
             async move { Ok::<_, Infallible>(server.response_for(server.reply_to(&head).await)) }
@@ -83,19 +104,11 @@ impl Server {
             );
         }
         if !matches!(head.method, Method::GET | Method::HEAD) {
-            return Reply::error(StatusCode::METHOD_NOT_ALLOWED, "the resolver is read-only");
+            return Reply::error(StatusCode::METHOD_NOT_ALLOWED, "this server is read-only");
         }
-        let request = match Request::parse(head.uri.path(), head.uri.query().unwrap_or("")) {
-            Ok(request) => request,
-            Err(refusal) => return refusal,
-        };
-        if !request.wait.is_zero() {
-            let mut changes = self.directory.subscribe();
-            let news =
-                changes.wait_for(|()| !should_wait(&self.directory, &request, Instant::now()));
-            let _ = timeout(request.wait, news).await;
-        }
-        respond(&self.directory, &request, Instant::now())
+        self.handler
+            .get(head.uri.path(), head.uri.query().unwrap_or(""))
+            .await
     }
 
     fn response_for(&self, reply: Reply) -> Response<Full<Bytes>> {
@@ -111,7 +124,8 @@ impl Server {
             .status(reply.status)
             .header(header::ALLOW, "GET, HEAD")
             .header(header::CACHE_CONTROL, "no-store")
-            .header(header::CONTENT_TYPE, "application/json")
+            .header(header::CONTENT_SECURITY_POLICY, CONTENT_POLICY)
+            .header(header::CONTENT_TYPE, reply.content_type)
             .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff");
         if let Some(freshness) = reply.freshness {
             response = response
