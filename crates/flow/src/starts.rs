@@ -16,8 +16,11 @@
 //! admission. Their renewals pass. Their other calls wait at the connection's place in line, however
 //! often they are repeated, or ahead of all new clients if the instance has begun.
 
+pub mod shedding;
+
 use std::time::{Duration, Instant};
 
+use self::shedding::{Shedder, Trouble};
 use crate::{
     Ticket, Tuning,
     delay::Delays,
@@ -51,6 +54,7 @@ pub fn shows_a_start_elsewhere(
 pub struct Starts<T> {
     /// Another node's links are much better. Lost packets make no queue, so no delay shows this.
     pub is_badly_linked: bool,
+    pub shedder: Shedder,
     tuning: Tuning,
     tickets: Tickets,
     /// One for each kind of [`Waiting`].
@@ -80,6 +84,7 @@ impl<T: Clone> Starts<T> {
     pub(crate) fn new(tuning: Tuning) -> Self {
         Self {
             is_badly_linked: false,
+            shedder: Shedder::new(&tuning),
             tuning,
             tickets: Tickets::default(),
             lines: Default::default(),
@@ -150,9 +155,13 @@ impl<T: Clone> Starts<T> {
     }
 
     pub(crate) fn greeting_delay(&self) -> Duration {
-        match self.is_badly_linked {
-            true => self.tuning.longest_greeting,
-            false => self.mean_delay.saturating_sub(self.tuning.crowded) * ROUND_TRIPS,
+        match self.shedder.trouble() {
+            // A client that dials every node has started elsewhere by then, and one that dials them in
+            // turn loses little before it is refused.
+            Some(Trouble::CutOff) => 2 * self.tuning.quiet,
+            Some(Trouble::Late) => self.tuning.longest_greeting,
+            None if self.is_badly_linked => self.tuning.longest_greeting,
+            None => self.mean_delay.saturating_sub(self.tuning.crowded) * ROUND_TRIPS,
         }
     }
 
@@ -242,8 +251,12 @@ impl<T: Clone> Starts<T> {
     /// The next client that must be greeted although there is no room. It leaves the line until it
     /// makes a call.
     pub(crate) fn overdue_greeting(&mut self, now: Instant) -> Option<T> {
+        let longest = match self.shedder.trouble() {
+            Some(Trouble::CutOff) => self.greeting_delay(),
+            _ => self.tuning.longest_greeting,
+        };
         let first = self.lines[Waiting::ForGreeting as usize].first_entry()?;
-        (first.key().age(now) >= self.tuning.longest_greeting).then(|| first.remove())
+        (first.key().age(now) >= longest).then(|| first.remove())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_flow::starts::shedding::Trouble;
 use tidewater_state::{
     Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
@@ -48,6 +49,8 @@ fn allow_for_staleness(call: &Call, outbound: &Outbound, serializable: bool) -> 
         outbound.mark_stale(age.ok_or(errors::REFUSED)?);
     } else if serializable && let Some(age) = call.node().excess_staleness() {
         outbound.mark_stale(age);
+    } else if !serializable && call.connection.trouble() == Some(Trouble::CutOff) {
+        return Err(errors::REFUSED);
     }
     Ok(())
 }

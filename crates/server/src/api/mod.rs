@@ -25,7 +25,10 @@ use futures_util::{
     future::{LocalBoxFuture, OptionFuture},
 };
 use prost::Message;
-use tidewater_flow::memory::{Held, Use};
+use tidewater_flow::{
+    memory::{Held, Use},
+    starts::shedding::Trouble,
+};
 use tidewater_wire::{Code, Method, MethodKind, Status, errors};
 use tokio::time::sleep_until;
 
@@ -95,6 +98,10 @@ async fn serve<O: Borrow<Outbound>>(
     audit_trail::end_call(&call, outcome.as_ref().err());
     let status = match outcome {
         Ok(()) => Status::OK,
+        Err(status) if let Some(hint) = hint_to_move(&call, &status) => Status {
+            retry_after: Some(hint),
+            ..status
+        },
         Err(status) if status.is(&errors::REFUSED) => Status {
             is_limited: status.is_limited,
             ..Box::pin(refusal::refuse(&call.connection, status.retry_after)).await
@@ -106,6 +113,35 @@ async fn serve<O: Borrow<Outbound>>(
     }
     outbound.borrow().finish(&status);
     calls.handled(call.method, status.code, started.elapsed());
+}
+
+/// The retry hint for a call that failed without effect, if its client had better try another node now.
+fn hint_to_move(call: &Call, status: &Status) -> Option<Duration> {
+    let is_refusal = status.is(&errors::REFUSED) && !status.is_limited;
+    if !is_refusal && !status.is(&errors::NO_LEADER) {
+        return None;
+    }
+    let hint = call.connection.hint_to_move()?;
+    call.shard().load().refusals.add(is_refusal.into());
+    Some(hint)
+}
+
+/// Whether a node in trouble turns the call away. An operator's calls are meant for the node that gets them.
+fn suits_any_node(method: Method) -> bool {
+    use Method::*;
+    matches!(
+        method,
+        Range
+            | RangeStream
+            | Put
+            | DeleteRange
+            | Txn
+            | LeaseGrant
+            | LeaseKeepAlive
+            | Watch
+            | Lock
+            | Campaign
+    )
 }
 
 async fn admit(call: &Call) -> Result<(), Status> {
@@ -128,14 +164,22 @@ async fn admit(call: &Call) -> Result<(), Status> {
         return Err(errors::NO_LEADER);
     }
     let start = &call.connection.start;
+    let is_cut_off = call.connection.trouble() == Some(Trouble::CutOff);
     match call.method {
+        // Its handler refuses it unless it is serializable, and that must not wait in line.
+        method if is_cut_off && kv::may_be_serializable(method) => {}
+        method if is_cut_off && suits_any_node(method) => return Err(errors::REFUSED),
         Method::LeaseKeepAlive => start.note_renewal(),
         // Such a client may have to log in first. Passwords have a queue of their own.
         Method::Authenticate => {}
         _ if start.admits_call() => {}
+        method if suits_any_node(method) && call.connection.turns_away() => {
+            return Err(errors::REFUSED);
+        }
         _ => Box::pin(wait_for_admission(call)).await?,
     }
-    if shard.service() == Service::NotCurrent && shard.service_age() < BRIEF_CATCH_UP {
+    if shard.service() == Service::NotCurrent && !is_cut_off && shard.service_age() < BRIEF_CATCH_UP
+    {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);
         let _ = Box::pin(tokio::time::timeout(CATCH_UP_PATIENCE, settled)).await;
     }
@@ -156,6 +200,7 @@ async fn wait_for_admission(call: &Call) -> Result<(), Status> {
     let turn = tokio::select! {
         biased;
         turn = connection.start.turn_for_call(asks_for_lease) => turn,
+        () = connection.shedding.calls_ended.notified() => return Err(errors::REFUSED),
         () = connection.start.outwait_patience() => return Err(errors::REFUSED),
     };
     turn.map_err(|come_back_in| {
@@ -186,7 +231,13 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
     let ungranted = grant.as_ref().map_or(message.len(), |_| 0);
     let admitted = intake.admit(ungranted).ok_or(errors::REFUSED)?;
     call.trail.note_request(&message);
-    let answer = answer(call, message, outbound).await?;
+    let answer = tokio::select! {
+        biased;
+        answer = answer(call, message, outbound) => answer?,
+        () = call.connection.shedding.calls_ended.notified(), if suits_any_node(call.method) => {
+            return Err(call.never_denying_a_write(errors::REFUSED));
+        }
+    };
     audit_trail::end_call(call, None);
     drop((admitted, grant));
     let sending = async {
@@ -269,6 +320,11 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Resu
         Service::NotCurrent => !is_local(call.method) && !may_read_stale(call),
         Service::Stopping => true,
     });
+    let shed = match call.method {
+        Method::Watch => Some(call.connection.shedding.watches_ended.notified()),
+        Method::LeaseKeepAlive => Some(call.connection.shedding.renewals_ended.notified()),
+        _ => None,
+    };
     let handler = async {
         match call.method {
             Method::Watch => watch::watch(call, inbound, outbound).await,
@@ -285,6 +341,7 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Resu
             _ => NOT_CURRENT,
         }),
         outcome = handler => outcome,
+        Some(()) = OptionFuture::from(shed) => Err(errors::BADLY_LINKED),
     }
 }
 

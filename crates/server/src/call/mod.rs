@@ -67,6 +67,8 @@ impl Call {
         names: &MetadataNames,
     ) -> Result<Self, Status> {
         connection.shard.server.generation.check_request(headers)?;
+        let moves_unnoticed = || !names.are_gateways && metadata::moves_unnoticed(headers);
+        let moves_unnoticed = *(connection.shedding.moves_unnoticed).get_or_init(moves_unnoticed);
         let deadline = metadata::timeout(headers)?.map(|timeout| Instant::now() + timeout);
         let token = headers
             .get(&names.token)
@@ -85,9 +87,7 @@ impl Call {
                 Method::Watch => metadata::resumption(headers, names.are_gateways),
                 _ => Resumption::Unknown,
             },
-            is_movable: method == Method::LeaseKeepAlive
-                && !names.are_gateways
-                && metadata::moves_unnoticed(headers),
+            is_movable: method == Method::LeaseKeepAlive && moves_unnoticed,
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
             unshared: Cell::new(None),

@@ -10,6 +10,7 @@ mod grpc;
 mod handshake;
 mod handshake_floods;
 mod shard_thread;
+mod shedding;
 
 use std::{io, sync::Arc, time::Duration};
 

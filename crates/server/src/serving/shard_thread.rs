@@ -14,7 +14,7 @@ use tokio::{
     task::{spawn_local, yield_now},
 };
 
-use super::{acceptor::AcceptedSocket, cpu_pinning::Pinning, handshake};
+use super::{acceptor::AcceptedSocket, cpu_pinning::Pinning, handshake, shedding};
 use crate::{
     front::{
         clients::{Clients, Inbox},
@@ -64,6 +64,7 @@ pub(super) fn spawn(
             spawn_local(beat(Rc::clone(&shard)));
             spawn_local(count_lagging_watches(Rc::clone(&shard)));
             spawn_local(check_connections(Rc::clone(&shard), Rc::clone(&clients)));
+            spawn_local(shedding::run(Rc::clone(&shard), Rc::clone(&clients)));
             shard.follow_health().await;
             for (_, connection) in clients.connections.borrow().iter() {
                 connection.wind_down();

@@ -19,6 +19,7 @@ pub(crate) mod read_backpressure;
 pub(crate) mod refusal;
 pub(crate) mod request_body;
 pub(crate) mod send_backlog;
+pub(crate) mod shedding;
 pub(crate) mod socket;
 pub(crate) mod usage;
 
@@ -38,7 +39,7 @@ use tidewater_wire::errors;
 use tokio::sync::{Notify, Semaphore};
 
 use self::send_backlog::{Backlogs, Chunk};
-use self::{http2_session::Link, read_backpressure::Intake, usage::Usage};
+use self::{http2_session::Link, read_backpressure::Intake, shedding::ShedState, usage::Usage};
 use super::{
     scheduling::{connection_admission::Start, event_outbox::Outbox, memory_grants::Grants},
     shard::Shard,
@@ -86,6 +87,7 @@ pub(crate) struct Connection {
     pub renewals: Cell<usize>,
     /// Ends its watches, when its client is sent to a less busy node.
     pub moved: Notify,
+    pub shedding: ShedState,
     /// Checks since the client was last heard.
     silence: Cell<u64>,
     /// Only HTTP/2 can ask whether the client is there. The kernel watches the others.
@@ -137,6 +139,7 @@ impl Connection {
             outbox: Rc::default(),
             renewals: Cell::new(0),
             moved: Notify::new(),
+            shedding: ShedState::default(),
             silence: Cell::new(0),
             pingable,
             is_dismissed: Cell::new(false),

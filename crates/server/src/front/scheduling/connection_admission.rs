@@ -25,6 +25,8 @@ pub(crate) struct Start {
     /// A client checks health on the connection that it means to use, so a pause after that is no
     /// sign of a start elsewhere.
     has_checked_health: Cell<bool>,
+    /// When a client that waited for its greeting got it.
+    greeted_at: Cell<Option<Instant>>,
 }
 
 /// Runs when a wait ends or is cancelled.
@@ -45,6 +47,7 @@ impl Start {
             waiters: Cell::new(0),
             has_begun: Cell::new(false),
             has_checked_health: Cell::new(false),
+            greeted_at: Cell::new(None),
         }
     }
 
@@ -58,6 +61,33 @@ impl Start {
     pub async fn turn_for_greeting(&self) {
         let _place = self.stand_in_line(Waiting::ForGreeting);
         self.progress.changed.notified().await;
+        self.greeted_at.set(Some(Instant::now()));
+    }
+
+    /// Whether the client waited for its greeting or checked health, before it called.
+    pub fn has_tested_node(&self) -> bool {
+        self.has_checked_health.get() || self.greeted_at.get().is_some()
+    }
+
+    /// Whether a call that comes now was waiting for the greeting, and so found no other node.
+    pub fn has_no_choice(&self) -> bool {
+        (self.greeted_at.get()).is_some_and(|at| at.elapsed() <= Tuning::DEFAULT.quiet)
+    }
+
+    pub fn has_queued_before(&self, time: Instant) -> bool {
+        (self.ticket.get()).is_some_and(|ticket| !ticket.age(time).is_zero())
+    }
+
+    /// Takes back the admission of a client that is still starting, and says whether it is. A young
+    /// connection counts even if it is quiet, since its client may be waiting for another node.
+    pub fn withdraw_if_starting(&self) -> bool {
+        let is_young = |ticket: &Ticket| ticket.age(Instant::now()) < Tuning::DEFAULT.longest_start;
+        let is_starting =
+            self.end() || self.is_in_line() || self.ticket.get().is_some_and(is_young);
+        if is_starting && self.progress.stage.get() == Stage::Admitted {
+            self.progress.reach(Stage::Greeted(Instant::now()));
+        }
+        is_starting
     }
 
     /// Probes never have, on a node that cannot serve.
@@ -126,13 +156,15 @@ impl Start {
         self.progress.was_heard.set(true);
     }
 
-    /// The connection has closed. If it kept its place until it counted as quiet, clients that
-    /// connect for each call would wait behind connections that no longer exist.
-    pub fn end(&self) {
+    /// Frees the connection's place, and says whether it had one. If a closed connection kept its place
+    /// until it counted as quiet, clients that connect for each call would wait behind it.
+    pub fn end(&self) -> bool {
         let is_it = |client: &_| Rc::ptr_eq(client, &self.progress);
-        if self.scheduling.flow().starts.end(is_it) {
+        let had_place = self.scheduling.flow().starts.end(is_it);
+        if had_place {
             self.scheduling.note_room();
         }
+        had_place
     }
 
     /// A client that waits for a reply has not gone quiet.

@@ -13,7 +13,7 @@ use std::{
 };
 
 use smallvec::SmallVec;
-use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn};
+use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn, starts::shedding::Trouble};
 use tidewater_node::Node;
 use tokio::{
     runtime::Handle,
@@ -124,6 +124,10 @@ impl Scheduling {
     /// Someone who stands in line may now have a turn.
     pub(super) fn note_room(&self) {
         self.changed.notify_one();
+    }
+
+    pub fn set_trouble(&self, trouble: Option<Trouble>, now: Instant) {
+        self.to_join().starts.shedder.set_trouble(trouble, now);
     }
 
     pub fn gauges(&self) -> Gauges {

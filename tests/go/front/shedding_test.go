@@ -1,0 +1,119 @@
+package front
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"tidewater/tests/internal/cluster"
+)
+
+const (
+	refusedText = "there is no connection available"
+	slowText    = "this node or its network is slow"
+	hintTrailer = "grpc-retry-pushback-ms"
+)
+
+// rawWatch returns a stream whose one watch has been created.
+func (r *rig) rawWatch(conn *grpc.ClientConn) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(conn).Watch(r.ctx)
+	r.must(err)
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("watched")}}
+	r.must(stream.Send(&pb.WatchRequest{RequestUnion: create}))
+	_, err = stream.Recv()
+	r.must(err)
+	return stream
+}
+
+func TestCutOffNodeSendsClientsAwayAndDeniesNoProposedWrite(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	_, followers := r.roles()
+	node := followers[0]
+	conn := r.connect(node)
+	kv, leases := pb.NewKVClient(conn), pb.NewLeaseClient(conn)
+	lease, err := leases.LeaseGrant(r.ctx, &pb.LeaseGrantRequest{TTL: 60})
+	r.must(err)
+	watch := r.rawWatch(conn)
+	renewals, err := leases.LeaseKeepAlive(r.ctx)
+	r.must(err)
+	r.must(renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease.ID}))
+	_, err = renewals.Recv()
+	r.must(err)
+
+	r.Isolate(node)
+	r.must(renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease.ID}))
+	_, err = kv.Put(r.ctx, &pb.PutRequest{Key: []byte("proposed")})
+	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+	// A node that waited until it was no longer current would end both streams with another text.
+	_, err = renewals.Recv()
+	require.ErrorContains(t, err, slowText)
+	_, err = watch.Recv()
+	require.ErrorContains(t, err, slowText)
+	_, err = kv.Put(r.ctx, &pb.PutRequest{Key: []byte("refused")})
+	require.ErrorContains(t, err, refusedText)
+
+	var trailer metadata.MD
+	_, err = pb.NewLeaseClient(r.connect(node)).LeaseGrant(clientv3.WithRequireLeader(r.ctx), &pb.LeaseGrantRequest{TTL: 60}, grpc.Trailer(&trailer))
+	require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
+	require.Equal(t, []string{"1000"}, trailer.Get(hintTrailer), "nothing tells this from an election")
+
+	r.Heal()
+	r.must(node.WaitReady(r.ctx))
+	client := r.client(node)
+	r.put(client, "healed", "")
+	require.Zero(t, r.count(client, "refused"))
+}
+
+func TestElectionEndsNoStreamAndRefusesNoCall(t *testing.T) {
+	r := newSerialRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	conn := r.connect(followers[0])
+	watch := r.rawWatch(conn)
+	r.Isolate(leader)
+	_, err := pb.NewKVClient(conn).Put(r.ctx, &pb.PutRequest{Key: []byte("watched")})
+	r.must(err)
+	reply, err := watch.Recv()
+	r.must(err)
+	require.Len(t, reply.Events, 1)
+}
+
+func TestLateNodeSendsAwayItsStartsButServesThoseWithNoOtherNode(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	_, followers := r.roles()
+	node := followers[0]
+	conn := r.connect(node)
+	watch := r.rawWatch(conn)
+	r.SetLinks([]*cluster.Node{node}, cluster.Except(r.Nodes(), node), cluster.Link{Delay: 1500 * time.Millisecond})
+	put := func() error {
+		_, err := pb.NewKVClient(conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key")})
+		return err
+	}
+	require.ErrorIs(t, put(), rpctypes.ErrGRPCTimeout)
+	require.ErrorContains(t, put(), refusedText)
+	_, err := watch.Recv()
+	require.ErrorContains(t, err, slowText)
+	r.await("a client that stays to be served", func() bool { return put() == nil })
+
+	const newcomers = 8
+	outcomes := make(chan error, newcomers)
+	for i := range newcomers {
+		client := r.client(node)
+		go func() {
+			ctx, cancel := context.WithTimeout(r.ctx, patience)
+			defer cancel()
+			_, err := client.Put(ctx, fmt.Sprint("new/", i), "")
+			outcomes <- err
+		}()
+	}
+	for range newcomers {
+		r.must(<-outcomes)
+	}
+}
