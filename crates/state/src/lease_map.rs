@@ -1,28 +1,27 @@
 //! A copy-on-write map by lease id, for ids that are mostly consecutive, as picked ones are.
 //!
 //! Ids that differ only in their last six bits share a page, pages that differ only in the six
-//! before share a book, and an ordered map holds the books. That map is small enough to stay in the
-//! cache, and the rest is indexed rather than searched, so it can be prefetched. A scattered id has
-//! a book to itself, which then lies in the ordered map whole.
+//! before share a book, and an [`IndexedMap`] holds the books. So each step is indexed rather than
+//! searched, and can be prefetched. A scattered id has a book to itself, which is found by a search.
 
 mod page;
 
-use imbl::OrdMap;
 use tidewater_wire::LeaseId;
 
 use self::page::{PAGE_BITS, Page};
+use crate::indexed_map::IndexedMap;
 
 #[derive(Clone)]
 pub(crate) struct LeaseMap<T> {
     /// No book or page is empty.
-    books: OrdMap<i64, Page<Page<T>>>,
+    books: IndexedMap<Page<Page<T>>>,
     len: usize,
 }
 
 impl<T> Default for LeaseMap<T> {
     fn default() -> Self {
         Self {
-            books: OrdMap::new(),
+            books: IndexedMap::default(),
             len: 0,
         }
     }
@@ -34,18 +33,18 @@ impl<T: Clone> LeaseMap<T> {
     }
 
     pub fn get(&self, id: LeaseId) -> Option<&T> {
-        self.books.get(&book_of(id))?.get(page_of(id))?.get(id.0)
+        self.books.get(book_of(id))?.get(page_of(id))?.get(id.0)
     }
 
     pub fn get_mut(&mut self, id: LeaseId) -> Option<&mut T> {
-        let book = self.books.get_mut(&book_of(id))?;
+        let book = self.books.get_mut(book_of(id))?;
         book.get_mut(page_of(id))?.get_mut(id.0)
     }
 
     /// # Panics
     /// If `id` is present.
     pub fn insert(&mut self, id: LeaseId, value: T) {
-        let book = self.books.entry(book_of(id)).or_default();
+        let book = self.books.get_or_default(book_of(id));
         match book.get_mut(page_of(id)) {
             Some(page) => page.insert(id.0, value),
             None => book.insert(page_of(id), Page::of(id.0, value)),
@@ -54,14 +53,14 @@ impl<T: Clone> LeaseMap<T> {
     }
 
     pub fn remove(&mut self, id: LeaseId) -> Option<T> {
-        let book = self.books.get_mut(&book_of(id))?;
+        let book = self.books.get_mut(book_of(id))?;
         let page = book.get_mut(page_of(id))?;
         let value = page.remove(id.0)?;
         if page.is_empty() {
             book.remove(page_of(id));
         }
         if book.is_empty() {
-            self.books.remove(&book_of(id));
+            self.books.remove(book_of(id));
         }
         self.len -= 1;
         Some(value)
@@ -70,7 +69,7 @@ impl<T: Clone> LeaseMap<T> {
     /// Those with an id of `first` or more, in id order.
     pub fn starting_at(&self, first: LeaseId) -> impl Iterator<Item = (LeaseId, &T)> {
         let books = self.books.range(book_of(first)..);
-        let pages = books.flat_map(|(number, book)| book.iter(*number));
+        let pages = books.flat_map(|(number, book)| book.iter(number));
         let all = pages.flat_map(|(number, page)| page.iter(number));
         all.map(|(id, value)| (LeaseId(id), value))
             .skip_while(move |(id, _)| *id < first)
@@ -78,7 +77,7 @@ impl<T: Clone> LeaseMap<T> {
 
     /// Those of `ids` that are present, found with the cache misses overlapping.
     pub fn get_all(&self, ids: impl Iterator<Item = LeaseId>) -> impl Iterator<Item = &T> {
-        let books = ids.filter_map(|id| Some((self.books.get(&book_of(id))?, id)));
+        let books = ids.filter_map(|id| Some((self.books.get(book_of(id))?, id)));
         let pages = Page::get_all(books.collect(), page_of).collect();
         Page::get_all(pages, |id| id.0).map(|(value, _)| value)
     }

@@ -36,6 +36,7 @@ mod command;
 mod deletions;
 mod epoch;
 mod expiry;
+mod indexed_map;
 mod keys;
 mod lease;
 mod lease_map;

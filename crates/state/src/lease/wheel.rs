@@ -11,9 +11,10 @@
 //!
 //! An item is live if its lease has that deadline, which the caller tells with `is_live`.
 
-use imbl::OrdMap;
 use tidewater_wire::LeaseId;
 use triomphe::Arc;
+
+use crate::indexed_map::IndexedMap;
 
 const SLOT_MS: u64 = 32;
 /// With more stale items than this for each live one, a slot that is half stale is tidied. Clients
@@ -28,8 +29,8 @@ pub(super) struct Wheel {
     /// Those of the slots before `horizon`, in order, of which the first `passed` are gone.
     near: Arc<Vec<Item>>,
     passed: usize,
-    horizon: u64,
-    slots: OrdMap<u64, Slot>,
+    horizon: i64,
+    slots: IndexedMap<Slot>,
     /// Items in the slots.
     live: usize,
     filed: usize,
@@ -56,7 +57,7 @@ impl Slot {
 
 impl Wheel {
     pub fn insert(&mut self, item: Item) {
-        let number = item.0 / SLOT_MS;
+        let number = slot_of(item.0);
         if number < self.horizon {
             // No TTL is this short.
             if let Err(at) = self.near[self.passed..].binary_search(&item) {
@@ -64,10 +65,7 @@ impl Wheel {
             }
             return;
         }
-        let slot = match self.slots.get_mut(&number) {
-            Some(slot) => slot,
-            None => self.slots.entry(number).or_default(),
-        };
+        let slot = self.slots.get_or_default(number);
         Arc::make_mut(&mut slot.items).push(item);
         slot.live += 1;
         (self.live, self.filed) = (self.live + 1, self.filed + 1);
@@ -75,16 +73,16 @@ impl Wheel {
 
     /// Call once `item` has stopped being live.
     pub fn remove(&mut self, item: Item, is_live: impl Fn(Item) -> bool) {
-        let number = item.0 / SLOT_MS;
+        let number = slot_of(item.0);
         if number < self.horizon {
             return;
         }
-        let slot = self.slots.get_mut(&number).expect("it was filed");
+        let slot = self.slots.get_mut(number).expect("it was filed");
         (slot.live, self.live) = (slot.live - 1, self.live - 1);
         let stale = slot.items.len() - slot.live;
         if slot.live == 0 {
             self.filed -= stale;
-            self.slots.remove(&number);
+            self.slots.remove(number);
         } else if stale > slot.live && self.filed - self.live > self.live * STALE_PER_LIVE {
             // A stale item can pass for live, if its lease is being renewed to that very deadline.
             let items = slot.in_order(is_live);
@@ -97,10 +95,10 @@ impl Wheel {
     /// `end_ms` must never be far ahead of the clock.
     pub fn first_before(&mut self, end_ms: u64, max: usize) -> &[Item] {
         if self.passed == self.near.len()
-            && let Some(&(number, _)) = self.slots.get_min()
-            && number * SLOT_MS < end_ms
+            && let Some(number) = self.slots.first_number()
+            && number < slots_before(end_ms)
         {
-            let slot = self.slots.remove(&number).expect("it is the first");
+            let slot = self.slots.remove(number).expect("it is the first");
             (self.near, self.passed) = (Arc::new(slot.in_order(|_| true)), 0);
             (self.live, self.filed) = (self.live - slot.live, self.filed - slot.items.len());
             self.horizon = number + 1;
@@ -123,11 +121,20 @@ impl Wheel {
     ) -> impl Iterator<Item = Item> {
         let near = self.near[self.passed..].iter().copied();
         let near = near.filter(move |item| is_live(*item));
-        let slots = self.slots.range(..end_ms.div_ceil(SLOT_MS));
+        let slots = self.slots.range(..slots_before(end_ms));
         let later = slots.flat_map(move |(_, slot)| slot.in_order(is_live));
         let all = near.chain(later);
         all.take_while(move |item| item.0 < end_ms)
     }
+}
+
+fn slot_of(deadline_ms: u64) -> i64 {
+    (deadline_ms / SLOT_MS).cast_signed()
+}
+
+/// How many slots begin before `end_ms`.
+fn slots_before(end_ms: u64) -> i64 {
+    end_ms.div_ceil(SLOT_MS).cast_signed()
 }
 
 #[cfg(test)]
@@ -186,7 +193,7 @@ mod tests {
                     deadlines.insert(LeaseId(id), clock + ahead);
                     wheel.insert((clock + ahead, LeaseId(id)));
                 }
-                let filed = wheel.slots.values().map(|slot| slot.items.len());
+                let filed = wheel.slots.range(..).map(|(_, slot)| slot.items.len());
                 prop_assert_eq!(filed.sum::<usize>(), wheel.filed);
                 prop_assert!(wheel.filed <= 30 * (STALE_PER_LIVE + 2));
             }
