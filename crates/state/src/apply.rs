@@ -36,18 +36,21 @@ impl State {
     /// Whether nothing needs the lease clock to be exact in the next minute. Login tokens never do:
     /// they are dated with room for its steps.
     pub fn is_clock_quiet(&self) -> bool {
-        self.grants_held().is_zero() && self.time_until_ended(1, Duration::from_secs(60)).is_none()
+        let within = Duration::from_secs(60);
+        // The estimate finds a crowd quickly, but may miss a few leases among many stale deadlines.
+        self.grants_held().is_zero()
+            && self.time_until_ended(1, within).is_none()
+            && self.leases.ending_within(within).next().is_none()
     }
 
     /// How far the lease clock must move to end `items` leases and keys together, unless they are
     /// renewed. `None` if that is further than `within`.
+    ///
+    /// Where over 128 deadlines were set within 32 ms of each other, it is estimated from a sample.
+    /// So it may pace the clock, but no command may depend on it.
     pub fn time_until_ended(&self, items: usize, within: Duration) -> Option<Duration> {
-        let mut ended = 0;
-        let (time, _) = self.leases.ending_within(within).find(|(_, id)| {
-            ended += 1 + self.keys.leased.of(*id).map_or(0, Tree::len);
-            ended >= items
-        })?;
-        Some(time)
+        let keys_of = |id| self.keys.leased.of(id).map_or(0, Tree::len);
+        self.leases.time_until_ended(items, within, keys_of)
     }
 
     /// For each lease that ends unless it is renewed before the clock has moved by `within`: how far

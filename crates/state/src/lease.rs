@@ -152,6 +152,23 @@ impl Leases {
             .take_while(move |(time, _)| *time <= within)
     }
 
+    /// See [`crate::State::time_until_ended`]. `keys_of` counts a lease's keys.
+    pub fn time_until_ended(
+        &self,
+        items: usize,
+        within: Duration,
+        keys_of: impl Fn(LeaseId) -> usize,
+    ) -> Option<Duration> {
+        let end_ms = self.clock_ms.saturating_add(millis_up(within));
+        let mut sample = self.by_deadline.sample_before(end_ms, is_live(&self.by_id));
+        let mut ended = 0;
+        let ((deadline_ms, _), _) = sample.find(|((_, id), leases)| {
+            ended += leases * (1 + keys_of(*id));
+            ended >= items
+        })?;
+        Some(self.time_until_past(deadline_ms)).filter(|time| *time <= within)
+    }
+
     fn time_until_past(&self, deadline_ms: u64) -> Duration {
         Duration::from_millis(deadline_ms.saturating_sub(self.clock_ms).saturating_add(1))
     }

@@ -20,6 +20,8 @@ const SLOT_MS: u64 = 32;
 /// With more stale items than this for each live one, a slot that is half stale is tidied. Clients
 /// renew three times in a TTL, so only unusual ones get there.
 const STALE_PER_LIVE: usize = 4;
+/// A sample looks at this many items of a slot. A fleet of a million puts 12,000 in each.
+const SAMPLE_ITEMS: usize = 128;
 
 /// A deadline in milliseconds, and whose it is.
 pub(super) type Item = (u64, LeaseId);
@@ -52,6 +54,22 @@ impl Slot {
         // A lease can be revoked and granted again with the same deadline.
         items.dedup();
         items
+    }
+
+    /// Some items in order, among which the live ones are shared out. They are live if any that was
+    /// looked at is.
+    fn sample(&self, is_live: impl Fn(Item) -> bool) -> impl Iterator<Item = (Item, usize)> {
+        let stride = self.items.len().div_ceil(SAMPLE_ITEMS);
+        let drawn = self.items.iter().copied().step_by(stride);
+        let mut items: Vec<_> = drawn.clone().filter(|item| is_live(*item)).collect();
+        if items.is_empty() {
+            items.extend(drawn);
+        }
+        items.sort_unstable();
+        items.dedup();
+        let (live, count) = (self.live, items.len());
+        let share = move |rank: usize| live * (rank + 1) / count - live * rank / count;
+        (items.into_iter().enumerate()).map(move |(rank, item)| (item, share(rank)))
     }
 }
 
@@ -125,6 +143,23 @@ impl Wheel {
         let later = slots.flat_map(move |(_, slot)| slot.in_order(is_live));
         let all = near.chain(later);
         all.take_while(move |item| item.0 < end_ms)
+    }
+
+    /// A sample of the leases with a deadline before `end_ms`, in order, each with the number of
+    /// leases that it stands for. A slot with few items is given whole.
+    pub fn sample_before(
+        &self,
+        end_ms: u64,
+        is_live: impl Fn(Item) -> bool + Copy,
+    ) -> impl Iterator<Item = (Item, usize)> {
+        let near = &self.near[self.passed..];
+        let near = (near.chunks(near.len().div_ceil(SAMPLE_ITEMS).max(1)))
+            .map(|stretch| (stretch[0], stretch.len()))
+            .filter(move |(item, _)| is_live(*item));
+        let slots = self.slots.range(..slots_before(end_ms));
+        let later = slots.flat_map(move |(_, slot)| slot.sample(is_live));
+        let all = near.chain(later);
+        all.take_while(move |(item, _)| item.0 < end_ms)
     }
 }
 

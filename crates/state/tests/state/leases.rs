@@ -47,6 +47,39 @@ fn the_time_until_so_much_has_ended_counts_leases_and_their_keys() {
 }
 
 #[test]
+fn the_time_until_a_crowd_has_ended_is_estimated_closely() {
+    let (mut store, millis) = (Store::default(), Duration::from_millis);
+    // In each of 200 ms, 100 leases of two keys are granted. Half of them are renewed later.
+    for lease in 1..=20_000 {
+        store.grant(lease, 2).unwrap();
+        for name in ["a", "b"] {
+            store
+                .apply(Op::Put(put(&format!("{name}{lease}"), "", lease)))
+                .unwrap();
+        }
+        store.pass((lease % 100 == 0).into());
+    }
+    for lease in (1..=20_000i64).filter(|lease| lease.count_ones() % 2 == 0) {
+        store.state.renew(LeaseId(lease), millis(5000));
+    }
+    // The second time, the clock stands within a slot.
+    for pass in [1800, 10] {
+        store.pass(pass);
+        for expected in [5, 20, 77, 150] {
+            let time = store.state.time_until_ended(expected * 150, millis(500));
+            assert!(
+                time.unwrap().abs_diff(millis(expected as u64)) <= millis(3),
+                "{time:?} for {expected}"
+            );
+        }
+        assert_eq!(store.state.time_until_ended(31_000, millis(500)), None);
+        let ending: Vec<_> = store.state.leases_ending_within(millis(10)).collect();
+        assert!(ending.is_sorted() && ending.len().abs_diff(500) <= 1);
+        assert_eq!(ending[0], (millis(1), millis(2000)));
+    }
+}
+
+#[test]
 fn leases_that_end_together_end_as_they_would_one_by_one() {
     let mut store = Store::default();
     for lease in 1..=500 {
