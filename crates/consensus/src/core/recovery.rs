@@ -224,11 +224,8 @@ impl Core {
         let survey = Survey {
             boot: self.config.boot,
             fence: fence.0,
-            // A removed node only asks who has heard of that, and needs no run.
-            run: match self.members.removed {
-                true => 0,
-                false => self.survey_state.own_run.0,
-            },
+            // A removed node names its run too, since a survey without one ends the sender's run.
+            run: self.durability.synced_survey_state.own_run.0,
         };
         for peer in self.other_members() {
             self.send(peer, Body::Survey(survey));

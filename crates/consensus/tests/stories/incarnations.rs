@@ -235,6 +235,26 @@ fn a_replaced_node_does_not_wait_for_voters_that_have_been_replaced_since() {
 }
 
 #[test]
+fn a_late_farewell_does_not_end_the_run_of_a_node_that_has_returned() {
+    let mut cluster = replace_and_strand_the_fifth();
+    cluster.stop(TWIN + 5);
+    cluster.moved.clear();
+    cluster.cut.clear();
+    cluster.delayed.insert((5, 4));
+    cluster.within(3 * SECOND, |cluster| {
+        cluster.status(5).role == Role::Replaced
+    });
+    let farewells = cluster.in_flight.clone();
+    cluster.delayed.clear();
+    cluster.in_flight.clear();
+    cluster.start(5);
+    cluster.within(3 * SECOND, Cluster::is_whole);
+    cluster.in_flight.extend(farewells);
+    cluster.run(SECOND);
+    assert!(cluster.votes(5) && !cluster.saw(5, Event::RunDisplaced));
+}
+
+#[test]
 fn a_replaced_node_that_is_wanted_again_returns_though_it_knows_none_of_the_voters() {
     let mut cluster = replace_and_strand_the_fifth();
     replace_in_turn(&mut cluster, 1..=4);
