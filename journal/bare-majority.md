@@ -116,12 +116,15 @@ The flag overrules only a later run that peers know of (`LogDoubt::Displaced`). 
 
 ## 100,000 fresh seeds
 
-At `11e6408`, 99,996 of the seeds from 52,000,000 on passed. None lost a write or gave a wrong answer. The four failures are open:
+At `11e6408`, 99,996 of the seeds from 52,000,000 on passed. None lost a write or gave a wrong answer. The four failures:
 
-| Seeds | Failure | What the trace shows |
-|---|---|---|
-| 52005275, 52052725, 52061583 | P8 (runs-1) | A voter that is taking part hears that a peer knows a later run of its log, and surveys again. The others that are whole are no majority without it. Where that run came from was not traced |
-| 52090190 | A list at an old revision fails as Unavailable (history-1) | It follows two voters' snapshots after lost checkpoints. The node's history reported no gap. Not traced further |
+| Seeds | Failure | Cause | Outcome |
+|---|---|---|---|
+| 52005275 | P8 (runs-1) | A removed node's farewell was a survey without a run, which is how an older build shows. A peer that got one late ended the run of a node that had since returned | Fixed: the farewell names its run |
+| 52052725, 52061583 | P8 (runs-1) | A log was rolled back and drew the same count of runs again. Only a peer that was out of touch knew the first. It told the voter much later, beside a bare majority | This is the documented wait, so the simulated operator now follows the runbook there, with `--despite-later-run` |
+| 52090190 | A list at an old revision fails as Unavailable (history-1) | A segment borrowed values from a run that was lost. The read came in the second before history marks such a gap | It is the error that any gap gives. The check now has history look first, and fails unless it finds the gap |
+
+For the tie, a node that had passed a full survey could take the next count without another, since the other run cannot have passed. That was not built. It adds a third way to begin a run, to save a wait that takes three faults.
 
 Another 40,000, from 41,000,000 on, all passed at `b0ce957`.
 
