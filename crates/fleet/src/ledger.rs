@@ -1,0 +1,210 @@
+//! The instances and candidates that the store has, and those that it had lately.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewater_client::{
+    KeyValue,
+    discovery::{LISTINGS, RECORDS, split_key},
+    leader_among,
+};
+
+use crate::{
+    baseline::{self, Fate, Lifetime, Moment, Timing},
+    liveness::Liveness,
+    report::{self, ElectionState, Report, name_as_text},
+};
+
+/// The TTL that is assumed for a service when no node knows any of its leases.
+const DEFAULT_TTL_SECONDS: u64 = 10;
+/// Beside slow or dead nodes a lease lasts up to 5.3 s longer than its TTL.
+const EXPIRY_DELAY_SECONDS: u64 = 6;
+/// A low estimate of how fast an overloaded cluster ends a whole fleet's leases.
+const EXPIRIES_PER_SECOND: usize = 5_000;
+
+#[derive(Default)]
+pub struct Ledger {
+    services: BTreeMap<Vec<u8>, Service>,
+    elections: BTreeMap<Vec<u8>, Election>,
+    /// When the change that is being applied was committed. It is zero for the first listing.
+    moment: Moment,
+}
+
+#[derive(Default)]
+struct Service {
+    registered: BTreeMap<Vec<u8>, Instance>,
+    /// Oldest departure first. Each takes 40 bytes until [`Ledger::forget_before`] drops it.
+    departed: VecDeque<Lifetime>,
+}
+
+struct Instance {
+    arrived: Moment,
+    listing_lease: Option<i64>,
+    record_lease: Option<i64>,
+}
+
+#[derive(Default)]
+struct Election {
+    /// By the key's last segment. The entries have only a lease and a create revision.
+    queue: BTreeMap<Vec<u8>, KeyValue>,
+    /// The Unix time at which a candidate last left.
+    last_departure: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Change {
+    Put,
+    Expired,
+    /// A client deleted the key or revoked its lease.
+    Removed,
+}
+
+impl Ledger {
+    /// Dates the changes that follow. Time never goes back here, although a leader's clock may.
+    pub fn advance_to(&mut self, moment: Moment) {
+        self.moment = Moment {
+            seconds: moment.seconds.max(self.moment.seconds),
+            ..moment
+        };
+    }
+
+    /// Takes a change to a listing, to a record, or to a key of an election.
+    pub fn apply(&mut self, change: Change, entry: &KeyValue) {
+        let is_under = |root: &str| entry.key.starts_with(root.as_bytes());
+        if is_under(LISTINGS) || is_under(RECORDS) {
+            self.apply_to_instance(change, entry, is_under(LISTINGS));
+        } else {
+            self.apply_to_election(change, entry);
+        }
+    }
+
+    fn apply_to_instance(&mut self, change: Change, entry: &KeyValue, is_listing: bool) {
+        let Some((name, id)) = split_key(&entry.key) else {
+            return;
+        };
+        let service = self.services.entry(name.into()).or_default();
+        let instance = service.registered.entry(id.into()).or_insert(Instance {
+            arrived: self.moment,
+            listing_lease: None,
+            record_lease: None,
+        });
+        let lease = (change == Change::Put).then_some(entry.lease);
+        if is_listing {
+            instance.listing_lease = lease;
+        } else {
+            instance.record_lease = lease;
+        }
+        if instance.lease().is_none() {
+            service.departed.push_back(Lifetime {
+                arrived: instance.arrived,
+                fate: match change {
+                    Change::Expired => Fate::Lost(self.moment),
+                    _ => Fate::Stopped(self.moment),
+                },
+            });
+            service.registered.remove(id);
+        }
+    }
+
+    fn apply_to_election(&mut self, change: Change, entry: &KeyValue) {
+        let Some(slash) = entry.key.iter().rposition(|&byte| byte == b'/') else {
+            return;
+        };
+        let (name, id) = entry.key.split_at(slash);
+        let election = self.elections.entry(name.into()).or_default();
+        if change == Change::Put {
+            let candidate = KeyValue {
+                create_revision: entry.create_revision,
+                lease: entry.lease,
+                ..KeyValue::default()
+            };
+            election.queue.insert(id.into(), candidate);
+        } else if election.queue.remove(id).is_some_and(|key| key.lease != 0) {
+            election.last_departure = Some(self.moment.seconds);
+        }
+    }
+
+    /// Stops expecting the instances and elections that departed before this Unix time.
+    pub fn forget_before(&mut self, seconds: u64) {
+        self.services.retain(|_, service| {
+            let is_old =
+                |it: &Lifetime| it.departed(seconds).is_some_and(|at| at.seconds < seconds);
+            service
+                .departed
+                .drain(..service.departed.partition_point(is_old));
+            !service.registered.is_empty() || !service.departed.is_empty()
+        });
+        self.elections.retain(|_, election| {
+            election.last_departure.take_if(|at| *at < seconds);
+            !election.queue.is_empty() || election.last_departure.is_some()
+        });
+    }
+
+    /// `now` is the Unix time by the cluster's clock.
+    pub fn report(&self, liveness: &Liveness, now: u64) -> Report {
+        let now = now.max(self.moment.seconds);
+        let registered: usize = self.services.values().map(|it| it.registered.len()).sum();
+        let mut report = Report::default();
+        for (name, service) in &self.services {
+            let instances = service.registered.values();
+            let heard = instances.clone().filter_map(|it| liveness.get(it.lease()?));
+            let longest_ttl = heard.map(|heard| heard.ttl_seconds).max();
+            let timing = Timing {
+                now,
+                ttl: longest_ttl.unwrap_or(DEFAULT_TTL_SECONDS),
+                expiry_delay: EXPIRY_DELAY_SECONDS + (registered / EXPIRIES_PER_SECOND) as u64,
+            };
+            let lifetimes = instances
+                .map(|instance| instance.lifetime(liveness, now))
+                .chain(service.departed.iter().copied());
+            let instances = baseline::count(lifetimes.collect(), timing);
+            let name = name_as_text(name);
+            report.instances += instances;
+            report.services.push(report::Service { name, instances });
+        }
+        for (name, election) in &self.elections {
+            let Some(state) = election.state(liveness) else {
+                continue;
+            };
+            report.elections.add(state);
+            if state != ElectionState::Led {
+                let name = name_as_text(name);
+                report.leaderless.push(report::Election { name, state });
+            }
+        }
+        report
+    }
+}
+
+impl Instance {
+    fn lease(&self) -> Option<i64> {
+        self.listing_lease.or(self.record_lease)
+    }
+
+    fn lifetime(&self, liveness: &Liveness, now: u64) -> Lifetime {
+        // An address that was put without a lease has no session to hear from.
+        let fate = match self.lease() {
+            Some(lease) if lease != 0 && !liveness.is_alive(lease) => {
+                let idle_seconds = liveness.get(lease).map(|it| it.idle_ms.div_ceil(1000));
+                Fate::Silent(idle_seconds.map(|idle| now.saturating_sub(idle)))
+            }
+            _ if self.listing_lease.is_some() => Fate::Back,
+            _ => Fate::Unlisted,
+        };
+        let arrived = self.arrived;
+        Lifetime { arrived, fate }
+    }
+}
+
+impl Election {
+    /// `None` if the name has had only keys without a lease, and so is no election.
+    fn state(&self, liveness: &Liveness) -> Option<ElectionState> {
+        if self.queue.values().all(|key| key.lease == 0) {
+            return self.last_departure.map(|_| ElectionState::Vacant);
+        }
+        Some(match leader_among(self.queue.values()) {
+            Some(leader) if liveness.is_alive(leader.lease) => ElectionState::Led,
+            Some(_) => ElectionState::Silent,
+            None => ElectionState::Blocked,
+        })
+    }
+}
