@@ -53,7 +53,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let at = |percent: usize| times[(times.len() - 1) * percent / 100].as_secs_f64() * 1e3;
         print!(" {name} {:.2}/{:.1}", at(50), at(99));
     }
-    let names = ["consensus", "log", "apply"];
+    let names = ["consensus", "apply"];
     let cores = names.map(|name| (after[name] - before[name]).div_duration_f64(DURATION));
     println!("; cores {:.2} = {cores:.2?}", cores.iter().sum::<f64>());
     for (node, runtime) in nodes {

@@ -48,7 +48,7 @@ impl Callbacks {
         let mut peers = self.peers.lock();
         let known = peers.get_mut(&peer)?;
         let is_alive = |link: &Arc<Link>| link.heard_at().elapsed() < LONGEST_SILENCE;
-        (known.link.upgrade().filter(is_alive)?).send(Kind::CallBack, |_| ());
+        (known.link.upgrade().filter(is_alive)?).send_now(Kind::CallBack, |_| ());
         known.callers += 1;
         self.arrived.wait_while_for(
             &mut peers,

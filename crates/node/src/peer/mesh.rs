@@ -4,9 +4,12 @@
 //! a member that we have not yet heard of, gets its answers. Where both connections are up, both
 //! ends write to the one that the lower id dialled, so that TCP's acknowledgements ride on the
 //! replies instead of costing a packet each.
+//!
+//! Dialling, accepting and handshakes are tasks on the `peers` thread. The [`Mesh`] itself belongs to
+//! whichever thread is running consensus, which reads and writes the open links.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     io,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -19,6 +22,7 @@ use tidewater_consensus::{Listing, Membership, Occupant};
 use tidewater_wire::{NodeId, Url};
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::{Semaphore, mpsc},
     task::AbortHandle,
 };
@@ -30,13 +34,17 @@ use super::{
     handshake::{Connection, Credentials, Lane, Refusal},
     link::{Event, Link, PING_INTERVAL, Slot},
     listener::Listener,
+    poller::Poller,
+    socket::Socket,
 };
 use crate::metrics::Metrics;
 
-/// Readers stop reading while this many messages wait.
+/// One poll takes this many events from the tasks.
 const MAX_EVENTS: usize = 256;
+/// One poll reads this much from a link, so that no peer starves the others or the timers.
+const BYTES_PER_READ: usize = 1 << 20;
 const MAX_GREETINGS: usize = 128;
-const FIRST_REDIAL: Duration = Duration::from_millis(20);
+const FIRST_REDIAL: Duration = Duration::from_millis(5);
 pub const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 /// A misconfigured peer calls several times a second, and one line says it all.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -56,14 +64,24 @@ pub enum Arrival {
     Source,
     /// The peer is up, and an attempt to dial it has failed.
     Undialled(NodeId),
+    /// The peer is down, and nothing listens at one of its URLs.
+    Refused(NodeId),
     /// Another node listens at this one's URL.
     Occupied(NodeId, Occupant),
 }
 
 pub struct Mesh {
     tasks: Arc<Tasks>,
-    events: mpsc::Receiver<Event>,
+    runtime: Handle,
+    from_tasks: mpsc::Receiver<Event>,
+    /// What the last poll found, and [`Mesh::try_next`] has yet to handle.
+    events: VecDeque<Event>,
     links: HashMap<Slot, Arc<Link>>,
+    /// Every open link by the token of its events, also one whose slot a newer link has taken.
+    polled: HashMap<u64, Arc<Link>>,
+    /// The links that may have something to write, in the order in which they got it.
+    unflushed: Vec<Arc<Link>>,
+    scratch: Vec<u8>,
     /// Dialled whether or not they are members.
     sources: Vec<Url>,
     /// Those who answered there, for as long as a link to them is open.
@@ -77,6 +95,7 @@ pub struct Mesh {
 struct Tasks {
     credentials: Credentials,
     events: mpsc::Sender<Event>,
+    poller: Arc<Poller>,
     directory: Directory,
     metrics: Arc<Metrics>,
     answer_calls: Box<dyn Fn(Connection) + Send + Sync>,
@@ -87,18 +106,20 @@ struct Tasks {
 
 impl Mesh {
     /// Starts accepting, and dialling a replica's `sources`, on the current runtime. Connections
-    /// for calls go to `answer_calls`.
+    /// for calls go to `answer_calls`. `poller` has an event whenever [`poll`](Self::poll) is due.
     pub fn start(
         caller: &Caller,
         listeners: Vec<Listener>,
         sources: Vec<Url>,
         metrics: Arc<Metrics>,
+        poller: Arc<Poller>,
         answer_calls: impl Fn(Connection) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (sender, events) = mpsc::channel(MAX_EVENTS);
+        let (sender, from_tasks) = mpsc::channel(MAX_EVENTS);
         let tasks = Arc::new(Tasks {
             credentials: caller.credentials.clone(),
             events: sender,
+            poller,
             directory: caller.directory.clone(),
             metrics,
             answer_calls: Box::new(answer_calls),
@@ -110,8 +131,14 @@ impl Mesh {
         }
         let mesh = Self {
             tasks,
-            events,
+            runtime: Handle::current(),
+            from_tasks,
+            events: VecDeque::new(),
             links: HashMap::new(),
+            polled: HashMap::new(),
+            unflushed: Vec::new(),
+
+            scratch: vec![0; BYTES_PER_READ],
             sources,
             at_sources: BTreeSet::new(),
             dialers: HashMap::new(),
@@ -185,7 +212,8 @@ impl Mesh {
     /// `peer` is an incarnation and its member.
     fn spawn_dialers(&self, peer: Option<(NodeId, NodeId)>, urls: &[Url]) -> [AbortHandle; 2] {
         LANES.map(|lane| {
-            tokio::spawn(self.tasks.clone().dial(peer, urls.to_vec(), lane)).abort_handle()
+            let dialling = self.tasks.clone().dial(peer, urls.to_vec(), lane);
+            self.runtime.spawn(dialling).abort_handle()
         })
     }
 
@@ -196,25 +224,37 @@ impl Mesh {
     }
 
     /// Queues the message that `write` encodes, or drops it if there is no link.
-    pub fn send(&self, peer: NodeId, lane: Lane, write: impl FnOnce(&mut BytesMut)) {
-        if let Some(link) = self.link(peer, lane) {
-            link.send(Kind::Message, write);
+    pub fn send(&mut self, peer: NodeId, lane: Lane, write: impl FnOnce(&mut BytesMut)) {
+        if let Some(link) = self.link(peer, lane).cloned() {
+            link.queue(Kind::Message, write);
+            self.unflushed.push(link);
         }
     }
 
-    /// Cancelling this loses nothing.
-    pub async fn next(&mut self) -> Arrival {
-        loop {
-            let event = self.events.recv().await.expect("we hold a sender");
-            if let Some(arrival) = self.handle(event) {
-                return arrival;
+    /// Sends what has been queued, in one write for each link.
+    pub fn flush(&mut self) {
+        self.unflushed.drain(..).for_each(|link| link.flush());
+    }
+
+    /// Reads the links that are ready, without blocking. Returns whether the poller had any event,
+    /// its timer and its waker included.
+    pub fn poll(&mut self) -> bool {
+        let (poller, queueing) = (&self.tasks.poller, &self.tasks.metrics.queueing);
+        let has_event = poller.poll(|token| {
+            if let Some(link) = self.polled.get(&token) {
+                link.receive(&mut self.scratch, &mut self.events, queueing);
+                link.flush();
             }
-        }
+        });
+        let from_tasks = std::iter::from_fn(|| self.from_tasks.try_recv().ok());
+        self.events.extend(from_tasks.take(MAX_EVENTS));
+        has_event || !self.events.is_empty()
     }
 
+    /// The next thing that the last [`poll`](Self::poll) found.
     pub fn try_next(&mut self) -> Option<Arrival> {
         loop {
-            let event = self.events.try_recv().ok()?;
+            let event = self.events.pop_front()?;
             if let Some(arrival) = self.handle(event) {
                 return Some(arrival);
             }
@@ -225,19 +265,31 @@ impl Mesh {
         match event {
             Event::Message(peer, body) => Some(Arrival::Message(peer, body)),
             Event::Trickle(peer) => Some(Arrival::Trickle(peer)),
-            Event::DialFailed(peer) => self.is_up(peer).then_some(Arrival::Undialled(peer)),
+            Event::DialFailed(peer, _) if self.is_up(peer) => Some(Arrival::Undialled(peer)),
+            Event::DialFailed(peer, kind) => {
+                (kind == io::ErrorKind::ConnectionRefused).then_some(Arrival::Refused(peer))
+            }
             Event::CallBack(peer) => {
-                tokio::spawn(self.tasks.clone().call_back(peer));
+                self.runtime.spawn(self.tasks.clone().call_back(peer));
                 None
             }
             Event::Source(peer) => self.at_sources.insert(peer).then_some(Arrival::Source),
             Event::Occupied(peer, by) => Some(Arrival::Occupied(peer, by)),
             Event::Opened(slot, link) => {
+                self.polled.insert(link.register()?, link.clone());
+                // TLS may hold frames that came with the greeting, of which the poller knows nothing.
+                link.receive(
+                    &mut self.scratch,
+                    &mut self.events,
+                    &self.tasks.metrics.queueing,
+                );
+                link.flush();
                 let was_up = self.is_up(slot.peer);
                 self.links.insert(slot, link);
                 (!was_up && self.is_up(slot.peer)).then_some(Arrival::Up(slot.peer))
             }
             Event::Closed(slot, link) => {
+                self.polled.retain(|_, open| !Arc::ptr_eq(open, &link));
                 let was_up = self.is_up(slot.peer);
                 // The peer may have dialled again before we noticed the old link's end.
                 if Arc::ptr_eq(self.links.get(&slot)?, &link) {
@@ -271,6 +323,12 @@ impl Mesh {
 }
 
 impl Tasks {
+    async fn tell(&self, event: Event) {
+        // Sending fails only when the node is stopping.
+        let _ = self.events.send(event).await;
+        self.poller.wake();
+    }
+
     async fn listen(self: Arc<Self>, listener: TcpListener, secure: bool) {
         let greetings = Arc::new(Semaphore::new(MAX_GREETINGS));
         while let Ok(permit) = greetings.clone().acquire_owned().await {
@@ -325,7 +383,7 @@ impl Tasks {
                 Ok(connection) => {
                     self.directory.insert(connection.peer, url.clone());
                     if peer.is_none() {
-                        let _ = self.events.send(Event::Source(connection.peer)).await;
+                        self.tell(Event::Source(connection.peer)).await;
                     }
                     // A task of its own, so that the mesh hears of its end even if this dialer
                     // is stopped. A removed member also still learns of its removal that way.
@@ -340,13 +398,13 @@ impl Tasks {
                         metrics.sent_failures.inc();
                     }
                     if let Some(peer) = peer {
-                        let _ = self.events.send(Event::DialFailed(peer)).await;
+                        self.tell(Event::DialFailed(peer, error.kind())).await;
                     }
                     let refusal = error
                         .get_ref()
                         .and_then(|inner| inner.downcast_ref::<Refusal>());
                     if let Some((peer, by)) = peer.zip(refusal.and_then(|refusal| refusal.by)) {
-                        let _ = self.events.send(Event::Occupied(peer, by)).await;
+                        self.tell(Event::Occupied(peer, by)).await;
                     }
                     complained.retain(|_, at| at.elapsed() < COMPLAINT_INTERVAL);
                     complained
@@ -384,36 +442,34 @@ impl Tasks {
             lane,
             dialled,
         };
-        let link = Arc::new(Link::new(lane, self.metrics.peer(member)));
+        let socket = match Socket::new(connection.stream) {
+            Ok(socket) => socket,
+            Err(error) => return self.complain("cannot use a link", &peer, &error),
+        };
+        let (poller, metrics) = (self.poller.clone(), self.metrics.peer(member));
+        let link = Arc::new(Link::new(slot, socket, connection.filter, poller, metrics));
         if lane == Lane::Control && !dialled {
             self.directory.callbacks.note_link(peer, &link);
         }
         self.boots.lock().push((peer, boot, link.clone()));
-        // Sending fails only when the node is stopping.
-        let _ = self.events.send(Event::Opened(slot, link.clone())).await;
-        let running = link.run(
-            connection.stream,
-            connection.filter,
-            peer,
-            &self.events,
-            &self.metrics.queueing,
-        );
+        self.tell(Event::Opened(slot, link.clone())).await;
         let error = tokio::select! {
             biased;
-            error = running => error,
+            error = link.keep_alive() => error,
             error = self.watch_for_clone(peer, boot, &link) => error,
             error = connection.trust.lost() => {
                 tracing::warn!(%peer, %error, "closed a link to a peer");
                 error
             }
         };
+        let error = link.fail(error);
         {
             let mut boots = self.boots.lock();
             let at = boots.iter().position(|open| Arc::ptr_eq(&open.2, &link));
             boots.swap_remove(at.expect("it was added above"));
         }
         tracing::debug!(%peer, ?lane, %error, "a peer link closed");
-        let _ = self.events.send(Event::Closed(slot, link)).await;
+        self.tell(Event::Closed(slot, link)).await;
     }
 
     /// Never ends. A peer's earlier run falls silent before its next one begins, so one that is heard
@@ -477,7 +533,20 @@ mod tests {
             boot,
             ..Credentials::default()
         });
-        Mesh::start(&caller, listeners, sources, Arc::default(), drop).unwrap()
+        let poller = Arc::new(Poller::new().unwrap());
+        Mesh::start(&caller, listeners, sources, Arc::default(), poller, drop).unwrap()
+    }
+
+    impl Mesh {
+        async fn next(&mut self) -> Arrival {
+            loop {
+                self.poll();
+                match self.try_next() {
+                    Some(arrival) => return arrival,
+                    None => sleep(Duration::from_millis(1)).await,
+                }
+            }
+        }
     }
 
     /// A run of node 2 that sends its number to node 1, until the result is dropped. It falls silent,
@@ -487,8 +556,10 @@ mod tests {
         let sending = async move {
             let mut mesh = start(2, boot.into(), Vec::new(), vec![url]);
             while stopped.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+                mesh.poll();
                 while mesh.try_next().is_some() {}
                 mesh.send(NodeId(1), Lane::Control, |out| out.put_u8(boot));
+                mesh.flush();
                 sleep(Duration::from_millis(20)).await;
             }
             _ = stopped.recv();

@@ -1,8 +1,8 @@
 //! Connections between nodes.
 //!
 //! Three kinds share the peer port. Consensus messages travel on a control and a bulk link to each
-//! peer ([`Mesh`]), driven by the consensus thread. Anything large or slow is a call on a blocking
-//! connection of its own ([`Caller`]), so that a 2 GB transfer never touches that thread.
+//! peer ([`Mesh`]), driven by the consensus threads. Anything large or slow is a call on a blocking
+//! connection of its own ([`Caller`]), so that a 2 GB transfer never touches those threads.
 
 mod call;
 mod callback;
@@ -15,11 +15,14 @@ mod link;
 mod listener;
 mod lobby;
 mod mesh;
+mod poller;
 pub(crate) mod queueing;
 mod same_user;
+mod socket;
 
 pub use call::{Caller, answer_calls};
 pub use handshake::{CONNECT_TIMEOUT, Connection, Credentials, Lane};
 pub use listener::{Listener, new_runtime};
 pub use lobby::Lobby;
 pub use mesh::{Arrival, Mesh, SLOWEST_REDIAL};
+pub use poller::Poller;

@@ -1,14 +1,18 @@
-//! The consensus thread: the [`Driver`], the peer sockets, and nothing that can take long.
+//! Rounds of consensus: the [`Driver`], the peer sockets, and nothing that can take long.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed, mpsc::Sender},
+    sync::{
+        Arc,
+        atomic::Ordering::Relaxed,
+        mpsc::{Receiver, Sender},
+    },
     time::Duration,
 };
 
 use bytes::Bytes;
 use tidewater_consensus::{self as consensus, TransferError};
 use tidewater_wire::{NodeId, errors};
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::oneshot;
 
 use super::{
     apply, log,
@@ -22,41 +26,49 @@ use crate::{
     peer::{Arrival, Lane, Mesh},
 };
 
-/// Inputs of each kind that one round takes, so that neither kind starves the other or the timers.
+/// Inputs that one round takes, so that they starve neither the peers nor the timers.
 const INPUTS_PER_ROUND: usize = 1024;
 
 type Effect = machine::Effect<Answer<Applied>, Answer<()>>;
 
-/// The other threads' queues.
+/// The queues to and from the other jobs.
 pub struct Queues {
-    pub log: Sender<log::Job>,
+    pub inputs: Receiver<Input>,
+    pub log: Arc<log::LogQueue>,
     pub fetch: Sender<log::Fetch>,
-    pub apply: Sender<apply::Job>,
+    pub apply: Arc<apply::ApplyQueue>,
     pub notary: Sender<()>,
+    /// Dropping it ends the `peers` thread.
+    pub _peers: oneshot::Sender<()>,
 }
 
-pub struct ConsensusThread {
+pub struct Consensus {
     shared: Arc<Shared>,
     driver: Driver<Answer<Applied>, Answer<()>>,
     mesh: Mesh,
     queues: Queues,
     note_file: Option<NoteFile>,
     suspends: Suspends,
+    /// When the poller's timer goes off, by the node's clock.
+    timer_at: Duration,
     effects: Vec<Effect>,
     status: consensus::Status,
     survey_wait: Option<consensus::SurveyWait>,
     topology: consensus::Topology,
 }
 
-impl ConsensusThread {
+impl Consensus {
     pub fn new(
         shared: Arc<Shared>,
         driver: Driver<Answer<Applied>, Answer<()>>,
-        mesh: Mesh,
+        mut mesh: Mesh,
         queues: Queues,
         note_file: Option<NoteFile>,
     ) -> Self {
+        mesh.set_members(&shared.store.membership());
+        shared.poller.wake();
         Self {
+            timer_at: Duration::ZERO,
             driver,
             shared,
             mesh,
@@ -70,35 +82,41 @@ impl ConsensusThread {
         }
     }
 
-    pub async fn run(mut self, mut inputs: UnboundedReceiver<Input>) -> Result<(), Fatal> {
-        self.mesh.set_members(&self.shared.store.membership());
-        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
-        while !self.shared.is_stopping() {
+    /// Runs a round for all that is ready, and again until nothing is or the thread `has_other_work`.
+    pub fn run_until(&mut self, has_other_work: impl Fn() -> bool) -> Result<(), Fatal> {
+        while self.mesh.poll() && !self.shared.is_stopping() {
+            while let Some(arrival) = self.mesh.try_next() {
+                self.handle_arrival(arrival);
+            }
+            self.take_inputs();
             let now = self.shared.now();
             self.round(now)?;
             let deadline = self.driver.next_deadline();
-            let deadline = (self.shared.started + deadline).into();
             // Waking early does no harm, and most deadlines are put off before they come.
-            if timer.is_elapsed() || deadline < timer.deadline() {
-                timer.as_mut().reset(deadline);
+            if self.timer_at <= now || deadline < self.timer_at {
+                self.timer_at = deadline;
+                let delay = deadline.saturating_sub(self.shared.now());
+                self.shared.poller.wake_after(delay);
             }
-            tokio::select! {
-                biased;
-                arrival = self.mesh.next() => self.handle_arrival(arrival),
-                Some(input) = inputs.recv() => self.handle_input(input),
-                () = &mut timer => {}
-            }
-            for _ in 0..INPUTS_PER_ROUND {
-                let Some(arrival) = self.mesh.try_next() else {
-                    break;
-                };
-                self.handle_arrival(arrival);
-            }
-            for input in std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_PER_ROUND) {
-                self.handle_input(input);
+            if has_other_work() {
+                break;
             }
         }
-        // So that a stopped node's log holds all that it has applied.
+        Ok(())
+    }
+
+    fn take_inputs(&mut self) {
+        for _ in 0..INPUTS_PER_ROUND {
+            match self.queues.inputs.try_recv() {
+                Ok(input) => self.handle_input(input),
+                Err(_) => return,
+            }
+        }
+        self.shared.poller.wake();
+    }
+
+    /// The last round, after which the log's queue holds all that the node has applied.
+    pub fn finish(&mut self) -> Result<(), Fatal> {
         self.driver.core.flush();
         self.round(self.shared.now())
     }
@@ -122,6 +140,7 @@ impl ConsensusThread {
                 self.driver.core.set_sources(self.mesh.sources());
             }
             Arrival::Occupied(peer, by) => self.driver.handle_occupant(peer, by, self.shared.now()),
+            Arrival::Refused(_) => {}
             Arrival::Source => self.driver.core.set_sources(self.mesh.sources()),
         }
     }
@@ -153,7 +172,7 @@ impl ConsensusThread {
             Input::Fetched(from, entries) => core.handle_fetched(from, entries),
             Input::Snapshot(point, done) => {
                 if let Some(position) = driver.offer_snapshot(point) {
-                    hand_over(&self.queues.apply, apply::Job::Install(position, done));
+                    self.queues.apply.push(apply::Job::Install(position, done));
                 }
             }
             Input::Vouch => core.vouch(),
@@ -186,6 +205,7 @@ impl ConsensusThread {
         (self.shared.consensus.complete_at_millis).store(complete_at.as_millis() as u64, Relaxed);
         effects.drain(..).for_each(|effect| self.act(effect));
         self.effects = effects;
+        self.mesh.flush();
 
         let (core, shared) = (&self.driver.core, &self.shared);
         shared.consensus.publish(core);
@@ -213,9 +233,9 @@ impl ConsensusThread {
             Effect::SendFullDisk(to, notice) => {
                 self.mesh.send(to, Lane::Control, |out| notice.encode(out))
             }
-            Effect::Write(write) => hand_over(&queues.log, log::Job::Write(write)),
-            Effect::Trim(through) => hand_over(&queues.log, log::Job::Trim(through)),
-            Effect::Apply(entries) => hand_over(&queues.apply, apply::Job::Entries(entries)),
+            Effect::Write(write) => queues.log.push(log::Job::Write(write)),
+            Effect::Trim(through) => queues.log.push(log::Job::Trim(through)),
+            Effect::Apply(entries) => queues.apply.push(apply::Job::Entries(entries)),
             Effect::AnswerRead(answer, result) => reply(answer, result),
             Effect::FailWrite(answer, error) => reply(answer, Err(error)),
             Effect::Fetch(from, through, max_bytes) => {

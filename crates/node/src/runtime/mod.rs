@@ -9,7 +9,9 @@
 //!      +------------- answers ------------+
 //! ```
 //!
-//! The channels have no capacity of their own, because no sender may block. What is in them is
+//! Consensus, the log and apply are jobs, which [`consensus_threads`] deals out to threads.
+//!
+//! The queues have no capacity of their own, because no sender may block. What is in them is
 //! bounded where it enters:
 //!
 //! | Queue | Bound | When full |
@@ -18,11 +20,12 @@
 //! | reads | one for each caller, and 7 s | timed out |
 //! | entries to sync, entries to apply | 32 MiB each, counted by consensus | it holds them back |
 //! | history not yet on disk | set by storage | credit is cut; then apply waits |
-//! | messages from peers, and to each | 256, and 64 MiB | sockets are not read; dropped |
+//! | messages from peers, and to each | 1 MiB from each link in a round, and 64 MiB | sockets are not read; dropped |
 
 mod apply;
 mod background;
 mod consensus;
+mod consensus_threads;
 mod discovery;
 mod fetching;
 mod gauges;

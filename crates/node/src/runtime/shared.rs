@@ -1,7 +1,7 @@
 //! What a running node's threads and handles share, and how a write reaches the consensus thread.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     time::{Duration, Instant},
 };
 
@@ -12,7 +12,7 @@ use tidewater_flow::credit::{self};
 use tidewater_state::{NodeRun, Proposal};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
 use super::{
     fetching::Fetches,
@@ -23,7 +23,7 @@ use crate::{
     Applied, Fatal, Health, NodeConfig,
     machine::{ApplyWait, Launched, Store, WriteAdmission, membership::undialled::UndialledPeers},
     metrics::Metrics,
-    peer::Caller,
+    peer::{Caller, Poller},
 };
 
 pub type Answer<T> = oneshot::Sender<Result<T, Status>>;
@@ -77,7 +77,9 @@ pub struct Shared {
     pub(super) undialled: Mutex<UndialledPeers>,
     pub admission: Arc<WriteAdmission>,
     pub peers: Caller,
-    inputs: mpsc::UnboundedSender<Input>,
+    inputs: mpsc::Sender<Input>,
+    /// What the consensus threads wait on.
+    pub(super) poller: Arc<Poller>,
     pub(super) apply_wait: Arc<ApplyWait<Answer<Applied>, Answer<()>>>,
     /// The snapshot that consensus last asked for.
     pub(super) wanted_snapshot: Mutex<Option<(NodeId, LogIndex)>>,
@@ -94,7 +96,8 @@ impl Shared {
         store: Arc<Store>,
         launched: &Launched<Answer<Applied>, Answer<()>>,
         peers: Caller,
-        inputs: mpsc::UnboundedSender<Input>,
+        inputs: mpsc::Sender<Input>,
+        poller: Arc<Poller>,
         locks: FolderLock,
     ) -> Self {
         Self {
@@ -109,6 +112,7 @@ impl Shared {
             store,
             peers,
             inputs,
+            poller,
             fetches: Default::default(),
             metrics: Default::default(),
             health: Default::default(),
@@ -127,6 +131,7 @@ impl Shared {
     /// Dropping an input that nobody will read tells its caller that the node has stopped.
     pub fn send(&self, input: Input) {
         let _ = self.inputs.send(input);
+        self.poller.wake();
     }
 
     pub fn write(

@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use tidewater_consensus::{Limits, Seed};
 use tidewater_storage::{Disk, FolderLock, LogKeeper};
 use tidewater_wire::NodeId;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::{
     apply, background,
-    consensus::{ConsensusThread, Queues},
+    consensus::{Consensus, Queues},
+    consensus_threads::{CONSENSUS_THREADS, ConsensusThreads},
     discovery::{discover, listen, parse_urls, watch_for_successor},
     fetching, log,
     log_repair::repair_log,
@@ -30,7 +31,7 @@ use crate::{
         Checkpointer, Disks, Launched, LoadOutcome, PeerSession, Recovery, RunOptions, StartStep,
         Startup, Tuning, Unloaded, disk::folders::LOG_FOLDER,
     },
-    peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
+    peer::{self, Caller, Connection, Credentials, Mesh, Poller, new_runtime},
 };
 
 /// Peers' calls answered at once. Each has a thread, and may hold a snapshot.
@@ -139,9 +140,18 @@ fn start_once(
         },
         limits: Limits::default(),
     };
-    let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
+    let (inputs, received_inputs) = mpsc::channel();
+    let poller = Arc::new(Poller::new()?);
     let launched = recovery.launch(&config, run, Duration::ZERO);
-    let shared = Shared::new(config, store, &launched, caller.clone(), inputs, locks);
+    let shared = Shared::new(
+        config,
+        store,
+        &launched,
+        caller.clone(),
+        inputs,
+        poller,
+        locks,
+    );
     let shared = Arc::new(shared);
     let Launched {
         driver,
@@ -154,14 +164,18 @@ fn start_once(
         prompt: Mutex::default(),
     };
     let (keeper, call_slots) = (log.keeper(), Arc::new(Semaphore::new(0)));
-    let ((log_jobs, to_log), (fetches, to_fetch), (apply_jobs, to_apply)) =
-        (mpsc::channel(), mpsc::channel(), mpsc::channel());
+    let log = Arc::new(log::LogQueue::new(log));
+    let apply_queue = Arc::new(apply::ApplyQueue::default());
+    let (fetches, to_fetch) = mpsc::channel();
+    let (keeps_peers_running, consensus_ended) = oneshot::channel();
     let (notary_wakes, to_notary) = mpsc::channel();
     let queues = Queues {
         notary: notary_wakes.clone(),
-        log: log_jobs,
+        log: log.clone(),
         fetch: fetches,
-        apply: apply_jobs,
+        apply: apply_queue.clone(),
+        inputs: received_inputs,
+        _peers: keeps_peers_running,
     };
     let runtime = new_runtime()?;
     let mesh = {
@@ -171,30 +185,31 @@ fn start_once(
             listeners,
             sources,
             shared.metrics.clone(),
+            shared.poller.clone(),
             call_answerer(&shared, call_slots.clone()),
         )?
     };
-    let driving = runtime.spawn(
-        ConsensusThread::new(shared.clone(), driver, mesh, queues, note_file).run(received_inputs),
-    );
-    let prompt = vec![
-        spawn(&shared, "log", Priority::Commit, |shared| {
-            let _until_the_last_sync = notary_wakes;
-            log::write(shared, log, to_log)
-        })?,
+    let consensus = Consensus::new(shared.clone(), driver, mesh, queues, note_file);
+    let consensus = Arc::new(ConsensusThreads {
+        consensus: Mutex::new(Some(consensus)),
+        log,
+        apply: apply_queue.clone(),
+        _notary: notary_wakes,
+    });
+    let mut prompt = vec![
         spawn(&shared, "log-reader", Priority::Commit, |shared| {
             log::read(shared, to_fetch)
         })?,
-        // The driver is a task: waking the future in `block_on` would cost a system call each time.
-        spawn(&shared, "consensus", Priority::Commit, move |shared| {
-            let result = runtime
-                .block_on(driving)
-                .expect("the driver does not panic");
+        spawn(&shared, "peers", Priority::Commit, move |_| {
+            let _ = runtime.block_on(consensus_ended);
             runtime.shutdown_background();
-            shared.apply_wait.drop_callers();
-            result
+            Ok(())
         })?,
     ];
+    for consensus in std::iter::repeat_n(consensus, CONSENSUS_THREADS) {
+        let work = move |shared: &Shared| consensus.run(shared);
+        prompt.push(spawn(&shared, "consensus", Priority::Commit, work)?);
+    }
     *threads.prompt.lock() = prompt;
 
     if let Some(unloaded) = unloaded
@@ -213,8 +228,8 @@ fn start_once(
         vouching::answer_requests(shared, &*data)
     })?;
     call_slots.add_permits(MAX_CALLS);
-    let applying = spawn(&shared, "apply", Priority::Commit, |shared| {
-        apply::run(shared, applier, to_apply)
+    let applying = spawn(&shared, "apply", Priority::Commit, move |shared| {
+        apply::run(shared, applier, &apply_queue)
     })?;
     let recording = spawn(&shared, "notary", Priority::Upkeep, |shared| {
         notary::run(shared, to_notary)
