@@ -24,6 +24,7 @@ pub use founding::Founding;
 pub use machine::Applied;
 pub use node::Node;
 pub use priority::Priority;
+pub use runtime::{ChangeListener, WAKE_ALL_INTERVAL};
 pub use runtime::{VouchError, vouch};
 pub use status::{Health, NodeStatus};
 pub use tidewater_consensus::{FORMAT, Listing, QUIET_LAG, Role, Shedding, Topology};

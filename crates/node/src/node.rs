@@ -20,7 +20,7 @@ use tokio::sync::{oneshot, watch};
 use crate::{
     Applied, Backup, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
     machine::{Disks, HistoryCheck, MEMBERS_CHANGED, Tuning, UrlCheck},
-    runtime::{self, Answer, Input, Shared, Threads},
+    runtime::{self, Answer, ChangeListener, Input, Shared, Threads},
 };
 
 /// Saving a change takes several syncs, so on slow disks one write's time may not be enough.
@@ -255,9 +255,9 @@ impl Node {
         async { answered.await.unwrap_or(Err(errors::STOPPED)) }
     }
 
-    /// The store's revision, announced after each group of entries that changed keys or access.
-    pub fn applied(&self) -> watch::Receiver<Revision> {
-        self.shared.revision.subscribe()
+    /// Wakes `listener` after changes that it cares about, and after any change to the access rules.
+    pub fn add_change_listener(&self, listener: Arc<dyn ChangeListener>) {
+        self.shared.change_listeners.add(listener);
     }
 
     pub fn health(&self) -> watch::Receiver<Health> {

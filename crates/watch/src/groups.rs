@@ -7,7 +7,7 @@ use slab::Slab;
 use tidewater_state::{Change, prefetch::prefetch};
 use tidewater_wire::{KeyRange, Revision};
 
-use crate::{index::RangeIndex, latest::Latest};
+use crate::{WatchedRanges, latest::Latest};
 
 /// The cost of keeping a change, beyond its records.
 const KEPT_OVERHEAD_BYTES: usize = 128;
@@ -30,7 +30,7 @@ pub(crate) struct Group {
 #[derive(Debug)]
 pub(crate) struct Groups {
     groups: Slab<Group>,
-    index: RangeIndex,
+    pub index: WatchedRanges,
     /// The owner and the size of each kept change, oldest first.
     kept: VecDeque<(GroupId, usize)>,
     kept_bytes: usize,
@@ -42,7 +42,7 @@ impl Groups {
     pub fn new(max_bytes: usize) -> Self {
         Self {
             groups: Slab::new(),
-            index: RangeIndex::default(),
+            index: WatchedRanges::default(),
             kept: VecDeque::new(),
             kept_bytes: 0,
             max_bytes,
@@ -51,7 +51,8 @@ impl Groups {
 
     /// Adds a member to the group of `range`, which starts at `head` if it is new.
     pub fn join(&mut self, range: &KeyRange, head: Revision) -> GroupId {
-        let id = self.index.get(range).unwrap_or_else(|| {
+        let existing = self.index.lock().get(range);
+        let id = existing.unwrap_or_else(|| {
             let id = self.groups.insert(Group {
                 range: range.detached(),
                 floor: head,
@@ -59,7 +60,7 @@ impl Groups {
                 waiting: Vec::new(),
                 members: 0,
             });
-            self.index.insert(&self.groups[id].range, id);
+            self.index.lock().insert(&self.groups[id].range, id);
             id
         });
         self.groups[id].members += 1;
@@ -70,7 +71,7 @@ impl Groups {
         let group = &mut self.groups[id];
         group.members -= 1;
         if group.members == 0 {
-            self.index.remove(&group.range);
+            self.index.lock().remove(&group.range);
             // The group may linger, and nobody would be charged for a long range.
             group.range = KeyRange::Key(Bytes::new());
             group.latest.forget_events();
@@ -79,12 +80,7 @@ impl Groups {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.index.is_empty()
-    }
-
-    /// Appends the groups whose range holds `key`.
-    pub fn matching(&self, key: &[u8], found: &mut Vec<GroupId>) {
-        self.index.matching(key, found);
+        self.index.lock().is_empty()
     }
 
     pub fn prefetch(&self, id: GroupId) {

@@ -11,6 +11,8 @@ use tidewater_wire::KeyRange;
 
 /// Longer prefixes go in the tree, which bounds the lookups that one client can cause.
 const MAX_HASHED_PREFIX: usize = 96;
+/// With more lengths of prefix than this, a quick check does not look them up.
+const MAX_CHECKED_LENGTHS: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct RangeIndex {
@@ -98,11 +100,26 @@ impl RangeIndex {
         self.keys.is_empty() && self.prefixes.is_empty() && self.spans.is_empty()
     }
 
+    pub fn has_key(&self, key: &[u8]) -> bool {
+        self.keys.contains_key(key)
+    }
+
+    /// A quick check, which is false only if no prefix or span holds `key`.
+    pub fn may_have_range_with(&self, key: &[u8]) -> bool {
+        !self.spans.is_empty()
+            || self.prefix_lengths.len() > MAX_CHECKED_LENGTHS
+            || self.prefixes_of(key).next().is_some()
+    }
+
+    fn prefixes_of(&self, key: &[u8]) -> impl Iterator<Item = &usize> {
+        let prefixes = (self.prefix_lengths.iter()).map_while(|&(len, _)| key.get(..len));
+        prefixes.filter_map(|prefix| self.prefixes.get(prefix))
+    }
+
     /// Appends the ids of the ranges that hold `key`.
     pub fn matching(&self, key: &[u8], found: &mut Vec<usize>) {
         found.extend(self.keys.get(key));
-        let prefixes = (self.prefix_lengths.iter()).map_while(|&(len, _)| key.get(..len));
-        found.extend(prefixes.filter_map(|prefix| self.prefixes.get(prefix)));
+        found.extend(self.prefixes_of(key));
         if !self.spans.is_empty() {
             let point = Interval::new(
                 Edge::Before(key.into()),
@@ -152,9 +169,21 @@ mod tests {
                 found.sort_unstable();
                 let holding = (0..ranges.len()).filter(|&id| ranges[id].contains(key));
                 assert_eq!(found, Vec::from_iter(holding));
+                assert!(found.is_empty() || index.has_key(key) || index.may_have_range_with(key));
             }
             index.remove(&ranges.pop().unwrap());
         }
         assert!(index.is_empty() && index.prefix_lengths.is_empty());
+    }
+
+    #[test]
+    fn the_quick_check_rules_out_keys_beside_the_watched_keys_and_prefixes() {
+        let mut index = RangeIndex::default();
+        index.insert(&KeyRange::prefix(Bytes::from("/services/a/")), 0);
+        index.insert(&KeyRange::Key("/config".into()), 1);
+        let check = |key: &[u8]| (index.has_key(key), index.may_have_range_with(key));
+        assert_eq!(check(b"/config"), (true, false));
+        assert_eq!(check(b"/services/a/1"), (false, true));
+        assert_eq!(check(b"/services/b/1"), (false, false));
     }
 }

@@ -20,11 +20,12 @@
 //! watch 2      at  4: owed (4, 10] from history first
 //! ```
 //!
-//! Each front-end thread has a hub of its own, so nothing here takes a lock.
+//! Each front-end thread has a hub of its own, and shares only its [`WatchedRanges`].
 
 mod groups;
 mod hub;
 mod index;
+mod interest;
 mod large_records;
 mod latest;
 mod long;
@@ -32,6 +33,7 @@ mod output;
 mod spec;
 
 pub use hub::{Fetch, Hub, Lane, StreamId, Tally};
+pub use interest::{Scope, WatchedRanges};
 pub use long::{LongRevision, Selection};
 pub use output::Output;
 pub use spec::{Resumption, WatchSpec};

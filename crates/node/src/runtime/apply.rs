@@ -156,7 +156,8 @@ fn apply_until_stopped(shared: &Shared, applier: Applier, queue: &ApplyQueue) ->
     let writer = Box::new(StateWriter {
         applier,
         notifier: ApplyNotifier::new(shared.store.clone(), shared.apply_wait.clone()),
-        revisions: Default::default(),
+        revision: Revision(0),
+        rules: None,
     });
     let mut waiting = queue.waiting.lock();
     waiting.writer = Some(writer);
@@ -176,8 +177,10 @@ fn apply_until_stopped(shared: &Shared, applier: Applier, queue: &ApplyQueue) ->
 struct StateWriter {
     applier: Applier,
     notifier: ApplyNotifier<Answer<Applied>, Answer<()>>,
-    /// Of the keys and of the access rules, and whether those are in force, as last published.
-    revisions: (Revision, u64, bool),
+    /// As last published.
+    revision: Revision,
+    /// The revision of the access rules, and whether they are in force, as last published.
+    rules: Option<(u64, bool)>,
 }
 
 impl StateWriter {
@@ -228,7 +231,7 @@ impl StateWriter {
     fn publish(&mut self, shared: &Shared, busy: Duration) {
         let state = shared.store.state();
         let (auth, keys) = (state.auth(), state.key_count());
-        let revisions = (state.revision(), auth.revision(), auth.enabled());
+        let (revision, rules) = (state.revision(), (auth.revision(), auth.enabled()));
         drop(state);
         shared.admission.handle_applied(keys);
 
@@ -237,8 +240,11 @@ impl StateWriter {
             .into_iter()
             .for_each(|(answer, result)| reply(answer, result));
         reads.into_iter().for_each(|answer| reply(answer, Ok(())));
-        if std::mem::replace(&mut self.revisions, revisions) != revisions {
-            shared.revision.send_replace(revisions.0);
+        let before = std::mem::replace(&mut self.revision, revision);
+        if self.rules.replace(rules) != Some(rules) {
+            shared.change_listeners.wake_all();
+        } else if before != revision {
+            (shared.change_listeners).announce(&shared.store.history, before);
         }
         let leads = shared.health.borrow().role == Role::Leader;
         if self.notifier.report(busy, leads) {

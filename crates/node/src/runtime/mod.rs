@@ -24,6 +24,7 @@
 
 mod apply;
 mod background;
+mod change_listeners;
 mod consensus;
 mod consensus_threads;
 mod discovery;
@@ -40,6 +41,7 @@ mod stop_signal;
 mod suspends;
 mod vouching;
 
+pub use change_listeners::{ChangeListener, WAKE_ALL_INTERVAL};
 pub use shared::{Answer, Input, Shared};
 pub use start::{Threads, start};
 pub use vouching::{VouchError, vouch};

@@ -11,10 +11,11 @@ use tidewater_consensus::{Entry, MemberChange, WriteId};
 use tidewater_flow::credit::{self};
 use tidewater_state::{NodeRun, Proposal};
 use tidewater_storage::FolderLock;
-use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
+use tidewater_wire::{LogIndex, NodeId, Status, errors};
 use tokio::sync::{oneshot, watch};
 
 use super::{
+    change_listeners::ChangeListeners,
     fetching::Fetches,
     gauges::{ConsensusGauges, FrontEndGauges},
     stop_signal::StopSignal,
@@ -68,7 +69,7 @@ pub struct Shared {
     pub store: Arc<Store>,
     pub metrics: Arc<Metrics>,
     pub health: watch::Sender<Health>,
-    pub revision: watch::Sender<Revision>,
+    pub change_listeners: ChangeListeners,
     pub failure: watch::Sender<Option<Arc<Fatal>>>,
     pub consensus: ConsensusGauges,
     pub front_end: FrontEndGauges,
@@ -116,7 +117,7 @@ impl Shared {
             fetches: Default::default(),
             metrics: Default::default(),
             health: Default::default(),
-            revision: Default::default(),
+            change_listeners: Default::default(),
             failure: Default::default(),
             front_end: Default::default(),
             lost_disks: Default::default(),
@@ -150,7 +151,7 @@ impl Shared {
         let (answer, answered) = oneshot::channel();
         let (late, answered_late) = overdue.is_some().then(oneshot::channel).unzip();
         if proposal.is_empty() {
-            let revision = *self.revision.borrow();
+            let revision = self.store.history.head();
             reply(
                 answer,
                 Ok(Applied {

@@ -219,7 +219,6 @@ fn start_once(
     }
     let state = shared.store.state();
     shared.admission.handle_applied(state.key_count());
-    shared.revision.send_replace(state.revision());
     shared.apply_wait.note_loaded(state.needs_ticks());
     tracing::info!(keys = state.key_count(), "loaded the checkpoint");
     drop(state);

@@ -14,6 +14,7 @@
 //! | `connection` | One client's socket, limits and liveness |
 //! | `clients` | A shard's clients together, for the operator's calls |
 
+pub(crate) mod change_waker;
 pub(crate) mod clients;
 pub(crate) mod connection;
 pub(crate) mod rounds;

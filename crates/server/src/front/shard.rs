@@ -14,6 +14,7 @@ use tidewater_wire::{Revision, Status, pb};
 use tokio::sync::watch;
 
 use super::{
+    change_waker::ChangeWaker,
     rounds::Rounds,
     scheduling::{Scheduling, event_outbox::Reader, memory_grants::Line, work_line::WorkLine},
 };
@@ -31,6 +32,7 @@ pub(crate) struct Shard {
     pub(super) purse: Rc<Purse>,
     pub(super) lines: Rc<Line>,
     pub hub: RefCell<Hub<Reader>>,
+    pub change_waker: Arc<ChangeWaker>,
     /// Nearly all messages leave as soon as they are written, so one buffer serves every stream.
     pub spare_output: Cell<Option<Box<Output>>>,
     pub scheduling: Rc<Scheduling>,
@@ -65,11 +67,15 @@ impl Shard {
         };
         let kept_bytes =
             (KEPT_CHANGES_BYTES / server.load.shards.len()).min(KEPT_CHANGES_BYTES / 4);
+        let hub = Hub::keeping(server.node.history().head(), kept_bytes);
+        let change_waker = Arc::new(ChangeWaker::new(hub.watched_ranges()));
+        node.add_change_listener(change_waker.clone());
         Self {
             rounds: Rounds::start(node, credit, index, note_delay),
             purse: Purse::new(Arc::clone(&server.memory)),
             lines: Rc::default(),
-            hub: RefCell::new(Hub::keeping(server.node.history().head(), kept_bytes)),
+            hub: RefCell::new(hub),
+            change_waker,
             spare_output: Cell::new(None),
             scheduling: Rc::new(Scheduling::new()),
             long_sends: WorkLine::default(),

@@ -2,15 +2,32 @@
 //!
 //! [`tidewater_flow::deliveries`] decides when each is served.
 
-use std::{cell::LazyCell, rc::Rc, time::Instant};
+use std::{
+    cell::LazyCell,
+    rc::Rc,
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
 
+use tidewater_node::WAKE_ALL_INTERVAL;
 use tidewater_watch::Lane;
-use tokio::task::yield_now;
+use tokio::{task::yield_now, time::timeout};
 
 use super::direct_delivery::rules_version;
 use crate::front::{scheduling::event_outbox::Reader, shard::Shard};
 
+/// With a hold of this length, a shard is not woken for each change to a range.
+const LONG_HOLD: Duration = Duration::from_millis(150);
+
 impl Shard {
+    /// Has the hub follow any changes that the shard was not woken for. Call it after
+    /// adding a watch, which may match a change that has just been passed over.
+    pub(super) fn check_for_changes(&self) {
+        if self.hub.borrow().head() < self.node().history().head() {
+            self.change_waker.notify.notify_one();
+        }
+    }
+
     /// Brings the hub nearer to history's head, and says whether it has further to go.
     pub(super) fn follow(&self) -> bool {
         let more = self.hub.borrow_mut().follow(self.node().history());
@@ -37,9 +54,21 @@ impl Shard {
 }
 
 pub(crate) async fn follow_changes(shard: Rc<Shard>) {
-    let mut applied = shard.node().applied();
     let mut rules = None;
-    while applied.changed().await.is_ok() {
+    let waker = &shard.change_waker;
+    let mut was_woken = true;
+    loop {
+        // Changes are passed over only shortly after a wake-up, so one later look finds the last of them.
+        was_woken = if was_woken {
+            timeout(2 * WAKE_ALL_INTERVAL, waker.notify.notified())
+                .await
+                .is_ok()
+        } else {
+            waker.notify.notified().await;
+            true
+        };
+        let hold = shard.scheduling.gauges().hold;
+        waker.holds_ranges.store(hold >= LONG_HOLD, Relaxed);
         // A hub that drops out of recent history sends every watch to the disk. So on a busy shard
         // it takes up to a third of the time, however many slices that is.
         let mut turn_ends = Instant::now();

@@ -183,11 +183,13 @@ impl Subscription {
             Some((state.get(key)?.mod_revision(), state.revision()))
         });
         drop(hub);
+        self.shard().check_for_changes();
         self.recount();
         Ok(())
     }
 
     pub fn cancel(&mut self, watch: i64, out: &mut Output) {
+        self.shard().follow();
         self.shard()
             .hub
             .borrow_mut()
@@ -204,6 +206,7 @@ impl Subscription {
     }
 
     pub fn notify_idle(&mut self, out: &mut Output) {
+        self.shard().follow();
         self.end_forbidden_watches(out);
         self.shard().hub.borrow_mut().notify_idle(self.id, out);
     }

@@ -6,7 +6,7 @@ use tidewater_storage::History;
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{Hub, Position};
-use crate::groups::GroupId;
+use crate::{WatchedRanges, groups::GroupId};
 
 /// Changes matched in one call, so that a burst of them cannot keep the thread from its requests.
 const FEED_SLICE: usize = 1024;
@@ -32,6 +32,10 @@ pub enum Lane {
 }
 
 impl<T> Hub<T> {
+    pub fn watched_ranges(&self) -> WatchedRanges {
+        self.groups.index.clone()
+    }
+
     /// Matches a slice of the changes that history has gained. Returns whether more are left.
     pub fn follow(&mut self, history: &History) -> bool {
         let newest = history.head();
@@ -59,8 +63,9 @@ impl<T> Hub<T> {
         let (mut groups, mut matches) = (Vec::new(), 0);
         let mut matched = SmallVec::<[_; 2 * MATCH_BATCH]>::new();
         for batch in changes.chunks(MATCH_BATCH) {
+            let index = self.groups.index.lock();
             for &change in batch {
-                self.groups.matching(change.record.key(), &mut groups);
+                index.matching(change.record.key(), &mut groups);
                 matches += groups.len();
                 if matches > MAX_MATCHES {
                     return false;
@@ -71,6 +76,7 @@ impl<T> Hub<T> {
                     matched.push((group, change));
                 }
             }
+            drop(index);
             (matched.iter()).for_each(|(group, _)| self.groups[*group].latest.prefetch_end());
             for (group, change) in matched.drain(..) {
                 self.mark(group, change.record.mod_revision().previous());

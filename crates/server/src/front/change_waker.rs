@@ -1,0 +1,39 @@
+//! Says which changes a shard must be woken for, and wakes it.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use tidewater_node::ChangeListener;
+use tidewater_state::Change;
+use tidewater_watch::{Scope, WatchedRanges};
+use tokio::sync::Notify;
+
+pub(crate) struct ChangeWaker {
+    watched: WatchedRanges,
+    /// Set while events on ranges are held for so long that matching them a little later does no harm.
+    pub holds_ranges: AtomicBool,
+    pub notify: Notify,
+}
+
+impl ChangeWaker {
+    pub fn new(watched: WatchedRanges) -> Self {
+        Self {
+            watched,
+            holds_ranges: AtomicBool::new(false),
+            notify: Notify::new(),
+        }
+    }
+}
+
+impl ChangeListener for ChangeWaker {
+    fn cares_about(&self, changes: &[&Change]) -> bool {
+        let scope = match self.holds_ranges.load(Relaxed) {
+            true => Scope::SingleKeys,
+            false => Scope::All,
+        };
+        self.watched.may_match(changes, scope)
+    }
+
+    fn wake(&self) {
+        self.notify.notify_one();
+    }
+}
