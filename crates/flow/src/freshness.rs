@@ -65,7 +65,8 @@ impl Slack {
         }
     }
 
-    fn slowest(&self, now: Duration) -> Duration {
+    /// The longest that a round has lately taken.
+    pub fn slowest(&self, now: Duration) -> Duration {
         self.slowest * u32::from(now < self.forgotten_at)
     }
 }

@@ -34,6 +34,7 @@ mod line;
 pub mod memory;
 pub mod rate;
 pub mod rebalance;
+pub mod repeats;
 mod scheduler;
 pub mod sealing;
 pub mod starts;

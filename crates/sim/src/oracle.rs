@@ -307,7 +307,10 @@ impl Oracle {
 
     pub fn note_promise(&mut self, lease: LeaseId, sent: Duration, until: Duration) {
         let promised = self.promised.entry(lease).or_default();
-        *promised = (until, sent).max(*promised);
+        // The answer to a repeated renewal may only restate the promise of an earlier one.
+        if until > promised.0 {
+            *promised = (until, sent);
+        }
         self.check_lease(lease);
     }
 

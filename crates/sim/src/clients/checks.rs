@@ -6,12 +6,11 @@
 
 use bytes::Bytes;
 use prost::Message;
-use tidewater_flow::freshness::AckDeadline;
 use tidewater_node::Applied;
 use tidewater_state::{Caller, Record};
 use tidewater_wire::{KeyRange, LeaseId, Revision, errors, pb};
 
-use super::{DATA, Intent, LOCK, Read, ReadKind, Request, Session, TTL};
+use super::{DATA, Intent, LOCK, Read, ReadKind, Request, Session};
 use crate::dice::SECOND;
 use crate::world::World;
 
@@ -42,7 +41,7 @@ impl World {
             .replies
             .iter()
             .all(|reply| reply.as_ref().is_ok_and(|reply| reply.succeeded()));
-        if !matches!(intent, Intent::Renew(..)) {
+        if !matches!(intent, Intent::Renew(..) | Intent::LookUp(..)) {
             assert!(
                 at >= seen,
                 "P4: a write was ordered at {at}, before {seen}, which preceded it"
@@ -88,16 +87,12 @@ impl World {
                 };
             }
             Intent::Renew(session, lease) if applied.ttls[0] > 0 => {
+                self.process(machine).repeats.note_renewed(&lease, round);
                 self.acknowledge(machine, session, lease, round);
                 self.clients.sessions[session].renewing = false;
             }
-            Intent::Renew(session, lease)
-                if self.clients.sessions[session].lease == Some(lease) =>
-            {
-                self.count("client: session lost");
-                self.clients.lost_sessions += 1;
-                self.clients.sessions[session] = Session::default();
-            }
+            Intent::Renew(session, lease) => self.lose_session(session, lease),
+            Intent::LookUp(session, lease) => self.look_up(machine, session, lease, round),
             Intent::Fenced(token) if succeeded => {
                 self.count("client: fenced write accepted");
                 let holder = self.holder_at(at).map(|record| record.create_revision());
@@ -119,21 +114,7 @@ impl World {
                     self.answer_lock_call(machine, step, reply);
                 }
             }
-            Intent::Renew(..) | Intent::Other => {}
-        }
-    }
-
-    /// The client counts the TTL from now, so an answer that is no longer fresh is not given.
-    /// Given or not, the lease must last for its TTL and slack from when it was asked for.
-    fn acknowledge(&mut self, machine: usize, session: usize, lease: LeaseId, round: AckDeadline) {
-        let promise = round.proposed + round.slack + TTL;
-        self.oracle.note_promise(lease, round.proposed, promise);
-        if round.is_fresh(self.now) {
-            self.oracle
-                .note_promise(lease, round.proposed, self.now + TTL);
-        } else if !self.clients.stopped {
-            self.count("client: a stale renewal was made again");
-            self.renew(machine, session, lease);
+            Intent::Other => {}
         }
     }
 

@@ -3,6 +3,7 @@
 mod admission;
 mod checks;
 mod lock_calls;
+mod renewals;
 mod tenant;
 
 use std::time::Duration;
@@ -63,6 +64,8 @@ enum Intent {
     Put(pb::PutRequest, Option<Revision>),
     Grant(usize, LeaseId),
     Renew(usize, LeaseId),
+    /// A renewal that is answered from the state, after an entry that changes nothing.
+    LookUp(usize, LeaseId),
     Fenced(Revision),
     /// Finds out whether a node has room for a write.
     Probe,
@@ -226,9 +229,13 @@ impl World {
         );
     }
 
-    fn write(&mut self, machine: usize, mut proposal: Proposal, intent: Intent) {
-        self.clients.requests += 1;
+    fn write(&mut self, machine: usize, proposal: Proposal, intent: Intent) {
         let round = self.begin_round(machine);
+        self.write_in_round(machine, proposal, intent, round);
+    }
+
+    fn write_in_round(&mut self, machine: usize, mut proposal: Proposal, intent: Intent, round: AckDeadline) {
+        self.clients.requests += 1;
         proposal.slack = round.slack;
         let request = Request {
             proposal,
@@ -245,14 +252,6 @@ impl World {
     fn begin_round(&mut self, machine: usize) -> AckDeadline {
         let now = self.now;
         self.process(machine).slack.begin_round(now)
-    }
-
-    fn renew(&mut self, machine: usize, session: usize, lease: LeaseId) {
-        let proposal = Proposal {
-            renewals: vec![lease],
-            ..Proposal::default()
-        };
-        self.write(machine, proposal, Intent::Renew(session, lease));
     }
 
     fn put(&mut self, machine: usize) {

@@ -4,6 +4,7 @@
 
 pub(crate) mod batcher;
 pub(crate) mod read_index;
+mod renewals;
 pub(crate) mod write_queue;
 
 use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
@@ -11,6 +12,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use tidewater_flow::{
     fair_queue::Flow,
     freshness::{AckDeadline, Currency, Slack},
+    repeats::Repeats,
 };
 use tidewater_host::uptime;
 use tidewater_node::Node;
@@ -21,6 +23,7 @@ use tokio::{sync::oneshot, task::spawn_local};
 use self::{
     batcher::{Batcher, Limits},
     read_index::Confirmations,
+    renewals::Renewed,
     write_queue::WriteQueue,
 };
 use crate::resources::write_credit::SharedCredit;
@@ -30,11 +33,14 @@ const RENEWALS: Limits = Limits {
     spacing: Duration::from_millis(30),
     waiting: 131_072,
 };
+/// No lease has this id, so renewing it commits an entry that changes nothing.
+const NO_LEASE: LeaseId = LeaseId(0);
 
 pub(crate) struct Rounds {
     node: Node,
     writes: WriteQueue<(Command, Option<LateReply>), Fresh<Reply>>,
-    renewals: Batcher<LeaseId, Fresh<i64>>,
+    renewals: Batcher<LeaseId, Renewed>,
+    repeats: RefCell<Repeats<LeaseId>>,
     reads: Confirmations,
     slack: RefCell<Slack>,
     currency: RefCell<Currency>,
@@ -62,6 +68,7 @@ impl Rounds {
             node,
             writes: WriteQueue::new(credit, shard),
             renewals: Batcher::new(RENEWALS),
+            repeats: RefCell::default(),
             reads: Confirmations::default(),
             slack: RefCell::default(),
             currency: RefCell::default(),
@@ -98,7 +105,11 @@ impl Rounds {
 
     /// Renews a lease. The value is its TTL, or zero if it is gone.
     pub async fn renew(&self, lease: LeaseId) -> Result<Fresh<i64>, Status> {
-        self.renewals.submit(lease).await
+        loop {
+            if let Some(renewed) = self.renewals.submit(lease).await? {
+                return Ok(renewed);
+            }
+        }
     }
 
     /// Returns once this node's state holds everything that was committed before the call.
@@ -125,7 +136,7 @@ impl Rounds {
     /// Commits an entry that changes nothing, so that [`Rounds::currency`] is of this moment.
     pub async fn read_lease_clock(&self) -> Result<(), Status> {
         self.hurry_renewals();
-        self.renew(LeaseId(0)).await.map(drop)
+        self.renew(NO_LEASE).await.map(drop)
     }
 
     fn begin_round(&self) -> AckDeadline {
@@ -181,30 +192,5 @@ impl Rounds {
             }
             Ok(replies.map(move |reply| reply.map(|value| Fresh { value, window })))
         }
-    }
-
-    async fn renewal_round(
-        self: Rc<Self>,
-        leases: Vec<LeaseId>,
-        note_delay: impl Fn(Duration),
-    ) -> Result<impl Iterator<Item = Result<Fresh<i64>, Status>>, Status> {
-        // An overdue client sends the same renewal every 500 ms.
-        let mut distinct = leases.clone();
-        distinct.sort_unstable();
-        distinct.dedup();
-        let window = self.begin_round();
-        let proposal = Proposal {
-            renewals: distinct.clone(),
-            slack: window.slack,
-            ..Proposal::default()
-        };
-        let ttls = self.node.write(proposal).await?.ttls;
-        note_delay(uptime() - window.proposed);
-        self.currency.borrow_mut().note_applied(window);
-        self.end_round(window);
-        Ok(leases.into_iter().map(move |lease| {
-            let value = ttls[distinct.partition_point(|&other| other < lease)];
-            Ok(Fresh { value, window })
-        }))
     }
 }

@@ -1,0 +1,96 @@
+//! One round of renewals. `tidewater_flow::repeats` decides which of them go into the log.
+
+use std::{rc::Rc, time::Duration};
+
+use tidewater_flow::{
+    freshness::AckDeadline,
+    repeats::{Handling, doubled},
+};
+use tidewater_host::uptime;
+use tidewater_state::{Proposal, State};
+use tidewater_wire::{LeaseId, Status};
+
+use super::{Fresh, NO_LEASE, Rounds};
+
+/// A lease's TTL, or zero if it is gone. `None` means that the renewal must be made again.
+pub(super) type Renewed = Option<Fresh<i64>>;
+
+impl Rounds {
+    pub(super) async fn renewal_round(
+        self: Rc<Self>,
+        leases: Vec<LeaseId>,
+        note_delay: impl Fn(Duration),
+    ) -> Result<impl Iterator<Item = Result<Renewed, Status>>, Status> {
+        let mut distinct = leases.clone();
+        distinct.sort_unstable();
+        distinct.dedup();
+        let window = self.begin_round();
+        let round_time = self.slack.borrow().slowest(window.proposed);
+        let (mut logged, mut logged_longer, mut looked_up) = (Vec::new(), Vec::new(), Vec::new());
+        for lease in distinct {
+            match self.repeats.borrow_mut().plan(lease, window, round_time) {
+                Handling::Log => logged.push(lease),
+                Handling::LogWithDoubleSlack => logged_longer.push(lease),
+                Handling::LookUp => looked_up.push(lease),
+            }
+        }
+        // A look-up proves nothing unless an entry of this round has been applied first.
+        if logged.is_empty() && logged_longer.is_empty() {
+            logged.push(NO_LEASE);
+        }
+        let (mut outcomes, longer) = tokio::try_join!(
+            self.log_renewals(logged, window),
+            self.log_renewals(logged_longer, doubled(window)),
+        )?;
+        outcomes.extend(longer);
+        if !looked_up.is_empty() {
+            let look_up_all = |state: &State| {
+                let look_up = |lease| (lease, self.look_up(state, lease, window));
+                outcomes.extend(looked_up.into_iter().map(look_up));
+            };
+            self.node.read(look_up_all).await;
+        }
+        outcomes.sort_by_key(|(lease, _)| *lease);
+
+        note_delay(uptime() - window.proposed);
+        self.currency.borrow_mut().note_applied(window);
+        self.end_round(window);
+        Ok(leases.into_iter().map(move |lease| {
+            Ok(outcomes[outcomes.partition_point(|(other, _)| *other < lease)].1)
+        }))
+    }
+
+    async fn log_renewals(
+        &self,
+        leases: Vec<LeaseId>,
+        window: AckDeadline,
+    ) -> Result<Vec<(LeaseId, Renewed)>, Status> {
+        if leases.is_empty() {
+            return Ok(Vec::new());
+        }
+        let proposal = Proposal {
+            renewals: leases.clone(),
+            slack: window.slack,
+            ..Proposal::default()
+        };
+        let ttls = self.node.write(proposal).await?.ttls;
+        let mut repeats = self.repeats.borrow_mut();
+        let outcomes = leases.into_iter().zip(ttls).map(|(lease, value)| {
+            if value > 0 {
+                repeats.note_renewed(&lease, window);
+            }
+            (lease, Some(Fresh { value, window }))
+        });
+        Ok(outcomes.collect())
+    }
+
+    /// Answers a renewal that the round of `window` left out, from a state that has that round.
+    fn look_up(&self, state: &State, lease: LeaseId, window: AckDeadline) -> Renewed {
+        let Some((value, left)) = state.lease_ttl(lease).zip(state.lease_left(lease)) else {
+            return Some(Fresh { value: 0, window });
+        };
+        let ttl = Duration::from_secs(value.unsigned_abs());
+        let window = (self.repeats.borrow_mut()).look_up(&lease, window, ttl, left)?;
+        Some(Fresh { value, window })
+    }
+}
