@@ -27,6 +27,7 @@
 pub mod credit;
 pub mod delay;
 pub mod deliveries;
+pub mod demand;
 pub mod fair_queue;
 pub mod freshness;
 pub mod handshakes;

@@ -26,6 +26,28 @@ const SETTLE: Duration = Duration::from_secs(3);
 const LEAST_GAIN: f64 = 0.1;
 /// After one that has not, there is no other for this long, whatever changes.
 const REST: Duration = Duration::from_secs(60);
+/// In each second, a replica with room may be sent this part of the sessions that it has, and this
+/// many more. Each brings its watches to resume, which costs about half as much as a start.
+const INTAKE_DIVISOR: u64 = 20;
+const LEAST_INTAKE: u64 = 128;
+
+/// The replicas that could take a slow replica's sessions.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// Those that serve and have not lately lagged, and their sessions together.
+    pub nodes: u32,
+    pub sessions: u64,
+    /// The slow replicas that share this room, the asking one included.
+    pub slow_nodes: u32,
+}
+
+impl Room {
+    /// How many sessions each slow replica may send away in a second.
+    pub fn moves_per_second(self) -> u32 {
+        let intake = self.sessions / INTAKE_DIVISOR + LEAST_INTAKE * u64::from(self.nodes);
+        u32::try_from(intake / u64::from(self.slow_nodes.max(1))).unwrap_or(u32::MAX)
+    }
+}
 
 /// This node, among the nodes that its clients could use.
 #[derive(Clone, Copy, Debug)]

@@ -1,4 +1,4 @@
-//! Prints the outcome of each scenario with replicas: as shipped, and with each feedback loop cut.
+//! Prints the outcome of each scenario with replicas: as shipped, and with each feedback loop put back.
 //!
 //! `cargo run -p tidewater-storm --example replicas -- [PART_OF_A_NAME] [SEEDS]`
 
@@ -10,14 +10,17 @@ use tidewater_storm::{
 
 type Change = fn(&mut Setting);
 
-const VARIANTS: [(&str, Change); 4] = [
+const VARIANTS: [(&str, Change); 5] = [
     ("shipping", |_| {}),
-    ("without shedding", |setting| setting.sheds_clients = false),
-    ("without repeats", |setting| {
-        setting.repeats_renewals = false
-    }),
-    ("without either", |setting| {
-        (setting.sheds_clients, setting.repeats_renewals) = (false, false)
+    ("logging every repeat", |it| it.looks_up_repeats = false),
+    ("with equal shares", |it| it.shares_by_demand = false),
+    ("shedding without bound", |it| it.sheds_towards_room = false),
+    ("with all three", |it| {
+        (
+            it.looks_up_repeats,
+            it.shares_by_demand,
+            it.sheds_towards_room,
+        ) = (false, false, false)
     }),
 ];
 

@@ -23,8 +23,6 @@ use crate::{Bounds, Listing, Profile, Topology, tiers};
 const PERIOD_HEARTBEATS: u32 = 5;
 /// The leader drops a node that it has not heard of for this many periods.
 const LAPSE_PERIODS: u32 = 3;
-/// If more than one node in this many lags, it is load, and moving work about would not help.
-const FEW: usize = 4;
 
 #[derive(Default)]
 pub struct TopologyGossip {
@@ -141,28 +139,23 @@ impl Core {
             heard, topology, ..
         } = &mut self.gossip;
         heard.retain(|_, (_, at)| now < *at + lapse);
-        let slow = heard
-            .values()
-            .filter(|(listing, _)| listing.is_slow || listing.is_strained);
-        let replicas = heard.values().filter(|(listing, _)| listing.is_replica);
-        let few_are_slow = slow.count() * FEW <= replicas.count();
         let mut listings: Vec<_> = (heard.values())
             .map(|(listing, _)| Listing {
                 assigned_source: Listing::find(topology, NodeId(listing.id))
                     .and_then(|former| former.assigned_source.filter(|_| listing.wants_assignment)),
-                is_slow: listing.is_slow && few_are_slow,
                 ..listing.clone()
             })
             .collect();
         if listings.is_empty() {
             return;
         }
+        let is_crowded = Listing::judge_slowness(&mut listings);
         tiers::arrange(&mut listings, self.config.id);
         let topology = proto::Topology {
             listings,
             term: self.term().0,
             made_ms: now.as_millis() as u64,
-            is_crowded: !few_are_slow,
+            is_crowded,
         };
         self.adopt_topology(topology, self.other_members());
     }

@@ -157,7 +157,7 @@ pub(super) async fn keep_alive(
                 // no other node comes back, and is answered again. One that repeats a renewal while it
                 // waits would never have none pending.
                 let is_answered = unanswered.iter().all(|&lease| Some(lease) == answered);
-                if reading && is_answered && call.shard().health().badly_linked {
+                if reading && is_answered && call.shard().health().badly_linked && seat.may_evacuate() {
                     return Err(errors::BADLY_LINKED);
                 }
                 let can_move = call.is_movable && answered.is_some() && call.connection.is_quiet();

@@ -1,4 +1,5 @@
-//! Sends a few sessions elsewhere, when [`Rebalancer`] finds that this node has too many.
+//! Sends a few sessions elsewhere, when [`Rebalancer`] finds that this node has too many, and
+//! limits how fast a slow replica sends all of its sessions away.
 //!
 //! A client is moved just after a renewal is answered, so it has a whole TTL to find another node.
 //! It gets GOAWAY, and its watches and renewals end with Unavailable. Its other calls run to their
@@ -9,9 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_flow::rebalance::{Rebalancer, Standing};
-use tidewater_node::{Listing, Node};
-use tidewater_wire::{Code, NodeId, Status};
+use tidewater_flow::rebalance::{Rebalancer, Room};
+use tidewater_node::Node;
+use tidewater_wire::{Code, Status};
 
 use super::load::Load;
 
@@ -22,11 +23,22 @@ pub(crate) const MOVED: Status = Status::constant(
 /// In seconds. A shorter session might not outlast a slow move.
 const LEAST_TTL: i64 = 5;
 
-#[derive(Default)]
 pub(crate) struct Sessions {
     streams: AtomicU32,
     /// How many more may be moved in this second.
     to_move: AtomicU32,
+    /// How many more may be sent away in this second because the node is slow.
+    to_evacuate: AtomicU32,
+}
+
+impl Default for Sessions {
+    fn default() -> Self {
+        Self {
+            streams: 0.into(),
+            to_move: 0.into(),
+            to_evacuate: u32::MAX.into(),
+        }
+    }
 }
 
 /// One open stream of renewals.
@@ -48,9 +60,16 @@ impl Sessions {
                 tracing::info!(moved, "sent sessions to less busy nodes");
             }
             node.report_sessions(self.streams.load(Relaxed));
+            // This node's count is taken from the topology too, or it would be newer than the rest.
+            let topology = node.topology();
+            let own =
+                (topology.iter()).find(|it| it.is_serving && it.profile.member == node.id().0);
+            let room = own.and_then(|own| own.room_elsewhere(&topology));
+            (self.to_evacuate).store(room.map_or(u32::MAX, Room::moves_per_second), Relaxed);
+            let standing = own.and_then(|own| own.standing(&topology));
             // A move would wait in line behind a fleet that is starting, or for an election.
             let is_calm = !load.is_crowded() && node.health().borrow().leader.is_some();
-            allowed = match standing(&node.topology(), node.id()).filter(|_| is_calm) {
+            allowed = match standing.filter(|_| is_calm) {
                 Some(standing) => rebalancer.step(Instant::now(), standing, moved),
                 None => 0,
             };
@@ -62,47 +81,21 @@ impl Sessions {
 impl Seat<'_> {
     /// Whether this stream is one of those to move. `ttl` is the shortest that it has renewed.
     pub fn must_move(&self, ttl: i64) -> bool {
-        let take_one = |left: u32| left.checked_sub(1);
-        ttl >= LEAST_TTL && (self.0.to_move.fetch_update(Relaxed, Relaxed, take_one)).is_ok()
+        ttl >= LEAST_TTL && take_one(&self.0.to_move)
     }
+
+    /// On a node that sends all its sessions away: whether the others have room for this one yet.
+    pub fn may_evacuate(&self) -> bool {
+        take_one(&self.0.to_evacuate)
+    }
+}
+
+fn take_one(allowance: &AtomicU32) -> bool {
+    (allowance.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1))).is_ok()
 }
 
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
         self.0.streams.fetch_sub(1, Relaxed);
-    }
-}
-
-/// Replicas are compared with replicas and members with members, since a fleet is given one or the other.
-/// This node's count is taken from the topology too, or it would be newer than the rest.
-fn standing(topology: &[Listing], member: NodeId) -> Option<Standing> {
-    let fit = || (topology.iter()).filter(|listing| listing.is_fit() && !listing.is_badly_linked);
-    let own = fit().find(|listing| listing.profile.member == member.0)?;
-    let alike = || fit().filter(|other| other.is_replica == own.is_replica);
-    Some(Standing {
-        sessions: own.sessions,
-        all_sessions: alike().map(|node| u64::from(node.sessions)).sum(),
-        nodes: alike().count() as u32,
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_voter_that_sends_its_sessions_away_has_no_share_to_be_sent_back() {
-        let topology = [(1, 1000), (2, 1000), (3, 0)].map(|(member, sessions)| {
-            let mut listing = Listing {
-                is_serving: true,
-                is_badly_linked: sessions == 0,
-                sessions,
-                ..Listing::default()
-            };
-            listing.profile.member = member;
-            listing
-        });
-        let own = standing(&topology, NodeId(1)).unwrap();
-        assert_eq!((own.all_sessions, own.nodes), (2000, 2));
     }
 }

@@ -234,7 +234,13 @@ impl World {
         self.write_in_round(machine, proposal, intent, round);
     }
 
-    fn write_in_round(&mut self, machine: usize, mut proposal: Proposal, intent: Intent, round: AckDeadline) {
+    fn write_in_round(
+        &mut self,
+        machine: usize,
+        mut proposal: Proposal,
+        intent: Intent,
+        round: AckDeadline,
+    ) {
         self.clients.requests += 1;
         proposal.slack = round.slack;
         let request = Request {

@@ -3,7 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewater_flow::{Ticket, starts::Waiting};
+use tidewater_flow::{
+    Ticket,
+    freshness::AckDeadline,
+    repeats::{Handling, doubled},
+    starts::Waiting,
+};
 
 use super::{
     costs,
@@ -47,6 +52,8 @@ pub struct Client {
     /// When its oldest unanswered renewal was sent.
     renewal_sent_at: Option<Duration>,
     unanswered_renewals: u8,
+    /// Its lease lasts until a TTL after this.
+    slack_ends: Duration,
     backoff: Duration,
 }
 
@@ -220,36 +227,55 @@ impl World {
         }
         client.unanswered_renewals += 1;
         self.nodes[node].renewals.push(connection);
-        if self.setting.repeats_renewals {
-            self.renew_after(OVERDUE, connection);
+        self.renew_after(OVERDUE, connection);
+    }
+
+    /// Answers a renewal whose round has been applied, or has the node renew again.
+    pub fn renewal_applied(
+        &mut self,
+        connection: Connection,
+        round: AckDeadline,
+        handling: Handling,
+    ) {
+        let Some(index) = self.node_of(connection) else {
+            return;
+        };
+        let (client, node) = (
+            &mut self.clients[connection.index()],
+            &mut self.nodes[index],
+        );
+        let mut note_logged = |round: AckDeadline| {
+            client.slack_ends = client.slack_ends.max(round.proposed + round.slack);
+            node.repeats.note_renewed(&connection.client, round);
+            Some(round)
+        };
+        let deadline = match handling {
+            Handling::Log => note_logged(round),
+            Handling::LogWithDoubleSlack => note_logged(doubled(round)),
+            Handling::LookUp => {
+                let left = (client.slack_ends + TTL).saturating_sub(self.now - node.lag.apply);
+                node.repeats.look_up(&connection.client, round, TTL, left)
+            }
+        };
+        match deadline.is_some_and(|deadline| deadline.is_fresh(self.now)) {
+            true => self.renewal_answered(connection, index),
+            false => node.renewals.push(connection),
         }
     }
 
-    /// `is_fresh` is false if the round outlasted its slack, so that the node must renew again.
-    pub fn renewal_applied(&mut self, connection: Connection, is_fresh: bool) {
-        let Some(node) = self.node_of(connection) else {
-            return;
-        };
+    fn renewal_answered(&mut self, connection: Connection, node: usize) {
         let client = &mut self.clients[connection.index()];
-        let Some(sent_at) = client.renewal_sent_at else {
-            return;
-        };
-        if !is_fresh {
-            return self.nodes[node].renewals.push(connection);
-        }
+        let sent_at = client.renewal_sent_at.expect("a renewal was sent");
+        let is_quiet = !client.is_starting();
         client.unanswered_renewals -= 1;
         // A client keeps repeating until none is unanswered, so for as long as its node lags.
         if client.unanswered_renewals > 0 {
             client.renewal_sent_at = Some(sent_at + OVERDUE);
-            return;
+        } else {
+            client.renewal_sent_at = None;
+            self.renew_after((sent_at + TTL / 3).saturating_sub(self.now), connection);
         }
-        client.renewal_sent_at = None;
-        let is_quiet = !client.is_starting();
-        self.renew_after((sent_at + TTL / 3).saturating_sub(self.now), connection);
-        let node = &mut self.nodes[node];
-        let is_rebalanced = is_quiet && node.moves_made < node.moves_allowed;
-        node.moves_made += u32::from(is_rebalanced);
-        if is_rebalanced || node.lag.is_slow_replica {
+        if self.nodes[node].sends_session_away(is_quiet) {
             self.outcome.moves += 1;
             self.disconnect(connection, Duration::ZERO);
         }

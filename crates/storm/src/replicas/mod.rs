@@ -33,11 +33,12 @@ pub struct Setting {
     pub replica_speed: f64,
     /// When the leader and a fifth of the replicas are killed.
     pub failover_at: Option<Duration>,
-    /// Whether a replica that is slow or 3 s behind sends its clients away, as it does today.
-    pub sheds_clients: bool,
-    /// Whether clients repeat an overdue renewal every 500 ms, and move after a third of the TTL,
-    /// as the drill's do.
-    pub repeats_renewals: bool,
+    /// Whether nodes answer repeated renewals from their state where they can, or log each.
+    pub looks_up_repeats: bool,
+    /// Whether write credit is shared by demand, or equally.
+    pub shares_by_demand: bool,
+    /// Whether replicas move sessions only as fast as others have room for them.
+    pub sheds_towards_room: bool,
     pub seed: u64,
 }
 
@@ -55,6 +56,7 @@ pub struct Outcome {
     pub moves: u64,
     pub most_clients: usize,
     pub renewals_timed_out: u64,
+    pub renewals_logged: u64,
     pub puts_refused: u64,
 }
 
@@ -71,10 +73,11 @@ impl fmt::Display for Outcome {
         }
         write!(
             f,
-            "{} evictions, {} moves, at most {} clients on a replica, {} renewals timed out, {} puts refused",
+            "{} evictions, {} moves, at most {} clients on a replica, {} renewals logged and {} timed out, {} puts refused",
             self.evictions,
             self.moves,
             self.most_clients,
+            self.renewals_logged,
             self.renewals_timed_out,
             self.puts_refused
         )

@@ -5,13 +5,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_consensus::{LagMonitor, Timing};
+use tidewater_consensus::{LagMonitor, Listing, Timing};
 use tidewater_flow::{
     Scheduler,
     credit::{self, Credit, Loan},
+    demand::DemandMeter,
     fair_queue::{self, FairQueue, Flow},
     freshness::{AckDeadline, Slack},
     rebalance::Rebalancer,
+    repeats::{Handling, Repeats},
 };
 
 use super::{client::Connection, costs, world::STEP};
@@ -31,7 +33,7 @@ pub struct Entry {
 pub enum Round {
     /// A background put has no connection.
     Writes(Loan, Vec<Option<Connection>>),
-    Renewals(AckDeadline, Vec<Connection>),
+    Renewals(AckDeadline, Vec<(Connection, Handling)>),
     Read(Connection),
 }
 
@@ -48,15 +50,19 @@ pub struct Node {
     pub sessions: u32,
     pub shards: Vec<Scheduler<Connection, ()>>,
     pub credit: Credit,
+    pub demand: DemandMeter,
     pub writes: FairQueue<Option<Connection>>,
     pub renewals: Vec<Connection>,
     next_renewal_round: Duration,
     pub slack: Slack,
+    pub repeats: Repeats<u32>,
     pub lag: LagMonitor,
     pub rebalancer: Rebalancer,
     /// How many sessions rebalancing may move in this second, and how many it has.
     pub moves_allowed: u32,
     pub moves_made: u32,
+    /// How many more sessions it may send away in this second, if it is slow.
+    pub evacuations_left: u32,
     /// Rounds in flight, each with the index of the entry that it waits for.
     rounds: VecDeque<(usize, Round)>,
     /// Applied rounds, each with the time at which a shard gets to it.
@@ -82,14 +88,17 @@ impl Node {
                 .map(|_| Scheduler::new(policy.flow, epoch))
                 .collect(),
             credit: Credit::new(policy.credit, epoch),
+            demand: DemandMeter::default(),
             writes: FairQueue::new(fair_queue::Tuning::DEFAULT),
             renewals: Vec::new(),
             next_renewal_round: Duration::ZERO,
             slack: Slack::default(),
+            repeats: Repeats::default(),
             lag: LagMonitor::default(),
             rebalancer: Rebalancer::default(),
             moves_allowed: 0,
             moves_made: 0,
+            evacuations_left: 0,
             rounds: VecDeque::new(),
             answers: VecDeque::new(),
             applied: 0,
@@ -114,25 +123,39 @@ impl Node {
         self.rounds.push_back((index, Round::Read(from)));
     }
 
-    /// Sends what may leave for entry `index`, and returns what that will cost every node to apply.
-    pub fn propose(&mut self, index: usize, now: Duration, instant: Instant) -> Duration {
+    /// Sends the writes that have credit for entry `index`. Returns what they cost every node to apply.
+    pub fn propose_writes(&mut self, index: usize, now: Duration, instant: Instant) -> Duration {
         let mut cost = Duration::ZERO;
         while let Some((loan, writes)) = self.credit.take_round(0, &mut self.writes, instant) {
             let starts = writes.iter().flatten().count() as u32;
             cost += costs::APPLY_START_WRITE * starts
                 + costs::APPLY_PUT * (writes.len() as u32 - starts);
+            let weight = credit::weight(costs::WRITE_BYTES, 0) * writes.len() as u64;
+            self.demand.record(now, weight);
             self.rounds.push_back((index, Round::Writes(loan, writes)));
         }
-        if now >= self.next_renewal_round && !self.renewals.is_empty() {
-            self.next_renewal_round = now + RENEWAL_SPACING;
-            cost += costs::APPLY_RENEWAL * self.renewals.len() as u32;
-            let round = Round::Renewals(
-                self.slack.begin_round(now),
-                std::mem::take(&mut self.renewals),
-            );
-            self.rounds.push_back((index, round));
-        }
         cost
+    }
+
+    /// Sends a round of renewals for entry `index`, if one is due. Returns how many it logs.
+    pub fn propose_renewals(&mut self, index: usize, now: Duration, looks_up: bool) -> u32 {
+        if now < self.next_renewal_round || self.renewals.is_empty() {
+            return 0;
+        }
+        self.next_renewal_round = now + RENEWAL_SPACING;
+        let (round, round_time) = (self.slack.begin_round(now), self.slack.slowest(now));
+        let plan = |from: Connection| match looks_up {
+            true => (from, self.repeats.plan(from.client, round, round_time)),
+            false => (from, Handling::Log),
+        };
+        let planned = Vec::from_iter(self.renewals.drain(..).map(plan));
+        let logged = planned
+            .iter()
+            .filter(|(_, it)| *it != Handling::LookUp)
+            .count();
+        self.rounds
+            .push_back((index, Round::Renewals(round, planned)));
+        logged as u32
     }
 
     /// Runs the shards and apply for one step.
@@ -173,7 +196,25 @@ impl Node {
         now < newest.map_or(Duration::ZERO, |entry| entry.committed_at) + timing.health.current_for
     }
 
-    pub fn is_fit(&self) -> bool {
-        self.is_serving && !self.lag.is_slow_replica
+    /// Whether a session whose renewal has just been answered must move.
+    pub fn sends_session_away(&mut self, is_quiet: bool) -> bool {
+        let is_evacuated = self.lag.is_slow_replica && self.evacuations_left > 0;
+        self.evacuations_left -= u32::from(is_evacuated);
+        let is_rebalanced = is_quiet && self.moves_made < self.moves_allowed;
+        self.moves_made += u32::from(is_rebalanced);
+        is_evacuated || is_rebalanced
+    }
+
+    /// What the node tells the leader of itself.
+    pub fn listing(&self, index: usize, now: Duration) -> Listing {
+        Listing {
+            id: index as u64,
+            is_replica: true,
+            is_serving: self.is_serving,
+            is_slow: self.lag.is_slow(now),
+            is_strained: self.lag.is_strained(now),
+            sessions: self.sessions,
+            ..Listing::default()
+        }
     }
 }

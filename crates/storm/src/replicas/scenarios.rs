@@ -28,8 +28,9 @@ const fn fleet(instances: usize, failover_at: Option<Duration>) -> Setting {
         replicas: instances / 4_000,
         replica_speed: 1.0,
         failover_at,
-        sheds_clients: true,
-        repeats_renewals: true,
+        looks_up_repeats: true,
+        shares_by_demand: true,
+        sheds_towards_room: true,
         seed: 1,
     }
 }

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_consensus::Timing;
-use tidewater_flow::{Turn, credit::Grant, rebalance::Standing};
+use tidewater_consensus::{Listing, Timing};
+use tidewater_flow::{Turn, credit::Grant, rebalance::Room};
 
 use super::{
     Outcome, Setting,
@@ -166,16 +166,17 @@ impl World {
         let live: Vec<usize> = (0..self.nodes.len())
             .filter(|&node| !self.nodes[node].is_dead)
             .collect();
-        let grant = Grant {
-            nodes: live.len() as u32,
-            rate: None,
-        };
+        let writers = live.len() as u32;
+        let demands = live
+            .iter()
+            .map(|&it| self.nodes[it].demand.demand(self.now));
+        let total_demand = demands.sum::<u64>() * u64::from(self.setting.shares_by_demand);
         for node in live {
             self.nodes[node].work(&self.log, self.now);
             self.judge_health(node);
             self.answer(node);
             self.admit(node);
-            self.propose(node, grant);
+            self.propose(node, writers, total_demand);
         }
         if self.has_leader() {
             self.expire();
@@ -185,8 +186,7 @@ impl World {
                 apply_cost,
             });
             if self.is_whole_second() {
-                self.name_slow_replicas();
-                self.rebalance();
+                self.share_topology();
             }
         }
     }
@@ -255,7 +255,7 @@ impl World {
         let node = &mut self.nodes[index];
         let is_current = node.is_current(&self.log, self.now, &self.timing);
         node.lag.observe(self.now, is_current, &self.timing.health);
-        node.is_serving = is_current || !self.setting.sheds_clients;
+        node.is_serving = is_current;
         if !node.is_serving && node.clients > 0 {
             self.outcome.evictions += 1;
             self.outcome.moves += node.clients as u64;
@@ -263,41 +263,28 @@ impl World {
         }
     }
 
-    /// The leader names the slow replicas, unless over a quarter have lagged: that is load.
-    fn name_slow_replicas(&mut self) {
-        let now = self.now;
-        let lagging = self
-            .live_replicas()
-            .filter(|node| node.lag.is_slow(now) || node.lag.is_strained(now));
-        let few_lag = lagging.count() * 4 <= self.live_replicas().count();
-        for node in &mut self.nodes[VOTERS..] {
-            if !few_lag {
+    /// The leader judges the replicas' listings, and each replica decides how many sessions may move.
+    fn share_topology(&mut self) {
+        let (now, instant) = (self.now, self.instant());
+        let live = (VOTERS..self.nodes.len()).filter(|&index| !self.nodes[index].is_dead);
+        let mut topology = Vec::from_iter(live.map(|index| self.nodes[index].listing(index, now)));
+        let is_crowded = Listing::judge_slowness(&mut topology);
+        let is_bounded = self.setting.sheds_towards_room;
+        (topology.iter_mut()).for_each(|listing| listing.is_strained &= is_bounded);
+        for own in &topology {
+            let node = &mut self.nodes[own.id as usize];
+            if is_crowded {
                 node.lag.forgive(now);
             }
-            node.lag.is_slow_replica = self.setting.sheds_clients && node.lag.is_slow(now);
-        }
-    }
+            node.lag.is_slow_replica = own.is_slow;
+            let room = own.room_elsewhere(&topology).filter(|_| is_bounded);
+            node.evacuations_left = room.map_or(u32::MAX, Room::moves_per_second);
 
-    fn rebalance(&mut self) {
-        let fit = || self.live_replicas().filter(|node| node.is_fit());
-        let all_sessions = fit().map(|node| u64::from(node.sessions)).sum();
-        let (nodes, instant) = (fit().count() as u32, self.instant());
-        for node in &mut self.nodes[VOTERS..] {
-            let standing = Standing {
-                sessions: node.sessions,
-                all_sessions,
-                nodes,
-            };
             let gauges = node.shards.iter().map(|shard| shard.gauges(instant));
-            let is_calm = gauges
-                .map(|shard| shard.starting + shard.waiting)
-                .sum::<usize>()
-                < CROWD;
+            let starting: usize = gauges.map(|shard| shard.starting + shard.waiting).sum();
             let moved = std::mem::take(&mut node.moves_made);
-            node.moves_allowed = match node.is_fit() && is_calm {
-                true => node.rebalancer.step(instant, standing, moved),
-                false => 0,
-            };
+            let standing = own.standing(&topology).filter(|_| starting < CROWD);
+            node.moves_allowed = standing.map_or(0, |it| node.rebalancer.step(instant, it, moved));
         }
     }
 
@@ -314,8 +301,8 @@ impl World {
                 }
                 Round::Renewals(deadline, renewals) => {
                     self.nodes[node].slack.end_round(deadline, now);
-                    for connection in renewals {
-                        self.renewal_applied(connection, deadline.is_fresh(now));
+                    for (connection, handling) in renewals {
+                        self.renewal_applied(connection, deadline, handling);
                     }
                 }
             }
@@ -343,7 +330,7 @@ impl World {
         }
     }
 
-    fn propose(&mut self, node: usize, grant: Grant) {
+    fn propose(&mut self, node: usize, writers: u32, total_demand: u64) {
         let instant = self.instant();
         let refused: Vec<_> =
             std::iter::from_fn(|| self.nodes[node].writes.pop_refused(instant)).collect();
@@ -353,7 +340,14 @@ impl World {
                 None => self.outcome.puts_refused += 1,
             }
         }
-        self.nodes[node].credit.set_grant(grant);
-        self.proposed += self.nodes[node].propose(self.log.len(), self.now, instant);
+        let (node, index) = (&mut self.nodes[node], self.log.len());
+        node.credit.set_grant(Grant {
+            nodes: (node.demand).parts(self.now, writers, total_demand),
+            ..Grant::default()
+        });
+        self.proposed += node.propose_writes(index, self.now, instant);
+        let logged = node.propose_renewals(index, self.now, self.setting.looks_up_repeats);
+        self.proposed += costs::APPLY_RENEWAL * logged;
+        self.outcome.renewals_logged += u64::from(logged);
     }
 }
