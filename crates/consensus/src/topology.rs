@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_flow::demand::Demand;
 use tidewater_flow::rebalance::{Room, Standing};
 use tidewater_wire::NodeId;
 
@@ -60,6 +61,9 @@ pub struct Listing {
     /// A voter that sends its sessions elsewhere, since its links are much worse than another's.
     #[prost(bool, tag = "21")]
     pub is_badly_linked: bool,
+    /// The weight that it has lately written, by which write credit is shared. Zero from older builds.
+    #[prost(uint64, tag = "40")]
+    pub write_demand: u64,
     /// Absent from older builds, and if the leader or a relay runs one.
     #[prost(message, optional, tag = "30")]
     pub bounds: Option<Bounds>,
@@ -127,6 +131,15 @@ impl Listing {
             nodes: with_room.count() as u32,
             slow_nodes: 1 + others.filter(|it| it.is_slow).count() as u32,
         })
+    }
+
+    /// How much this node writes, beside all the nodes together.
+    pub fn demand(&self, topology: &[Self]) -> Demand {
+        let demands = topology.iter().map(|it| it.write_demand);
+        Demand {
+            own: self.write_demand,
+            total: demands.fold(0, u64::saturating_add),
+        }
     }
 
     /// Whether `topology` has been made and had room for every node, so that any other was silent.

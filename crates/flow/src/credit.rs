@@ -4,7 +4,7 @@
 //! be taken back. So it leaves only on credit, which comes back when it has been applied.
 //!
 //! ```text
-//! the cluster's budget      16 MiB     all that can stand ahead of a renewal
+//! the cluster's budget      16 MiB     all that can stand ahead of a renewal; up to 24 MiB for a vast fleet
 //! a node's share             2 MiB     the budget over the nodes in the leader's Grant, at most this
 //! its window     32 KiB to 2 MiB       halved while its writes stand in a queue
 //! its reserve              ¼ MiB       for modest clients, so that they never wait for a flood
@@ -13,8 +13,8 @@
 //! A write's *weight* is its bytes, and what applying it costs, expressed in bytes. One may overdraw
 //! what is left, or a large one would never leave.
 //!
-//! The budget and the rate are divided equally. A node that writes much is not told of the replicas
-//! that do not, so they take nothing from it.
+//! The [`Grant`] says what part of the budget and of the rate a node has. That follows its
+//! [demand](crate::demand), and replicas that write little take nothing from one that writes much.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -31,6 +31,10 @@ const COMPARED_KEY_WEIGHT: u64 = 4;
 /// are ready. So a shard has only so many writes out on the window, in rounds of a quarter of that.
 const SHARD_WRITES: usize = 1024;
 const ROUND_WRITES: usize = SHARD_WRITES / 4;
+
+/// The budget covers 400 ms of the writes of a restarting fleet of this size. It grows in proportion
+/// for a larger one, but only by half, since the leader must be able to queue it.
+const BUDGET_FLEET_SIZE: u64 = 400_000;
 
 /// The values that a write keeps count as its bytes, up to this much. Such a write already leaves
 /// alone, and a heavier one would find no room in a queue that others use.
@@ -75,10 +79,12 @@ impl Tuning {
 /// What the leader allows. It reaches every node with the entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Grant {
-    /// How many nodes share the credit, replicas included.
+    /// This node has one part in so many of the credit. With equal shares, it is the number of nodes.
     pub nodes: u32,
     /// Weight a second for all of them together, while [`sealing`](crate::sealing) is behind.
     pub rate: Option<u64>,
+    /// The most leases that the cluster has lately held.
+    pub fleet_size: u64,
 }
 
 /// One node's, shared by its shards.
@@ -294,7 +300,10 @@ impl Credit {
     }
 
     fn part(&self) -> u64 {
-        let share = (self.tuning.budget / self.nodes()).min(self.tuning.largest_share);
+        let fleet_size =
+            (self.grant.fleet_size).clamp(BUDGET_FLEET_SIZE, BUDGET_FLEET_SIZE * 3 / 2);
+        let budget = self.tuning.budget.saturating_mul(fleet_size) / BUDGET_FLEET_SIZE;
+        let share = (budget / self.nodes()).min(self.tuning.largest_share);
         (share / self.tuning.parts).max(COMMAND_WEIGHT)
     }
 

@@ -7,53 +7,57 @@
 
 use std::time::Duration;
 
-/// Demand is the weight that was written in the last period of this length.
+/// Demand is the weight that was written in the last whole period of this length.
 const PERIOD: Duration = Duration::from_millis(500);
-/// The unit of demand. A quiet node's is zero, so its load reports do not change.
-const UNIT_WEIGHT: u64 = 16 << 10;
 
 /// Measures one node's demand.
 #[derive(Debug, Default)]
 pub struct DemandMeter {
-    period_start: Duration,
-    /// The weight written in this period, and in each of the two before it.
-    written: [u64; 3],
+    period: u128,
+    /// The weight written in that period, and in the one before it.
+    written: u64,
+    written_before: u64,
 }
 
 impl DemandMeter {
     /// Takes the [weight](crate::credit::weight) of writes that were proposed.
     pub fn record(&mut self, now: Duration, weight: u64) {
-        let periods = self.periods_until(now);
-        self.written = [0, 1, 2].map(|age| self.written_in(age, now));
-        self.written[0] += weight;
-        self.period_start += PERIOD * periods;
-    }
-
-    /// The figure to report to the leader, which adds up all the nodes'.
-    pub fn demand(&self, now: Duration) -> u64 {
-        self.written_in(1, now) / UNIT_WEIGHT
-    }
-
-    /// This node gets one part in so many, among `writers` nodes whose demands add up to `total`.
-    pub fn parts(&self, now: Duration, writers: u32, total: u64) -> u32 {
-        if total == 0 {
-            return writers;
+        if period_at(now) > self.period {
+            (self.written_before, self.written) = (self.demand(now), 0);
+            self.period = period_at(now);
         }
-        // A rise counts one period late, when `total` includes it. So the shares add up to one at most.
-        let own = (self.demand(now)).min(self.written_in(2, now) / UNIT_WEIGHT);
-        let equal = 1.0 / f64::from(writers.max(1));
-        let proportional = own as f64 / total.max(own) as f64;
+        self.written += weight;
+    }
+
+    pub fn demand(&self, now: Duration) -> u64 {
+        match period_at(now).saturating_sub(self.period) {
+            0 => self.written_before,
+            1 => self.written,
+            _ => 0,
+        }
+    }
+}
+
+fn period_at(now: Duration) -> u128 {
+    now.as_millis() / PERIOD.as_millis()
+}
+
+/// One node's demand and the sum of all nodes', from one list, so that their shares add up to the whole.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    pub own: u64,
+    pub total: u64,
+}
+
+impl Demand {
+    /// This node gets one part in so many, where an equal share would be one part in `nodes`.
+    pub fn parts(self, nodes: u32) -> u32 {
+        if self.total == 0 {
+            return nodes;
+        }
+        let equal = 1.0 / f64::from(nodes.max(1));
+        let proportional = self.own as f64 / self.total as f64;
         (2.0 / (equal + proportional)).round() as u32
-    }
-
-    fn periods_until(&self, now: Duration) -> u32 {
-        (now.saturating_sub(self.period_start)).div_duration_f64(PERIOD) as u32
-    }
-
-    /// The weight written `age` periods before the one that holds `now`.
-    fn written_in(&self, age: u32, now: Duration) -> u64 {
-        let index = age.checked_sub(self.periods_until(now));
-        index.map_or(0, |index| self.written[index as usize])
     }
 }
 
@@ -61,23 +65,10 @@ impl DemandMeter {
 mod tests {
     use super::*;
 
-    const MIB: u64 = 1 << 20;
-
-    /// A node that wrote these weights in the first periods.
-    fn meter(weights: &[u64]) -> DemandMeter {
-        let mut meter = DemandMeter::default();
-        for (period, &weight) in (0..).zip(weights) {
-            meter.record(PERIOD * period, weight);
-        }
-        meter
-    }
-
     #[test]
     fn busy_nodes_get_more_and_the_shares_add_up_to_the_whole() {
-        let now = PERIOD * 2;
-        let (busy, usual) = (meter(&[3 * MIB; 2]), meter(&[MIB / 4; 2]));
-        let total = 5 * busy.demand(now) + 100 * usual.demand(now);
-        let [busy, usual] = [busy, usual].map(|node| node.parts(now, 105, total));
+        let total = 5 * 12 + 100;
+        let [busy, usual] = [12, 1].map(|own| Demand { own, total }.parts(105));
         assert_eq!((busy, usual), (24, 127));
         let whole = 5.0 / f64::from(busy) + 100.0 / f64::from(usual);
         assert!((0.98..1.02).contains(&whole), "{whole}");
@@ -85,22 +76,19 @@ mod tests {
 
     #[test]
     fn a_flood_elsewhere_leaves_a_node_half_of_an_equal_share() {
-        assert_eq!(meter(&[]).parts(PERIOD, 100, u64::MAX), 200);
+        let (own, total) = (0, u64::MAX);
+        assert_eq!(Demand { own, total }.parts(100), 200);
+        assert_eq!(Demand::default().parts(100), 100);
     }
 
     #[test]
-    fn a_sudden_flood_gets_no_more_until_the_leader_can_have_counted_it() {
-        let (steady, flooded) = (meter(&[MIB, MIB]), meter(&[MIB, 50 * MIB]));
-        let total = 100 * steady.demand(PERIOD * 2);
-        assert_eq!(flooded.parts(PERIOD * 2, 100, total), 100);
-    }
-
-    #[test]
-    fn demand_ends_with_the_writes() {
-        let mut meter = meter(&[MIB, MIB]);
-        assert_eq!(meter.demand(PERIOD * 3), 0);
-        meter.record(PERIOD * 1000, MIB);
-        assert_eq!(meter.demand(PERIOD * 1000), 0);
-        assert_eq!(meter.demand(PERIOD * 1001), 64);
+    fn demand_is_that_of_the_last_whole_period() {
+        let mut meter = DemandMeter::default();
+        meter.record(PERIOD / 2, 3);
+        meter.record(PERIOD, 5);
+        meter.record(PERIOD * 3 / 2, 2);
+        assert_eq!([1, 2, 3].map(|at| meter.demand(PERIOD * at)), [3, 7, 0]);
+        meter.record(PERIOD * 1000, 9);
+        assert_eq!([1000, 1001].map(|at| meter.demand(PERIOD * at)), [0, 9]);
     }
 }

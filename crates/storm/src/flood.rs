@@ -30,7 +30,7 @@ impl Replica {
         let mut credit = Credit::new(tuning, now);
         credit.set_grant(Grant {
             nodes: (NODES + setting.flooding_replicas) as u32,
-            rate: None,
+            ..Grant::default()
         });
         Self {
             credit,

@@ -52,7 +52,7 @@ impl Core {
             && !self.divergence.is_disputed()
             && self.members.current.least_voters == 0;
         let stall = self.durability.stall(now).max(self.commit_stall());
-        Report::default()
+        (monitors.lag.symptoms(now))
             .with(Symptom::NotEntitled, !is_entitled)
             .with(Symptom::Recovering, self.role.is_recovering())
             .with(Symptom::NotCurrent, !self.is_current())
@@ -69,9 +69,6 @@ impl Core {
                 Symptom::WritesBlocked,
                 monitors.bulk_lane.are_own_writes_blocked(),
             )
-            .with(Symptom::Lagging, monitors.lag.is_lagging(now))
-            .with(Symptom::FarBehind, monitors.lag.is_far_behind(now))
-            .with(Symptom::SlowReplica, monitors.lag.is_slow_replica)
     }
 
     /// A member must not answer before it has its vote on disk. Whoever saw it answer might take the

@@ -126,6 +126,7 @@ impl Core {
             is_badly_linked: self.monitors.links.are_late,
             sessions: self.gossip.sessions,
             bounds: self.gossip.bounds,
+            write_demand: self.grants.meter.demand(self.now),
             // One that is starting lags too, and says nothing of the load.
             is_strained: self.config.replica
                 && self.reads.current_at.is_some()
@@ -171,8 +172,11 @@ impl Core {
         let roll = &mut self.gossip;
         (roll.edition, roll.came_at) = ((topology.term, topology.made_ms), self.now);
         roll.topology = topology.listings.into();
+        let own = Listing::find(&roll.topology, self.config.id);
+        self.grants.demand = own
+            .map(|own| own.demand(&roll.topology))
+            .unwrap_or_default();
         if let Some(source) = self.role.source_mut() {
-            let own = Listing::find(&roll.topology, self.config.id);
             source.assigned_source = own.and_then(|own| own.assigned_source).map(NodeId);
             self.monitors.lag.is_slow_replica = own.is_some_and(|own| own.is_slow);
         }

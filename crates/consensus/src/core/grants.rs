@@ -4,10 +4,13 @@
 //! down with appends, heartbeats and feeds. It is only advice, so one that is late does no harm.
 //!
 //! A node that writes much shares the credit only with the others that do. The rest hardly use theirs.
+//! If those outnumber the voters, their shares follow their [demand](tidewater_flow::demand), which
+//! travels in the topology.
 
 use std::time::Duration;
 
 use tidewater_flow::credit::Grant;
+use tidewater_flow::demand::{Demand, DemandMeter};
 use tidewater_flow::sealing::{Sealing, Unsealed};
 
 use super::Core;
@@ -27,6 +30,11 @@ pub struct Grants {
     written: (u64, Duration),
     writer_since: Duration,
     writer_until: Duration,
+    pub meter: DemandMeter,
+    /// As of the latest topology.
+    pub demand: Demand,
+    /// See [`ApplyTime::fleet_size`](crate::ApplyTime::fleet_size).
+    pub fleet_size: u64,
     pub sealing: Sealing,
     /// `None` until a leader has made a grant.
     pub latest: Option<proto::Grant>,
@@ -50,6 +58,7 @@ impl Core {
             grants.written = (0, now);
         }
         grants.written.0 += weight;
+        grants.meter.record(now, weight);
         if grants.written.0 >= MUCH {
             if now >= grants.writer_until {
                 grants.writer_since = now;
@@ -73,20 +82,26 @@ impl Core {
     /// What this node may write. Its own sealing limits it even where the leader does not heed that.
     pub fn grant(&self) -> Grant {
         let Grants {
-            sealing, latest, ..
+            sealing,
+            latest,
+            demand,
+            fleet_size,
+            ..
         } = &self.grants;
         let voters = self.members.current.voters().count() as u32;
         let counted_at =
             self.grants.writer_since + self.config.heartbeat * COUNTED_AFTER_HEARTBEATS;
         let is_counted = (counted_at..self.grants.writer_until).contains(&self.now);
         let sharing = |grant: proto::Grant| match grant.writers.filter(|_| is_counted) {
-            Some(writers) => writers.max(voters).min(grant.nodes),
+            Some(writers) if writers > voters => demand.parts(writers.min(grant.nodes)).max(voters),
+            Some(_) => voters.min(grant.nodes),
             None => grant.nodes,
         };
         let granted_rate = latest.and_then(|grant| grant.rate);
         Grant {
             nodes: latest.map_or(voters, sharing),
             rate: granted_rate.into_iter().chain(sealing.rate()).min(),
+            fleet_size: *fleet_size,
         }
     }
 }

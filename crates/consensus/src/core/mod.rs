@@ -310,6 +310,7 @@ impl Core {
     pub fn report_apply(&mut self, time: ApplyTime, now: Duration) {
         self.observe(now);
         self.loads.report_apply(self.now, time);
+        self.grants.fleet_size = time.fleet_size;
         if let Some(leading) = self.role.leading_mut() {
             leading.lease_clock.note_applied(time);
         }

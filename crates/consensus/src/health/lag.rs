@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::{Report, Symptom};
 use crate::timing::HealthTiming;
 
 /// A node this far behind may be sitting on renewals that are about to be needed.
@@ -56,12 +57,11 @@ impl LagMonitor {
         (self.kept_up_at, self.slow_until) = (now, now);
     }
 
-    pub fn is_lagging(&self, now: Duration) -> bool {
-        now < self.lagging_until
-    }
-
-    pub fn is_far_behind(&self, now: Duration) -> bool {
-        now < self.far_behind_until
+    pub fn symptoms(&self, now: Duration) -> Report {
+        Report::default()
+            .with(Symptom::Lagging, now < self.lagging_until)
+            .with(Symptom::FarBehind, now < self.far_behind_until)
+            .with(Symptom::SlowReplica, self.is_slow_replica)
     }
 
     /// Whether it has lately lagged for a long time. The leader compares that between replicas.

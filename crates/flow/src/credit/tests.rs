@@ -108,6 +108,7 @@ fn flood(setting: Setting) -> Outcome {
         let grant = Grant {
             nodes: setting.nodes,
             rate: asked.chain(voters[0].sealing.rate()).min(),
+            ..Grant::default()
         };
         for (node, (credit, shards)) in nodes.iter_mut().enumerate() {
             credit.set_grant(grant);
@@ -307,4 +308,22 @@ fn a_shard_has_only_so_many_writes_out_and_then_holds_up_no_other() {
     }
     credit.repay(first.remove(0), now);
     assert_eq!(take_all(&mut credit, 0).len(), 1);
+}
+
+#[test]
+fn the_budget_grows_with_a_vast_fleet_but_stays_within_the_leaders_queue() {
+    let budget = |fleet_size| {
+        let mut credit = Credit::new(Tuning::DEFAULT, Instant::now());
+        let (nodes, rate) = (128, None);
+        credit.set_grant(Grant {
+            nodes,
+            rate,
+            fleet_size,
+        });
+        credit.gauges().window * 128 / MIB
+    };
+    assert_eq!(
+        [0, 400_000, 500_000, u64::MAX].map(budget),
+        [16, 16, 20, 24]
+    );
 }

@@ -202,7 +202,11 @@ impl<'a> Edge<'a> {
 
     fn set_rate(&mut self, rate: Option<u64>) {
         let nodes = self.workload.options.edges() as u32;
-        self.credit.set_grant(Grant { nodes, rate });
+        self.credit.set_grant(Grant {
+            nodes,
+            rate,
+            fleet_size: self.workload.options.instances,
+        });
     }
 
     /// Takes a round's response, or `None` if its voter died.

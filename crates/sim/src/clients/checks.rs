@@ -8,7 +8,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidewater_node::Applied;
 use tidewater_state::{Caller, Record};
-use tidewater_wire::{KeyRange, LeaseId, Revision, errors, pb};
+use tidewater_wire::{KeyRange, Revision, errors, pb};
 
 use super::{DATA, Intent, LOCK, Read, ReadKind, Request, Session};
 use crate::dice::SECOND;

@@ -5,18 +5,22 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_consensus::{LagMonitor, Listing, Timing};
+use tidewater_consensus::{ApplyTime, LagMonitor, Listing, Loads, Report, Symptom, Timing};
 use tidewater_flow::{
     Scheduler,
     credit::{self, Credit, Loan},
-    demand::DemandMeter,
+    demand::{Demand, DemandMeter},
     fair_queue::{self, FairQueue, Flow},
     freshness::{AckDeadline, Slack},
     rebalance::Rebalancer,
     repeats::{Handling, Repeats},
 };
 
-use super::{client::Connection, costs, world::STEP};
+use super::{
+    client::Connection,
+    costs,
+    world::{STEP, VOTERS},
+};
 use crate::Policy;
 
 pub const SHARDS: usize = 5;
@@ -27,6 +31,9 @@ const RENEWAL_SPACING: Duration = Duration::from_millis(30);
 pub struct Entry {
     pub committed_at: Duration,
     pub apply_cost: Duration,
+    /// The part of that cost which ends leases, and how far the entry moves the lease clock.
+    pub expiry_cost: Duration,
+    pub advance: Duration,
 }
 
 /// Something that is answered once the node has applied an entry.
@@ -50,13 +57,16 @@ pub struct Node {
     pub sessions: u32,
     pub shards: Vec<Scheduler<Connection, ()>>,
     pub credit: Credit,
-    pub demand: DemandMeter,
+    meter: DemandMeter,
+    pub demand: Demand,
     pub writes: FairQueue<Option<Connection>>,
     pub renewals: Vec<Connection>,
     next_renewal_round: Duration,
     pub slack: Slack,
     pub repeats: Repeats<u32>,
     pub lag: LagMonitor,
+    pub loads: Loads,
+    pub health: Report,
     pub rebalancer: Rebalancer,
     /// How many sessions rebalancing may move in this second, and how many it has.
     pub moves_allowed: u32,
@@ -75,7 +85,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(speed: f64, policy: &Policy, epoch: Instant) -> Self {
+    pub fn new(speed: f64, policy: &Policy, timing: &Timing, epoch: Instant) -> Self {
         Self {
             base_speed: speed,
             speed,
@@ -88,13 +98,16 @@ impl Node {
                 .map(|_| Scheduler::new(policy.flow, epoch))
                 .collect(),
             credit: Credit::new(policy.credit, epoch),
-            demand: DemandMeter::default(),
+            meter: DemandMeter::default(),
+            demand: Demand::default(),
             writes: FairQueue::new(fair_queue::Tuning::DEFAULT),
             renewals: Vec::new(),
             next_renewal_round: Duration::ZERO,
             slack: Slack::default(),
             repeats: Repeats::default(),
             lag: LagMonitor::default(),
+            loads: Loads::new(timing),
+            health: Report::default(),
             rebalancer: Rebalancer::default(),
             moves_allowed: 0,
             moves_made: 0,
@@ -131,7 +144,7 @@ impl Node {
             cost += costs::APPLY_START_WRITE * starts
                 + costs::APPLY_PUT * (writes.len() as u32 - starts);
             let weight = credit::weight(costs::WRITE_BYTES, 0) * writes.len() as u64;
-            self.demand.record(now, weight);
+            self.meter.record(now, weight);
             self.rounds.push_back((index, Round::Writes(loan, writes)));
         }
         cost
@@ -169,12 +182,17 @@ impl Node {
 
         self.apply_progress +=
             STEP.mul_f64(self.speed / (1.0 + costs::APPLY_CONTENTION * self.utilization.powi(3)));
+        let mut time = ApplyTime::default();
         while let Some(entry) = log.get(self.applied)
             && entry.apply_cost <= self.apply_progress
         {
             self.apply_progress -= entry.apply_cost;
             self.applied += 1;
+            time.advance += entry.advance;
+            time.busy += entry.apply_cost.div_f64(self.speed);
+            time.expiring += entry.expiry_cost.div_f64(self.speed);
         }
+        self.loads.report_apply(now, time);
         match log.get(self.applied) {
             Some(entry) => self.lag.apply = now - entry.committed_at,
             None => (self.lag.apply, self.apply_progress) = (Duration::ZERO, Duration::ZERO),
@@ -190,10 +208,19 @@ impl Node {
             .map(|(_, round)| round)
     }
 
-    /// Whether the node has applied all that was committed a short while ago, and so may serve.
-    pub fn is_current(&self, log: &[Entry], now: Duration, timing: &Timing) -> bool {
+    /// Gives the node's lags to the shipped monitors, and takes their report.
+    pub fn examine(&mut self, log: &[Entry], now: Duration, timing: &Timing) {
         let newest = log[..self.applied].last();
-        now < newest.map_or(Duration::ZERO, |entry| entry.committed_at) + timing.health.current_for
+        let confirmed_at = newest.map_or(Duration::ZERO, |entry| entry.committed_at);
+        let is_current = now < confirmed_at + timing.health.current_for;
+        let delay = (self.lag.front_end).max(self.lag.apply * u32::from(is_current));
+        self.lag.note_renewal_delay(now, delay, &timing.health);
+        self.lag.observe(now, is_current, &timing.health);
+        if self.sessions > 0 {
+            self.loads.note_clients(now);
+        }
+        self.loads.observe(now, self.lag.apply, is_current);
+        self.health = (self.lag.symptoms(now)).with(Symptom::NotCurrent, !is_current);
     }
 
     /// Whether a session whose renewal has just been answered must move.
@@ -207,12 +234,14 @@ impl Node {
 
     /// What the node tells the leader of itself.
     pub fn listing(&self, index: usize, now: Duration) -> Listing {
+        let is_replica = index >= VOTERS;
         Listing {
             id: index as u64,
-            is_replica: true,
+            is_replica,
+            write_demand: self.meter.demand(now),
             is_serving: self.is_serving,
-            is_slow: self.lag.is_slow(now),
-            is_strained: self.lag.is_strained(now),
+            is_slow: is_replica && self.lag.is_slow(now),
+            is_strained: is_replica && self.lag.is_strained(now),
             sessions: self.sessions,
             ..Listing::default()
         }

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_consensus::{Listing, Timing};
+use tidewater_consensus::{LeaseClock, Listing, Serve, Timing};
 use tidewater_flow::{Turn, credit::Grant, rebalance::Room};
+use tidewater_wire::NodeId;
 
 use super::{
     Outcome, Setting,
@@ -25,8 +26,6 @@ const HEARTBEAT: Duration = Duration::from_millis(100);
 /// Nothing commits for this long after the leader is killed.
 const ELECTION: Duration = Duration::from_millis(500);
 const PUTS_PER_INSTANCE_SECOND: f64 = 0.075;
-/// The lease clock stands while over a tenth of the replicas lag by this much.
-const EXPIRY_LAG: Duration = Duration::from_millis(300);
 /// A node with this many clients starting or waiting does not rebalance.
 const CROWD: usize = 32;
 
@@ -46,6 +45,10 @@ pub struct World {
     /// What the proposals for the next entry will cost to apply.
     proposed: Duration,
     leaderless_until: Duration,
+    leader: usize,
+    /// The leader's side of the lease clock, and the sum of the advances in the log.
+    lease_clock: LeaseClock,
+    lease_time: Duration,
     dead_leases: usize,
     puts: usize,
 }
@@ -83,9 +86,10 @@ impl World {
         let replicas =
             (0..setting.replicas).map(|_| setting.replica_speed * random.random_range(0.85..1.15));
         let speeds = [1.0; VOTERS].into_iter().chain(replicas);
+        let timing = Timing::new(HEARTBEAT, SECOND);
         let mut world = Self {
             nodes: speeds
-                .map(|speed| Node::new(speed, &policy, epoch))
+                .map(|speed| Node::new(speed, &policy, &timing, epoch))
                 .collect(),
             setting,
             policy,
@@ -95,7 +99,10 @@ impl World {
             log: Vec::new(),
             outcome: Outcome::default(),
             epoch,
-            timing: Timing::new(HEARTBEAT, SECOND),
+            leader: 0,
+            lease_clock: LeaseClock::new(Duration::ZERO, &timing.lease_clock, false),
+            lease_time: Duration::ZERO,
+            timing,
             timers: vec![Vec::new(); steps_in(LONGEST_RUN) + 1],
             proposed: Duration::ZERO,
             leaderless_until: Duration::ZERO,
@@ -142,10 +149,6 @@ impl World {
         self.now >= self.leaderless_until
     }
 
-    fn live_replicas(&self) -> impl Iterator<Item = &Node> {
-        self.nodes[VOTERS..].iter().filter(|node| !node.is_dead)
-    }
-
     fn step(&mut self) {
         self.now += STEP;
         let step = steps_in(self.now);
@@ -167,24 +170,15 @@ impl World {
             .filter(|&node| !self.nodes[node].is_dead)
             .collect();
         let writers = live.len() as u32;
-        let demands = live
-            .iter()
-            .map(|&it| self.nodes[it].demand.demand(self.now));
-        let total_demand = demands.sum::<u64>() * u64::from(self.setting.shares_by_demand);
         for node in live {
             self.nodes[node].work(&self.log, self.now);
             self.judge_health(node);
             self.answer(node);
             self.admit(node);
-            self.propose(node, writers, total_demand);
+            self.propose(node, writers);
         }
         if self.has_leader() {
-            self.expire();
-            let apply_cost = std::mem::take(&mut self.proposed);
-            self.log.push(Entry {
-                committed_at: self.now,
-                apply_cost,
-            });
+            self.commit();
             if self.is_whole_second() {
                 self.share_topology();
             }
@@ -202,6 +196,8 @@ impl World {
 
     fn fail_over(&mut self) {
         self.leaderless_until = self.now + ELECTION;
+        self.leader = 1;
+        self.lease_clock = LeaseClock::new(self.leaderless_until, &self.timing.lease_clock, true);
         for node in (VOTERS..self.nodes.len()).step_by(5).chain([0]) {
             (self.nodes[node].is_dead, self.nodes[node].is_serving) = (true, false);
             self.disconnect_all(node);
@@ -230,32 +226,38 @@ impl World {
         }
     }
 
-    /// Dead leases fall due over the last third of their TTL, while the lease clock runs.
-    fn expire(&mut self) {
-        let lagging = self
-            .live_replicas()
-            .filter(|node| node.lag.apply > EXPIRY_LAG);
-        let is_held = lagging.count() * 10 > self.live_replicas().count();
-        if is_held || self.now < TTL * 2 / 3 || self.dead_leases == 0 {
-            return;
+    /// Commits one entry. Dead leases fall due over the last third of their TTL on the lease clock.
+    fn commit(&mut self) {
+        let leader = &mut self.nodes[self.leader];
+        let hold = leader.loads.hold(self.now, leader.health);
+        let advance = Duration::from_millis(self.lease_clock.stamp(self.now, hold));
+        self.lease_time += advance;
+        let part_left = TTL
+            .saturating_sub(self.lease_time)
+            .div_duration_f64(TTL / 3);
+        let left = (self.setting.instances as f64 * part_left.min(1.0)) as usize;
+        let ended = std::mem::replace(&mut self.dead_leases, left) - left;
+        if left == 0 {
+            (self.outcome.expiry_late).get_or_insert(self.now.saturating_sub(TTL));
         }
-        let due = self
-            .setting
-            .instances
-            .div_ceil(steps_in(TTL / 3))
-            .min(self.dead_leases);
-        self.dead_leases -= due;
-        self.proposed += costs::APPLY_EXPIRY * due as u32;
-        if self.dead_leases == 0 {
-            self.outcome.expiry_late = Some(self.now.saturating_sub(TTL));
-        }
+        let expiry_cost = costs::APPLY_EXPIRY * ended as u32;
+        self.log.push(Entry {
+            committed_at: self.now,
+            apply_cost: std::mem::take(&mut self.proposed) + expiry_cost,
+            expiry_cost,
+            advance,
+        });
     }
 
     fn judge_health(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        let is_current = node.is_current(&self.log, self.now, &self.timing);
-        node.lag.observe(self.now, is_current, &self.timing.health);
-        node.is_serving = is_current;
+        node.examine(&self.log, self.now, &self.timing);
+        node.is_serving = node.health.serves() > Serve::StaleReads;
+        if index != self.leader {
+            let load = node.loads.sum(self.now, node.health);
+            (self.nodes[self.leader].loads).report(self.now, NodeId(index as u64), load);
+        }
+        let node = &self.nodes[index];
         if !node.is_serving && node.clients > 0 {
             self.outcome.evictions += 1;
             self.outcome.moves += node.clients as u64;
@@ -266,7 +268,7 @@ impl World {
     /// The leader judges the replicas' listings, and each replica decides how many sessions may move.
     fn share_topology(&mut self) {
         let (now, instant) = (self.now, self.instant());
-        let live = (VOTERS..self.nodes.len()).filter(|&index| !self.nodes[index].is_dead);
+        let live = (0..self.nodes.len()).filter(|&index| !self.nodes[index].is_dead);
         let mut topology = Vec::from_iter(live.map(|index| self.nodes[index].listing(index, now)));
         let is_crowded = Listing::judge_slowness(&mut topology);
         let is_bounded = self.setting.sheds_towards_room;
@@ -277,6 +279,9 @@ impl World {
                 node.lag.forgive(now);
             }
             node.lag.is_slow_replica = own.is_slow;
+            if self.setting.shares_by_demand {
+                node.demand = own.demand(&topology);
+            }
             let room = own.room_elsewhere(&topology).filter(|_| is_bounded);
             node.evacuations_left = room.map_or(u32::MAX, Room::moves_per_second);
 
@@ -330,7 +335,7 @@ impl World {
         }
     }
 
-    fn propose(&mut self, node: usize, writers: u32, total_demand: u64) {
+    fn propose(&mut self, node: usize, writers: u32) {
         let instant = self.instant();
         let refused: Vec<_> =
             std::iter::from_fn(|| self.nodes[node].writes.pop_refused(instant)).collect();
@@ -342,8 +347,9 @@ impl World {
         }
         let (node, index) = (&mut self.nodes[node], self.log.len());
         node.credit.set_grant(Grant {
-            nodes: (node.demand).parts(self.now, writers, total_demand),
-            ..Grant::default()
+            nodes: node.demand.parts(writers),
+            rate: None,
+            fleet_size: self.setting.instances as u64,
         });
         self.proposed += node.propose_writes(index, self.now, instant);
         let logged = node.propose_renewals(index, self.now, self.setting.looks_up_repeats);

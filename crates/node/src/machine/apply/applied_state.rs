@@ -76,9 +76,9 @@ impl AppliedState {
         self.progress.lock().work
     }
 
-    /// How many times longer the checkpoint period is for the fleet's size. Zero for a small fleet.
-    pub fn fleet_periods(&self) -> u64 {
-        self.progress.lock().fleet_size.periods()
+    /// The most leases that the state has lately held.
+    pub fn fleet_size(&self) -> u64 {
+        self.progress.lock().fleet_size.leases()
     }
 
     /// The state's hash as of a recent entry.

@@ -70,6 +70,7 @@ impl<W, R> ApplyNotifier<W, R> {
     #[must_use]
     pub fn report(&mut self, busy: Duration, leads: bool) -> bool {
         let (applied, mut time) = (self.store.applied(), std::mem::take(&mut self.time));
+        time.fleet_size = self.store.apply.fleet_size();
         let state = self.store.state();
         let needs_ticks = state.needs_ticks();
         time.busy = busy;

@@ -1,7 +1,6 @@
-//! Remembers how many leases the fleet has, since a large fleet gets a longer checkpoint period.
+//! Remembers how many leases the fleet has, since a large fleet gets more write credit, a larger
+//! expiry window and a longer checkpoint period.
 
-/// The checkpoint period is multiplied by the number of leases divided by this.
-const PERIOD_LEASES: u64 = 32_768;
 /// A peak is remembered for one or two times this much replay work, which outlasts a fleet's restart.
 const EPOCH_WORK: u64 = 30_000_000_000;
 
@@ -22,9 +21,8 @@ impl FleetSize {
         self.peaks[0] = self.peaks[0].max(leases as u64);
     }
 
-    /// How many times longer the checkpoint period is for this fleet. Zero for a small one.
-    pub fn periods(&self) -> u64 {
-        self.peaks[0].max(self.peaks[1]) / PERIOD_LEASES
+    pub fn leases(&self) -> u64 {
+        self.peaks[0].max(self.peaks[1])
     }
 }
 
@@ -33,16 +31,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_large_fleet_keeps_its_period_through_a_blip_and_not_for_ever() {
+    fn a_large_fleet_keeps_its_size_through_a_blip_and_not_for_ever() {
         let mut fleet = FleetSize::default();
         fleet.note(52_000, 0);
-        assert_eq!(fleet.periods(), 1);
+        assert_eq!(fleet.leases(), 52_000);
         fleet.note(400_000, EPOCH_WORK - 1);
         for work in [EPOCH_WORK, 2 * EPOCH_WORK - 1] {
             fleet.note(100_000, work);
-            assert_eq!(fleet.periods(), 12);
+            assert_eq!(fleet.leases(), 400_000);
         }
         fleet.note(0, 2 * EPOCH_WORK);
-        assert_eq!(fleet.periods(), 3);
+        assert_eq!(fleet.leases(), 100_000);
     }
 }

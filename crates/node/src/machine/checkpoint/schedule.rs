@@ -42,6 +42,8 @@ const PACED_PERIODS: u64 = 3;
 const LIMIT_PERIODS: u64 = 5;
 /// A period is as many times longer as the index takes this long to read.
 const INDEX_WORK: u64 = 400_000_000;
+/// A period is as many times longer as the fleet has this many leases.
+const PERIOD_LEASES: u64 = 32_768;
 
 pub(crate) struct CheckpointSchedule {
     /// The work that is heeded, when it was last raised, and what it was at the newest checkpoint.
@@ -185,7 +187,7 @@ fn has_padded_log(store: &Store) -> bool {
 /// ordinary writes would otherwise be a flood, and be paced.
 fn period(store: &Store) -> u64 {
     let index_work = store.checkpoint.summary().pure_index_bytes() * BYTE_WORK;
-    let times = (index_work / INDEX_WORK).max(store.apply.fleet_periods());
+    let times = (index_work / INDEX_WORK).max(store.apply.fleet_size() / PERIOD_LEASES);
     (store.tuning.checkpoint_work).saturating_mul(times.max(1))
 }
 
