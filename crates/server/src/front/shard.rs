@@ -62,8 +62,10 @@ impl Shard {
             Arc::clone(&server.credit),
             Arc::clone(&server),
         );
-        let note_delay = move |delay: Duration| {
-            (shared.load.shards[index].renewal_delay_ms).set(delay.as_millis() as u64)
+        let note_round = move |delay: Duration, looked_up: usize| {
+            let load = &shared.load.shards[index];
+            load.renewal_delay_ms.set(delay.as_millis() as u64);
+            load.renewals_looked_up.add(looked_up as u64);
         };
         let kept_bytes =
             (KEPT_CHANGES_BYTES / server.load.shards.len()).min(KEPT_CHANGES_BYTES / 4);
@@ -71,7 +73,7 @@ impl Shard {
         let change_waker = Arc::new(ChangeWaker::new(hub.watched_ranges()));
         node.add_change_listener(change_waker.clone());
         Self {
-            rounds: Rounds::start(node, credit, index, note_delay),
+            rounds: Rounds::start(node, credit, index, note_round),
             purse: Purse::new(Arc::clone(&server.memory)),
             lines: Rc::default(),
             hub: RefCell::new(hub),

@@ -135,6 +135,7 @@ impl Readings {
         self.counter("tidewater_watch_events", "Events sent to watchers", sum(|shard| &shard.events_sent));
         self.gauge("tidewater_catch_up_backlog", "Long reads that wait for a thread", server.workers.backlog() as u64);
         self.millis("tidewater_renewal_delay_seconds", "How long the latest round of renewals took", load.max(|shard| &shard.renewal_delay_ms));
+        self.counter("tidewater_renewals_looked_up", "Repeated renewals that were answered without being logged", sum(|shard| &shard.renewals_looked_up));
         self.0.register("tidewater_network_queue_seconds", "How much longer than usual round trips to peers take", ConstGauge::new(server.node.network_queue().as_secs_f64()));
         self.millis("tidewater_front_end_lag_seconds", "How far behind the slowest client thread is", load.lag().as_millis() as u64);
     }

@@ -33,6 +33,8 @@ pub(crate) struct ShardLoad {
     pub calls_in_progress: Gauge,
     /// How long the last round of renewals took.
     pub renewal_delay_ms: Gauge,
+    /// Repeated renewals that were answered from the state, and not logged.
+    pub renewals_looked_up: Gauge,
     pub refusals: Gauge,
     pub slow_clients_closed: Gauge,
     pub events_sent: Gauge,

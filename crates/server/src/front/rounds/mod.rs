@@ -57,12 +57,12 @@ pub(crate) struct Fresh<T> {
 }
 
 impl Rounds {
-    /// `note_delay` is told how long each round of renewals took.
+    /// `note_round` is told how long each round of renewals took, and how many it answered unlogged.
     pub fn start(
         node: Node,
         credit: Arc<SharedCredit>,
         shard: usize,
-        note_delay: impl Fn(Duration) + Clone + 'static,
+        note_round: impl Fn(Duration, usize) + Clone + 'static,
     ) -> Rc<Self> {
         let rounds = Rc::new(Self {
             node,
@@ -79,7 +79,7 @@ impl Rounds {
             for_writes.writes.run(&for_writes.node, round).await;
         });
         spawn_local(async move {
-            let round = |leases| Rc::clone(&for_renewals).renewal_round(leases, note_delay.clone());
+            let round = |leases| Rc::clone(&for_renewals).renewal_round(leases, note_round.clone());
             for_renewals.renewals.run(round).await;
         });
         spawn_local(async move {

@@ -19,7 +19,7 @@ impl Rounds {
     pub(super) async fn renewal_round(
         self: Rc<Self>,
         leases: Vec<LeaseId>,
-        note_delay: impl Fn(Duration),
+        note_round: impl Fn(Duration, usize),
     ) -> Result<impl Iterator<Item = Result<Renewed, Status>>, Status> {
         let mut distinct = leases.clone();
         distinct.sort_unstable();
@@ -43,6 +43,7 @@ impl Rounds {
             self.log_renewals(logged_longer, doubled(window)),
         )?;
         outcomes.extend(longer);
+        let logged = outcomes.len();
         if !looked_up.is_empty() {
             let look_up_all = |state: &State| {
                 let look_up = |lease| (lease, self.look_up(state, lease, window));
@@ -50,9 +51,9 @@ impl Rounds {
             };
             self.node.read(look_up_all).await;
         }
+        let answered = outcomes[logged..].iter().filter(|(_, it)| it.is_some());
+        note_round(uptime() - window.proposed, answered.count());
         outcomes.sort_by_key(|(lease, _)| *lease);
-
-        note_delay(uptime() - window.proposed);
         self.currency.borrow_mut().note_applied(window);
         self.end_round(window);
         Ok(leases.into_iter().map(move |lease| {
