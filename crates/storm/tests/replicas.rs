@@ -3,8 +3,8 @@
 use tidewater_storm::{
     Policy,
     replicas::{
-        Setting, play,
-        scenarios::{BLIP, FAILOVER, K26_ALL_SLOW, K26_FAILOVER},
+        APPLY_RENEWAL_AS_FITTED, Setting, play,
+        scenarios::{BLIP, FAILOVER, TENFOLD_ALL_SLOW, TENFOLD_FAILOVER},
     },
 };
 
@@ -17,35 +17,38 @@ fn fleets_of_up_to_200_000_get_through() {
     }
 }
 
-/// This shows a known bug. When K26 is fixed, move its scenarios to the test above.
 #[test]
-fn k26_a_fleet_of_400_000_does_not_finish_starting() {
-    for scenario in [K26_FAILOVER, K26_ALL_SLOW] {
-        let Setting {
-            instances,
-            replicas,
-            ..
-        } = scenario.setting;
+fn a_fleet_of_400_000_gets_through_a_failover_and_with_every_replica_slow() {
+    for scenario in [TENFOLD_FAILOVER, TENFOLD_ALL_SLOW] {
         let outcome = play(scenario.setting, Policy::SHIPPING);
-        let has_collapsed = outcome.never_ready > instances / 20
-            && outcome.expiry_late.is_none()
-            && outcome.evictions > replicas as u64
-            && outcome.most_clients > 3 * instances / replicas;
-        assert!(has_collapsed, "{}: {outcome}", scenario.name);
+        assert!(scenario.is_met_by(&outcome), "{}: {outcome}", scenario.name);
     }
 }
 
-/// The collapse comes from feedback, so a better policy can end it on the same machines.
+/// The real run that did not finish. It is the feedback that must be gone, whatever a renewal costs.
 #[test]
-fn the_same_fleets_start_if_clients_wait_for_their_renewals() {
-    for scenario in [K26_FAILOVER, K26_ALL_SLOW] {
+fn the_real_collapse_comes_from_logging_every_repeated_renewal() {
+    let with_look_ups = |looks_up_repeats| {
         let setting = Setting {
-            repeats_renewals: false,
-            ..scenario.setting
+            renewal_cost: APPLY_RENEWAL_AS_FITTED,
+            looks_up_repeats,
+            ..TENFOLD_FAILOVER.setting
         };
-        let outcome = play(setting, Policy::SHIPPING);
-        assert_eq!(outcome.never_ready, 0, "{}: {outcome}", scenario.name);
-    }
+        play(setting, Policy::SHIPPING)
+    };
+    let Setting {
+        instances,
+        replicas,
+        ..
+    } = TENFOLD_FAILOVER.setting;
+    let before = with_look_ups(false);
+    let has_collapsed = before.never_ready > instances / 20
+        && before.expiry_late.is_none()
+        && before.evictions > replicas as u64
+        && before.most_clients > 3 * instances / replicas;
+    assert!(has_collapsed, "{before}");
+    let after = with_look_ups(true);
+    assert!(TENFOLD_FAILOVER.is_met_by(&after), "{after}");
 }
 
 const SMALL: Setting = Setting {

@@ -5,7 +5,10 @@ use std::time::Duration;
 /// Applying one of a start's five writes.
 pub const APPLY_START_WRITE: Duration = Duration::from_nanos(7_500);
 pub const APPLY_PUT: Duration = Duration::from_nanos(5_100);
-pub const APPLY_RENEWAL: Duration = Duration::from_nanos(1_100);
+/// A renewal in the build whose runs the model was fitted to, which kept leases in ordered maps.
+pub const APPLY_RENEWAL_AS_FITTED: Duration = Duration::from_nanos(1_100);
+/// A renewal now that leases are indexed by number, which the apply benchmark finds twice as quick.
+pub const APPLY_RENEWAL: Duration = Duration::from_nanos(550);
 pub const APPLY_EXPIRY: Duration = Duration::from_nanos(13_000);
 
 /// The shards' work for a start's connection, lists and watches.

@@ -9,10 +9,10 @@
 //!      ^------------------------------------------------------------------------'
 //! ```
 //!
-//! Admission, write credit, the fair queue, slack and rebalancing are `tidewater-flow`'s own, and a
-//! replica judges its lag with consensus's `LagMonitor`. Three rules of the consensus core are
-//! restated, and must follow any change there: when a node stops serving (`node`), when slowness
-//! counts as load, and roughly how expiry is paced (both in `world`).
+//! The decisions are the shipped code's. Admission, write credit and its shares, the fair queue, slack,
+//! repeated renewals and rebalancing come from `tidewater-flow`. The lag monitor, the table of health,
+//! the verdicts on slow replicas and the lease clock come from `tidewater-consensus`. The model only
+//! measures for them, and carries their reports with no delay.
 
 mod client;
 mod costs;
@@ -22,6 +22,7 @@ mod world;
 
 use std::{fmt, time::Duration};
 
+pub use costs::APPLY_RENEWAL_AS_FITTED;
 pub use world::play;
 
 /// What a run plays. The fleet starts evenly over 30 s, while as many dead sessions expire.
@@ -31,6 +32,8 @@ pub struct Setting {
     pub replicas: usize,
     /// The replicas' mean speed, where the voters' is 1.
     pub replica_speed: f64,
+    /// The CPU that applying a renewal takes on a node of speed 1.
+    pub renewal_cost: Duration,
     /// When the leader and a fifth of the replicas are killed.
     pub failover_at: Option<Duration>,
     /// Whether nodes answer repeated renewals from their state where they can, or log each.

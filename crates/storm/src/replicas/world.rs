@@ -353,7 +353,7 @@ impl World {
         });
         self.proposed += node.propose_writes(index, self.now, instant);
         let logged = node.propose_renewals(index, self.now, self.setting.looks_up_repeats);
-        self.proposed += costs::APPLY_RENEWAL * logged;
+        self.proposed += self.setting.renewal_cost * logged;
         self.outcome.renewals_logged += u64::from(logged);
     }
 }
