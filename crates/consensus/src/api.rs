@@ -20,6 +20,10 @@ pub struct Config {
     pub heartbeat: Duration,
     /// At least two heartbeats. [`Timing`](crate::Timing) has all that follows from it.
     pub election_timeout: Duration,
+    /// Whether a silent leader is always given the whole election timeout, as it is when the operator
+    /// sets one. That rides out a sudden pause of the leader's machine. It is off by default, because
+    /// every failover from a silent leader then takes three times as long. See `journal/quick-failover.md`.
+    pub is_election_timeout_fixed: bool,
     /// Whether this node is a replica, which follows the log without being a member.
     pub replica: bool,
     /// The operator's standing word that the disk never loses a synced write. After a reboot the node
@@ -319,6 +323,12 @@ pub enum Event {
     BadLink,
     /// Heartbeats passed between the leader and a majority, and entries or batches did not.
     LinkBlocked,
+    /// A leader that was paused again and again gave way.
+    Stuttered,
+    /// These three are why a majority gave up on its leader before the election timeout.
+    GoneLeaderReplaced,
+    SilentLeaderReplaced,
+    LateLeaderReplaced,
     HandoverStarted,
     /// The followers that the leader counted on were late, so it asked the others to sync.
     SparesCalled,

@@ -170,7 +170,7 @@ pub struct Change {
 pub struct Envelope {
     #[prost(
         oneof = "Body",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30, 40, 41"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30, 40, 41, 50"
     )]
     pub body: Option<Body>,
 }
@@ -226,6 +226,9 @@ pub enum Body {
     /// To a node whose run has been displaced. From format 4 on.
     #[prost(message, tag = "30")]
     Runs(Runs),
+    /// Builds before format 4 drop this.
+    #[prost(message, tag = "50")]
+    Suspicion(Suspicion),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -249,6 +252,13 @@ pub struct Runs {
     pub latest: BTreeMap<u64, u64>,
 }
 
+/// The sender finds the leader of this term gone, silent or late, and would vote for another.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Suspicion {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+}
+
 /// Times the link between two voters. The receiver sends it back.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Probe {
@@ -263,6 +273,15 @@ pub struct Probe {
     /// The voters that have sent no echo since the sender's last probe.
     #[prost(fixed64, repeated, tag = "4")]
     pub unheard: Vec<u64>,
+    /// One of the sender's own reads has just been confirmed. Absent before format 4.
+    #[prost(bool, tag = "10")]
+    pub is_served: bool,
+    /// The longest that the sender has lately been kept from running. Absent before format 4.
+    #[prost(uint32, tag = "11")]
+    pub lateness_ms: u32,
+    /// At how many overdue beats the sender's traffic stops excusing it. Absent before format 4.
+    #[prost(uint32, optional, tag = "12")]
+    pub overdue_limit: Option<u32>,
     /// The sender's [run](crate::RunId).
     #[prost(fixed64, tag = "30")]
     pub run: u64,

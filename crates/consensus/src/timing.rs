@@ -29,10 +29,24 @@ pub struct Timing {
 /// The failover group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ElectionTiming {
-    /// How long a follower waits for a silent leader: 1 s.
+    /// The longest gap that a leader leaves between its messages: 0.1 s.
+    pub heartbeat: Duration,
+    /// How long a follower at most waits for a silent leader: 1 s.
     pub leader_timeout: Duration,
+    /// How long past the usual gap it at least waits before it suspects the leader. That outlasts a
+    /// packet that TCP sends again, and a path that gets 300 ms longer at once: 0.325 s.
+    pub min_leader_timeout: Duration,
+    /// How long after its start a node has seen too little to shorten the wait: 2 s.
+    pub first_watch: Duration,
+    /// Lateness lengthens the wait for between once and twice this long: 10 s.
+    pub lateness_memory: Duration,
+    /// A node stutters or is late once this many of its last 32 heartbeats were, not counting the
+    /// longest silence: 9.
+    pub late_beats: u32,
     /// How long it waits if the leader's connection was reset: 0.3 s.
     pub doubted_leader_timeout: Duration,
+    /// How long a voter waits to hear from the candidate that it voted for: 0.45 s.
+    pub winner_awaited_for: Duration,
     /// The wait between a candidate's attempts doubles up to this, before jitter: 1 s.
     pub max_backoff: Duration,
 }
@@ -168,12 +182,27 @@ impl Timing {
         timing
     }
 
+    /// Makes followers wait the whole election timeout for a silent leader.
+    #[must_use]
+    pub fn with_fixed_leader_timeout(mut self, is_fixed: bool) -> Self {
+        if is_fixed {
+            self.election.min_leader_timeout = self.election.leader_timeout;
+        }
+        self
+    }
+
     fn scaled(heartbeat: Duration, leader_timeout: Duration, patience: Duration) -> Self {
         let (silent_after, read_probe_gap) = (heartbeat * 3, heartbeat * 2);
         Self {
             election: ElectionTiming {
+                heartbeat,
                 leader_timeout,
+                min_leader_timeout: leader_timeout.min(silent_after + heartbeat / 4),
+                first_watch: patience * 2,
+                lateness_memory: patience * 10,
+                late_beats: (patience.div_duration_f64(heartbeat) as u32).max(10) - 1,
                 doubted_leader_timeout: leader_timeout.min(silent_after),
+                winner_awaited_for: leader_timeout.min(heartbeat * 9 / 2),
                 max_backoff: leader_timeout,
             },
             health: HealthTiming {

@@ -44,6 +44,8 @@ pub struct NodeConfig {
     pub cluster_token: String,
     pub heartbeat: Duration,
     pub election_timeout: Duration,
+    /// See [`tidewater_consensus::Config::is_election_timeout_fixed`].
+    pub is_election_timeout_fixed: bool,
     /// The most live data that the store accepts.
     pub quota_bytes: u64,
     /// Memory for live data at the start, if that is to lower the quota.
@@ -80,6 +82,7 @@ impl Default for NodeConfig {
             cluster_token: "etcd-cluster".into(),
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),
+            is_election_timeout_fixed: false,
             quota_bytes: 8 << 30,
             data_memory_bytes: None,
             snapshot_count: None,

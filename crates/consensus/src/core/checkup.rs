@@ -1,7 +1,7 @@
 //! Turns signals into [`Report`]s: each line here detects one [`Symptom`], and decides nothing.
 //!
-//! A node examines itself whenever it needs to. A leader also examines its followers, from their load
-//! reports and from what it sees of them itself.
+//! A node examines itself whenever it needs to. A follower also examines its leader. A leader examines
+//! its followers, from their load reports and from what it sees of them itself.
 
 use tidewater_wire::NodeId;
 
@@ -69,6 +69,11 @@ impl Core {
                 Symptom::WritesBlocked,
                 monitors.bulk_lane.are_own_writes_blocked(),
             )
+            .with(
+                Symptom::Stuttering,
+                monitors.links.missed_beats() >= self.timing.election.late_beats
+                    && monitors.links.well_linked_peers(now).next().is_some(),
+            )
     }
 
     /// A member must not answer before it has its vote on disk. Whoever saw it answer might take the
@@ -96,6 +101,24 @@ impl Core {
                 self.monitors.links.are_late_in_office(),
             )
             .with(Symptom::MajorityBlocked, self.is_majority_blocked())
+    }
+
+    /// What a follower finds in its leader. It is empty if there is none.
+    pub(super) fn health_of_leader(&self) -> Report {
+        let Some(leader) = self.upstream_peer() else {
+            return Report::default();
+        };
+        let links = &self.monitors.links;
+        let is_late = self.monitors.leader.overdue_limit.is_some_and(|limit| {
+            links.overdue_beats_of(leader) >= limit.max(self.timing.election.late_beats)
+        });
+        Report::default()
+            .with(Symptom::LeaderGone, self.election.is_leader_gone)
+            .with(
+                Symptom::LeaderSilent,
+                self.now >= self.leader_is_silent_at(),
+            )
+            .with(Symptom::LeaderLate, is_late && links.are_prompt())
     }
 
     /// What a leader finds in another member.

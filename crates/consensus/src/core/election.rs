@@ -1,14 +1,15 @@
 //! When to stand for election, and whom to listen to.
 //!
-//! Followers take turns rather than draw lots: after an election timeout of silence, the voter
-//! next after the leader stands first, and the others follow at short gaps. A failover thus costs
-//! little more than one timeout, and votes rarely split. If the leader's connection was reset,
-//! the wait is three heartbeats instead.
+//! Followers take turns rather than draw lots: once they have given up on the leader, the voter
+//! next after it stands first, and the others that are up follow at short gaps, so votes rarely split.
+//! A follower gives up when a majority [suspects](super::suspicion) the leader. By itself it does so
+//! after an election timeout of silence, or three heartbeats if the leader's connection was reset.
 //!
 //! Every election starts with a pre-vote, which nodes in touch with a leader ignore. A node that
 //! is cut off, in either direction, therefore cannot unseat a leader that a majority still hears.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -26,12 +27,19 @@ pub struct Election {
     heard_leader_at: Duration,
     /// Its connection was reset or it has restarted, so the wait for it is shorter.
     leader_doubted: bool,
+    /// Its port has refused a connection since it was last heard.
+    pub is_leader_gone: bool,
+    /// When each other voter last sent a probe or answered a survey.
+    voters_heard_at: BTreeMap<NodeId, Duration>,
     /// When to stand, while there is no leader.
     stand_at: Duration,
     /// Rounds since a leader was last heard. Each doubles the wait.
     rounds: u32,
     /// This node has stood, or backed another, since a leader was last heard.
     under_way: bool,
+    /// This node has voted, and backs no new election until then. The winner's first message is a round
+    /// trip away, and on a long path each winner could otherwise be deposed before it was heard.
+    winner_awaited_until: Duration,
     /// The term that its leader has asked this node to end, and until when that holds.
     taking_over: Option<(Term, Duration)>,
     /// Until it has stood for that: the end of the leader's log, and until when to wait for it.
@@ -44,6 +52,7 @@ impl Core {
             heard_leader_at: self.now,
             taking_over: self.election.taking_over,
             awaited: self.election.awaited,
+            voters_heard_at: std::mem::take(&mut self.election.voters_heard_at),
             ..Election::default()
         };
         // In case a message of a later term makes this node forget its leader.
@@ -52,6 +61,24 @@ impl Core {
 
     pub(super) fn doubt_leader(&mut self, peer: NodeId) {
         self.election.leader_doubted |= self.leader() == Some(peer);
+    }
+
+    pub(super) fn note_voter_is_up(&mut self, peer: NodeId) {
+        let heard_at = &mut self.election.voters_heard_at;
+        heard_at.insert(peer, self.now);
+        heard_at.retain(|id, _| self.members.current.is_voter(*id));
+    }
+
+    /// When the leader's silence becomes a symptom, unless it is heard before.
+    pub(super) fn leader_is_silent_at(&self) -> Duration {
+        let election_time = self.durability.sync_time * SYNCS_PER_ELECTION;
+        self.election.heard_leader_at
+            + (self.monitors.leader).silence_limit(self.now, election_time, &self.timing.election)
+    }
+
+    pub(super) fn give_up_on(&mut self, leader: NodeId) {
+        self.become_follower(self.term());
+        self.take_turn_after(self.now, leader);
     }
 
     fn leader_times_out_at(&self) -> Duration {
@@ -76,19 +103,28 @@ impl Core {
     }
 
     /// Puts this node's turn to stand after `start`, counting turns from the voter after `first`.
+    /// Voters that have fallen silent get no turn.
     pub(super) fn take_turn_after(&mut self, start: Duration, first: NodeId) {
         let place = |id: NodeId| (id <= first, id);
+        let is_up = |id: &NodeId| {
+            let heard_at = self.election.voters_heard_at.get(id);
+            heard_at.is_some_and(|at| self.now < *at + self.timing.health.silent_after)
+        };
         let ahead = self
             .members
             .current
             .voters()
-            .filter(|id| place(*id) < place(self.config.id))
+            .filter(|id| place(*id) < place(self.config.id) && is_up(id))
             .count();
         self.election.stand_at = start + self.config.heartbeat * ahead as u32 / 2;
     }
 
     pub(super) fn poll_election(&mut self) {
-        if self.role.is_leader() || !self.may_take_part() {
+        if !self.may_take_part() {
+            return;
+        }
+        self.poll_suspicion();
+        if self.role.is_leader() {
             return;
         }
         self.poll_take_over();
@@ -97,8 +133,7 @@ impl Core {
                 return;
             }
             tracing::info!(%leader, "lost touch with the leader");
-            self.become_follower(self.term());
-            self.take_turn_after(self.now, leader);
+            self.give_up_on(leader);
         }
         if !self.is_due(self.election.stand_at + self.wait_for_syncs() + self.reluctance()) {
             return;
@@ -189,17 +224,21 @@ impl Core {
 
     /// Hearing the old leader would turn its successor back into a follower in mid-election.
     pub(super) fn ignores_leader_of(&self, term: Term) -> bool {
-        self.raft.state() == State::PreCandidate && self.is_taking_over(term)
+        (self.raft.state() == State::PreCandidate && self.is_taking_over(term))
+            || self.is_boycotting(term)
     }
 
     pub(super) fn handle_vote_request(&mut self, from: NodeId, request: Message) {
         if self.is_below_floor(request.log) {
             return self.count(Event::VoteWithheld);
         }
+        if request.kind == Kind::PreVoteRequest && self.now < self.election.winner_awaited_until {
+            return;
+        }
         if self.yields_to(from, &request) {
             self.become_follower(self.term());
         }
-        let has_leader = self.is_in_touch_with_leader();
+        let has_leader = self.is_in_touch_with_leader() && self.suspicion().is_none();
         self.raft.step_vote_request(from, request, has_leader);
         self.settle();
     }
@@ -222,12 +261,19 @@ impl Core {
         }
         self.election.under_way = true;
         if vote.kind == Kind::Vote {
-            return self.back_off();
+            self.back_off();
+            let awaited_until = self.now + self.timing.election.winner_awaited_for;
+            self.election.winner_awaited_until = awaited_until;
+            return self.stand_no_sooner_than(awaited_until, candidate);
         }
         self.durability.polled = self.durability.polled.max(vote.term);
         // Standing now would split the vote.
+        self.stand_no_sooner_than(self.now + self.config.heartbeat, candidate);
+    }
+
+    fn stand_no_sooner_than(&mut self, start: Duration, candidate: NodeId) {
         let planned = self.election.stand_at;
-        self.take_turn_after(self.now + self.config.heartbeat, candidate);
+        self.take_turn_after(start, candidate);
         self.election.stand_at = self.election.stand_at.max(planned);
     }
 

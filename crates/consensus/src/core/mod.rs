@@ -19,6 +19,7 @@ mod recovery;
 mod replicas;
 mod role;
 mod runs;
+mod suspicion;
 mod transport;
 mod upstream;
 
@@ -43,6 +44,7 @@ use self::recovery::Recovery;
 use self::replicas::Feed;
 use self::role::RoleState;
 use self::runs::Settling;
+use self::suspicion::Suspicions;
 use self::upstream::Upstream;
 use crate::health::{Monitors, Serve, Symptom};
 use crate::lease_clock::Loads;
@@ -78,6 +80,7 @@ pub struct Core {
     durability: Durability,
     delivery: Delivery,
     election: Election,
+    suspicions: Suspicions,
     monitors: Monitors,
     /// When this voter next probes its links to the others.
     next_probe: Duration,
@@ -150,7 +153,8 @@ impl Core {
             node: config.id,
             boot: config.boot,
         };
-        let timing = Timing::new(config.heartbeat, config.election_timeout);
+        let timing = Timing::new(config.heartbeat, config.election_timeout)
+            .with_fixed_leader_timeout(config.is_election_timeout_fixed);
         let mut core = Self {
             timing,
             now: Duration::ZERO,
@@ -165,6 +169,7 @@ impl Core {
             durability,
             delivery: Delivery::new(applied.index, commit),
             election: Election::default(),
+            suspicions: Suspicions::default(),
             monitors: Monitors::default(),
             next_probe: Duration::ZERO,
             cooldowns: Cooldowns::default(),
@@ -257,7 +262,10 @@ impl Core {
             Body::Read(request) => self.handle_read(from, request),
             Body::ReadReply(reply) => self.handle_read_reply(reply),
             Body::Survey(survey) => self.handle_survey(from, survey),
-            Body::Answer(answer) => self.handle_answer(from, answer),
+            Body::Answer(answer) => {
+                self.note_voter_is_up(from);
+                self.handle_answer(from, answer);
+            }
             Body::Runs(runs) => self.handle_runs(&runs),
             Body::LogRequest(request) => self.handle_log_request(from, request),
             Body::LogPiece(piece) => self.handle_log_piece(from, piece),
@@ -267,6 +275,7 @@ impl Core {
             Body::Feed(feed) => self.handle_feed(from, feed),
             Body::Probe(probe) => self.handle_probe(from, probe),
             Body::Echo(echo) => self.handle_echo(from, &echo),
+            Body::Suspicion(suspicion) => self.handle_suspicion(from, suspicion),
             Body::Listings(passed) => self.handle_listings(passed.listings),
             Body::Topology(topology) => self.handle_topology(from, topology),
             Body::Load(load) => {
@@ -289,12 +298,18 @@ impl Core {
         }
     }
 
-    /// A connection to `peer` was reset or refused. Only a hint, which speeds up failover.
+    /// A connection to `peer` was reset. Only a hint, which speeds up failover.
     pub fn handle_unreachable(&mut self, peer: NodeId) {
         match self.role.source_mut() {
             Some(source) => source.doubt(peer),
             None => self.doubt_leader(peer),
         }
+    }
+
+    /// The connections to `peer` have closed, and its port has refused a new one. Only a hint too: a
+    /// proxy may be down while the node behind it is not.
+    pub fn handle_refused(&mut self, peer: NodeId) {
+        self.election.is_leader_gone |= self.leader() == Some(peer);
     }
 
     /// Reports lapse, so send one about every heartbeat.
@@ -344,6 +359,11 @@ impl Core {
     fn observe(&mut self, callers_now: Duration) {
         let passed = callers_now.saturating_sub(self.callers_now);
         self.callers_now += passed;
+        // Until the first poll there is no deadline.
+        if !self.deadline.is_zero() {
+            let lateness = (self.now + passed).saturating_sub(self.deadline);
+            (self.monitors.leader).note_own_lateness(self.now, lateness, &self.timing.election);
+        }
         self.now += passed.min(self.config.heartbeat * 2);
     }
 

@@ -1,5 +1,7 @@
 //! The messages that test links: probes between voters, and padding on a bulk lane that seems blocked.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidewater_wire::NodeId;
 
@@ -35,13 +37,19 @@ impl Core {
         // otherwise find out at the next election, when there may be too few voters for its survey.
         self.accept_run(from, RunId(probe.run));
         self.note_unheard(from, &probe.unheard);
+        self.note_voter_is_up(from);
+        (self.monitors.leader).note_alive(self.now, from, &self.timing.election);
+        if self.leader() == Some(from) {
+            self.monitors.leader.leader_lateness = Duration::from_millis(probe.lateness_ms.into());
+            self.monitors.leader.overdue_limit = probe.overdue_limit;
+        }
         let links = &mut self.monitors.links;
         links.note_claim(from, probe.is_well_linked, self.now, self.config.heartbeat);
         if probe.has_given_way && links.is_probing(from) {
             self.cooldowns
                 .note_peer_stepped_down(self.now, &self.timing.give_way);
         }
-        if self.leader() == Some(from) && probe.is_well_linked {
+        if probe.is_served {
             self.monitors.reach.note_served_peer(from);
         }
         self.send(from, Body::Echo(probe));
@@ -64,8 +72,10 @@ impl Core {
         }
         let (voters, heartbeat) = (self.other_voters(), self.config.heartbeat);
         self.next_probe = self.now + heartbeat;
+        let office = self.leader().map(|_| self.term());
+        let lateness = self.monitors.leader.own_lateness();
         let links = &mut self.monitors.links;
-        let number = links.beat(self.callers_now, heartbeat, &voters, self.role.is_leader());
+        let number = links.beat(self.callers_now, heartbeat, &voters, office);
         links.compare_with_peers(self.now);
         let is_served = self.reads.current_at.is_some()
             && self.now < self.reads.confirmed_at + self.timing.health.silent_after;
@@ -77,6 +87,9 @@ impl Core {
         self.monitors.reach.beat(number, &voters, findings);
         let probe = Probe {
             number,
+            is_served,
+            lateness_ms: lateness.as_millis().try_into().unwrap_or(u32::MAX),
+            overdue_limit: Some(links.overdue_limit()),
             run: self.survey_state.own_run.0,
             unheard: links.take_unheard().map(|id| id.0).collect(),
             is_well_linked: !self.role.is_recovering() && links.are_prompt(),

@@ -50,6 +50,8 @@ impl Core {
                 }
                 if message.term >= self.term() {
                     self.hear_leader();
+                    let timing = &self.timing.election;
+                    (self.monitors.leader).note_heard(self.now, from, message.term, timing);
                     self.grants.latest = wire.grant;
                     self.durability.is_awaited |= kind == Kind::Append && !wire.is_spare;
                 }

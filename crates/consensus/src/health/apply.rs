@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_wire::LogIndex;
 
+use super::recent_max::RecentMax;
 use crate::timing::HealthTiming;
 
 /// The unit in which waits go on the wire. A finer one would make every load report differ.
@@ -14,9 +15,7 @@ pub struct ApplyMonitor {
     applied: LogIndex,
     /// When apply last moved, or had nothing to do.
     moved_at: Duration,
-    /// The longest wait in this period, and in the one before.
-    longest_waits: [Duration; 2],
-    period_ends: Duration,
+    longest_wait: RecentMax,
 }
 
 impl ApplyMonitor {
@@ -28,11 +27,8 @@ impl ApplyMonitor {
 
     /// Remembers the present stall, or the wait for history to be sealed if that is longer.
     pub fn remember_waits(&mut self, now: Duration, seal_wait: Duration, timing: &HealthTiming) {
-        if now >= self.period_ends {
-            self.period_ends = now + timing.apply_stall_memory / 2;
-            self.longest_waits = [Duration::ZERO, self.longest_waits[0]];
-        }
-        self.longest_waits[0] = self.longest_waits[0].max(self.stall(now)).max(seal_wait);
+        let wait = self.stall(now).max(seal_wait);
+        (self.longest_wait).record(now, wait, timing.apply_stall_memory / 2);
     }
 
     /// How long committed entries have waited without any being applied.
@@ -41,6 +37,6 @@ impl ApplyMonitor {
     }
 
     pub fn longest_recent_wait(&self) -> Duration {
-        self.longest_waits[0].max(self.longest_waits[1])
+        self.longest_wait.get()
     }
 }

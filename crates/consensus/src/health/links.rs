@@ -12,6 +12,9 @@
 //! a follower      0   0   1  22                  0    is well linked
 //! ```
 //!
+//! Distance is no fault. An answer is overdue 200 ms after the last one's round trip would have brought
+//! it, and after 400 ms in any case. So a stall counts on any path, and a steady path only from 400 ms.
+//!
 //! A link that the leader's own traffic has filled is late too, and load must cause no election. So
 //! the nearer it sends to the most that its link has carried promptly, the more overdue beats it takes,
 //! and from nine tenths of that no number is enough.
@@ -19,10 +22,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_wire::NodeId;
+use tidewater_wire::{NodeId, Term};
 
-/// An answer is overdue once this many probes wait. TCP takes as long to send a packet again.
+/// An answer is overdue once this many probes wait, beside those that the path holds. TCP takes as long
+/// to send a packet again.
 const OVERDUE_PROBES: u64 = 2;
+/// The most probes that are put down to the length of the path.
+const MAX_PROBES_ON_PATH: u64 = 2;
 /// Links are late at this many overdue beats. One gap that long would cause an election anyway.
 const BAD_BEATS: u32 = 9;
 /// Links are prompt at this many overdue beats or fewer.
@@ -41,6 +47,8 @@ pub struct LinkMonitor {
     last_beat: Duration,
     /// A bit for each recent beat at which this node itself was late.
     late: u32,
+    /// The term whose leader was known at the last beat, and at how many beats it has been.
+    office: Option<Term>,
     beats_in_office: u32,
     traffic: Traffic,
     /// Set from [`BAD_BEATS`] until they are down to [`GOOD_BEATS`], while another voter is well linked.
@@ -50,10 +58,14 @@ pub struct LinkMonitor {
 #[derive(Default)]
 struct Link {
     answered: u64,
+    /// How many later probes had been sent when the newest echo came.
+    on_path: u64,
     /// An echo has come since the last beat.
     is_heard: bool,
     /// A bit for each recent beat at which an answer was overdue. The newest is the lowest.
     overdue: u32,
+    /// The overdue beats before which no echo at all had come.
+    silent: u32,
     well_linked_until: Duration,
 }
 
@@ -88,7 +100,7 @@ impl Traffic {
     }
 
     /// How many overdue beats this traffic cannot account for.
-    fn telling_beats(&self) -> u32 {
+    fn overdue_limit(&self) -> u32 {
         let fullness = self.rate() / (FULL_USE * self.capacity.max(LEAST_CAPACITY));
         (f64::from(BAD_BEATS) + fullness * f64::from(u32::BITS + 1 - BAD_BEATS)) as u32
     }
@@ -120,16 +132,18 @@ impl LinkMonitor {
             && number <= self.sent
         {
             (link.answered, link.is_heard) = (link.answered.max(number), true);
+            link.on_path = (self.sent - link.answered).min(MAX_PROBES_ON_PATH);
         }
     }
 
     /// Records which of the other `voters` are overdue, and returns the number of the probe to send them.
+    /// `office` is the present term, if its leader is known.
     pub fn beat(
         &mut self,
         callers_now: Duration,
         heartbeat: Duration,
         voters: &[NodeId],
-        is_leader: bool,
+        office: Option<Term>,
     ) -> u64 {
         let gap = callers_now - std::mem::replace(&mut self.last_beat, callers_now);
         // A starved node finds its answers waiting, and would think itself well linked.
@@ -139,13 +153,14 @@ impl LinkMonitor {
         self.peers.retain(|peer, _| voters.contains(peer));
         for &voter in voters {
             let link = self.peers.entry(voter).or_default();
-            let is_overdue = self.sent - link.answered >= OVERDUE_PROBES;
+            let is_overdue = self.sent - link.answered >= link.on_path + OVERDUE_PROBES;
             link.overdue = link.overdue << 1 | u32::from(is_overdue);
+            link.silent = link.silent << 1 | u32::from(is_overdue && !link.is_heard);
         }
-        self.beats_in_office = match is_leader {
-            true => self.beats_in_office.saturating_add(1),
-            false => 0,
-        };
+        if std::mem::replace(&mut self.office, office) != office {
+            self.beats_in_office = 0;
+        }
+        self.beats_in_office = (self.beats_in_office).saturating_add(office.is_some().into());
         self.traffic.note_beat(callers_now, self.are_prompt());
         self.sent += 1;
         self.sent
@@ -179,8 +194,35 @@ impl LinkMonitor {
 
     /// Whether, since this node was elected, more beats were overdue than its own traffic explains.
     pub fn are_late_in_office(&self) -> bool {
-        let in_office = !u32::MAX.unbounded_shl(self.beats_in_office);
-        self.beats_without_majority(in_office, 0) >= self.traffic.telling_beats()
+        self.beats_without_majority(self.in_office(), 0) >= self.traffic.overdue_limit()
+    }
+
+    /// At how many overdue beats others may take this node for late. Traffic excuses a late link, but
+    /// not the node's own pauses.
+    pub fn overdue_limit(&self) -> u32 {
+        match self.late.count_ones() > GOOD_BEATS {
+            true => BAD_BEATS,
+            false => self.traffic.overdue_limit(),
+        }
+    }
+
+    /// At how many beats since its election the `leader`'s answer was overdue. Its longest silence is
+    /// left out, since the election timeout judges a single one.
+    pub fn overdue_beats_of(&self, leader: NodeId) -> u32 {
+        self.peers.get(&leader).map_or(0, |link| {
+            (link.overdue & self.in_office()).count_ones()
+                - longest_run(link.silent & self.in_office())
+        })
+    }
+
+    /// How many recent beats this node has missed, leaving out its longest pause.
+    pub fn missed_beats(&self) -> u32 {
+        self.late.count_ones() - longest_run(self.late)
+    }
+
+    /// A bit for each remembered beat under the present leader.
+    fn in_office(&self) -> u32 {
+        !u32::MAX.unbounded_shl(self.beats_in_office)
     }
 
     pub fn well_linked_peers(&self, now: Duration) -> impl Iterator<Item = NodeId> {
@@ -202,4 +244,14 @@ impl LinkMonitor {
         // With this node's own zero there is one count for each voter.
         counts[counts.len() / 2]
     }
+}
+
+/// The most consecutive bits that are set.
+fn longest_run(mut bits: u32) -> u32 {
+    let mut length = 0;
+    while bits != 0 {
+        bits &= bits << 1;
+        length += 1;
+    }
+    length
 }

@@ -7,8 +7,8 @@
 //!                                                         └─▶ hold the lease clock?
 //! ```
 //!
-//! The monitors here only measure. The core turns their readings into a [`Report`], on itself or, as
-//! leader, on a follower (`core/checkup.rs`). Whoever has a decision to make asks the report, which
+//! The monitors here only measure. The core turns their readings into a [`Report`], on itself, on its
+//! leader or on a follower (`core/checkup.rs`). Whoever has a decision to make asks the report, which
 //! looks in `table.rs`. The durations are in [`HealthTiming`](crate::timing::HealthTiming).
 //!
 //! To act on a new kind of trouble, add a [`Symptom`], its row in the table, and the line in
@@ -18,18 +18,21 @@
 mod apply;
 mod bulk_lane;
 mod lag;
+mod leader;
 mod links;
 mod reach;
+mod recent_max;
 mod report;
 mod table;
 
 pub use self::apply::{ApplyMonitor, WAIT_UNIT};
 pub use self::bulk_lane::{BulkLaneMonitor, WAITING_REPORT_GAP};
 pub use self::lag::LagMonitor;
+pub use self::leader::LeaderMonitor;
 pub use self::links::LinkMonitor;
 pub use self::reach::{Findings, ReachMonitor};
 pub use self::report::Report;
-pub use self::table::{Condition, LeaseHold, Method, Serve, Successor, Symptom};
+pub use self::table::{Condition, LeaseHold, Method, Replacement, Serve, Successor, Symptom};
 
 /// All that a node measures about itself, beside the waits of its log and of its reads.
 #[derive(Default)]
@@ -37,6 +40,7 @@ pub struct Monitors {
     pub apply: ApplyMonitor,
     pub bulk_lane: BulkLaneMonitor,
     pub lag: LagMonitor,
+    pub leader: LeaderMonitor,
     pub links: LinkMonitor,
     pub reach: ReachMonitor,
 }

@@ -1,6 +1,6 @@
 //! The symptoms of one node at one moment, and the decisions that the table draws from them.
 
-use super::table::{Condition, GiveWay, Lead, LeaseHold, Row, Serve, Symptom, TABLE};
+use super::table::{Condition, GiveWay, Lead, LeaseHold, Replacement, Row, Serve, Symptom, TABLE};
 use crate::Shedding;
 
 /// A set of symptoms. A healthy node's is empty, so its decisions read no row of the table.
@@ -53,7 +53,14 @@ impl Report {
     pub fn reasons_to_give_way(self) -> impl Iterator<Item = GiveWay> {
         self.rows().filter_map(|row| match row.lead {
             Lead::Unfit(give_way) => Some(give_way),
-            Lead::Fit | Lead::LastChoice => None,
+            _ => None,
+        })
+    }
+
+    pub fn reasons_to_replace(self) -> impl Iterator<Item = Replacement> {
+        self.rows().filter_map(|row| match row.lead {
+            Lead::Replace(replacement) => Some(replacement),
+            _ => None,
         })
     }
 

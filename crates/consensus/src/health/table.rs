@@ -2,8 +2,8 @@
 
 use crate::Event;
 
-/// Something that is wrong with a node. "Leader" marks what only a leader finds in itself, and
-/// "follower" what only a leader finds in another member.
+/// Something that is wrong with a node. "Leader" marks what only a leader finds in itself,
+/// "follower" what only a leader finds in another member, and "of the leader" what a follower finds in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Symptom {
     /// It awaits its vote or its fellow founders, has been removed, or disputes the leader's history.
@@ -48,11 +48,19 @@ pub enum Symptom {
     CommitStalled,
     /// Leader: no voter serves. The log may still commit, but every renewal is turned away.
     NoVoterServes,
+    /// Its process is paused again and again, and another voter's is not.
+    Stuttering,
+    /// Of the leader: its connections have closed, and its peer port refuses new ones.
+    LeaderGone,
+    /// Of the leader: it has been silent for longer than any recent lateness explains.
+    LeaderSilent,
+    /// Of the leader: it keeps answering late, while a majority answers this voter promptly.
+    LeaderLate,
 }
 
 /// One row for each symptom, in the same order. Of two reasons to give way, the first is acted on.
 #[rustfmt::skip]
-pub(super) const TABLE: [Row; 21] = {
+pub(super) const TABLE: [Row; 25] = {
     use {Condition::*, Lead::*, LeaseHold::*, Serve::*, Symptom as S};
     [
         //  symptom               serve         lead                    membership  lease clock
@@ -77,6 +85,10 @@ pub(super) const TABLE: [Row; 21] = {
         row(S::SlowReplica,       ShedSessions, Fit,                    Current,    Ignore),
         row(S::CommitStalled,     Everything,   Fit,                    Current,    Stop),
         row(S::NoVoterServes,     Everything,   Fit,                    Current,    Stop),
+        row(S::Stuttering,        ShedSessions, Unfit(STUTTER),         Current,    Run),
+        row(S::LeaderGone,        Everything,   Replace(GONE),          Current,    Run),
+        row(S::LeaderSilent,      Everything,   Replace(SILENT),        Current,    Run),
+        row(S::LeaderLate,        Everything,   Replace(LATE),          Current,    Run),
     ]
 };
 
@@ -101,6 +113,27 @@ const LATE_LINKS: GiveWay = GiveWay {
 const BLOCKED_LINKS: GiveWay = GiveWay {
     event: Event::LinkBlocked,
     ..LATE_LINKS
+};
+const STUTTER: GiveWay = GiveWay {
+    event: Event::Stuttered,
+    reason: "this process is paused again and again, and another is not",
+    ..LATE_LINKS
+};
+
+const GONE: Replacement = Replacement {
+    is_heard: false,
+    event: Event::GoneLeaderReplaced,
+    reason: "its port refuses connections",
+};
+const SILENT: Replacement = Replacement {
+    is_heard: false,
+    event: Event::SilentLeaderReplaced,
+    reason: "it has fallen silent",
+};
+const LATE: Replacement = Replacement {
+    is_heard: true,
+    event: Event::LateLeaderReplaced,
+    reason: "it keeps answering late, and other voters do not",
 };
 
 pub(super) struct Row {
@@ -162,6 +195,17 @@ pub(super) enum Lead {
     LastChoice,
     /// It is a last choice too, stands for election late, and gives way if it leads.
     Unfit(GiveWay),
+    /// Its followers elect another, once a majority of the voters finds such a symptom in it.
+    Replace(Replacement),
+}
+
+/// How followers replace a leader, and what they count and log when they do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replacement {
+    /// Its messages still arrive, so the followers must drop them while they vote.
+    pub is_heard: bool,
+    pub event: Event,
+    pub reason: &'static str,
 }
 
 /// How a leader gives way, to whom, and what it counts and logs when it does.

@@ -77,12 +77,15 @@ pub struct Cluster {
     /// What is in the machines' memory, by incarnation.
     pub notes: BTreeMap<u64, RestartNote>,
     pub trusts_disks: bool,
+    pub is_election_timeout_fixed: bool,
     /// Pairs of sender and receiver whose messages are lost.
     pub cut: BTreeSet<(u64, u64)>,
     /// Nodes whose messages on the bulk lane are lost.
     pub loses_entries: BTreeSet<u64>,
     /// Pairs whose messages wait.
     pub delayed: BTreeSet<(u64, u64)>,
+    /// Nodes that do not run. Their messages wait for them.
+    pub paused: BTreeSet<u64>,
     /// Members whose URLs lead to their twins.
     pub moved: BTreeSet<u64>,
     pub repeat_messages: bool,
@@ -139,9 +142,11 @@ impl Cluster {
             disks: BTreeMap::new(),
             notes: BTreeMap::new(),
             trusts_disks: false,
+            is_election_timeout_fixed: false,
             cut: BTreeSet::new(),
             loses_entries: BTreeSet::new(),
             delayed: BTreeSet::new(),
+            paused: BTreeSet::new(),
             moved: BTreeSet::new(),
             repeat_messages: false,
             snapshots_stalled: false,
@@ -157,14 +162,27 @@ impl Cluster {
     }
 
     pub fn with_limits(voters: u64, limits: Limits) -> Self {
-        let mut cluster = Self {
+        let cluster = Self {
             limits,
             ..Self::stopped(voters)
         };
-        (1..=voters).for_each(|id| cluster.start(id));
-        cluster.within(SECOND, Self::all_serve);
-        assert_eq!(cluster.leader(), Some(1));
-        cluster
+        cluster.found(voters)
+    }
+
+    /// As if the operator had set the election timeout.
+    pub fn with_fixed_timeout(voters: u64) -> Self {
+        let cluster = Self {
+            is_election_timeout_fixed: true,
+            ..Self::stopped(voters)
+        };
+        cluster.found(voters)
+    }
+
+    fn found(mut self, voters: u64) -> Self {
+        (1..=voters).for_each(|id| self.start(id));
+        self.within(SECOND, Self::all_serve);
+        assert_eq!(self.leader(), Some(1));
+        self
     }
 
     /// Five voters, long settled. Half of the replicas copy from followers, and the rest from them.
@@ -241,6 +259,7 @@ impl Cluster {
             },
             heartbeat: self.heartbeat,
             election_timeout: self.heartbeat * 10,
+            is_election_timeout_fixed: self.is_election_timeout_fixed,
             replica: id >= REPLICA,
             trusts_disk: self.trusts_disks,
             limits: self.limits,
@@ -390,7 +409,7 @@ impl Cluster {
         self.now += tick;
         for (from, to, bytes) in std::mem::take(&mut self.in_flight) {
             let link = (from % GENERATION, to % GENERATION);
-            if self.delayed.contains(&link) {
+            if self.delayed.contains(&link) || self.paused.contains(&link.1) {
                 self.in_flight.push((from, to, bytes));
             } else if let Some(node) = (self.nodes.get_mut(&link.1))
                 .filter(|_| !self.cut.contains(&link) && self.disks[&link.1].incarnation == to)
@@ -405,6 +424,9 @@ impl Cluster {
             }
         }
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            if self.paused.contains(&id) {
+                continue;
+            }
             self.sync(id);
             if self.now.as_millis().is_multiple_of(50) {
                 self.dial(id);

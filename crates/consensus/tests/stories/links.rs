@@ -84,9 +84,19 @@ fn settled(voters: u64) -> Cluster {
     cluster
 }
 
+/// A sudden delay begins with a silence. This cluster waits that out, so only lateness moves its leader.
+fn settled_with_fixed_timeout() -> Cluster {
+    let mut cluster = Cluster::with_fixed_timeout(5);
+    cluster.run(4 * SECOND);
+    cluster
+}
+
+/// How often a node has stepped down for its late links, or given up on a late leader.
 fn times_given_way(cluster: &Cluster) -> u64 {
-    let nodes = cluster.nodes.values();
-    (nodes.filter_map(|node| node.core.events().get(&Event::BadLink))).sum()
+    let events = cluster.nodes.values().flat_map(|node| node.core.events());
+    let for_lateness =
+        events.filter(|(event, _)| matches!(event, Event::BadLink | Event::LateLeaderReplaced));
+    for_lateness.map(|(_, count)| count).sum()
 }
 
 #[test]
@@ -110,7 +120,10 @@ fn a_leader_whose_link_alone_is_bad_gives_way_for_good() {
 fn a_busy_successor_takes_over_without_waiting_for_an_election_timeout() {
     let delay = 850 * MS;
     for (sync_time, bulk_delay) in [(30 * MS, Duration::ZERO), (Duration::ZERO, 30 * MS)] {
-        let (mut cluster, mut network) = (settled(5), Network::new(Fault::Delay(delay), 0));
+        let (mut cluster, mut network) = (
+            settled_with_fixed_timeout(),
+            Network::new(Fault::Delay(delay), 0),
+        );
         network.bulk_delay = bulk_delay;
         (1..=5).for_each(|id| cluster.node(id).sync_time = sync_time);
         while times_given_way(&cluster) == 0 && cluster.now < 10 * SECOND {
@@ -142,10 +155,12 @@ fn nobody_gives_way_when_every_link_is_bad() {
 
 #[test]
 fn trouble_that_comes_with_the_job_moves_it_only_once_in_half_a_minute() {
-    let mut cluster = settled(5);
-    let leads = |cluster: &Cluster, from| cluster.leader() == Some(from);
-    Network::new(Fault::Delay(400 * MS), 0).run(&mut cluster, 30 * SECOND, leads);
-    assert_eq!(times_given_way(&cluster), 1);
+    // Without a fixed timeout, the silence with which the trouble begins moves the job once more.
+    for (mut cluster, moves) in [(settled_with_fixed_timeout(), 1), (settled(5), 2)] {
+        let leads = |cluster: &Cluster, from| cluster.leader() == Some(from);
+        Network::new(Fault::Delay(400 * MS), 0).run(&mut cluster, 30 * SECOND, leads);
+        assert_eq!(cluster.status(5).term.0, 1 + moves);
+    }
 }
 
 /// Node 1 leads and sends `rate` bytes a second, while all its messages are `delay` late.
@@ -164,7 +179,7 @@ fn run_sending(cluster: &mut Cluster, sent: &mut u64, rate: u64, delay: Duration
 fn a_leader_whose_own_traffic_fills_its_link_stays() {
     for capacity in [12_500_000, 70_000_000, 1_250_000_000] {
         for share_before in [0.0, 0.5, 1.0] {
-            let (mut cluster, sent) = (settled(5), &mut 0);
+            let (mut cluster, sent) = (settled_with_fixed_timeout(), &mut 0);
             let before = (capacity as f64 * share_before) as u64;
             run_sending(&mut cluster, sent, before, Duration::ZERO, 4 * SECOND);
             run_sending(&mut cluster, sent, capacity, 400 * MS, 8 * SECOND);
@@ -173,10 +188,29 @@ fn a_leader_whose_own_traffic_fills_its_link_stays() {
     }
 }
 
+/// The leader offers five times what its link carries, so the queue grows by 200 ms in each 50.
+#[test]
+fn a_leader_whose_queue_builds_up_quickly_is_not_taken_for_silent_or_late() {
+    for capacity in [12_500_000, 1_250_000_000] {
+        for before in [0, capacity] {
+            let (mut cluster, sent) = (settled(5), &mut 0);
+            run_sending(&mut cluster, sent, before, Duration::ZERO, 4 * SECOND);
+            let mut network = Network::new(Fault::Delay(200 * MS), 0);
+            for _ in 0..160 {
+                *sent += capacity / 20;
+                cluster.core(1).report_sent(*sent);
+                network.run(&mut cluster, 50 * MS, |_, from| from == 1);
+                network.fault = Fault::Delay(400 * MS);
+            }
+            assert_eq!(cluster.status(2).term.0, 1, "{before}, then {capacity}");
+        }
+    }
+}
+
 /// As in a storm on a crowded host, whose link carries less at some moments than at its best.
 #[test]
 fn a_busy_leader_whose_link_is_late_half_of_the_time_stays() {
-    let (mut cluster, sent) = (settled(5), &mut 0);
+    let (mut cluster, sent) = (settled_with_fixed_timeout(), &mut 0);
     run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 4 * SECOND);
     for _ in 0..5 {
         run_sending(&mut cluster, sent, 40_000_000, 500 * MS, 1200 * MS);
@@ -187,10 +221,10 @@ fn a_busy_leader_whose_link_is_late_half_of_the_time_stays() {
 
 #[test]
 fn a_busy_leader_gives_way_if_its_link_is_late_with_less_than_it_has_carried() {
-    let (mut cluster, sent) = (settled(5), &mut 0);
+    let (mut cluster, sent) = (settled_with_fixed_timeout(), &mut 0);
     run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 4 * SECOND);
     run_sending(&mut cluster, sent, 65_000_000, 850 * MS, 4 * SECOND);
-    assert_eq!(times_given_way(&cluster), 1);
+    assert!(cluster.leader() > Some(1) && cluster.status(2).term.0 == 2);
 }
 
 #[test]
@@ -271,13 +305,17 @@ fn an_ordinary_election_sheds_nobody() {
 }
 
 #[test]
-fn one_gap_shorter_than_an_election_timeout_causes_no_election() {
-    let mut cluster = settled(5);
-    cluster.delayed.extend((2..=5).map(|id| (1, id)));
-    cluster.run(850 * MS);
-    cluster.delayed.clear();
-    cluster.run(5 * SECOND);
-    assert_eq!(cluster.status(2).term.0, 1);
+fn one_gap_shorter_than_the_wait_for_a_leader_causes_no_election() {
+    for (mut cluster, gap) in [
+        (settled_with_fixed_timeout(), 850 * MS),
+        (settled(5), 300 * MS),
+    ] {
+        cluster.delayed.extend((2..=5).map(|id| (1, id)));
+        cluster.run(gap);
+        cluster.delayed.clear();
+        cluster.run(5 * SECOND);
+        assert_eq!(cluster.status(2).term.0, 1);
+    }
 }
 
 /// The followers run together, for a moment in each half second, and so answer each other at once.

@@ -6,6 +6,7 @@ mod divergence;
 mod downgrades;
 mod elections;
 mod expiry_bounds;
+mod failover;
 mod grants;
 mod headway;
 mod incarnations;

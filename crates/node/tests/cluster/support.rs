@@ -72,6 +72,7 @@ impl Member {
             advertise_peer_urls: vec![url],
             heartbeat: Duration::from_millis(50),
             election_timeout: Duration::from_millis(500),
+            is_election_timeout_fixed: true,
             ..NodeConfig::default()
         };
         Self {

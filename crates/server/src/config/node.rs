@@ -83,7 +83,8 @@ pub fn read(
             .map(Duration::from_millis))
     };
     let heartbeat = millis("heartbeat-interval")?.unwrap_or(defaults.heartbeat);
-    let election_timeout = millis("election-timeout")?.unwrap_or(defaults.election_timeout);
+    let fixed_timeout = millis("election-timeout")?;
+    let election_timeout = fixed_timeout.unwrap_or(defaults.election_timeout);
     if election_timeout < MIN_HEARTBEATS_PER_ELECTION * heartbeat {
         return Err(ConfigError::Conflict(format!(
             "--election-timeout ({election_timeout:?}) must be at least {MIN_HEARTBEATS_PER_ELECTION} times --heartbeat-interval ({heartbeat:?})"
@@ -126,6 +127,7 @@ pub fn read(
             .map_or(defaults.cluster_token.clone(), str::to_owned),
         heartbeat,
         election_timeout,
+        is_election_timeout_fixed: fixed_timeout.is_some(),
         quota_bytes: quota.unwrap_or(defaults.quota_bytes),
         data_memory_bytes: quota
             .is_none()

@@ -38,6 +38,16 @@ impl Cooldowns {
         self.next_step_down = self.next_step_down.max(now + timing.peer_cooldown_lapse);
     }
 
+    /// This node has stepped down, or has helped to replace a leader that should have.
+    pub fn note_step_down(&mut self, now: Duration, timing: &GiveWayTiming) {
+        self.next_step_down = now + timing.step_down_cooldown;
+        self.own_step_down_until = self.next_step_down;
+    }
+
+    pub fn allows_step_down(&self, now: Duration) -> bool {
+        now >= self.next_step_down
+    }
+
     pub fn has_lately_stepped_down(&self, now: Duration) -> bool {
         now < self.own_step_down_until
     }
@@ -68,7 +78,7 @@ impl Core {
                 Method::Transfer => {
                     self.lead().transfer.is_none() && self.now >= self.cooldowns.next_transfer
                 }
-                Method::StepDown => self.now >= self.cooldowns.next_step_down,
+                Method::StepDown => self.cooldowns.allows_step_down(self.now),
             };
             if is_allowed && let Some(successor) = self.successor(reason.successor) {
                 tracing::warn!(%successor, "giving way: {}", reason.reason);
@@ -106,8 +116,7 @@ impl Core {
                 self.start_transfer(successor);
             }
             Method::StepDown => {
-                self.cooldowns.next_step_down = now + timing.step_down_cooldown;
-                self.cooldowns.own_step_down_until = self.cooldowns.next_step_down;
+                self.cooldowns.note_step_down(now, &timing);
                 self.raft.send_timeout_now(successor);
                 self.send_raft_messages();
                 self.become_follower(self.term());

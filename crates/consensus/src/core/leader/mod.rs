@@ -175,6 +175,9 @@ impl Core {
         self.renew_grant();
         let health = self.leader_health();
         self.give_way_if_unfit(health);
+        if !self.role.is_leader() {
+            return;
+        }
         self.poll_transfer();
         self.choose_spares();
         self.append_entries(health);

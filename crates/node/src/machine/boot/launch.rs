@@ -50,6 +50,7 @@ impl Recovery {
             seed: run.seed,
             heartbeat: config.heartbeat,
             election_timeout: config.election_timeout,
+            is_election_timeout_fixed: config.is_election_timeout_fixed,
             replica: store.identity().replica,
             trusts_disk: config.trusts_disk,
             limits: run.limits,
