@@ -19,6 +19,8 @@ pub struct Delivery {
     pub applied: LogIndex,
     /// The state has something that waits for the lease clock, such as a lease.
     pub needs_ticks: bool,
+    /// The trouble for which the leader owed grace, as of the last delivered entry.
+    pub trouble: Option<crate::Trouble>,
     /// The commit index at start. Changes of membership up to it are known only once delivered.
     replay_through: LogIndex,
     unapplied: Window,
@@ -40,6 +42,7 @@ impl Delivery {
             delivered_at: VecDeque::new(),
             next_snapshot_request: Duration::ZERO,
             snapshot_requests: 0,
+            trouble: None,
         }
     }
 
@@ -190,6 +193,10 @@ impl Core {
 
     fn note_delivered(&mut self, entry: &Committed) {
         self.delivery.delivered = entry.position.index;
+        // A leader's first entry is made before it has a lease clock.
+        if entry.nonce == 0 {
+            self.delivery.trouble = entry.trouble;
+        }
         if self.upstream.pending.saw_term(entry.position.term) {
             self.count(Event::BatchesRetagged);
         }

@@ -29,6 +29,8 @@ pub struct Election {
     leader_doubted: bool,
     /// Its port has refused a connection since it was last heard.
     pub is_leader_gone: bool,
+    /// How long before its timeout this node gave up on the leader.
+    pub wait_skipped: Duration,
     /// When each other voter last sent a probe or answered a survey.
     voters_heard_at: BTreeMap<NodeId, Duration>,
     /// When to stand, while there is no leader.
@@ -77,6 +79,7 @@ impl Core {
     }
 
     pub(super) fn give_up_on(&mut self, leader: NodeId) {
+        self.election.wait_skipped = self.leader_times_out_at().saturating_sub(self.now);
         self.become_follower(self.term());
         self.take_turn_after(self.now, leader);
     }

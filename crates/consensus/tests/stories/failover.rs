@@ -264,7 +264,10 @@ fn paths_of_up_to_300_ms_and_steps_either_way_are_no_sickness() {
 
 #[test]
 fn a_failover_over_long_paths_takes_one_election() {
-    for (voters, one_way) in [3, 5].into_iter().flat_map(|n| [15, 35, 60, 100, 150].map(|ms| (n, ms * MS))) {
+    for (voters, one_way) in [3, 5]
+        .into_iter()
+        .flat_map(|n| [15, 35, 60, 100, 150].map(|ms| (n, ms * MS)))
+    {
         let (mut cluster, mut pipes) = (settled(voters), Pipes::new(|_, _| Pipe::Late(one_way)));
         pipes.run(&mut cluster, 21 * SECOND);
         cluster.paused.insert(1);

@@ -7,6 +7,7 @@ mod downgrades;
 mod elections;
 mod expiry_bounds;
 mod failover;
+mod grace;
 mod grants;
 mod headway;
 mod incarnations;
