@@ -62,8 +62,26 @@ pub struct Ailments {
     pub disk_full_until: Duration,
     pub apply_stalled_until: Duration,
     pub overloaded_until: Duration,
+    /// Until when the process runs for only one heartbeat in each period, and that period.
+    pub stutter: (Duration, Duration),
     /// The power fails in a step of this task that gets further than so many disk operations.
     pub ambush: Option<(Task, u64)>,
+}
+
+impl Ailments {
+    /// When a process that stutters may next run.
+    fn next_run(&self, now: Duration, heartbeat: Duration) -> Duration {
+        let (until, period) = self.stutter;
+        if now >= until {
+            return now;
+        }
+        let began = period * (now.as_nanos() / period.as_nanos()) as u32;
+        if now < began + heartbeat {
+            now
+        } else {
+            began + period
+        }
+    }
 }
 
 /// Why a machine's data cannot be relied on, until it has caught up again.
@@ -259,7 +277,9 @@ impl World {
             return;
         }
         let ailments = &machine.ailments;
-        let blocked_until = self.network.0.lock().paused_until[index].max(match task {
+        let paused_until = self.network.0.lock().paused_until[index]
+            .max(ailments.next_run(self.now, self.settings.heartbeat));
+        let blocked_until = paused_until.max(match task {
             Task::Start => ailments.down_until,
             Task::Apply => ailments.apply_stalled_until,
             Task::Consensus | Task::Dial => Duration::ZERO,
@@ -386,8 +406,13 @@ impl World {
             (machine.restart_note, machine.can_prove_log) = (None, false);
             machine.volumes.power_loss(self.dice.number());
         } else if let Some(id) = machine.id {
-            // Its kernel resets its connections.
-            (0..self.machines.len()).for_each(|peer| self.give(peer, Input::Unreachable(id)));
+            // Its kernel resets its connections, and refuses new ones.
+            for peer in 0..self.machines.len() {
+                self.give(peer, Input::Unreachable(id));
+                let latency = self.network.0.lock().latency;
+                let redialled_at = self.now + 5 * MS + self.dice.time(latency * 4..=latency * 8);
+                self.schedule(redialled_at, Event::Refused { by: id, to: peer });
+            }
         }
         self.wake(index, Task::Start, self.now + down_for);
     }

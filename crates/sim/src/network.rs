@@ -24,6 +24,8 @@ pub struct Link {
     pub cut_until: Duration,
     /// Messages wait, in order, and then all arrive.
     pub stalled_until: Duration,
+    /// Until when the path is longer, and by how much.
+    pub detour: (Duration, Duration),
     /// Until when it drops large packets, and the most bytes that a message of entries may then have.
     pub narrow: (Duration, usize),
     /// A larger one holds up its connection, until that is given up with all that it holds.
@@ -103,9 +105,12 @@ impl Wires {
         if self.now < link.cut_until || (is_bulk && self.now < link.blocked_until) {
             return [None, None];
         }
+        let detour = link.detour.1 * u32::from(self.now < link.detour.0);
         let last = &mut link.last_arrival[lane as usize];
-        *last = (self.now.max(link.stalled_until) + dice.time(self.latency..=self.latency * 4))
-            .max(*last);
+        *last = (self.now.max(link.stalled_until)
+            + detour
+            + dice.time(self.latency..=self.latency * 4))
+        .max(*last);
         if self.now >= self.chaos.0 || !dice.one_in(self.chaos.1) {
             return [Some(*last), None];
         }

@@ -56,6 +56,10 @@ pub enum Scenario {
     Rehearsal,
     /// Rebooted voters hear of entries that only an unelectable follower holds.
     StrandedFollowers,
+    /// Voters die, fall silent, stutter, are cut off one way or move away, and writes must soon go on.
+    GrayFailures,
+    /// The same faults overlap, while ports refuse connections for no reason.
+    Suspicions,
 }
 
 /// What a scenario fixes.
@@ -92,6 +96,12 @@ impl Scenario {
             Self::NarrowLinks => (3, 1, &[Narrow]),
             Self::ReplicaTiers => (3, 1, &[Kill]),
             Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),
+            Self::GrayFailures => (5, 0, &[]),
+            Self::Suspicions => (
+                5,
+                2,
+                &[Stutter, LongerPath, OneWay, SilenceTwo, FalseReset, Kill],
+            ),
             Self::AbandonedHistory => (3, 0, &[]),
             Self::StrandedFollowers => (5, 1, &[StrandAFollower, StrandAFollower, RollBack, Chaos]),
         };

@@ -46,6 +46,11 @@ pub enum Event {
         to: NodeId,
         bytes: Bytes,
     },
+    /// The port of node `by` refuses a connection of machine `to`.
+    Refused {
+        by: NodeId,
+        to: usize,
+    },
     Client,
     Renew(usize),
     Watch(usize),
@@ -131,10 +136,13 @@ impl World {
     /// A cluster under load, with no faults.
     pub fn at_peace(scenario: Scenario, seed: u64, layout: Layout) -> Self {
         let mut dice = Dice::new(seed);
+        // Over a long path, the smallest windows carry less than the clients write.
+        let least_window =
+            Limits::default().window * usize::from(scenario == Scenario::GrayFailures);
         let message = dice.size(100..=20_000) as usize;
         let limits = Limits {
             message,
-            window: message * dice.pick(&[1, 4, 16]),
+            window: (message * dice.pick(&[1, 4, 16])).max(least_window),
             queue: message * 16 + dice.size(2000..=50_000) as usize,
             cache: dice.size(100..=100_000) as usize,
         };
@@ -174,6 +182,9 @@ impl World {
         self.nemesis.retire();
         if self.nemesis.is_harmless() {
             self.check_load_did_no_harm();
+        }
+        if self.scenario == Scenario::GrayFailures {
+            self.check_gray_failures_cost_little();
         }
         if self.nemesis.reckless {
             self.heal();
@@ -285,6 +296,7 @@ impl World {
                         self.give(machine, Input::Message(from, bytes));
                     }
                 }
+                Event::Refused { by, to } => self.give(to, Input::Refused(by)),
                 Event::Client => self.run_client(),
                 Event::Renew(session) => self.run_session(session),
                 Event::Watch(watcher) => self.run_watcher(watcher),

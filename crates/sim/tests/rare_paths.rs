@@ -59,6 +59,34 @@ fn stranded_followers() {
 }
 
 #[test]
+fn gray_failures() {
+    assert_reaches(
+        Scenario::GrayFailures,
+        &[
+            "run: a killed leader cost little",
+            "run: a leader that hears nobody cost little",
+            "run: a leader that nobody hears cost little",
+            "run: a longer path cost little",
+            "run: a silent leader and follower cost little",
+            "run: a stuttering leader cost little",
+            "run: two silent followers cost little",
+        ],
+    );
+}
+
+#[test]
+fn suspicions() {
+    assert_reaches(
+        Scenario::Suspicions,
+        &[
+            "consensus: GoneLeaderReplaced",
+            "consensus: LateLeaderReplaced",
+            "consensus: SilentLeaderReplaced",
+        ],
+    );
+}
+
+#[test]
 fn twins() {
     assert_reaches(
         Scenario::Twins,

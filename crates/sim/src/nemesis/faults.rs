@@ -48,6 +48,22 @@ impl World {
             }
             Fault::Migrate => struck = self.go_back_to_format_1(victim, time),
             Fault::Pause => network.0.lock().paused_until[victim] = until,
+            Fault::Stutter => {
+                let heartbeat = self.settings.heartbeat;
+                let period = self.dice.time(heartbeat * 2..=heartbeat * 10);
+                machine.ailments.stutter = (until + 2 * SECOND, period);
+            }
+            Fault::SilenceTwo => {
+                for index in [victim, all[0]] {
+                    network.0.lock().paused_until[index] = until;
+                }
+            }
+            Fault::LongerPath => {
+                let heartbeat = self.settings.heartbeat;
+                let delay = self.dice.time(heartbeat / 2..=heartbeat * 9);
+                let site = self.dice.pick(&[left, &[victim]]).to_vec();
+                self.lengthen_paths(&site, delay, until + SECOND);
+            }
             Fault::Depose => {
                 let Some(leader) = self.leader() else { return };
                 let wakes_at = self.now + self.dice.time(2 * SECOND..=6 * SECOND);
@@ -76,9 +92,13 @@ impl World {
             Fault::Chaos => network.0.lock().chaos = (until, self.dice.size(2..=32) as usize),
             Fault::FalseReset => {
                 if let Some(id) = machine.id {
-                    right
-                        .iter()
-                        .for_each(|peer| self.give(*peer, Input::Unreachable(id)));
+                    let is_proxy_down = self.dice.one_in(2);
+                    for &peer in right {
+                        self.give(peer, Input::Unreachable(id));
+                        if is_proxy_down {
+                            self.give(peer, Input::Refused(id));
+                        }
+                    }
                 }
             }
             Fault::Narrow => self.narrow_links(victim, until),

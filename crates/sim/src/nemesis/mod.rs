@@ -6,6 +6,7 @@
 mod damage;
 mod disasters;
 mod faults;
+mod gray_failures;
 mod healing;
 mod lameness;
 mod late_boots;
@@ -34,6 +35,12 @@ pub enum Fault {
     /// The power fails in the middle of a sync, checkpoint, snapshot, compaction or recovery.
     Ambush,
     Pause,
+    /// A process runs for one heartbeat in every few.
+    Stutter,
+    /// Two machines are paused together.
+    SilenceTwo,
+    /// The paths to some machines get longer, by up to nine heartbeats each way.
+    LongerPath,
     /// The leader is paused until it has been replaced, and wakes while still cut off.
     Depose,
     Isolate,

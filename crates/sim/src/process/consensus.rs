@@ -56,6 +56,7 @@ impl World {
                 handled.expect("a driver encoded it");
             }
             Input::Unreachable(peer) => core.handle_unreachable(peer),
+            Input::Refused(peer) => core.handle_refused(peer),
             Input::Synced(through) => core.handle_synced(through),
             Input::Fetched(from, entries) => core.handle_fetched(from, entries),
             Input::Wake => {}

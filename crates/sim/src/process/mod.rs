@@ -35,6 +35,7 @@ pub const ELECTION_HEARTBEATS: u32 = 10;
 pub enum Input {
     Message(NodeId, Bytes),
     Unreachable(NodeId),
+    Refused(NodeId),
     Synced(WriteId),
     Fetched(LogIndex, Vec<Entry>),
     Wake,
