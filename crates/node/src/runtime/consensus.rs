@@ -140,7 +140,7 @@ impl Consensus {
                 self.driver.core.set_sources(self.mesh.sources());
             }
             Arrival::Occupied(peer, by) => self.driver.handle_occupant(peer, by, self.shared.now()),
-            Arrival::Refused(_) => {}
+            Arrival::Refused(peer) => self.driver.core.handle_refused(peer),
             Arrival::Source => self.driver.core.set_sources(self.mesh.sources()),
         }
     }
