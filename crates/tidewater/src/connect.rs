@@ -66,12 +66,17 @@ pub struct ConnectArgs {
 
 impl ConnectArgs {
     pub fn client(&self) -> anyhow::Result<Client> {
+        self.client_at(self.endpoints.clone())
+    }
+
+    /// A client with the same certificates and login, for other endpoints.
+    pub fn client_at(&self, endpoints: Vec<Endpoint>) -> anyhow::Result<Client> {
         let files = TlsFiles {
             ca: self.cacert.clone(),
             identity: self.cert.clone().zip(self.tls_key.clone()),
         };
         let client = Client::new(Config {
-            endpoints: self.endpoints(),
+            endpoints: endpoints.into_iter().map(|it| self.secured(it)).collect(),
             transport: Options {
                 tls: self.uses_tls().then(|| files.load()).transpose()?,
                 ..Options::default()

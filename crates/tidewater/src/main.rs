@@ -25,8 +25,9 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    Admin, access, backup, completions, dev, discover, drain, found, history, keys, kick, limit,
-    lock, locks, member, register, resolver, revoke, rotate_secret, status, top, vouch, watch,
+    Admin, access, backup, completions, dev, discover, drain, fleet, found, history, keys, kick,
+    limit, lock, locks, member, register, resolver, revoke, rotate_secret, status, top, vouch,
+    watch,
 };
 
 #[global_allocator]
@@ -66,6 +67,8 @@ enum Command {
     Drain(drain::DrainArgs),
     /// Answer DNS and HTTP queries about services and leaders
     Resolver(Box<resolver::ResolverArgs>),
+    /// Show how many instances are back, which services are empty, and which elections lack a leader
+    Fleet(Box<fleet::FleetArgs>),
     /// Show each node's role, lag, sessions, watches and history, or a lock's queue
     Status(status::StatusArgs),
     /// End a session: revoke its lease, which deletes its keys and frees its locks
@@ -125,6 +128,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Discover(args) => block_on(discover::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Resolver(args) => block_on(resolver::run(*args)),
+        Command::Fleet(args) => block_on(fleet::run(*args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Top(args) => block_on(top::run(args)),
         Command::Kick(args) => block_on(kick::run(args)),

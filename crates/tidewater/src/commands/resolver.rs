@@ -1,7 +1,6 @@
 //! `resolver`: DNS and HTTP answers about services and leaders.
 
 use std::{
-    io,
     net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -10,13 +9,9 @@ use std::{
 
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_resolver::{Addresses, Config, Domain, Owner, Resolver, Scope, TlsFiles};
-use tracing_subscriber::{
-    filter::{LevelFilter, Targets},
-    fmt,
-    prelude::*,
-};
+use tidewater_resolver::{Addresses, Config, Domain, Owner, Resolver, Scope};
 
+use super::daemon::{ListenTls, log_to_stderr};
 use crate::{
     connect::{ConnectArgs, parse_duration},
     interrupt::Interrupts,
@@ -68,15 +63,8 @@ struct Settings {
     /// The largest UDP answer to a client that is not on loopback
     #[arg(long, default_value_t = 1232, value_parser = clap::value_parser!(u16).range(512..=65_507), value_name = "BYTES")]
     max_udp_bytes: u16,
-    /// Serve HTTPS in place of HTTP, with the certificate in this PEM file
-    #[arg(long, requires = "listen_key", value_name = "FILE")]
-    listen_cert: Option<PathBuf>,
-    /// That certificate's private key
-    #[arg(long, requires = "listen_cert", value_name = "FILE")]
-    listen_key: Option<PathBuf>,
-    /// Require TLS clients to present a certificate from an authority in this PEM file
-    #[arg(long, requires = "listen_cert", value_name = "FILE")]
-    listen_client_ca: Option<PathBuf>,
+    #[command(flatten)]
+    tls: ListenTls,
     /// Also answer DNS over TLS here
     #[arg(long, requires = "listen_cert", value_name = "ADDR")]
     dns_tls: Option<SocketAddr>,
@@ -137,26 +125,14 @@ pub fn describe(Addresses { dns, dns_tls, http }: Addresses) -> String {
 
 impl Settings {
     fn start(self, client: &Client, owner: Owner) -> anyhow::Result<Resolver> {
-        let log = fmt::layer()
-            .with_writer(io::stderr)
-            .with_target(false)
-            .with_ansi(false);
-        tracing_subscriber::registry()
-            .with(log.log_internal_errors(false))
-            .with(Targets::new().with_target("tidewater", LevelFilter::INFO))
-            .try_init()?;
-        let tls = self.listen_cert.zip(self.listen_key);
+        log_to_stderr("tidewater")?;
         let config = Config {
             listen: Addresses {
                 dns: self.dns,
                 dns_tls: self.dns_tls,
                 http: self.http,
             },
-            tls: tls.map(|(cert, key)| TlsFiles {
-                cert,
-                key,
-                client_ca: self.listen_client_ca,
-            }),
+            tls: self.tls.files(),
             scopes: (self
                 .service
                 .is_empty()

@@ -1,0 +1,228 @@
+//! `tidewater fleet`, against real instances that are killed, paused and restarted.
+
+use std::{fs, net::SocketAddr};
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+use tidewater_client::{LeaseId, Operation, Txn};
+
+use crate::{
+    support::{Background, TestCluster, eventually, fail, succeed},
+    web_client::{get, next_json, post},
+};
+
+const ALERTS: &str = include_str!("../../../../deploy/prometheus/fleet_alerts.yml");
+
+/// Starts a command, and waits for its first line.
+fn start(cluster: &TestCluster, line: &str) -> Background {
+    let process = Background::start(cluster.tidewater(&line.split(' ').collect::<Vec<_>>()));
+    process.line();
+    process
+}
+
+/// The exit code, and the output with single spaces.
+fn fleet(cluster: &TestCluster) -> (Option<i32>, String) {
+    let output = cluster.tidewater(&["fleet"]).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    (
+        output.status.code(),
+        text.split_whitespace().collect::<Vec<_>>().join(" "),
+    )
+}
+
+async fn shows(cluster: &TestCluster, code: i32, text: &str) {
+    eventually(async || {
+        let (actual_code, actual_text) = fleet(cluster);
+        println!("{actual_text}");
+        actual_code == Some(code) && actual_text.contains(text)
+    })
+    .await;
+}
+
+fn monitor(cluster: &TestCluster) -> (Background, SocketAddr) {
+    let process = Background::start(cluster.tidewater(&["fleet", "--watch", "--http=127.0.0.1:0"]));
+    let address = process.line().split('/').nth(2).unwrap().parse().unwrap();
+    (process, address)
+}
+
+#[tokio::test]
+async fn after_a_power_cut_the_dead_are_not_back_although_their_leases_still_run() {
+    let mut cluster = TestCluster::start(1).await;
+    let instances = [
+        "register api a:1 --ttl=600",
+        "register api a:2 --ttl=600 --drainable",
+        "register fx f:1 --ttl=600",
+        "elect /elections/ledger a:1 --ttl=600",
+    ]
+    .map(|line| start(&cluster, line));
+    let (watcher, page) = monitor(&cluster);
+    assert!(
+        watcher
+            .line()
+            .ends_with("\tinstances 3 of 3 back\tservices 0 of 2 empty\telections 1 of 1 led")
+    );
+
+    cluster.kill(0).unwrap();
+    drop(instances);
+    while !watcher.line().contains("unknown") {}
+    let metrics = get(page, "/metrics").await.1;
+    assert!(
+        metrics.ends_with("\ntidewater_fleet_current 0\n"),
+        "{metrics}"
+    );
+
+    cluster.start_all().await;
+    assert_eq!(cluster.run(&["discover", "api"]).lines().count(), 2);
+    assert!(watcher.line().contains("0 of 3 back; 3 silent"));
+    let (code, text) = fleet(&cluster);
+    let expected = "instances 0 of 3 back; 3 silent services 2 of 2 empty: api, fx elections 0 of 1 led; 1 silent";
+    assert!(code == Some(3) && text.starts_with(expected), "{text}");
+
+    let _back = start(&cluster, "register fx f:1 --ttl=600");
+    assert!(
+        watcher
+            .line()
+            .contains("1 of 3 back; 2 silent\tservices 1 of 2 empty: api\t")
+    );
+    let metrics = get(page, "/metrics").await.1;
+    assert!(metrics.contains("_service_instances{service=\"api\",state=\"silent\"} 2\n"));
+    let words = ALERTS.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    for name in words.filter(|word| word.starts_with("tidewater_fleet_")) {
+        assert!(metrics.contains(&format!("# TYPE {name} ")), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn the_baseline_survives_a_power_cut_that_nobody_watched() {
+    let mut cluster = TestCluster::start(1).await;
+    let lines = [
+        "register api a:1 --ttl=4",
+        "register api a:2 --ttl=4",
+        "register fx f:1 --ttl=4",
+        "elect /elections/ledger a:1 --ttl=4",
+    ];
+    drop(lines.map(|line| start(&cluster, line)));
+    eventually(async || {
+        cluster
+            .client()
+            .list(crate::support::prefix("/"))
+            .await
+            .unwrap()
+            .entries
+            .is_empty()
+    })
+    .await;
+    cluster.kill(0).unwrap();
+    cluster.start_all().await;
+
+    let _first = start(&cluster, "register api new:1 --ttl=600");
+    let (code, text) = fleet(&cluster);
+    let expected =
+        "instances 1 of 3 back; 2 lost services 1 of 2 empty: fx elections 0 of 1 led; 1 vacant";
+    assert!(code == Some(3) && text.starts_with(expected), "{text}");
+
+    let lines = [
+        "register api new:2 --ttl=600",
+        "register fx new:3 --ttl=600",
+        "elect /elections/ledger new:1 --ttl=600",
+    ];
+    let _rest = lines.map(|line| start(&cluster, line));
+    let expected = "instances 3 of 3 back services 0 of 2 empty elections 1 of 1 led";
+    assert_eq!(fleet(&cluster), (Some(0), expected.into()));
+}
+
+#[tokio::test]
+async fn every_node_is_asked_and_each_way_to_be_missing_has_its_name() {
+    let mut cluster = TestCluster::start(3).await;
+    let on_node = |node| {
+        format!(
+            "register api a:1{node} --ttl=600 --endpoints={}",
+            cluster.client_url(node)
+        )
+    };
+    let [stopped, killed, _stranded] = [0, 1, 2].map(|node| start(&cluster, &on_node(node)));
+    let _sick = start(&cluster, "register db d:1 --ttl=4 --check-command=false");
+    shows(
+        &cluster,
+        3,
+        "3 of 4 back; 1 unlisted services 1 of 2 empty: db",
+    )
+    .await;
+
+    cluster.kill(2).unwrap();
+    let warning = format!("{} did not answer", cluster.name(2));
+    shows(&cluster, 3, &warning).await;
+    drop(killed);
+    stopped.signal(Signal::SIGTERM);
+    shows(&cluster, 3, "0 of 4 back; 1 unlisted; 2 silent; 1 stopped").await;
+}
+
+#[tokio::test]
+async fn a_gateway_client_is_back_although_it_keeps_no_connection() {
+    let cluster = TestCluster::start(1).await;
+    let mut response = post(
+        cluster.client_address(0),
+        "/v3/lease/grant",
+        &[("connection", "close")],
+        json!({"TTL": 600}),
+    )
+    .await;
+    let granted: Value = next_json(&mut response).await;
+    let lease = LeaseId(granted["ID"].as_str().unwrap().parse().unwrap());
+    drop(response);
+    let put = Operation::put_leased("/services/a\"\n\\/1", "a:1", lease);
+    cluster.client().txn(Txn::new().then(put)).await.unwrap();
+    let (watcher, page) = monitor(&cluster);
+    assert!(watcher.line().contains("1 of 1 back"));
+    assert!(
+        get(page, "/metrics")
+            .await
+            .1
+            .contains(r#"{service="a\"\n\\\\",state="back"} 1"#)
+    );
+}
+
+#[tokio::test]
+async fn the_documented_monitor_sees_the_fleet_and_changes_nothing() {
+    let cluster = TestCluster::start(1).await;
+    fs::write(cluster.dir().join("password"), "secret").unwrap();
+    let command = |line: &str| {
+        let mut command = cluster.tidewater(&line.split(' ').collect::<Vec<_>>());
+        command.current_dir(cluster.dir());
+        command
+    };
+    let documented = include_str!("../../../../docs/fleet.md").lines();
+    let documented = documented
+        .filter_map(|line| line.strip_prefix("tidewater "))
+        .filter(|line| line.starts_with("role ") || line.starts_with("user "));
+    for line in documented.chain([
+        "put /services/api/fixed a:1",
+        "user add root --new-password-file=password",
+        "role add root",
+        "user grant-role root root",
+        "auth enable",
+    ]) {
+        succeed(&mut command(line));
+    }
+    assert!(succeed(&mut command("fleet --user=monitor:secret")).contains("1 of 1 back"));
+    for forbidden in [
+        "del /services/api/fixed",
+        "get /secret",
+        "locks",
+        "kick root",
+    ] {
+        let complaint = fail(
+            &mut command(&format!("{forbidden} --user=monitor:secret")),
+            1,
+        );
+        assert!(complaint.contains("permission denied"), "{complaint}");
+    }
+    succeed(&mut command(
+        "user revoke-role monitor tidewater:monitor --user=root:secret",
+    ));
+    let complaint = fail(&mut command("fleet --watch --user=monitor:secret"), 1);
+    assert!(
+        complaint.contains("needs the role tidewater:monitor"),
+        "{complaint}"
+    );
+}
