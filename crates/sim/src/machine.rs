@@ -126,6 +126,8 @@ pub struct Machine {
     pub loss: Option<Loss>,
     /// Its log may lack something that it acknowledged, with no sign of that on the disk.
     pub may_have_forgotten: bool,
+    /// It has been rolled back at some time, even if it has caught up since.
+    pub was_rolled_back: bool,
     /// In its memory, with the incarnation that wrote it. A power cut takes it, and a kill does not.
     pub restart_note: Option<(NodeId, RestartNote)>,
     /// Nothing has touched its power or its folders since it wrote that note.
@@ -195,6 +197,7 @@ impl Machine {
             ailments: Ailments::default(),
             loss: Some(Loss::Known),
             may_have_forgotten: false,
+            was_rolled_back: false,
             restart_note: None,
             can_prove_log: false,
             has_logged_change: false,

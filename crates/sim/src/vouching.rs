@@ -1,5 +1,7 @@
 //! The restart note in a machine's memory, and the operator who vouches for a disk.
 
+use tidewater_consensus::LogDoubt;
+
 use crate::machine::{Loss, Machine};
 use crate::world::World;
 
@@ -55,7 +57,14 @@ impl World {
         let majority = wait.voters / 2 + 1;
         let is_bare = needs_a_spare && (majority..=majority + dark).contains(&wait.answering);
         let machine = &self.machines[index];
-        if is_bare && !machine.can_prove_log && !machine.may_have_forgotten {
+        if !is_bare || machine.may_have_forgotten {
+            return;
+        }
+        // The log has caught up since another image of it was started, and only now hears of that run.
+        if wait.doubt == LogDoubt::Displaced && machine.was_rolled_back {
+            tracing::info!("the operator vouches for the disk despite a later run");
+            self.process(index).driver.core.vouch_despite_later_run();
+        } else if !machine.can_prove_log {
             tracing::info!("the operator vouches for the disk");
             self.process(index).driver.core.vouch();
         }

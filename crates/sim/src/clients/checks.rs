@@ -165,8 +165,15 @@ impl World {
                         );
                     }
                     Err(status) => {
-                        let excused =
-                            self.machines[machine].damaged || !store.history.gaps().is_empty();
+                        let history = &store.history;
+                        let is_excused =
+                            || self.machines[machine].damaged || !history.gaps().is_empty();
+                        // A read can meet a value of a lost run before history has marked the gap.
+                        while !is_excused()
+                            && !history.values().is_loading()
+                            && history.repay().unwrap_or(false)
+                        {}
+                        let excused = is_excused();
                         assert!(excused, "a list at revision {revision} failed: {status}");
                         self.count("client: old revision not yet fetched");
                     }

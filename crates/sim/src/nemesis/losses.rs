@@ -62,6 +62,7 @@ impl World {
             }
         });
         self.machines[index].may_have_forgotten |= loss == Loss::Hidden;
+        self.machines[index].was_rolled_back |= loss == Loss::Hidden;
         true
     }
 
