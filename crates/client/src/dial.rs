@@ -23,7 +23,7 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
-use tidewater_dial::{KNOCK_AFTER, KNOCK_PATIENCE, Race, find_stand_in, knock};
+use tidewater_dial::{KNOCK_AFTER, KNOCK_PATIENCE, KnockBudget, Race, find_stand_in, knock};
 use tidewater_wire::{Code, Method, Status, pb};
 use tokio::{
     net::TcpStream,
@@ -73,6 +73,7 @@ type Countdown = dyn Fn() -> Option<Duration> + Send + Sync;
 pub(crate) struct Dialler {
     pub options: Options,
     generation: Arc<NewestGeneration>,
+    knocks: Arc<KnockBudget>,
     state: Mutex<State>,
     /// One for each session that is being renewed.
     sessions: Mutex<Vec<Weak<Countdown>>>,
@@ -143,6 +144,7 @@ impl Dialler {
         Self {
             options,
             generation: Arc::default(),
+            knocks: Arc::default(),
             state: Mutex::new(state),
             sessions: Mutex::default(),
             last_scan: Mutex::default(),
@@ -243,7 +245,8 @@ impl Dialler {
         let growth = self.state().patience().div_duration_f64(FIRST_PATIENCE);
         let patience = KNOCK_PATIENCE.mul_f64(growth) + 2 * peer.round_trip;
         let knocks = others.iter().map(|other| self.knock(other)).collect();
-        let index = find_stand_in(patience, knock(peer.address, self.options.bind), knocks).await;
+        let suspect = knock(peer.address, self.options.bind);
+        let index = find_stand_in(&self.knocks, patience, suspect, knocks).await;
         others[index].clone()
     }
 
@@ -259,7 +262,7 @@ impl Dialler {
             limit: DIAL_TIMEOUT,
             stagger: DIAL_STAGGER,
             after: self.peer_in_use().map(|peer| peer.address),
-            knocks: true,
+            knocks: Some(self.knocks.clone()),
         }
     }
 
@@ -384,7 +387,7 @@ impl Dialler {
             untried.swap(0, index);
         }
         let (began, mut repeats) = (Instant::now(), untried.clone().into_iter().cycle());
-        let (race, mut half_time, mut are_ports_closed) = (self.race(), None, true);
+        let (mut half_time, mut are_ports_closed) = (None, true);
         let (given, in_use) = (self.given(), self.state().in_use.clone());
         let former = in_use.filter(|former| given.contains(former) && untried.contains(former));
         let (mut last_was_learned, mut learned_are_silent) = (false, false);
@@ -398,6 +401,7 @@ impl Dialler {
                     let beside = former.clone().filter(|_| is_learned && learned_are_silent);
                     for endpoint in [endpoint].into_iter().chain(beside) {
                         let (options, generation) = (self.options.clone(), self.generation.clone());
+                        let race = self.race();
                         attempts.spawn(async move {
                             (
                                 connect(&endpoint, &options, generation, race).await,
@@ -424,7 +428,9 @@ impl Dialler {
                 let suspect = dialled.filter(|_| !self.state().are_ports_closed)?;
                 sleep(KNOCK_AFTER).await;
                 let others = untried.iter().map(|other| self.knock(other)).collect();
-                Some(Box::pin(find_stand_in(KNOCK_PATIENCE, self.knock(&suspect), others)).await)
+                let suspect = self.knock(&suspect);
+                let search = find_stand_in(&self.knocks, KNOCK_PATIENCE, suspect, others);
+                Some(Box::pin(search).await)
             };
             let outcome = tokio::select! {
                 biased;

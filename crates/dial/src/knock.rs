@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     task::JoinSet,
@@ -28,6 +29,29 @@ pub const KNOCK_PATIENCE: Duration = Duration::from_millis(50);
 const KNOCK_TIMEOUT: Duration = Duration::from_millis(2500);
 /// With this many others, one answers unless three nodes have failed.
 const MAX_OTHERS_KNOCKED: usize = 2;
+/// How long each knock counts against the client. Under overload every search makes three knocks in
+/// vain, and without this limit they slowed a burst by a fifth (journal/silent-nodes.md).
+const KNOCK_COST: Duration = Duration::from_secs(10);
+
+/// Lets a client begin a search only while at most one earlier knock counts against it.
+#[derive(Default)]
+pub struct KnockBudget {
+    /// When no knock will count any more.
+    paid_at: Mutex<Option<Instant>>,
+}
+
+impl KnockBudget {
+    fn allows_search(&self) -> bool {
+        *self.paid_at.lock() <= Some(Instant::now() + KNOCK_COST)
+    }
+
+    fn charge(&self) {
+        let mut paid_at = self.paid_at.lock();
+        *paid_at = (*paid_at)
+            .max(Some(Instant::now()))
+            .map(|at| at + KNOCK_COST);
+    }
+}
 
 /// Whether a running process answers at the address.
 pub async fn knock(address: SocketAddr, bind: Option<IpAddr>) -> bool {
@@ -47,18 +71,21 @@ pub async fn knock(address: SocketAddr, bind: Option<IpAddr>) -> bool {
 /// Otherwise it never returns. So long paths, a stalled client and a cluster that is slow all over
 /// cause no dial.
 pub async fn find_stand_in(
+    budget: &KnockBudget,
     patience: Duration,
     suspect: impl Future<Output = bool>,
     mut others: Vec<impl Future<Output = bool> + Send + 'static>,
 ) -> usize {
     others.truncate(MAX_OTHERS_KNOCKED);
-    if others.is_empty() {
+    if others.is_empty() || !budget.allows_search() {
         return pending().await;
     }
+    budget.charge();
     let stand_in = async {
         sleep(patience).await;
         let (began, mut knocks) = (Instant::now(), JoinSet::new());
         for (index, other) in others.into_iter().enumerate() {
+            budget.charge();
             knocks.spawn(async move { other.await.then_some(index) });
         }
         let mut first = loop {
@@ -85,6 +112,8 @@ pub async fn find_stand_in(
 
 #[cfg(test)]
 mod tests {
+    use std::future::ready;
+
     use tokio::net::TcpListener;
 
     use super::*;
@@ -98,7 +127,8 @@ mod tests {
             true
         };
         let others = others_ms.map(answer).into();
-        let search = find_stand_in(KNOCK_PATIENCE, answer(suspect_ms), others);
+        let budget = KnockBudget::default();
+        let search = find_stand_in(&budget, KNOCK_PATIENCE, answer(suspect_ms), others);
         timeout(Duration::from_secs(60), search).await.ok()
     }
 
@@ -116,6 +146,18 @@ mod tests {
         assert_eq!(stand_in(640, [560, 600, 600]).await, None);
         assert_eq!(stand_in(900, [300, 500, 500]).await, None);
         assert_eq!(stand_in(NEVER_MS, [NEVER_MS; 3]).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_search_with_three_knocks_is_followed_by_a_rest() {
+        let (budget, mut found_at) = (KnockBudget::default(), Vec::new());
+        for second in 0..45 {
+            let search = find_stand_in(&budget, KNOCK_PATIENCE, pending(), vec![ready(true); 2]);
+            let one_second = Duration::from_secs(1);
+            let (found, ()) = tokio::join!(timeout(one_second, search), sleep(one_second));
+            found_at.extend(found.map(|_| second));
+        }
+        assert_eq!(found_at, [0, 20]);
     }
 
     #[tokio::test]

@@ -13,10 +13,11 @@ use std::{
     future::ready,
     io,
     net::{IpAddr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
-pub use knock::{KNOCK_AFTER, KNOCK_PATIENCE, find_stand_in, knock};
+pub use knock::{KNOCK_AFTER, KNOCK_PATIENCE, KnockBudget, find_stand_in, knock};
 pub use listen::{bind, listen};
 pub use resolver::resolve;
 use tokio::{
@@ -41,13 +42,13 @@ pub async fn connect(
         limit,
         stagger: STAGGER,
         after: None,
-        knocks: false,
+        knocks: None,
     };
     race.connect(host, port, |stream| ready(Ok(stream))).await
 }
 
 /// How to race a host's addresses.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Race {
     /// The local address to connect from.
     pub bind: Option<IpAddr>,
@@ -57,8 +58,8 @@ pub struct Race {
     pub stagger: Duration,
     /// An address that the caller has left. The race begins with the one that follows it.
     pub after: Option<SocketAddr>,
-    /// Whether an address loses the rest of its head start if it fails a [`knock`] that another passes.
-    pub knocks: bool,
+    /// With a budget, an address loses the rest of its head start if it fails a [`knock`] that another passes.
+    pub knocks: Option<Arc<KnockBudget>>,
 }
 
 impl Race {
@@ -89,7 +90,7 @@ impl Race {
         }
     }
 
-    fn in_order(self, mut addresses: Vec<SocketAddr>) -> VecDeque<SocketAddr> {
+    fn in_order(&self, mut addresses: Vec<SocketAddr>) -> VecDeque<SocketAddr> {
         let left = addresses.iter().position(|&at| Some(at) == self.after);
         addresses.rotate_left(left.map_or(0, |index| index + 1));
         addresses.into()
@@ -121,10 +122,10 @@ impl Race {
                 None => {}
             }
             let stand_in = async {
-                let suspect = knock(dialled.filter(|_| self.knocks)?, self.bind);
+                let (budget, suspect) = (self.knocks.as_ref()?, knock(dialled?, self.bind));
                 sleep(KNOCK_AFTER).await;
                 let others = untried.iter().map(|&at| knock(at, self.bind)).collect();
-                Some(find_stand_in(KNOCK_PATIENCE, suspect, others).await)
+                Some(find_stand_in(budget, KNOCK_PATIENCE, suspect, others).await)
             };
             let outcome = tokio::select! {
                 biased;
@@ -188,7 +189,7 @@ mod tests {
             limit,
             stagger: STAGGER,
             after: None,
-            knocks: false,
+            knocks: None,
         }
     }
 
@@ -243,7 +244,7 @@ mod tests {
         tokio::spawn(async move { while live.accept().await.is_ok() {} });
         let race = Race {
             stagger: Duration::MAX,
-            knocks: true,
+            knocks: Some(Arc::default()),
             ..race_within(Duration::MAX)
         };
         let winner = race.run(addresses.to_vec(), |stream: TcpStream| async move {

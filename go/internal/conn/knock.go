@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/clock"
@@ -25,7 +26,29 @@ const (
 	knockPatience = 50 * time.Millisecond
 	// With this many others, one answers unless three nodes have failed.
 	maxOthersKnocked = 2
+	// knockCost is how long each knock counts against the client. Under overload every search makes
+	// three knocks in vain, and without this limit they slowed a burst by a fifth (journal/silent-nodes.md).
+	knockCost = 10 * time.Second
 )
+
+// knockBudget lets a client begin a search only while at most one earlier knock counts against it.
+type knockBudget struct {
+	mu sync.Mutex
+	// paidAt is when no knock will count any more.
+	paidAt time.Time
+}
+
+func (b *knockBudget) allowsSearch() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Until(b.paidAt) <= knockCost
+}
+
+func (b *knockBudget) charge(knocks int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.paidAt = time.Now().Add(max(time.Until(b.paidAt), 0) + time.Duration(knocks)*knockCost)
+}
 
 // knockOn reports whether a running process answers at an IP address and port before ctx ends.
 func knockOn(ctx context.Context, host string) bool {
@@ -52,7 +75,7 @@ func (r *Router) knock(ctx context.Context, address string) bool {
 // findStandIn knocks on the suspect after a delay. If that goes unanswered while one of the other
 // nodes answers, the result yields the first such node in their order. Otherwise it yields nothing,
 // so long paths, a stalled client and a cluster that is slow all over cause no dial.
-func findStandIn(
+func (b *knockBudget) findStandIn(
 	ctx context.Context, delay, patience time.Duration, suspect string, others []string, knock func(context.Context, string) bool,
 ) <-chan string {
 	standIn := make(chan string, 1)
@@ -60,9 +83,10 @@ func findStandIn(
 		return nil
 	}
 	go func() {
-		if !clock.Sleep(ctx, delay) {
+		if !clock.Sleep(ctx, delay) || !b.allowsSearch() {
 			return
 		}
+		b.charge(1)
 		// This context also ends when the suspect answers.
 		ctx, cancel := context.WithTimeout(ctx, socketTimeout)
 		defer cancel()
@@ -74,6 +98,7 @@ func findStandIn(
 		if !clock.Sleep(ctx, patience) {
 			return
 		}
+		b.charge(len(others))
 		began, answers := time.Now(), make(chan int, len(others))
 		for i, other := range others {
 			go func() {

@@ -48,7 +48,7 @@ func TestAStandInMustBeMuchQuickerThanTheSuspect(t *testing.T) {
 			}
 			began, standIn := time.Now(), ""
 			select {
-			case standIn = <-findStandIn(t.Context(), knockAfter, knockPatience, "suspect", []string{"first", "second", "third"}, knock):
+			case standIn = <-new(knockBudget).findStandIn(t.Context(), knockAfter, knockPatience, "suspect", []string{"first", "second", "third"}, knock):
 				require.Less(t, time.Since(began), 250*ms, name)
 			case <-time.After(time.Minute):
 			}
@@ -56,6 +56,21 @@ func TestAStandInMustBeMuchQuickerThanTheSuspect(t *testing.T) {
 			require.Equal(t, story.knocks, knocks.Load(), name)
 		})
 	}
+}
+
+func TestAClientOfAnOverloadedClusterKnocksSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var knocks atomic.Int32
+		var budget knockBudget
+		for range 45 {
+			budget.findStandIn(t.Context(), knockAfter, knockPatience, "a", []string{"b", "c"}, func(ctx context.Context, _ string) bool {
+				knocks.Add(1)
+				return clock.Sleep(ctx, 500*time.Millisecond)
+			})
+			time.Sleep(time.Second)
+		}
+		require.EqualValues(t, 6, knocks.Load())
+	})
 }
 
 func TestADialPassesTwoFrozenNodesBeforeTheirHeadStartsEnd(t *testing.T) {

@@ -159,7 +159,7 @@ func (r *Router) findStandInFor(ctx context.Context, link *Link, probed clock.Mo
 	// A knock on a name goes to the host after the one in use, so a name with siblings can stand in for itself.
 	others = slices.DeleteFunc(others, func(address string) bool { return address == link.address && !link.hasSiblings })
 	patience := r.moves.double(knockPatience)
-	return findStandIn(ctx, patience+link.roundTrip, patience+2*link.roundTrip, link.host, others, func(ctx context.Context, address string) bool {
+	return r.knocks.findStandIn(ctx, patience+link.roundTrip, patience+2*link.roundTrip, link.host, others, func(ctx context.Context, address string) bool {
 		if address == link.host {
 			return link.heardSince(probed) || knockOn(ctx, link.host)
 		}

@@ -27,7 +27,7 @@ func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
 			host := untried[0]
 			go report(ctx, results, host, func() (*Link, error) { return r.dialHost(ctx, address, host) })
 			untried, inFlight = untried[1:], inFlight+1
-			standIn = findStandIn(ctx, knockAfter, knockPatience, host, untried, knockOn)
+			standIn = r.knocks.findStandIn(ctx, knockAfter, knockPatience, host, untried, knockOn)
 		}
 		select {
 		case result := <-results:

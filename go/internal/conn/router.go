@@ -48,6 +48,7 @@ type Router struct {
 	start    func()
 	lookUp   func(ctx context.Context, address string) (hosts []string, err error)
 	sessions sessions
+	knocks   knockBudget
 	// generation is shared by all links, so that the next one knows what the last one saw.
 	generation newestGeneration
 	// hasLoggedIn tells a password that has been changed from one that was never right.
