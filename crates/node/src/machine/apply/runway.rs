@@ -8,9 +8,16 @@ use tidewater_state::State;
 const LOOK_AHEAD: Duration = Duration::from_millis(500);
 /// A look can take a millisecond, so it lasts for up to this much of the clock.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// The window grows in proportion to a fleet that is larger than this. With a TTL of 8 s it then covers
+/// about 90 ms of the clock, and a longer trip through commit and apply slows the expiry.
+const WINDOW_LEASES: usize = 200_000;
+/// A renewal may wait for a whole window to be applied, so it grows only this many times.
+const MAX_WINDOW_GROWTH: usize = 4;
 
 pub struct Runway {
-    window: usize,
+    least_window: usize,
+    /// The most leases since the present mass expiry came into sight.
+    leases: usize,
     left: Option<Duration>,
     next_look_in: Duration,
     /// [`State::is_clock_quiet`], or false if that began since the last look.
@@ -20,7 +27,8 @@ pub struct Runway {
 impl Runway {
     pub fn new(window: usize) -> Self {
         Self {
-            window,
+            least_window: window,
+            leases: 0,
             left: None,
             next_look_in: Duration::ZERO,
             is_quiet: false,
@@ -37,9 +45,17 @@ impl Runway {
             self.next_look_in -= advance;
             self.left = self.left.map(|left| left - advance);
         } else {
-            self.left = state.time_until_ended(self.window, LOOK_AHEAD);
+            let before = self.left.map_or(0, |_| self.leases);
+            self.leases = before.max(state.lease_count());
+            self.left = state.time_until_ended(self.window(), LOOK_AHEAD);
             self.next_look_in = LOOK_INTERVAL.min(self.left.unwrap_or(LOOK_AHEAD) / 2);
         }
         self.left
+    }
+
+    /// The leases and keys whose end may be in the log at once.
+    fn window(&self) -> usize {
+        let leases = (self.leases).clamp(WINDOW_LEASES, MAX_WINDOW_GROWTH * WINDOW_LEASES);
+        self.least_window.saturating_mul(leases) / WINDOW_LEASES
     }
 }
