@@ -15,25 +15,30 @@ pub struct Tuning {
     /// With less free space than this, writes that add data are refused.
     pub reserve_bytes: u64,
     /// Leases and keys whose end may be in the log at once. The default is about 35 ms of a quick core.
+    /// A fleet of over 200,000 gets up to four times as much.
     pub expiry_window: usize,
     pub load_threads: usize,
     /// At a start. A sync of a file that needs none still waits for the device, and those waits overlap.
     pub sync_threads: usize,
+    /// Whether history is indexed and freed on two threads of their own. With under four cores they
+    /// would only take time from apply (`journal/history-threads.md`).
+    pub has_history_helpers: bool,
     pub log: LogOptions,
     pub history: HistoryOptions,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
         Self {
             checkpoint_work: 400_000_000,
             checkpoint_writes: None,
             log_bytes: 64 << 20,
             reserve_bytes: 32 << 20,
             expiry_window: 32_768,
-            load_threads: std::thread::available_parallelism()
-                .map_or(1, |cores| cores.get().min(8)),
+            load_threads: cores.min(8),
             sync_threads: 32,
+            has_history_helpers: cores >= 4,
             log: LogOptions::default(),
             history: HistoryOptions::default(),
         }

@@ -19,6 +19,7 @@ use crate::{
 };
 
 const HISTORY_INTERVAL: Duration = Duration::from_millis(20);
+const FREE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// After each 256 KiB that is loaded while the node or a crowd of clients is starting. That leaves
 /// them most of the disk, and of the core that loading takes. See `journal/power-cut.md`.
@@ -35,6 +36,20 @@ pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
             maintained => maintained?,
         }
         shared.admission.relieve_disk()?;
+    }
+    Ok(())
+}
+
+pub fn index_history(shared: &Shared) -> Result<(), Fatal> {
+    while shared.pause(HISTORY_INTERVAL) {
+        shared.store.history.index(shared.now());
+    }
+    Ok(())
+}
+
+pub fn free_history(shared: &Shared) -> Result<(), Fatal> {
+    while shared.pause(FREE_INTERVAL) {
+        shared.store.history.free_retired();
     }
     Ok(())
 }

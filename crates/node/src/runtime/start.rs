@@ -272,6 +272,21 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
         Priority::Upkeep,
         background::keep_history,
     )?;
+    if shared.store.tuning.has_history_helpers {
+        shared.store.history.delegate_tail();
+        spawn(
+            shared,
+            "history-index",
+            Priority::Upkeep,
+            background::index_history,
+        )?;
+        spawn(
+            shared,
+            "history-free",
+            Priority::Upkeep,
+            background::free_history,
+        )?;
+    }
     spawn(shared, "log-keeper", Priority::Upkeep, |shared| {
         background::keep_log(shared, keeper)
     })?;

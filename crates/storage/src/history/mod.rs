@@ -19,6 +19,7 @@
 
 mod borrowing;
 mod holdings;
+mod indexing;
 mod key_index;
 mod page;
 mod read;
@@ -35,14 +36,14 @@ mod upkeep;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tidewater_state::{Change, Sweep};
+use tidewater_state::{Change, Record, Sweep};
 use tidewater_wire::Revision;
 
 use self::{
@@ -64,9 +65,8 @@ use crate::{Disk, Values, error::Result};
 const EMPTY_STORE: Revision = Revision(1);
 /// This many segments' worth of unsealed changes means that the disk is not keeping up.
 const BACKLOG_SEGMENTS: u64 = 4;
-const LOOSE_CHUNKS_PER_GROWTH: usize = 8;
-/// Readers scan the chunk that is being filled, even after the rush has passed.
-const MAX_CHUNK_GROWTH: usize = 16;
+/// Appending asks for records this many changes ahead, since other cores may have made them.
+const PREFETCH_AHEAD: usize = 24;
 
 /// The store's changes. Any thread may call any method.
 pub struct History {
@@ -83,9 +83,17 @@ pub struct History {
     view: ArcSwap<View>,
     /// The chunk being filled. Readers never take this lock.
     filling: Mutex<Arc<Chunk>>,
-    /// Held while the tail's runs are rebuilt or dropped. It keeps dropped runs until their
-    /// readers are gone, so that freeing a run never falls to a reader or to the apply thread.
+    /// Held while the tail's runs are rebuilt or dropped.
+    indexing: Mutex<()>,
+    /// Keeps dropped runs until their readers are gone, so that freeing a run never falls to a
+    /// reader or to the apply thread.
     retired: Mutex<Vec<Arc<tail::Run>>>,
+    /// See [`delegate_tail`](Self::delegate_tail).
+    is_tail_delegated: AtomicBool,
+    /// The rate of changes by which chunks are sized, when it was taken, and the changes since.
+    changes_per_chunk_time: AtomicUsize,
+    rate_taken_at: Mutex<Duration>,
+    changes_since_rate: AtomicUsize,
     /// Held across I/O while the set of segments changes.
     upkeep: Mutex<Upkeep>,
     /// Damaged or replaced, and no longer read. Each file goes once its span is not a gap.
@@ -203,7 +211,12 @@ impl History {
                 skipped: Revision(0),
             }),
             filling: Mutex::new(chunk),
+            indexing: Mutex::default(),
             retired: Mutex::default(),
+            is_tail_delegated: false.into(),
+            changes_per_chunk_time: 0.into(),
+            rate_taken_at: Mutex::default(),
+            changes_since_rate: 0.into(),
             upkeep: Mutex::new(upkeep),
             condemned: Mutex::new(condemned),
             timeline,
@@ -240,6 +253,8 @@ impl History {
         let mut chunk = self.filling.lock();
         let mut head = self.head();
         let mut weight = self.appended_weight();
+        (self.changes_since_rate).fetch_add(changes.len(), Ordering::Relaxed);
+        changes.iter().take(PREFETCH_AHEAD).for_each(prefetch);
         let mut changes = changes.into_iter();
         while let Some(next) = changes.as_slice().first().map(revision) {
             assert!(next > head, "revision {next} appended after {head}");
@@ -250,6 +265,8 @@ impl History {
                 *chunk = Arc::new(Chunk::new(chunk.next_number(), head, weight, capacity));
                 self.update(|view| view.tail.loose.push(chunk.clone()));
             }
+            let later = changes.as_slice().iter().skip(PREFETCH_AHEAD);
+            later.take(count).for_each(prefetch);
             let mut inherited = 0;
             for change in changes.by_ref().take(count) {
                 let added = tail::weight(&change);
@@ -325,8 +342,8 @@ impl History {
     }
 
     fn restart_tail(&self, chunk: &mut Arc<Chunk>, head: Revision) {
-        let mut retired = self.retired.lock();
-        retired.extend(self.view.load().tail.runs.iter().cloned());
+        let _no_indexing_meanwhile = self.indexing.lock();
+        (self.retired.lock()).extend(self.view.load().tail.runs.iter().cloned());
         let weight = self.appended_weight();
         *chunk = Arc::new(Chunk::new(0, head, weight, self.options.chunk_changes));
         self.update(|view| view.tail = Tail::new(chunk.clone()));
@@ -377,14 +394,6 @@ impl History {
         self.weight.load(Ordering::Relaxed)
     }
 
-    /// Each new chunk copies the list of those not yet indexed. So that the writer does not slow
-    /// down just when the background has fallen behind, chunks grow with that list. A vast
-    /// revision must still fit in none.
-    fn chunk_capacity(&self) -> usize {
-        let growth = 1 + self.view.load().tail.loose.len() / LOOSE_CHUNKS_PER_GROWTH;
-        self.options.chunk_changes * growth.min(MAX_CHUNK_GROWTH).min(self.options.vast_chunks)
-    }
-
     /// Runs are the unit in which the tail leaves memory.
     fn max_run_weight(&self) -> u64 {
         self.options.recent_bytes / 2
@@ -398,6 +407,11 @@ impl History {
             view
         });
     }
+}
+
+fn prefetch(change: &Change) {
+    change.record.prefetch();
+    change.prev.iter().for_each(Record::prefetch);
 }
 
 /// Changes after this revision must be kept when the compaction point is `oldest`.

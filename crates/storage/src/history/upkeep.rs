@@ -1,4 +1,4 @@
-//! History's background work: index, seal, merge, unlink and scrub.
+//! History's background work on files: seal, merge, unlink and scrub.
 //!
 //! The folder's listing is the only manifest. A segment appears by an atomic rename, and one that
 //! replaces others has a higher serial, so every crash leaves a folder that can be read.
@@ -17,7 +17,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
@@ -151,7 +151,10 @@ impl History {
     /// work is tried again a little later.
     pub fn maintain(&self, now: Duration) -> Result<()> {
         self.timeline.lock().record(now, self.head());
-        self.index_tail();
+        if !self.is_tail_delegated.load(Relaxed) {
+            self.free_retired();
+            self.index(now);
+        }
         self.shelf.read_around.expire(now);
         // Whoever has the lock is writing a segment, and indexing must not wait for that.
         let Some(mut upkeep) = self.upkeep.try_lock() else {
@@ -243,37 +246,6 @@ impl History {
         Ok(())
     }
 
-    /// Indexes the chunks that have filled, and lets go of old runs that are on disk.
-    fn index_tail(&self) {
-        let Some(mut retired) = self.retired.try_lock() else {
-            return;
-        };
-        retired.retain(|run| Arc::strong_count(run) > 1);
-        // Only what is here now, or a fast writer could keep this thread from ever sealing.
-        let mut backlog = self.view.load().tail.loose.len() - 1;
-        while backlog > 0
-            && let Some((runs, taken)) =
-                self.view.load_full().tail.index_step(self.max_run_weight())
-        {
-            self.update(|view| {
-                view.tail.runs = runs.clone();
-                view.tail.loose.drain(..taken);
-            });
-            backlog = backlog.saturating_sub(taken);
-        }
-
-        let view = self.view.load_full();
-        let sealed = unsealed(&view, Revision::MAX).map_or(Revision::MAX, |span| span.after);
-        let old_weight = self
-            .appended_weight()
-            .saturating_sub(self.options.recent_bytes);
-        let (old, kept) = (view.tail.runs).split_at(view.tail.runs_ending_by(sealed, old_weight));
-        if !old.is_empty() {
-            retired.extend_from_slice(old);
-            self.update(|view| view.tail.runs = kept.into());
-        }
-    }
-
     pub(super) fn unsealed_weight(&self) -> u64 {
         let (head, view) = (self.head(), self.view.load());
         unsealed(&view, head).map_or(0, |span| {
@@ -345,7 +317,7 @@ impl History {
         self.require_room(upkeep, &segment, changes)?;
         upkeep.next_serial += 1;
         let pause = || {
-            self.index_tail();
+            self.tend_tail();
             match self.backlog().is_growing_fast() {
                 true => Pace::Hurried,
                 false => usual_pace,
@@ -519,7 +491,7 @@ impl History {
             let page = pager.finish();
             changes.extend(page.changes);
             query.after = page.through;
-            self.index_tail();
+            self.tend_tail();
         }
         Ok(())
     }
