@@ -3,6 +3,7 @@
 //! The server sees only [`Node`]. Everything that decides anything is in [`machine`], which has no
 //! threads, sockets or clock, so that the simulator runs the code that ships.
 
+mod apply_pool;
 mod backup;
 mod config;
 mod data_dir;
@@ -17,6 +18,7 @@ mod priority;
 mod runtime;
 mod status;
 
+pub use apply_pool::ApplyPool;
 pub use backup::{BACKUP_MAGIC, Backup, BackupContents, BackupError, BackupHeader, read_backup};
 pub use config::{NodeConfig, PeerCheck, PeerTls, Retention};
 pub use error::{Fatal, StartError};

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_wire::{
-    LeaseId, Revision, Status, errors,
+    Code, LeaseId, Revision, Status, errors,
     pb::{self, AlarmType, alarm_request::AlarmAction, request_op::Request},
 };
 
@@ -13,13 +13,15 @@ use crate::{
     deletions::Deletions,
     tree::Tree,
     validate::{alarm_of, requests, require},
-    write::Writer,
+    write::{Output, Writer},
 };
 
 /// The longest wait that a refusal during a restore's hold suggests.
 const MAX_HOLD_HINT: Duration = Duration::from_secs(1);
 /// A change of the access rules may go through every user and limit. Each takes as long as so many keys.
 const KEYS_PER_RULE: usize = 16;
+/// No client sees this error: the transaction is decided again without the queue.
+const NOT_QUEUED: Status = Status::constant(Code::Internal, "only a first branch can be queued");
 
 impl State {
     /// What commands have taken since the last call, those that failed included.
@@ -94,55 +96,46 @@ impl State {
         sweep: &mut Option<Sweep>,
     ) -> Result<Reply, Status> {
         let before = changes.len();
-        let reply = self.carry_out(command, terms, want_reply, changes, sweep);
+        let out = Output {
+            want_reply,
+            changes,
+            sweep,
+            queue: None,
+        };
+        let reply = self.carry_out(command, terms, out);
         self.keys.account_for(&changes[before..], sweep.as_ref());
         reply
     }
 
     #[inline]
-    fn carry_out(
-        &mut self,
-        command: Command,
-        terms: Terms,
-        want_reply: bool,
-        changes: &mut Vec<Change>,
-        sweep: &mut Option<Sweep>,
-    ) -> Result<Reply, Status> {
+    fn carry_out(&mut self, command: Command, terms: Terms, out: Output) -> Result<Reply, Status> {
         let Command { caller, op } = command;
         if !matches!(op, Op::Alarm(_) | Op::Auth(_) | Op::PublishMember(_)) {
             require(!self.alarmed(AlarmType::Corrupt), errors::CORRUPT)?;
         }
-        let (mut body, bytes_before) = (Body::default(), self.live_bytes());
+        let mut body = Body::default();
         match op {
-            Op::Put(put) => {
-                self.authorize_put(&caller, &put)?;
-                self.check_put(&put)?;
-                self.admit_puts(&caller, &[&put], &Deletions::default(), terms)?;
-                self.move_charges(&[&put], terms)?;
-                let reply = Writer::new(self, want_reply, changes, sweep).put(&put);
-                self.note_use_of_leases(&caller, &[&put], bytes_before, terms);
-                return Ok(reply);
-            }
+            Op::Put(put) => return self.put(&caller, &put, terms, out),
             Op::DeleteRange(delete) => {
                 self.authorize_delete(&caller, &delete)?;
-                return Ok(Writer::new(self, want_reply, changes, sweep).delete(&delete));
+                return Ok(Writer::new(self, out).delete(&delete));
             }
             Op::Txn(txn) => {
-                let reply = self.transact(&caller, &txn, terms, want_reply, changes, sweep)?;
+                let reply = self.transact(&caller, &txn, terms, out)?;
                 self.note_takeovers(&txn, reply.succeeded(), terms.rules);
                 return Ok(reply);
             }
             Op::Join(join) => {
                 let (key, call) = join.choose_key(self);
                 let txn = join.txn(key.clone());
-                let reply = self.transact(&caller, &txn, terms, want_reply, changes, sweep)?;
+                let reply = self.transact(&caller, &txn, terms, out)?;
                 self.set_owner(&key, call);
                 return Ok(reply);
             }
             Op::Withdraw(command) => {
                 self.auth.require_root(&caller)?;
                 if let Some(delete) = self.begin_withdrawal(&command) {
-                    return Ok(Writer::new(self, want_reply, changes, sweep).delete(&delete));
+                    return Ok(Writer::new(self, out).delete(&delete));
                 }
             }
             Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,
@@ -161,7 +154,7 @@ impl State {
                 self.may_renew(&caller, id)?;
                 let keys = (self.keys.leased.remove_lease(id)).ok_or(errors::LEASE_NOT_FOUND)?;
                 self.leases.remove(id);
-                self.delete_leased(vec![keys], Cause::Revoked, changes, sweep);
+                self.delete_leased(vec![keys], Cause::Revoked, out.changes, out.sweep);
             }
             Op::Alarm(request) => body = Body::of(&self.alarm(&caller, &request)?),
             Op::Auth(change) => {
@@ -189,20 +182,39 @@ impl State {
         Ok(Reply::ready(self.revision, body))
     }
 
-    fn transact(
+    /// This and [`State::transact`] also decide puts for a queue, on keys that lack the queued ones. A
+    /// check that reads the keyspace must be matched in `parallel::independence`.
+    #[inline]
+    pub(crate) fn put(
+        &mut self,
+        caller: &Caller,
+        put: &pb::PutRequest,
+        terms: Terms,
+        out: Output,
+    ) -> Result<Reply, Status> {
+        let bytes_before = self.live_bytes();
+        self.authorize_put(caller, put)?;
+        self.check_put(put)?;
+        self.admit_puts(caller, &[put], &Deletions::default(), terms)?;
+        self.move_charges(&[put], terms)?;
+        let reply = Writer::new(self, out).put(put);
+        self.note_use_of_leases(caller, &[put], bytes_before, terms);
+        Ok(reply)
+    }
+
+    pub(crate) fn transact(
         &mut self,
         caller: &Caller,
         txn: &pb::TxnRequest,
         terms: Terms,
-        want_reply: bool,
-        changes: &mut Vec<Change>,
-        sweep: &mut Option<Sweep>,
+        out: Output,
     ) -> Result<Reply, Status> {
         let bytes_before = self.live_bytes();
         let mut compared = 0;
         let plan = self.plan(caller, txn, &mut compared);
         self.effort.keys += compared;
         let plan = plan?;
+        require(plan.succeeded || out.queue.is_none(), NOT_QUEUED)?;
         let deletions = match terms.rules {
             Rules::Original => Deletions::default(),
             Rules::Format3 | Rules::Format4 => Deletions::of(plan.deleted_ranges()),
@@ -221,7 +233,7 @@ impl State {
         }
         let may_take_over = !plan.succeeded && terms.rules == Rules::Format3;
         let takeover = may_take_over.then(|| self.format_3_takeover(txn)).flatten();
-        let mut writer = Writer::new(self, want_reply, changes, sweep);
+        let mut writer = Writer::new(self, out);
         if let Some(put) = takeover {
             writer.put(put);
         }

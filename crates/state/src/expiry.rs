@@ -11,6 +11,10 @@ const EXPIRY_KEYS: usize = 128;
 /// The cache misses of this many leases' lookups overlap.
 const LOOKUP_LEASES: usize = 64;
 
+pub(crate) fn is_large(keys: &Tree) -> bool {
+    keys.len() >= EXPIRY_KEYS
+}
+
 impl State {
     /// Ends the lease that is longest overdue, in one revision. False if none is due.
     pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
@@ -34,18 +38,32 @@ impl State {
         sweep: &mut Option<Sweep>,
     ) -> usize {
         let (ids, ended) = self.take_due(max, EXPIRY_KEYS);
-        ids.into_iter().for_each(|id| self.leases.remove(id));
-        let count = ended.len();
+        self.end_taken(&ids, ended, changes, sweep);
+        ids.len()
+    }
+
+    /// Ends leases that [`State::take_due`] chose.
+    pub(crate) fn end_taken(
+        &mut self,
+        ids: &[LeaseId],
+        ended: Vec<Tree>,
+        changes: &mut Vec<Change>,
+        sweep: &mut Option<Sweep>,
+    ) {
+        self.leases.remove_all(ids);
         let before = changes.len();
         self.delete_leased(ended, Cause::Expired, changes, sweep);
         self.keys.account_for(&changes[before..], sweep.as_ref());
-        count
     }
 
     /// Chooses up to `max_leases` overdue leases, the longest overdue first, and takes each one's list
     /// of keys. It stops once they have `enough_keys`, and a large lease can only be the last. The
     /// caller must remove the leases and delete their keys.
-    fn take_due(&mut self, max_leases: usize, enough_keys: usize) -> (Vec<LeaseId>, Vec<Tree>) {
+    pub(crate) fn take_due(
+        &mut self,
+        max_leases: usize,
+        enough_keys: usize,
+    ) -> (Vec<LeaseId>, Vec<Tree>) {
         let (mut ids, mut ended, leased) = (Vec::new(), Vec::new(), &mut self.keys.leased);
         let (mut key_count, mut is_full) = (0, false);
         while !is_full && ids.len() < max_leases {
@@ -56,7 +74,7 @@ impl State {
                 for &id in due {
                     let keys = leased.remove_lease(id).expect("the lease exists");
                     key_count += keys.len();
-                    is_full = key_count >= enough_keys || keys.len() >= EXPIRY_KEYS;
+                    is_full = key_count >= enough_keys || is_large(&keys);
                     ids.push(id);
                     ended.push(keys);
                     if is_full {
@@ -83,7 +101,7 @@ impl State {
         if ended.iter().any(|keys| keys.len() > 0) {
             self.chronicle.note_cause(self.revision.next(), cause);
         }
-        let large = ended.pop_if(|keys| keys.len() >= EXPIRY_KEYS);
+        let large = ended.pop_if(|keys| is_large(keys));
         if !ended.is_empty() {
             self.bury_leased(&ended, changes);
         }

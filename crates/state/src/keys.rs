@@ -47,11 +47,9 @@ impl Keyspace {
         let mut made = None;
         let prev = self.tree.upsert(key, |old| made.insert(make(old)).clone());
         let record = made.expect("upsert makes a record");
-        self.totals.add(&record);
-        if let Some(prev) = &prev {
-            self.totals.subtract(prev);
-        }
-        Change { record, prev }
+        let change = Change { record, prev };
+        self.totals.count(&change);
+        change
     }
 
     pub fn remove(&mut self, key: &[u8]) -> Option<Record> {
@@ -62,6 +60,12 @@ impl Keyspace {
 }
 
 impl Totals {
+    /// Follows the change that a put made.
+    pub fn count(&mut self, change: &Change) {
+        self.add(&change.record);
+        change.prev.iter().for_each(|prev| self.subtract(prev));
+    }
+
     pub fn add(&mut self, record: &Record) {
         self.merge(Self {
             bytes: cost(record.key(), record.value_len()),

@@ -140,6 +140,10 @@ impl Leases {
         self.grantees.forget(id);
     }
 
+    pub fn remove_all(&mut self, ids: &[LeaseId]) {
+        ids.iter().for_each(|id| self.remove(*id));
+    }
+
     pub fn warm(&self, ids: impl Iterator<Item = LeaseId>) {
         drop(self.by_id.get_all(ids));
     }

@@ -2,7 +2,7 @@
 
 use tidewater_wire::{KeyRange, LeaseId};
 
-use crate::{Record, lease_map::LeaseMap, tree::Tree};
+use crate::{Change, Record, lease_map::LeaseMap, tree::Tree};
 
 /// Has an entry for each lease that exists, with or without keys.
 #[derive(Clone, Default)]
@@ -22,6 +22,18 @@ impl LeasedKeys {
     /// The keys of those of `ids` that exist, found with the cache misses overlapping.
     pub fn of_all(&self, ids: impl Iterator<Item = LeaseId>) -> impl Iterator<Item = &Tree> {
         self.0.get_all(ids)
+    }
+
+    /// Brings into the cache what a look at these leases' keys, or a new key for each, will read.
+    pub fn warm(&self, ids: impl Iterator<Item = LeaseId>) {
+        let trees: Vec<_> = self.of_all(ids.filter(|id| id.0 != 0)).collect();
+        Tree::warm_small(trees.iter().copied());
+    }
+
+    /// Follows the change that a put made.
+    pub fn follow(&mut self, change: &Change) {
+        change.prev.iter().for_each(|prev| self.detach(prev));
+        assert!(self.attach(&change.record), "the lease was checked");
     }
 
     pub fn add_lease(&mut self, id: LeaseId) {

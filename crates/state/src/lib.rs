@@ -3,7 +3,8 @@
 //! [`State`] is a pure function of the log. It has no I/O, clock or randomness, and the one thread
 //! that applies entries is its only writer. For each entry that thread calls
 //! [`State::advance_clock`], then [`State::renew`] and [`State::apply`] for what the entry's
-//! proposals hold, then [`State::expire_some`] until nothing is due.
+//! proposals hold, then [`State::expire_some`] until nothing is due. A node makes the last two calls
+//! through a [`ParallelWriter`], which gives the same results.
 //!
 //! Only the present lives here. Each write hands out its [`Change`]s, storage keeps them, and a
 //! read at an old revision undoes them through [`Past`].
@@ -43,6 +44,7 @@ mod lease_map;
 mod leased_keys;
 mod list_cache;
 mod lookahead;
+mod parallel;
 mod past;
 pub mod prefetch;
 mod queue;
@@ -74,6 +76,7 @@ pub use command::{
 pub use epoch::RevisionClock;
 pub use lease::{MAX_TTL, MIN_TTL};
 pub use list_cache::ListCache;
+pub use parallel::{BatchSizes, Expired, Job, NoWorkers, ParallelWriter, Workers};
 pub use past::{Past, Undone};
 pub use queue::{
     CallId, Join, NodeRun, Orphans, Place, Position, Release, Withdraw, Withdrawal, guarded, has,

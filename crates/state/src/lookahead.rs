@@ -17,6 +17,11 @@ impl State {
         self.leases.warm(leases.take(MAX_RENEWALS));
     }
 
+    /// Prepares for the checks of puts under these leases.
+    pub(crate) fn look_ahead_to_leases(&self, leases: &[LeaseId]) {
+        self.leases.warm(leases.iter().copied());
+    }
+
     /// Prepares for the first of `commands`, and returns for how many.
     pub fn look_ahead<'a>(&self, commands: impl Iterator<Item = &'a Command>) -> usize {
         let mut keys: Vec<&[u8]> = Vec::new();
@@ -46,4 +51,19 @@ fn written_key(request: &Request) -> Option<&[u8]> {
         Request::RequestDeleteRange(delete) => Some(&delete.key),
         Request::RequestRange(_) | Request::RequestTxn(_) => None,
     }
+}
+
+/// The leases of the puts that `op` makes if it succeeds, apart from nested ones.
+pub(crate) fn leases_named(op: &Op) -> impl Iterator<Item = LeaseId> {
+    let (put, branch) = match op {
+        Op::Put(put) => (Some(put), &[][..]),
+        Op::Txn(txn) => (None, &txn.success[..]),
+        _ => (None, &[][..]),
+    };
+    let puts = requests(branch).filter_map(|request| match request {
+        Request::RequestPut(put) => Some(put),
+        _ => None,
+    });
+    let leases = put.into_iter().chain(puts).map(|put| LeaseId(put.lease));
+    leases.filter(|lease| lease.0 != 0)
 }

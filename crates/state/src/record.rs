@@ -41,6 +41,13 @@ impl Change {
         }
     }
 
+    /// Asks for the numbers and keys of both versions.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.record.prefetch();
+        self.prev.iter().for_each(Record::prefetch);
+    }
+
     /// What it adds to the number of live keys.
     pub fn growth(&self) -> i8 {
         i8::from(!self.record.is_tombstone()) - i8::from(self.prev.is_some())

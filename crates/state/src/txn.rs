@@ -168,7 +168,13 @@ impl State {
     }
 
     fn choose<'a>(&self, txn: &'a pb::TxnRequest, reach: &mut Reach) -> Result<Plan<'a>, Status> {
-        own_compared_ranges(txn).try_for_each(|range| reach.spend(self.count(&range)))?;
+        for range in own_compared_ranges(txn) {
+            reach.spend(match &range {
+                // A count would also find an absent key's place in its leaf, at a cache miss for each step.
+                KeyRange::Key(key) => self.get(key).is_some().into(),
+                range => self.count(range),
+            })?;
+        }
         let succeeded =
             (txn.compare.iter()).all(|compare| self.holds(compare, &mut reach.compared));
         let branch = if succeeded {

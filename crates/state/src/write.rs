@@ -7,6 +7,7 @@ use tidewater_wire::{KeyRange, LeaseId, Revision, pb};
 use crate::{
     Body, Cause, Change, Record, Reply, State, Sweep,
     body::RecordField,
+    parallel::PutQueue,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
     tree::Tree,
@@ -24,57 +25,65 @@ const MANY_KEYS: usize = 1024;
 pub(crate) struct Writer<'a> {
     state: &'a mut State,
     revision: Revision,
-    want_reply: bool,
     budget: Budget,
-    changes: &'a mut Vec<Change>,
+    out: Output<'a>,
+}
+
+/// Where the results of a request go.
+pub(crate) struct Output<'a> {
+    pub want_reply: bool,
+    pub changes: &'a mut Vec<Change>,
     /// Holds a deletion of a range for as long as it is the only write.
-    sweep: &'a mut Option<Sweep>,
+    pub sweep: &'a mut Option<Sweep>,
+    /// If given, it takes the request's puts, which are then its only writes.
+    pub queue: Option<&'a mut PutQueue>,
+}
+
+/// The record that `put` makes at `revision`, in place of `old`.
+#[inline]
+pub(crate) fn next_version(
+    put: &pb::PutRequest,
+    old: Option<&Record>,
+    revision: Revision,
+) -> Record {
+    let value = old
+        .filter(|_| put.ignore_value)
+        .map_or(&put.value[..], Record::value);
+    let lease = old
+        .filter(|_| put.ignore_lease)
+        .map_or(LeaseId(put.lease), Record::lease);
+    let created = old.map_or(revision, Record::create_revision);
+    let version = old.map_or(0, Record::version) + 1;
+    Record::new(&put.key, value, created, revision, version, lease)
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(
-        state: &'a mut State,
-        want_reply: bool,
-        changes: &'a mut Vec<Change>,
-        sweep: &'a mut Option<Sweep>,
-    ) -> Self {
+    pub fn new(state: &'a mut State, out: Output<'a>) -> Self {
         Self {
             revision: state.revision.next(),
             state,
-            want_reply,
             budget: Budget::default(),
-            changes,
-            sweep,
+            out,
         }
     }
 
     pub fn put(&mut self, put: &pb::PutRequest) -> Reply {
-        let revision = self.revision;
-        let change = self.state.keys.put(&put.key, |old| {
-            let value = old
-                .filter(|_| put.ignore_value)
-                .map_or(&put.value[..], Record::value);
-            let lease = old
-                .filter(|_| put.ignore_lease)
-                .map_or(LeaseId(put.lease), Record::lease);
-            let created = old.map_or(revision, Record::create_revision);
-            let version = old.map_or(0, Record::version) + 1;
-            Record::new(&put.key, value, created, revision, version, lease)
-        });
-        let mut body = Body::default();
+        let (revision, mut body) = (self.revision, Body::default());
+        if let Some(queue) = &mut self.out.queue {
+            queue.push(put, revision);
+            self.state.revision = revision;
+            return Reply::ready(revision, body);
+        }
+        let change = (self.state.keys).put(&put.key, |old| next_version(put, old, revision));
+        self.state.keys.leased.follow(&change);
         if let Some(prev) = &change.prev {
-            self.state.keys.leased.detach(prev);
             if put.ignore_value {
                 self.state.effort.kept_bytes += prev.value_len();
             }
-            if self.want_reply && put.prev_kv {
+            if self.out.want_reply && put.prev_kv {
                 body.push_records(PREV_KV, [prev].into_iter(), &mut self.budget.bytes);
             }
         }
-        assert!(
-            self.state.keys.leased.attach(&change.record),
-            "the lease was checked"
-        );
         self.record(change);
         Reply::ready(revision, body)
     }
@@ -88,7 +97,7 @@ impl<'a> Writer<'a> {
         };
         let bytes = self.forget(&removed, &range);
         let mut body = Body::default();
-        if self.want_reply {
+        if self.out.want_reply {
             body.push_message_fields(&pb::DeleteRangeResponse {
                 deleted: removed.len() as i64,
                 ..Default::default()
@@ -112,7 +121,7 @@ impl<'a> Writer<'a> {
 
     pub fn txn(&mut self, plan: &Plan) -> Reply {
         // History undoes whole revisions, so a read of the past cannot start from half of one.
-        let before = (self.want_reply && plan.reads_the_past())
+        let before = (self.out.want_reply && plan.reads_the_past())
             .then(|| (self.state.keys.tree.clone(), self.state.revision));
         self.steps(plan, before.as_ref())
     }
@@ -121,7 +130,7 @@ impl<'a> Writer<'a> {
         let mut responses = Vec::new();
         for step in &plan.steps {
             let response = match step {
-                Step::Range(_) if !self.want_reply => continue,
+                Step::Range(_) if !self.out.want_reply => continue,
                 Step::Range(request) => {
                     let (keys, shown) = match before {
                         Some((keys, shown)) if request.revision > 0 => (keys, *shown),
@@ -135,7 +144,7 @@ impl<'a> Writer<'a> {
                 Step::Delete(delete) => (ResponseKind::DeleteRange, self.delete(delete)),
                 Step::Txn(nested) => (ResponseKind::Txn, self.steps(nested, before)),
             };
-            if self.want_reply {
+            if self.out.want_reply {
                 responses.push(response);
             }
         }
@@ -151,7 +160,7 @@ impl<'a> Writer<'a> {
 
     fn sweep(&mut self, removed: Vec<Record>, bytes: u64) {
         self.state.revision = self.revision;
-        *self.sweep = Some(Sweep {
+        *self.out.sweep = Some(Sweep {
             revision: self.revision,
             removed,
             bytes,
@@ -177,9 +186,9 @@ impl<'a> Writer<'a> {
 
     fn record(&mut self, change: Change) {
         self.state.revision = self.revision;
-        if let Some(earlier) = self.sweep.take() {
-            self.changes.extend(earlier.changes());
+        if let Some(earlier) = self.out.sweep.take() {
+            self.out.changes.extend(earlier.changes());
         }
-        self.changes.push(change);
+        self.out.changes.push(change);
     }
 }

@@ -46,6 +46,11 @@ impl Grantees {
         self.by_lease.is_empty()
     }
 
+    /// Whether any lease is charged for a part of the reserve.
+    pub fn has_charges(&self) -> bool {
+        !self.reserved.is_empty()
+    }
+
     pub fn digest(&self) -> u64 {
         self.digest
     }
@@ -154,7 +159,7 @@ impl State {
         puts: &[&pb::PutRequest],
         terms: Terms,
     ) -> Result<(), Status> {
-        if terms.rules < Rules::Format4 || self.leases.grantees.reserved.is_empty() {
+        if terms.rules < Rules::Format4 || !self.leases.grantees.has_charges() {
             return Ok(());
         }
         let is_full = self.taken_of_reserve(0, terms) > 0;

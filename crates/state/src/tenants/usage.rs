@@ -61,6 +61,17 @@ pub(super) fn count_down<K: Ord + Clone>(counts: &mut OrdMap<K, u64>, key: K) {
     }
 }
 
+impl TenantLimits {
+    /// The limits that count `key` and can refuse a put of it by `caller`, in order.
+    fn binding(&self, caller: &Caller, key: &[u8]) -> impl Iterator<Item = usize> {
+        let binds = move |at: &usize| match &self.limits[*at].tenant {
+            Some(Tenant::User(user)) => user_of(caller).is_some_and(|own| **own == **user),
+            _ => true,
+        };
+        self.index.at(key).iter().copied().filter(binds)
+    }
+}
+
 impl Usage {
     /// Takes note of what a command or an expiry did.
     #[inline]
@@ -181,6 +192,25 @@ impl State {
         }
     }
 
+    /// Whether each limit that binds `caller` at `key` has room for this many more bytes and leases.
+    #[inline]
+    pub(crate) fn limits_leave_room(
+        &self,
+        caller: &Caller,
+        key: &[u8],
+        bytes: u64,
+        leases: u64,
+    ) -> bool {
+        let limits = &*self.keys.usage.limits;
+        limits.is_empty()
+            || limits
+                .binding(caller, key)
+                .all(|at| match limits.limits[at].resource() {
+                    Resource::Bytes => self.is_within_limit(at, bytes),
+                    _ => self.is_within_limit(at, leases),
+                })
+    }
+
     fn check_each_limit(
         &self,
         caller: &Caller,
@@ -191,12 +221,7 @@ impl State {
         let limits = &*self.keys.usage.limits;
         let mut touched = SmallVec::<[(usize, &pb::PutRequest); 8]>::new();
         for &put in puts {
-            let binds = |at: &&usize| match &limits.limits[**at].tenant {
-                Some(Tenant::User(user)) => user_of(caller).is_some_and(|own| **own == **user),
-                _ => true,
-            };
-            let binding = limits.index.at(&put.key).iter().filter(binds);
-            touched.extend(binding.map(|&at| (at, put)));
+            touched.extend(limits.binding(caller, &put.key).map(|at| (at, put)));
         }
         touched.sort_unstable_by_key(|(at, _)| *at);
         // By limit. It is counted only if the puts alone do not fit.

@@ -16,7 +16,7 @@ use crate::{
 pub(crate) const BATCH_KEYS: usize = 64;
 
 /// The child or entry to take at each level. Any change to the tree may make it wrong.
-type Path = [u8; 8];
+pub(super) type Path = [u8; 8];
 
 /// A search that has come as far as `node`.
 struct Search<'a> {
@@ -30,7 +30,23 @@ struct Search<'a> {
 impl Tree {
     /// Brings into the cache what writes to these keys will read.
     pub fn warm(&self, keys: &[&[u8]]) {
-        self.search_all(keys.iter().copied());
+        search_all(keys.iter().map(|key| (self, *key)), true);
+    }
+
+    /// Brings into the cache what [`Tree::get`] will read for these keys.
+    pub fn warm_for_reads(&self, keys: &[&[u8]]) {
+        search_all(keys.iter().map(|key| (self, *key)), false);
+    }
+
+    /// Brings into the cache the roots of these trees, and the records of those that are one leaf.
+    pub fn warm_small<'a>(trees: impl Iterator<Item = &'a Tree> + Clone) {
+        trees.clone().for_each(Tree::prefetch);
+        trees.clone().for_each(|tree| tree.root.prefetch());
+        for tree in trees {
+            if let Node::Leaf(entries) = &*tree.root {
+                entries.iter().for_each(|entry| entry.record.prefetch());
+            }
+        }
     }
 
     /// Takes out the keys of the records in `subsets`, and returns their records in that order.
@@ -46,11 +62,10 @@ impl Tree {
         records.extend(subsets.flat_map(Tree::iter).inspect(|it| it.prefetch()));
         let mut removed = Vec::with_capacity(records.len());
         for batch in records.chunks(BATCH_KEYS) {
-            let searches = self.search_all(batch.iter().map(|record| record.key()));
-            let paths: Vec<_> = searches.iter().map(|search| search.path).collect();
+            let paths = find_paths(batch.iter().map(|record| (&*self, record.key())));
             for (record, path) in batch.iter().zip(paths) {
-                let found = (self.remove_at(path, record)).or_else(|| self.remove(record.key()));
-                removed.push(found.expect("the key is present"));
+                removed.push(self.remove_found(path, record).expect("the key is present"));
+                self.lower_root();
             }
         }
         removed
@@ -87,48 +102,61 @@ impl Tree {
         (self, position)
     }
 
-    /// Removes `record` if `path` still leads to it.
-    fn remove_at(&mut self, path: Path, record: &Record) -> Option<Record> {
+    /// Removes the key of `record`, without a search if `path` still leads to it. The root stays.
+    pub(super) fn remove_found(&mut self, path: Path, record: &Record) -> Option<Record> {
         let mut steps = path.into_iter().map(usize::from);
-        self.remove_chosen(&mut |node| {
+        let removed = self.remove_below(&mut |node| {
             steps.next().filter(|at| match node {
                 Node::Leaf(entries) => {
                     (entries.get(*at)).is_some_and(|at| at.record.is_same(record))
                 }
                 Node::Branch(children, _) => *at < children.len(),
             })
-        })
-    }
-
-    fn search_all<'a>(&'a self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<Search<'a>> {
-        let start = |key| Search {
-            key,
-            node: &self.root,
-            open: 0..0,
-            path: Path::default(),
-        };
-        let mut searches: Vec<_> = keys.map(start).collect();
-        for level in 0..size_of::<Path>() {
-            searches.iter().for_each(|search| search.node.prefetch());
-            searches.iter_mut().for_each(Search::open);
-            bisect(&mut searches);
-            // Every leaf is at the same depth.
-            let is_last = !matches!(
-                searches.first().map(|first| first.node),
-                Some(Node::Branch(..))
-            );
-            searches.iter_mut().for_each(|search| search.descend(level));
-            if is_last {
-                break;
-            }
-        }
-        searches
+        });
+        removed.or_else(|| self.remove_key_below(record.key()))
     }
 }
 
-fn bisect(searches: &mut [Search]) {
+/// Searches for each key in its tree, and brings into the cache what a write to it will read.
+pub(super) fn find_paths<'a>(keys: impl Iterator<Item = (&'a Tree, &'a [u8])>) -> Vec<Path> {
+    search_all(keys, true)
+        .iter()
+        .map(|search| search.path)
+        .collect()
+}
+
+/// With `places_absent`, the search for an absent key goes on to its place within the leaf.
+fn search_all<'a>(
+    keys: impl Iterator<Item = (&'a Tree, &'a [u8])>,
+    places_absent: bool,
+) -> Vec<Search<'a>> {
+    let start = |(tree, key): (&'a Tree, _)| Search {
+        key,
+        node: &tree.root,
+        open: 0..0,
+        path: Path::default(),
+    };
+    let mut searches: Vec<_> = keys.map(start).collect();
+    // The trees may differ in height, so some searches end before others.
+    let mut going: Vec<_> = searches.iter_mut().collect();
+    for level in 0..size_of::<Path>() {
+        going.iter().for_each(|search| search.node.prefetch());
+        going
+            .iter_mut()
+            .for_each(|search| search.open(places_absent));
+        bisect(&mut going);
+        going.retain_mut(|search| search.descend(level));
+    }
+    searches
+}
+
+fn bisect(searches: &mut [&mut Search]) {
     let is_open = |search: &&mut Search| !search.open.is_empty();
-    let mut open: Vec<_> = searches.iter_mut().filter(is_open).collect();
+    let mut open: Vec<_> = searches
+        .iter_mut()
+        .map(|search| &mut **search)
+        .filter(is_open)
+        .collect();
     while !open.is_empty() {
         open.iter().for_each(|search| search.prefetch_middle());
         (open.iter()).for_each(|search| prefetch(search.node.key(search.middle())));
@@ -141,12 +169,13 @@ fn bisect(searches: &mut [Search]) {
 
 impl Search<'_> {
     /// Narrows the search as far as it can without reading a key.
-    fn open(&mut self) {
+    fn open(&mut self, places_absent: bool) {
         self.open = match self.node {
             Node::Leaf(entries) => {
                 let wanted = fingerprint(self.key);
                 let found = entries.iter().position(|entry| entry.fingerprint == wanted);
-                found.map_or(0..entries.len(), |at| {
+                let unsearched = if places_absent { entries.len() } else { 0 };
+                found.map_or(0..unsearched, |at| {
                     entries[at].record.prefetch();
                     at + 1..at + 1
                 })
@@ -170,13 +199,16 @@ impl Search<'_> {
         }
     }
 
-    fn descend(&mut self, level: usize) {
+    /// Returns false at a leaf.
+    fn descend(&mut self, level: usize) -> bool {
         let at = self.open.start.saturating_sub(1);
         self.path[level] = at as u8;
-        if let Node::Branch(children, _) = self.node {
-            children[at].tree.prefetch();
-            self.node = &children[at].tree.root;
-        }
+        let Node::Branch(children, _) = self.node else {
+            return false;
+        };
+        children[at].tree.prefetch();
+        self.node = &children[at].tree.root;
+        true
     }
 }
 

@@ -12,10 +12,11 @@
 //! queue it reads every leaf's revisions, though never a record.
 //!
 //! A large tree's searches cost little but cache misses. [`heads`] spares some, and [`batch`]
-//! overlaps the rest.
+//! overlaps the rest. [`parts`] shares a batch of edits among threads.
 
 mod batch;
 mod heads;
+mod parts;
 mod subset;
 
 use std::{
@@ -28,8 +29,11 @@ use tidewater_wire::{KeyRange, Revision};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::batch::BATCH_KEYS;
 use self::heads::Heads;
+pub(crate) use self::{
+    batch::BATCH_KEYS,
+    parts::{Edit, Part, Routed},
+};
 use crate::{Record, prefetch::prefetch_at};
 
 /// A node that reaches this many entries or children splits.
@@ -145,6 +149,11 @@ impl Tree {
         make: impl FnOnce(Option<&Record>) -> Record,
     ) -> Option<Record> {
         let (_, replaced) = self.upsert_below(key, make);
+        self.raise_root();
+        replaced
+    }
+
+    fn raise_root(&mut self) {
         if let Some(right) = self.split_if_full() {
             let left = Child {
                 floor: SmallVec::new(),
@@ -152,7 +161,6 @@ impl Tree {
             };
             *self = Self::from(Node::branch(vec![left, right]));
         }
-        replaced
     }
 
     pub fn insert(&mut self, record: Record) -> Option<Record> {
@@ -174,17 +182,16 @@ impl Tree {
     }
 
     pub fn remove(&mut self, key: &[u8]) -> Option<Record> {
-        self.remove_chosen(&mut |node| match node {
+        let removed = self.remove_key_below(key);
+        self.lower_root();
+        removed
+    }
+
+    fn remove_key_below(&mut self, key: &[u8]) -> Option<Record> {
+        self.remove_below(&mut |node| match node {
             Node::Leaf(entries) => find(entries, key),
             Node::Branch(children, heads) => Some(route(children, heads, key)),
         })
-    }
-
-    /// Removes the entry that `choose` leads to, by naming a position in each node.
-    fn remove_chosen(&mut self, choose: &mut impl FnMut(&Node) -> Option<usize>) -> Option<Record> {
-        let removed = self.remove_below(choose);
-        self.lower_root();
-        removed
     }
 
     /// Takes the records in `span` out, in key order, without comparing a key.
@@ -311,6 +318,7 @@ impl Tree {
         (created, replaced)
     }
 
+    /// Removes the entry that `choose` leads to, by naming a position in each node.
     fn remove_below(&mut self, choose: &mut impl FnMut(&Node) -> Option<usize>) -> Option<Record> {
         let at = choose(&self.root)?;
         let node = Arc::make_mut(&mut self.root);

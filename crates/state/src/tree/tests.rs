@@ -197,3 +197,78 @@ fn an_emptied_tree_shrinks_back_to_one_leaf() {
     }
     assert_eq!((check_shape(&tree), tree.len()), (1, 0));
 }
+
+/// Stores its record or removes that key, and notes what was there.
+struct TestEdit {
+    record: Record,
+    removes: bool,
+    replaced: Option<Option<Record>>,
+}
+
+impl Edit for TestEdit {
+    fn key(&self) -> &[u8] {
+        self.record.key()
+    }
+
+    fn prefetch(&self) {}
+
+    fn make(&mut self, part: Part<'_>) {
+        self.replaced = match self.removes {
+            true => Some(part.remove(&self.record)),
+            false => part.upsert(self.record.key(), |_| self.record.clone()),
+        };
+    }
+}
+
+#[test]
+fn edits_in_parts_leave_a_sound_tree_in_whatever_order_the_jobs_run() {
+    use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
+
+    const SPACE: usize = 1 << 15;
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let (mut tree, mut model, mut heights) = (Tree::default(), Model::new(), Vec::new());
+    for round in 1..=150 {
+        let (snapshot, first) = (tree.clone(), random.random_range(0..SPACE));
+        let before: Vec<_> = snapshot.iter().cloned().collect();
+        let (removes, count) = match round % 30 {
+            0 => (true, SPACE),
+            _ => (random.random(), 1 << random.random_range(0..=15)),
+        };
+        // A stride of 0 repeats one key, and one of 1 fills or empties whole subtrees.
+        let stride = [1, 1, 7, 12_345, removes.into()][random.random_range(0..5)];
+        let edit = |step: usize| {
+            let key = format!("{:05}", (first + step * stride) % SPACE);
+            let created = Revision((round * SPACE + step) as i64);
+            let record = Record::new(key.as_bytes(), b"", created, created, 1, LeaseId(0));
+            tree.route(
+                step as u32,
+                TestEdit {
+                    record,
+                    removes,
+                    replaced: None,
+                },
+            )
+        };
+        let mut edits: Vec<_> = (0..count).map(edit).collect();
+        tree.edit_in_parts(&mut edits, 1 << random.random_range(0..10), |mut jobs| {
+            jobs.shuffle(&mut random);
+            jobs.into_iter().for_each(|job| job());
+        });
+        heights.push(check_shape(&tree));
+
+        edits.sort_by_key(|routed| routed.order);
+        for TestEdit {
+            record, replaced, ..
+        } in edits.into_iter().map(|routed| routed.edit)
+        {
+            let replaced = replaced.unwrap_or_else(|| tree.insert(record.clone()));
+            let expected = match removes {
+                true => model.remove(record.key()),
+                false => model.insert(record.key().to_vec(), record),
+            };
+            assert_eq!(replaced, expected);
+        }
+        assert!(tree.iter().eq(model.values()) && snapshot.iter().eq(&before));
+    }
+    assert!((1..=4).all(|height| heights.contains(&height)));
+}

@@ -1,7 +1,19 @@
 //! A node's way of applying entries, against an oracle that takes one command and one lease at a time.
 
+use std::{
+    cell::RefCell,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+};
+
 use bytes::Bytes;
-use tidewater_state::{Op, Reply, State, Sweep};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
+use tidewater_state::{
+    BatchSizes, Job, NoWorkers, Op, ParallelWriter, Reply, State, Sweep, Workers,
+};
 use tidewater_wire::{Revision, Status, pb};
 
 use crate::{
@@ -27,22 +39,77 @@ fn apply_one_by_one(
     replies
 }
 
+/// Runs the jobs one after another in a random order, or each on a thread of its own.
+struct TestWorkers {
+    threads: usize,
+    random: Option<RefCell<Xoshiro256PlusPlus>>,
+    shared_runs: Arc<AtomicUsize>,
+}
+
+impl Workers for TestWorkers {
+    fn threads(&self) -> usize {
+        self.threads
+    }
+
+    fn run(&self, mut jobs: Vec<Job<'_>>) {
+        self.shared_runs.fetch_add((jobs.len() > 1).into(), Relaxed);
+        match &self.random {
+            Some(random) => {
+                jobs.shuffle(&mut *random.borrow_mut());
+                NoWorkers.run(jobs);
+            }
+            None => thread::scope(|scope| jobs.into_iter().for_each(|job| drop(scope.spawn(job)))),
+        }
+    }
+}
+
+fn random_writer(seed: u64, shared_runs: Arc<AtomicUsize>) -> ParallelWriter {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let sizes = BatchSizes {
+        min_keys: 1 << random.random_range(0..5),
+        max_keys: 1 << random.random_range(4..12),
+        job_keys: 1 << random.random_range(0..4),
+    };
+    let workers = TestWorkers {
+        threads: random.random_range(1..=8),
+        random: (seed % 50 > 0).then(|| random.into()),
+        shared_runs,
+    };
+    ParallelWriter::new(workers, sizes)
+}
+
 fn apply_as_a_node(
+    writer: &mut ParallelWriter,
     store: &mut Store,
     entry: &Entry,
     want_reply: bool,
 ) -> Vec<Result<Reply, Status>> {
     let (Store { state, history, .. }, terms) = (store, entry.proposal.terms());
     begin(state, entry);
-    let (mut replies, mut sweep) = (Vec::new(), None);
-    for command in &entry.proposal.commands {
-        replies.push(state.apply_or_sweep(command.clone(), terms, want_reply, history, &mut sweep));
+    let (commands, mut replies, mut sweep) = (&entry.proposal.commands, Vec::new(), None);
+    for (at, command) in commands.iter().enumerate() {
+        writer.look_ahead(state, commands[at..].iter());
+        replies.push(writer.apply(
+            state,
+            command.clone(),
+            terms,
+            want_reply,
+            history,
+            &mut sweep,
+        ));
         history.extend(sweep.take().iter().flat_map(Sweep::changes));
     }
-    while state.expire_some(history, &mut sweep) > 0 {
+    let mut changes = Vec::new();
+    writer.flush(state, &mut changes);
+    loop {
+        let expired =
+            writer.expire_some(state, &mut changes, &mut sweep, |all| history.extend(all));
+        history.append(&mut changes);
         history.extend(sweep.take().iter().flat_map(Sweep::changes));
+        if expired.leases == 0 {
+            return replies;
+        }
     }
-    replies
 }
 
 fn begin(state: &mut State, entry: &Entry) {
@@ -57,7 +124,7 @@ fn answers(store: &Store, replies: Vec<Result<Reply, Status>>) -> Vec<Answer> {
     (replies.into_iter().map(|reply| reply.and_then(answer))).collect()
 }
 
-fn compare(seed: u64) {
+fn compare(seed: u64, mut writer: ParallelWriter) {
     let mut log = RandomLog::new(seed);
     let (mut oracle, mut node) = (Store::default(), Store::default());
     let (mut entry, mut snapshots) = (log.setup(), Vec::new());
@@ -65,7 +132,7 @@ fn compare(seed: u64) {
         let (place, want_reply) = (format!("seed {seed}, entry {number}"), number % 3 > 0);
         let replies = apply_one_by_one(&mut oracle, &entry, want_reply);
         let expected = answers(&oracle, replies);
-        let replies = apply_as_a_node(&mut node, &entry, want_reply);
+        let replies = apply_as_a_node(&mut writer, &mut node, &entry, want_reply);
         let pairs = answers(&node, replies).into_iter().zip(expected);
         for ((answer, expected), command) in pairs.zip(&entry.proposal.commands) {
             assert_eq!(answer, expected, "{place}: {command:?}");
@@ -109,5 +176,10 @@ fn compare(seed: u64) {
 #[test]
 fn a_node_gives_the_replies_history_and_hashes_of_a_serial_oracle() {
     let seeds = std::env::var("DIFFERENTIAL_SEEDS").map_or(200, |count| count.parse().unwrap());
-    (0..seeds).for_each(compare);
+    let shared_runs = Arc::<AtomicUsize>::default();
+    (0..seeds).for_each(|seed| compare(seed, random_writer(seed, shared_runs.clone())));
+    assert!(
+        shared_runs.load(Relaxed) > seeds as usize * ENTRIES,
+        "too little was done in parallel"
+    );
 }

@@ -4,11 +4,16 @@
 //! revision R can watch from R + 1. The write lock is given up between slices of a long entry:
 //! each command is atomic, so a reader sees a state that some prefix of the log produced.
 
-use std::{cell::Cell, collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
-use tidewater_state::{Change, Op, Proposal, Record, Reply, State, Sweep};
+use tidewater_state::{Change, Op, ParallelWriter, Proposal, Record, Reply, State, Sweep};
 use tidewater_storage::{Loading, Pace, StorageError};
 use tidewater_wire::{Code, LogIndex, NodeId, Revision, Status, errors};
 
@@ -29,6 +34,8 @@ use crate::{
 
 /// Readers get the lock after this much work.
 const SLICE_WORK: u64 = 300_000;
+/// The same while puts are queued, whose work several threads share.
+const PARALLEL_SLICE_WORK: u64 = 8 * SLICE_WORK;
 
 /// What a proposal did.
 #[derive(Default)]
@@ -49,6 +56,7 @@ pub struct Applier {
     origin: Origin,
     /// Where the last snapshot ended.
     installed: Cell<LogIndex>,
+    parallel: RefCell<ParallelWriter>,
 }
 
 impl Applier {
@@ -57,7 +65,14 @@ impl Applier {
             store,
             origin,
             installed: Cell::default(),
+            parallel: RefCell::default(),
         }
+    }
+
+    /// Lets apply share large batches among the workers of `parallel`. No result depends on that.
+    pub fn with_workers(mut self, parallel: ParallelWriter) -> Self {
+        self.parallel = parallel.into();
+        self
     }
 
     /// Loads the few values that these entries may compare or keep. They must not be applied until
@@ -133,10 +148,10 @@ impl Applier {
         let mut writer = Writer {
             store,
             state: store.apply.state.write(),
+            parallel: &mut self.parallel.borrow_mut(),
             changes: Vec::new(),
             work: ENTRY_WORK,
             work_at_slice: 0,
-            prepared: 0,
             await_history: &await_history,
         };
         // Loading a state is no work of the log's.
@@ -189,6 +204,7 @@ impl Applier {
             };
             outcomes.extend(ours.then_some((seq, result)));
         }
+        writer.flush();
         let started = clock();
         writer.expire();
         let expiring = clock() - started;
@@ -254,12 +270,12 @@ impl Store {
 struct Writer<'a> {
     store: &'a Store,
     state: RwLockWriteGuard<'a, State>,
+    /// It must be flushed before the lock is given up, which `publish` does.
+    parallel: &'a mut ParallelWriter,
     /// Not yet in history.
     changes: Vec<Change>,
     work: u64,
     work_at_slice: u64,
-    /// How many of the coming commands the state has looked ahead to.
-    prepared: usize,
     await_history: &'a dyn Fn(),
 }
 
@@ -274,17 +290,20 @@ impl Writer<'_> {
         }
         let mut commands = proposal.commands.into_iter();
         while let Some(command) = commands.next() {
-            if self.prepared == 0 {
-                let later = later.iter().flat_map(|proposal| &proposal.commands);
-                let coming = [&command].into_iter().chain(commands.as_slice());
-                self.prepared = self.state.look_ahead(coming.chain(later));
-            }
-            self.prepared -= 1;
-            let before = self.changes.len();
+            let later = later.iter().flat_map(|proposal| &proposal.commands);
+            let coming = [&command].into_iter().chain(commands.as_slice());
+            self.parallel.look_ahead(&self.state, coming.chain(later));
+            let before = self.unpublished();
             let changes_rules = matches!(command.op, Op::Auth(_));
             let mut sweep = None;
-            let reply =
-                (self.state).apply_or_sweep(command, terms, ours, &mut self.changes, &mut sweep);
+            let reply = self.parallel.apply(
+                &mut self.state,
+                command,
+                terms,
+                ours,
+                &mut self.changes,
+                &mut sweep,
+            );
             if changes_rules {
                 self.store
                     .apply
@@ -294,7 +313,7 @@ impl Writer<'_> {
             applied.replies.extend(ours.then_some(reply));
             let effort = self.state.take_effort();
             let work = KEY_WORK * effort.keys as u64 + BYTE_WORK * effort.kept_bytes as u64;
-            self.finish_step(COMMAND_WORK + work, before, sweep);
+            self.finish_step(COMMAND_WORK + work, self.unpublished() - before, sweep);
             if effort.kept_bytes > 0 && self.store.history.is_backlogged() {
                 self.publish();
                 RwLockWriteGuard::unlocked(&mut self.state, self.await_history);
@@ -304,9 +323,13 @@ impl Writer<'_> {
         applied
     }
 
-    /// Follows a step that made the changes from `before` on, and then `sweep`.
-    fn finish_step(&mut self, work: u64, before: usize, sweep: Option<Sweep>) {
-        let mut count = self.changes.len() - before;
+    /// The changes that have been decided, and are not in history yet.
+    fn unpublished(&self) -> usize {
+        self.changes.len() + self.parallel.queued()
+    }
+
+    /// Follows a step that made `count` changes, and then `sweep`.
+    fn finish_step(&mut self, work: u64, mut count: usize, sweep: Option<Sweep>) {
         if let Some(sweep) = sweep {
             count += sweep.removed.len();
             self.add_sweep(sweep);
@@ -324,10 +347,19 @@ impl Writer<'_> {
     }
 
     fn expire(&mut self) {
-        let (mut before, mut sweep) = (self.changes.len(), None);
-        while let ended @ 1.. = self.state.expire_some(&mut self.changes, &mut sweep) {
-            self.finish_step(COMMAND_WORK * ended as u64, before, sweep.take());
-            before = self.changes.len();
+        loop {
+            let (mut sweep, history) = (None, &self.store.history);
+            let publish = |changes| history.append(changes);
+            let ended = (self.parallel).expire_some(
+                &mut self.state,
+                &mut self.changes,
+                &mut sweep,
+                publish,
+            );
+            if ended.leases == 0 {
+                return;
+            }
+            self.finish_step(COMMAND_WORK * ended.leases as u64, ended.keys, sweep);
         }
     }
 
@@ -342,14 +374,23 @@ impl Writer<'_> {
     /// Counts a step and the changes that it made, and lets readers in if a slice is over.
     fn spend(&mut self, work: u64, changes: usize) {
         self.work += work + CHANGE_WORK * changes as u64;
-        if self.work - self.work_at_slice >= SLICE_WORK {
+        let slice = match self.parallel.queued() {
+            0 => SLICE_WORK,
+            _ => PARALLEL_SLICE_WORK,
+        };
+        if self.work - self.work_at_slice >= slice {
             self.work_at_slice = self.work;
             self.publish();
             RwLockWriteGuard::bump(&mut self.state);
         }
     }
 
+    fn flush(&mut self) {
+        self.parallel.flush(&mut self.state, &mut self.changes);
+    }
+
     fn publish(&mut self) {
+        self.flush();
         if !self.changes.is_empty() {
             self.store.history.append(std::mem::take(&mut self.changes));
         }
