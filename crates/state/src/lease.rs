@@ -141,6 +141,8 @@ impl Leases {
     }
 
     pub fn remove_all(&mut self, ids: &[LeaseId]) {
+        self.owners.warm(ids);
+        self.grantees.warm(ids);
         ids.iter().for_each(|id| self.remove(*id));
     }
 

@@ -32,6 +32,22 @@ impl<T: Clone> LeaseMap<T> {
         self.len
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// In id order.
+    pub fn iter(&self) -> impl Iterator<Item = (LeaseId, &T)> {
+        self.starting_at(LeaseId(i64::MIN))
+    }
+
+    /// Brings the entries of `ids` into the cache.
+    pub fn warm(&self, ids: &[LeaseId]) {
+        if !self.is_empty() {
+            drop(self.get_all(ids.iter().copied()));
+        }
+    }
+
     pub fn get(&self, id: LeaseId) -> Option<&T> {
         self.books.get(book_of(id))?.get(page_of(id))?.get(id.0)
     }

@@ -15,8 +15,7 @@ impl LeasedKeys {
     }
 
     pub fn of_each(&self) -> impl Iterator<Item = &Tree> {
-        let all = self.0.starting_at(LeaseId(i64::MIN));
-        all.map(|(_, keys)| keys)
+        self.0.iter().map(|(_, keys)| keys)
     }
 
     /// The keys of those of `ids` that exist, found with the cache misses overlapping.

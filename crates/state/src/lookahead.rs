@@ -17,11 +17,6 @@ impl State {
         self.leases.warm(leases.take(MAX_RENEWALS));
     }
 
-    /// Prepares for the checks of puts under these leases.
-    pub(crate) fn look_ahead_to_leases(&self, leases: &[LeaseId]) {
-        self.leases.warm(leases.iter().copied());
-    }
-
     /// Prepares for the first of `commands`, and returns for how many.
     pub fn look_ahead<'a>(&self, commands: impl Iterator<Item = &'a Command>) -> usize {
         let mut keys: Vec<&[u8]> = Vec::new();

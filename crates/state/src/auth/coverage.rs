@@ -1,12 +1,16 @@
 //! The keys that a role opens for one kind of access.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tidewater_wire::{
     KeyRange,
     authpb::{Permission, permission::Type},
 };
 
 use crate::{range::key_range, tree::Tree};
+
+/// It is quicker to check this many keys one by one than to skip intervals.
+const FEW_KEYS: usize = 8;
 
 /// Half-open intervals in order, none touching another.
 #[derive(Clone)]
@@ -94,13 +98,14 @@ pub(super) fn covers_each<'a>(
     roles: impl Iterator<Item = &'a Coverage> + Clone,
     keys: &Tree,
 ) -> bool {
+    let roles: SmallVec<[_; 8]> = roles.collect();
+    let reach_from = |key| roles.iter().filter_map(|role| role.reach_from(key)).max();
+    if keys.len() <= FEW_KEYS {
+        return keys.iter().all(|record| reach_from(record.key()).is_some());
+    }
     let mut unchecked = 0..keys.len();
     while let Some(first) = keys.records(unchecked).next() {
-        match roles
-            .clone()
-            .filter_map(|role| role.reach_from(first.key()))
-            .max()
-        {
+        match reach_from(first.key()) {
             None => return false,
             Some(End::Never) => break,
             Some(End::Before(end)) => unchecked = keys.span(&KeyRange::From(end.clone())),

@@ -8,12 +8,12 @@ mod change;
 mod coverage;
 mod extensions;
 mod limits;
+mod name_map;
 mod writes;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use imbl::OrdMap;
 use prost::Message;
 use tidewater_wire::{
     KeyRange, Status,
@@ -23,7 +23,7 @@ use tidewater_wire::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::extensions::TokenExtension;
-use self::{coverage::Coverage, extensions::ExtendedToken};
+use self::{coverage::Coverage, extensions::ExtendedToken, name_map::NameMap};
 use crate::{Caller, TenantLimits, tree::Tree, validate::require};
 
 /// The user who must exist while authentication is on, and the role that may do anything.
@@ -33,8 +33,8 @@ const ROOT: &str = "root";
 #[derive(Clone)]
 pub struct Auth {
     pub(crate) settings: AuthSettings,
-    users: OrdMap<String, User>,
-    roles: OrdMap<String, Role>,
+    users: NameMap<User>,
+    roles: NameMap<Role>,
     limits: Arc<TenantLimits>,
     /// The sum of every user's and role's digest.
     digest: u64,
@@ -91,8 +91,8 @@ impl Default for Auth {
                 revision: 1,
                 ..AuthSettings::default()
             },
-            users: OrdMap::new(),
-            roles: OrdMap::new(),
+            users: NameMap::new(),
+            roles: NameMap::new(),
             limits: Arc::default(),
             digest: 0,
         }
@@ -121,7 +121,7 @@ impl Auth {
     }
 
     pub fn has_user(&self, name: &str) -> bool {
-        self.users.contains_key(name)
+        self.users.get(name).is_some()
     }
 
     pub fn may_read(&self, caller: &Caller, range: &KeyRange) -> Result<(), Status> {
@@ -176,7 +176,7 @@ impl Auth {
         self.require_root(caller)?;
         Ok(pb::AuthUserListResponse {
             header: None,
-            users: self.users.keys().cloned().collect(),
+            users: self.users.names(),
         })
     }
 
@@ -200,7 +200,7 @@ impl Auth {
         self.require_root(caller)?;
         Ok(pb::AuthRoleListResponse {
             header: None,
-            roles: self.roles.keys().cloned().collect(),
+            roles: self.roles.names(),
         })
     }
 
@@ -267,7 +267,7 @@ impl Auth {
     pub(crate) fn put_user(&mut self, user: User) {
         self.remove_user(&user.name);
         self.digest = self.digest.wrapping_add(digest(&user));
-        self.users.insert(user.name.clone(), user);
+        self.users.insert(user.name.as_str().into(), user);
     }
 
     pub(crate) fn put_role(&mut self, definition: authpb::Role) {
@@ -279,12 +279,12 @@ impl Auth {
             write: Coverage::new(&definition.key_permission, Type::Write),
             definition,
         };
-        self.roles.insert(name, role);
+        self.roles.insert(name.into(), role);
     }
 
     fn remove_user(&mut self, name: &str) {
         if let Some(user) = self.users.remove(name) {
-            self.digest = self.digest.wrapping_sub(digest(&user));
+            self.digest = self.digest.wrapping_sub(digest(&*user));
         }
     }
 
@@ -312,14 +312,14 @@ impl Auth {
             Caller::Server => return Ok(None),
             Caller::Anonymous => return Err(errors::USER_EMPTY),
             Caller::Certificate { user } => {
-                self.users.get(&**user).ok_or(errors::PERMISSION_DENIED)?
+                self.users.get(user).ok_or(errors::PERMISSION_DENIED)?
             }
             Caller::Token {
                 user,
                 auth_revision,
             } => self
                 .users
-                .get(&**user)
+                .get(user)
                 .filter(|user| !user.no_password && user.password_revision <= *auth_revision)
                 .ok_or(errors::INVALID_AUTH_TOKEN)?,
         };

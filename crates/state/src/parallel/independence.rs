@@ -121,8 +121,9 @@ impl State {
             count += 1;
         }
         self.keys.tree.warm_for_reads(&compared);
-        self.look_ahead_to_leases(&leases);
+        self.leases.warm(leases.iter().copied());
         if self.auth.enabled() {
+            self.leases.grantees.warm(&leases);
             self.keys.leased.warm(leases.into_iter());
         }
         count

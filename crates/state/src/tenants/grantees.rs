@@ -11,11 +11,14 @@ use tidewater_wire::{LeaseId, Status, errors, pb};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::user_of;
-use crate::{Caller, Rules, State, Terms, keys::cost, validate::require};
+use crate::{
+    Caller, Rules, State, Terms, keys::cost, lease_map::LeaseMap, prefetch::prefetch,
+    validate::require,
+};
 
 #[derive(Clone, Default)]
 pub(crate) struct Grantees {
-    by_lease: OrdMap<LeaseId, Grantee>,
+    by_lease: LeaseMap<Grantee>,
     /// The sum of each user's [`Grantee::reserved`]. Never zero.
     reserved: OrdMap<String, u64>,
     /// The sum of each pair's digest.
@@ -39,7 +42,7 @@ pub(crate) struct Grantee {
 
 impl Grantees {
     pub fn of(&self, lease: LeaseId) -> Option<&Grantee> {
-        self.by_lease.get(&lease)
+        self.by_lease.get(lease)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,6 +52,13 @@ impl Grantees {
     /// Whether any lease is charged for a part of the reserve.
     pub fn has_charges(&self) -> bool {
         !self.reserved.is_empty()
+    }
+
+    pub fn warm(&self, leases: &[LeaseId]) {
+        if !self.is_empty() {
+            let grantees = self.by_lease.get_all(leases.iter().copied());
+            grantees.for_each(|grantee| prefetch(grantee.user.as_str()));
+        }
     }
 
     pub fn digest(&self) -> u64 {
@@ -83,14 +93,14 @@ impl Grantees {
     pub fn forget_user(&mut self, user: &str) -> usize {
         let before = self.by_lease.clone();
         let own = before.iter().filter(|(_, grantee)| grantee.user == user);
-        own.for_each(|(lease, _)| self.forget(*lease));
+        own.for_each(|(lease, _)| self.forget(lease));
         before.len()
     }
 
     #[inline]
     pub fn forget(&mut self, lease: LeaseId) {
         if !self.is_empty()
-            && let Some(grantee) = self.by_lease.remove(&lease)
+            && let Some(grantee) = self.by_lease.remove(lease)
         {
             self.digest = self.digest.wrapping_sub(grantee.digest(lease));
             match self.reserved.get_mut(&grantee.user) {

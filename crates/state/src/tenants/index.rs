@@ -21,9 +21,10 @@ pub(super) struct Index {
 }
 
 impl Index {
-    /// Takes each limit's ranges, which may overlap.
-    pub fn new(ranges: &[Vec<KeyRange>]) -> Self {
-        let bounds = ranges.iter().flatten().flat_map(|range| {
+    /// Takes each limit's ranges, which may overlap, and indexes the limits that are wanted.
+    pub fn new(ranges: &[Vec<KeyRange>], is_wanted: impl Fn(usize) -> bool) -> Self {
+        let wanted = || (ranges.iter().enumerate()).filter(|(limit, _)| is_wanted(*limit));
+        let bounds = wanted().flat_map(|(_, ranges)| ranges).flat_map(|range| {
             let start = Bytes::copy_from_slice(range.start());
             [start].into_iter().chain(end(range))
         });
@@ -31,7 +32,7 @@ impl Index {
         starts.sort();
         starts.dedup();
         let mut limits = vec![Vec::new(); starts.len()];
-        for (limit, ranges) in ranges.iter().enumerate() {
+        for (limit, ranges) in wanted() {
             for range in ranges {
                 let first = starts.partition_point(|start| &start[..] < range.start());
                 let inside = starts[first..].partition_point(|start| range.contains(start));

@@ -62,7 +62,10 @@ pub struct TenantLimits {
     limits: Vec<Limit>,
     /// The keys that each one counts.
     ranges: Vec<Vec<KeyRange>>,
-    index: Index,
+    /// These find the limits on prefixes, on bytes and on leases that count a key.
+    prefix_index: Index,
+    byte_index: Index,
+    lease_index: Index,
     digest: u64,
 }
 
@@ -75,6 +78,9 @@ impl TenantLimits {
             _ => Vec::new(),
         };
         let ranges: Vec<_> = limits.iter().map(counted).collect();
+        let [byte_index, lease_index] = [Resource::Bytes, Resource::Leases]
+            .map(|resource| Index::new(&ranges, |at| limits[at].resource() == resource));
+        let user_limits = limits.partition_point(|limit| !name(limit).0);
         let list = LimitList { limits };
         Arc::new(Self {
             // A state without limits hashes as it does in format 1.
@@ -84,7 +90,9 @@ impl TenantLimits {
                 xxh3_64(&list.encode_to_vec())
             },
             limits: list.limits,
-            index: Index::new(&ranges),
+            prefix_index: Index::new(&ranges, |at| at >= user_limits),
+            byte_index,
+            lease_index,
             ranges,
         })
     }
@@ -112,11 +120,8 @@ impl TenantLimits {
 
     /// The limits on `resource` of the prefixes that `key` has.
     pub fn of_prefixes(&self, key: &[u8], resource: Resource) -> impl Iterator<Item = usize> {
-        let is_wanted = move |at: &usize| {
-            let (is_prefix, _, limited) = name(&self.limits[*at]);
-            is_prefix && limited == i32::from(resource)
-        };
-        self.index.at(key).iter().copied().filter(is_wanted)
+        let is_wanted = move |at: &usize| self.limits[*at].resource == i32::from(resource);
+        self.prefix_index.at(key).iter().copied().filter(is_wanted)
     }
 
     pub(crate) fn digest(&self) -> u64 {

@@ -3,26 +3,33 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use foldhash::quality::RandomState;
+use imbl::{GenericHashMap, shared_ptr::DefaultSharedPtr};
 use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::lease_map::LeaseMap;
+
 #[derive(Clone, Default)]
 pub(crate) struct Owners {
-    by_lease: OrdMap<LeaseId, Arc<str>>,
+    by_lease: LeaseMap<Arc<str>>,
     /// Never zero.
-    counts: OrdMap<Arc<str>, u64>,
+    counts: GenericHashMap<Arc<str>, u64, RandomState, DefaultSharedPtr>,
     /// The sum of each pair's digest.
     digest: u64,
 }
 
 impl Owners {
     pub fn of(&self, lease: LeaseId) -> Option<&Arc<str>> {
-        self.by_lease.get(&lease)
+        self.by_lease.get(lease)
     }
 
     pub fn count(&self, user: &str) -> u64 {
         self.counts.get(user).copied().unwrap_or(0)
+    }
+
+    pub fn warm(&self, leases: &[LeaseId]) {
+        self.by_lease.warm(leases);
     }
 
     pub fn digest(&self) -> u64 {
@@ -46,7 +53,7 @@ impl Owners {
         }
         let all = self.by_lease.clone();
         for (lease, _) in all.iter().filter(|(_, owner)| ***owner == *user) {
-            self.forget(*lease);
+            self.forget(lease);
         }
         all.len()
     }
@@ -54,10 +61,13 @@ impl Owners {
     #[inline]
     pub fn forget(&mut self, lease: LeaseId) {
         if !self.by_lease.is_empty()
-            && let Some(user) = self.by_lease.remove(&lease)
+            && let Some(user) = self.by_lease.remove(lease)
         {
             self.digest = self.digest.wrapping_sub(digest(lease, &user));
-            super::usage::count_down(&mut self.counts, user);
+            match self.counts.get_mut(&user) {
+                Some(count @ 2..) => *count -= 1,
+                _ => drop(self.counts.remove(&user)),
+            }
         }
     }
 }

@@ -5,7 +5,6 @@
 
 use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
-use imbl::OrdMap;
 use smallvec::SmallVec;
 use tidewater_wire::{
     LeaseId, Status,
@@ -14,7 +13,10 @@ use tidewater_wire::{
 };
 
 use super::{TenantLimits, user_of};
-use crate::{Caller, Change, Record, Rules, State, Sweep, deletions::Deletions, keys::cost};
+use crate::{
+    Caller, Change, Record, Rules, State, Sweep, deletions::Deletions, keys::cost,
+    lease_map::LeaseMap,
+};
 
 #[derive(Clone, Default)]
 pub(crate) struct Usage {
@@ -28,47 +30,42 @@ pub(crate) struct Usage {
 struct Tally {
     bytes: u64,
     /// How many of them each lease has. Never zero.
-    leases: OrdMap<LeaseId, u64>,
+    leases: LeaseMap<u64>,
 }
 
 impl Tally {
     fn add(&mut self, resource: Resource, record: &Record) {
         match resource {
             Resource::Bytes => self.bytes += cost(record.key(), record.value_len()),
-            Resource::Leases if record.lease().0 != 0 => {
-                *self.leases.entry(record.lease()).or_default() += 1;
-            }
+            Resource::Leases => self.add_keys(record.lease(), 1),
             _ => {}
         }
     }
 
-    fn subtract(&mut self, resource: Resource, record: &Record) {
-        match resource {
-            Resource::Bytes => self.bytes -= cost(record.key(), record.value_len()),
-            Resource::Leases if record.lease().0 != 0 => {
-                count_down(&mut self.leases, record.lease());
-            }
-            _ => {}
+    fn add_keys(&mut self, lease: LeaseId, keys: u64) {
+        match self.leases.get_mut(lease) {
+            Some(count) => *count += keys,
+            None if lease.0 != 0 => self.leases.insert(lease, keys),
+            None => {}
         }
     }
-}
 
-/// Takes one from a count, which goes when it reaches zero.
-pub(super) fn count_down<K: Ord + Clone>(counts: &mut OrdMap<K, u64>, key: K) {
-    match counts.get_mut(&key) {
-        Some(count @ 2..) => *count -= 1,
-        _ => drop(counts.remove(&key)),
+    fn subtract_key(&mut self, lease: LeaseId) {
+        match self.leases.get_mut(lease) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.leases.remove(lease)),
+        }
     }
 }
 
 impl TenantLimits {
     /// The limits that count `key` and can refuse a put of it by `caller`, in order.
     fn binding(&self, caller: &Caller, key: &[u8]) -> impl Iterator<Item = usize> {
-        let binds = move |at: &usize| match &self.limits[*at].tenant {
-            Some(Tenant::User(user)) => user_of(caller).is_some_and(|own| **own == **user),
-            _ => true,
-        };
-        self.index.at(key).iter().copied().filter(binds)
+        // Of a user's limits, only that on bytes counts keys.
+        let own = self.of_user(caller, Resource::Bytes);
+        let own = own.filter(|own| self.byte_index.at(key).binary_search(own).is_ok());
+        own.into_iter()
+            .chain(self.prefix_index.at(key).iter().copied())
     }
 }
 
@@ -88,13 +85,31 @@ impl Usage {
         });
         let swept = sweep.iter().flat_map(|sweep| &sweep.removed);
         let tallies = Arc::make_mut(&mut self.tallies);
+        // A hundred users' limits may count one key, so a batch's bytes are first summed by stretch.
+        let mut sums = SmallVec::<[(&[usize], i64); 8]>::new();
+        let settle = |tallies: &mut [Tally], (counting, growth): (&[usize], i64)| {
+            for &at in counting {
+                tallies[at].bytes = tallies[at].bytes.strict_add_signed(growth);
+            }
+        };
+        let bytes = |record: Option<&Record>| {
+            record.map_or(0, |it| cost(it.key(), it.value_len()).cast_signed())
+        };
         for (key, old, new) in changed.chain(swept.map(|old| (old.key(), Some(old), None))) {
-            for &at in self.limits.index.at(key) {
-                let (tally, resource) = (&mut tallies[at], self.limits.limits[at].resource());
-                new.inspect(|new| tally.add(resource, new));
-                old.inspect(|old| tally.subtract(resource, old));
+            let (counting, growth) = (self.limits.byte_index.at(key), bytes(new) - bytes(old));
+            match (sums.iter_mut()).find(|(known, _)| std::ptr::eq(*known, counting)) {
+                Some((_, sum)) => *sum += growth,
+                None => sums.push((counting, growth)),
+            }
+            if sums.len() == sums.inline_size() {
+                sums.drain(..).for_each(|sum| settle(tallies, sum));
+            }
+            for &at in self.limits.lease_index.at(key) {
+                new.inspect(|new| tallies[at].add_keys(new.lease(), 1));
+                old.inspect(|old| tallies[at].subtract_key(old.lease()));
             }
         }
+        sums.into_iter().for_each(|sum| settle(tallies, sum));
     }
 }
 
@@ -135,12 +150,12 @@ impl State {
         };
         let kept: Vec<_> = limits.positions().map(kept).collect();
         let mut counted = vec![Tally::default(); kept.len()];
-        for (range, counting) in limits.index.stretches() {
-            for resource in [Resource::Bytes, Resource::Leases] {
-                let is_due = |at: &&usize| {
-                    kept[**at].is_none() && limits.limits[**at].resource() == resource
-                };
-                let due: Vec<_> = counting.iter().filter(is_due).collect();
+        for (resource, index) in [
+            (Resource::Bytes, &limits.byte_index),
+            (Resource::Leases, &limits.lease_index),
+        ] {
+            for (range, counting) in index.stretches() {
+                let due: Vec<_> = counting.iter().filter(|at| kept[**at].is_none()).collect();
                 if due.is_empty() {
                     continue;
                 }
@@ -151,8 +166,8 @@ impl State {
                     .for_each(|record| part.add(resource, record));
                 for &at in due {
                     counted[at].bytes += part.bytes;
-                    for (&lease, keys) in &part.leases {
-                        *counted[at].leases.entry(lease).or_default() += keys;
+                    for (lease, keys) in part.leases.iter() {
+                        counted[at].add_keys(lease, *keys);
                     }
                 }
             }
@@ -228,7 +243,7 @@ impl State {
         let deleted = LazyCell::new(|| {
             let mut tallies = BTreeMap::<usize, Tally>::new();
             for record in deletions.records(self, puts) {
-                for &at in limits.index.at(record.key()) {
+                for at in limits.binding(caller, record.key()) {
                     (tallies.entry(at).or_default()).add(limits.limits[at].resource(), record);
                 }
             }
@@ -249,7 +264,7 @@ impl State {
                 Resource::Leases => {
                     let known = &self.keys.usage.tallies[at].leases;
                     let mut new: SmallVec<[_; 8]> = (puts.clone().map(|put| self.lease_after(put)))
-                        .filter(|lease| lease.0 != 0 && !known.contains_key(lease))
+                        .filter(|lease| lease.0 != 0 && known.get(*lease).is_none())
                         .collect();
                     new.sort_unstable();
                     new.dedup();
@@ -260,7 +275,7 @@ impl State {
                             leaving.add(Resource::Leases, old);
                         }
                         for put in puts {
-                            leaving.leases.remove(&self.lease_after(put));
+                            leaving.leases.remove(self.lease_after(put));
                         }
                         let gone = (leaving.leases.iter())
                             .filter(|(lease, keys)| known.get(*lease) == Some(*keys));
