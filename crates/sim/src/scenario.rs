@@ -60,6 +60,8 @@ pub enum Scenario {
     GrayFailures,
     /// The same faults overlap, while ports refuse connections for no reason.
     Suspicions,
+    /// Crowds of sessions start and expire, so that apply shares the key tree among jobs.
+    Crowds,
 }
 
 /// What a scenario fixes.
@@ -93,6 +95,7 @@ impl Scenario {
             Self::FailingDisks => (3, 2, &[StallDisk, FullDisk, FailSync]),
             Self::LittleSpace => (3, 1, &[FullDisk, Kill, Isolate, ChangeMembership]),
             Self::MemberChanges => (3, 3, &[ChangeMembership, ChangeMembership, Isolate, Wipe]),
+            Self::Crowds => (3, 1, &[Kill, Isolate, PowerLoss, Wipe]),
             Self::NarrowLinks => (3, 1, &[Narrow]),
             Self::ReplicaTiers => (3, 1, &[Kill]),
             Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),

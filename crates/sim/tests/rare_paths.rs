@@ -36,6 +36,17 @@ fn late_boots() {
 }
 
 #[test]
+fn crowds() {
+    assert_reaches(
+        Scenario::Crowds,
+        &[
+            "client: crowds filled many leaves",
+            "consensus: SnapshotInstalled",
+        ],
+    );
+}
+
+#[test]
 fn rollbacks() {
     assert_reaches(
         Scenario::Rollbacks,

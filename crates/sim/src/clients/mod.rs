@@ -2,6 +2,7 @@
 
 mod admission;
 mod checks;
+mod crowd;
 mod lock_calls;
 mod renewals;
 mod tenant;
@@ -152,6 +153,9 @@ impl World {
             return;
         };
         self.run_lock_calls(machine);
+        if self.scenario == crate::Scenario::Crowds && self.dice.one_in(4) {
+            self.start_a_crowd(machine);
+        }
         let seen = self.oracle.seen();
         let old = Revision((seen.0 - self.dice.size(1..=200) as i64).max(1));
         match self.dice.below(100) {

@@ -2,6 +2,7 @@
 
 mod consensus;
 mod notary;
+mod workers;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -130,7 +131,7 @@ impl Process {
             log_jobs: Vec::new(),
             staged: None,
             fetches: VecDeque::new(),
-            applier,
+            applier: applier.with_workers(workers::shuffled_workers(boot)),
             apply_jobs: VecDeque::new(),
             checkpointer: Checkpointer::new(store.clone()),
             wanted_snapshot: None,
