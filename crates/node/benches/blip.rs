@@ -7,6 +7,7 @@
 //! With `-- uuid` the names in keys are UUIDs, as with the drill's `--key-style uuid`.
 //! With `-- small` the data's values have 64 bytes, not 1,024.
 //! With `-- secured` the fleet writes as 100 users, under limits on their bytes and leases.
+//! With `-- threads=N` apply has that many threads, and not as many as a node would on these cores.
 //! With `-- large-lease [KEYS]` it times the end of one lease with that many keys instead.
 
 #[path = "../../tidewater/src/allocator_options.rs"]
@@ -29,10 +30,10 @@ use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use tidewater_consensus::{Batch, Committed, Content, Origin, Position, Seq};
 use tidewater_node::{
-    NodeConfig,
+    ApplyPool, NodeConfig,
     machine::{self, Applier, Call, Checkpointer, Disks, Identity, Peers, Progress, Store, Tuning},
 };
-use tidewater_state::{AuthOp, Caller, Command, Op, Proposal, Rules};
+use tidewater_state::{AuthOp, BatchSizes, Caller, Command, Op, ParallelWriter, Proposal, Rules};
 use tidewater_storage::RealDisk;
 use tidewater_watch::{Hub, Output};
 use tidewater_wire::{LeaseId, NodeId, Revision, pb};
@@ -58,6 +59,12 @@ static HAS_UUIDS: LazyLock<bool> = LazyLock::new(|| has_argument("uuid"));
 
 fn has_argument(word: &str) -> bool {
     std::env::args().any(|arg| arg == word)
+}
+
+fn workers() -> ParallelWriter {
+    let asked = std::env::args().find_map(|arg| arg.strip_prefix("threads=")?.parse().ok());
+    let pool = ApplyPool::around_this_thread(asked.unwrap_or_else(ApplyPool::usual_threads));
+    ParallelWriter::new(pool, BatchSizes::default())
 }
 
 fn main() {
@@ -241,7 +248,7 @@ impl<'a> Log<'a> {
     fn new(store: &'a Arc<Store>) -> Self {
         Self {
             store,
-            applier: Applier::new(Arc::clone(store), Origin::default()),
+            applier: Applier::new(Arc::clone(store), Origin::default()).with_workers(workers()),
             position: Position::default(),
             callers: vec![Caller::Anonymous],
         }

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tidewater_state::{Job, NoWorkers, Workers};
 
 use crate::Priority;
@@ -27,20 +27,22 @@ thread_local! {
 pub struct ApplyPool(ThreadPool);
 
 impl ApplyPool {
-    /// How many threads apply uses on a node with this many cores. The other half of the cores is left
-    /// to consensus, history and clients, which are busiest at the same moments.
-    pub fn threads_for(cores: usize) -> usize {
-        (cores / 2).clamp(1, 4)
+    /// How many threads apply uses on the cores that this process has.
+    pub fn usual_threads() -> usize {
+        threads_for(std::thread::available_parallelism().map_or(1, usize::from))
     }
 
     /// Makes a pool of the calling thread and `threads - 1` helpers. A thread can do so only once.
-    pub fn around_this_thread(threads: usize) -> Result<Self, ThreadPoolBuildError> {
+    ///
+    /// # Panics
+    /// If a thread cannot be started.
+    pub fn around_this_thread(threads: usize) -> Self {
         let builder = ThreadPoolBuilder::new()
             .num_threads(threads)
             .use_current_thread()
             .thread_name(|_| "apply-helper".into())
             .start_handler(|_| Priority::Commit.apply());
-        builder.build().map(Self)
+        Self(builder.build().expect("apply's helper threads start"))
     }
 }
 
@@ -77,6 +79,11 @@ impl Workers for ApplyPool {
     }
 }
 
+/// Half of the cores are left to consensus, history and clients, which are busiest at the same moments.
+fn threads_for(cores: usize) -> usize {
+    (cores / 2).clamp(1, 4)
+}
+
 fn wait_for<T>(jobs: &[Mutex<T>]) {
     let began = Instant::now();
     for job in jobs {
@@ -108,7 +115,7 @@ mod tests {
     use super::*;
 
     fn with_pool(threads: usize, test: impl FnOnce(ApplyPool) + Send + 'static) {
-        let run = move || test(ApplyPool::around_this_thread(threads).unwrap());
+        let run = move || test(ApplyPool::around_this_thread(threads));
         thread::spawn(run).join().unwrap();
     }
 
@@ -162,10 +169,7 @@ mod tests {
 
     #[test]
     fn small_nodes_and_other_threads_work_alone() {
-        assert_eq!(
-            [1, 2, 3, 4, 8, 64].map(ApplyPool::threads_for),
-            [1, 1, 1, 2, 4, 4]
-        );
+        assert_eq!([1, 2, 3, 4, 8, 64].map(threads_for), [1, 1, 1, 2, 4, 4]);
         with_pool(4, |pool| {
             assert_eq!(pool.threads(), 4);
             assert_eq!(thread::spawn(move || pool.threads()).join().unwrap(), 1);

@@ -8,12 +8,14 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewater_consensus::{Committed, Content, Position, Role};
+use tidewater_state::{BatchSizes, ParallelWriter};
 use tidewater_wire::Revision;
 use tokio::sync::oneshot;
 
 use super::shared::{Answer, Input, Shared, reply};
 use crate::{
     Applied, Fatal,
+    apply_pool::{ApplyPool, busy_time},
     machine::{Answers, Applier, ApplyNotifier},
 };
 
@@ -153,8 +155,9 @@ pub fn run(shared: &Shared, applier: Applier, queue: &ApplyQueue) -> Result<(), 
 }
 
 fn apply_until_stopped(shared: &Shared, applier: Applier, queue: &ApplyQueue) -> Result<(), Fatal> {
+    let pool = ApplyPool::around_this_thread(ApplyPool::usual_threads());
     let writer = Box::new(StateWriter {
-        applier,
+        applier: applier.with_workers(ParallelWriter::new(pool, BatchSizes::default())),
         notifier: ApplyNotifier::new(shared.store.clone(), shared.apply_wait.clone()),
         revision: Revision(0),
         rules: None,
@@ -188,7 +191,7 @@ impl StateWriter {
         let history = &shared.store.history;
         match job {
             Job::Entries(entries) => {
-                let (mut announced, mut used) = (Instant::now(), cpu_time());
+                let (mut announced, mut used) = (Instant::now(), busy_time());
                 while !self.applier.prefetch(&entries)? {
                     if !shared.pause(REPAIR_PAUSE) {
                         return Ok(());
@@ -203,11 +206,11 @@ impl StateWriter {
                         }
                     }
                     let wait = || await_history_within_entry(shared);
-                    self.notifier.apply(&self.applier, entry, cpu_time, wait)?;
+                    self.notifier.apply(&self.applier, entry, busy_time, wait)?;
                     let now = Instant::now();
                     let is_last = entries.peek().is_none() || history.is_backlogged();
                     if now - announced > ANSWER_INTERVAL || is_last {
-                        let used_before = std::mem::replace(&mut used, cpu_time());
+                        let used_before = std::mem::replace(&mut used, busy_time());
                         self.publish(shared, used - used_before);
                         announced = now;
                     }
@@ -261,10 +264,4 @@ fn await_history_within_entry(shared: &Shared) {
             history.shed();
         }
     }
-}
-
-/// What the calling thread has used.
-fn cpu_time() -> Duration {
-    let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    used.try_into().expect("it is not negative")
 }

@@ -72,7 +72,7 @@ fn random_writer(seed: u64, shared_runs: Arc<AtomicUsize>) -> ParallelWriter {
     };
     let workers = TestWorkers {
         threads: random.random_range(1..=8),
-        random: (seed % 50 > 0).then(|| random.into()),
+        random: (!seed.is_multiple_of(50)).then(|| random.into()),
         shared_runs,
     };
     ParallelWriter::new(workers, sizes)
