@@ -191,9 +191,18 @@ pub struct Session {
     pub safe_until: Moment,
     /// When the cluster said that the lease was gone.
     pub told_gone: Option<Moment>,
+    /// When the client gave the session up by its own clock. Its lease may have lasted longer.
+    pub gave_up: Option<Moment>,
     pub win: Option<Win>,
     /// When each Campaign call was sent that was then cut off, oldest first.
     pub cut_campaigns: Vec<Moment>,
+}
+
+impl Session {
+    /// Whether its instance still counts on it.
+    pub fn is_held(&self) -> bool {
+        self.told_gone.is_none() && self.gave_up.is_none()
+    }
 }
 
 /// An instance was told that it leads.

@@ -107,7 +107,7 @@ impl Case<'_> {
             .flat_map(|instance| instance.views.iter().flatten().chain(&instance.ended_views))
     }
 
-    /// When the session was first known to be over.
+    /// When the session's lease was first known to be gone.
     fn end_of(&self, session: &Session) -> Option<Moment> {
         self.record
             .expiry(session.lease)
@@ -132,7 +132,7 @@ impl Case<'_> {
         let mut led = vec![false; self.services as usize];
         for (instance, session) in self.sessions() {
             led[instance.service as usize] |=
-                !instance.killed && session.win.is_some() && session.told_gone.is_none();
+                !instance.killed && session.win.is_some() && session.is_held();
         }
         let judge = |(service, led): (usize, bool)| {
             (!led).then(|| format!("service {service} ended with no live leader"))
@@ -144,8 +144,8 @@ impl Case<'_> {
     fn live_sessions(&self) -> Check {
         Check::new("no live session was lost", "sessions").judging(self.sessions().map(
             |(instance, session)| {
-                let end = self
-                    .end_of(session)
+                let end = (self.end_of(session).into_iter().chain(session.gave_up))
+                    .min()
                     .filter(|&end| end <= instance.alive_until)?;
                 Some(format!(
                     "{} lost lease {:x}, {:.1?} after it was due to start",

@@ -53,6 +53,7 @@ impl Story {
                 lease,
                 safe_until: at_ms(safe_ms),
                 told_gone: None,
+                gave_up: None,
                 win: Some(win),
                 cut_campaigns: Vec::new(),
             });

@@ -1,8 +1,8 @@
 //! How an instance's calls reach the cluster: over one connection, or as etcd's Go client sends them.
 //!
 //! That client dials every endpoint at once, and sends each call to the next node that has greeted
-//! it. It checks no health and reads no retry hint. This leaves out its `grpc-timeout` header, its
-//! pings that measure the link, and that it reopens one broken stream without the others.
+//! it. It checks no health and reads no retry hint. It reopens a broken stream without touching the
+//! others. This leaves out its `grpc-timeout` header, and its pings that measure the link.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -24,7 +24,7 @@ const FIRST_DIAL_PAUSE: Duration = Duration::from_secs(1);
 const DIAL_PAUSE_GROWTH: f64 = 1.6;
 const LONGEST_DIAL_PAUSE: Duration = Duration::from_secs(120);
 /// The client's own pause before it repeats a call that a node has turned down.
-const RETRY_PAUSE: Duration = Duration::from_millis(25);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// The application gives each call this long, and then repeats it within `LONGEST_REPEAT_PAUSE`.
 pub(super) const CALL_LIMIT: Duration = Duration::from_secs(5);
 const LONGEST_REPEAT_PAUSE: Duration = Duration::from_millis(200);
@@ -102,6 +102,19 @@ impl Channel {
             Self::Rotation { rotation, .. } => {
                 rotation.pick().await.stream(method, require_leader).await
             }
+        }
+    }
+
+    /// Waits for `pause` if the client would reopen a stream that ended with `failure`. Otherwise it
+    /// returns the failure, on which the instance starts all of its streams again.
+    pub async fn wait_to_reopen(&self, failure: Status, pause: Duration) -> Result<(), Status> {
+        match self {
+            Self::Rotation { rotation, .. } if failure.code == Code::Unavailable => {
+                rotation.world.measures.borrow_mut().failures.note(&failure);
+                sleep(pause).await;
+                Ok(())
+            }
+            _ => Err(failure),
         }
     }
 

@@ -104,7 +104,7 @@ impl Instance {
             }
             self.world.measures.borrow_mut().failures.note(&failure);
             if failure.is(&errors::LEASE_NOT_FOUND) || failure.is(&GAVE_UP) {
-                self.lose_session();
+                self.lose_session(&failure);
             }
             // A random step spreads a dead node's clients; steps of one then try every node.
             if self.served.take() || attempt == 0 {

@@ -18,6 +18,8 @@ use crate::requests::{self, STREAM_ENDED};
 use crate::workload::Workload;
 
 const STORM_INTERVAL: Duration = Duration::from_millis(500);
+/// How long etcd's Go client waits before it reopens a stream of renewals.
+const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 const UNANSWERED: Status = Status::constant(
     Code::Unavailable,
     "a renewal went unanswered for a third of the TTL",
@@ -34,7 +36,7 @@ impl Instance {
             evidence
                 .sessions
                 .last_mut()
-                .filter(|session| session.told_gone.is_none())
+                .filter(|session| session.is_held())
         })
         .ok()
     }
@@ -51,6 +53,7 @@ impl Instance {
             lease: grant.id,
             safe_until: sent + ttl,
             told_gone: None,
+            gave_up: None,
             win: None,
             cut_campaigns: Vec::new(),
         };
@@ -60,11 +63,15 @@ impl Instance {
         Ok(grant.id)
     }
 
-    pub fn lose_session(&self) {
+    pub fn lose_session(&self, cause: &Status) {
         let Some(mut session) = self.session() else {
             return;
         };
-        session.told_gone = Some(self.world.clock.now());
+        if cause.is(&GAVE_UP) {
+            session.gave_up = Some(self.world.clock.now());
+        } else {
+            session.told_gone = Some(self.world.clock.now());
+        }
         self.count(|progress| {
             progress.sessions_lost += 1;
             progress.leaders -= u32::from(session.win.is_some());
@@ -84,6 +91,18 @@ impl Instance {
 
     /// Renews until the lease is gone, or the node has failed while there is time to try another.
     pub async fn keep_alive(&self, channel: &Channel, lease: i64) -> Result<Infallible, Status> {
+        loop {
+            let Err(failure) = self.renew_on_one_stream(channel, lease).await;
+            channel.wait_to_reopen(failure, REOPEN_PAUSE).await?;
+            self.check_patience(self.world.clock.now())?;
+        }
+    }
+
+    async fn renew_on_one_stream(
+        &self,
+        channel: &Channel,
+        lease: i64,
+    ) -> Result<Infallible, Status> {
         let (clock, shape) = (&self.world.clock, &self.world.fleet.shape);
         let (mut requests, mut replies) = channel.stream(Method::LeaseKeepAlive, true).await?;
         let renewal = frame::encode(&pb::LeaseKeepAliveRequest { id: lease });

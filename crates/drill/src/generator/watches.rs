@@ -8,12 +8,12 @@ use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::future::try_join_all;
-use tidewater_client::transport::Sender;
+use tidewater_client::transport::{Receiver, Sender};
 use tidewater_wire::{Code, KeyRange, Method, Status, frame, pb};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::channel::Channel;
+use super::channel::{Channel, RETRY_PAUSE};
 use super::instance::Instance;
 use crate::evidence::{Stage, StaleRead, View};
 use crate::keys::{self, Topic};
@@ -139,16 +139,36 @@ impl Instance {
         channel: &Channel,
         mut orders: mpsc::Receiver<Order>,
     ) -> Result<Infallible, Status> {
-        let first = orders.recv().await.ok_or(STREAM_ENDED)?;
-        let (requests, mut replies) = channel.stream(Method::Watch, false).await?;
-        let mut stream = Stream {
-            instance: self,
-            requests,
-            creating: VecDeque::new(),
-            open: Vec::new(),
-        };
-        stream.create(first, &mut orders);
+        let mut unsent = VecDeque::from([orders.recv().await.ok_or(STREAM_ENDED)?]);
         loop {
+            let (requests, replies) = channel.stream(Method::Watch, false).await?;
+            let mut stream = Stream {
+                instance: self,
+                requests,
+                unsent,
+                creating: VecDeque::new(),
+                open: Vec::new(),
+            };
+            let Err(failure) = self
+                .read_one_stream(&mut stream, replies, &mut orders)
+                .await;
+            unsent = stream.into_orders();
+            channel.wait_to_reopen(failure, RETRY_PAUSE).await?;
+        }
+    }
+
+    async fn read_one_stream(
+        &self,
+        stream: &mut Stream<'_>,
+        mut replies: Receiver,
+        orders: &mut mpsc::Receiver<Order>,
+    ) -> Result<Infallible, Status> {
+        loop {
+            if stream.creating.is_empty()
+                && let Some(order) = stream.unsent.pop_front()
+            {
+                stream.create(order, orders);
+            }
             tokio::select! {
                 biased;
                 reply = replies.next_raw() => {
@@ -158,7 +178,7 @@ impl Instance {
                     }
                     stream.handle(&WatchReply::parse(&reply)?)?;
                 }
-                Some(order) = orders.recv(), if stream.creating.is_empty() => stream.create(order, &mut orders),
+                Some(order) = orders.recv(), if stream.creating.is_empty() => stream.create(order, orders),
             }
         }
     }
@@ -186,12 +206,19 @@ impl Instance {
 struct Stream<'a> {
     instance: &'a Instance,
     requests: Sender,
+    /// The first order, or those of a broken stream that this one replaces.
+    unsent: VecDeque<Order>,
     creating: VecDeque<Order>,
     /// By the id that the server gave.
     open: Vec<(i64, Order)>,
 }
 
 impl Stream<'_> {
+    fn into_orders(self) -> VecDeque<Order> {
+        let open = self.open.into_iter().map(|(_, order)| order);
+        open.chain(self.creating).chain(self.unsent).collect()
+    }
+
     fn create(&mut self, first: Order, waiting: &mut mpsc::Receiver<Order>) {
         self.creating.push_back(first);
         while self.instance.starts_quickly()

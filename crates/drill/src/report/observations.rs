@@ -506,6 +506,7 @@ mod tests {
             lease: 1,
             safe_until: at_ms(safe_ms),
             told_gone: None,
+            gave_up: None,
             win,
             cut_campaigns: Vec::new(),
         });
