@@ -128,7 +128,7 @@ pub(crate) struct TimingArgs {
     /// Length of steady (120), renewal-storm (30), catch-up (10), overload, backup, rolling-restart (60), a slow watcher's stall (60) or each raw test (5)
     #[arg(long, value_name = "SECONDS", value_parser = nonzero_seconds)]
     duration: Option<Duration>,
-    /// When the leader fails [default: 3/4 of a TTL after the blip, amid the expiries]
+    /// When the fault comes [default: 3/4 of a TTL after the blip, amid the expiries; longer-path: 0]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub fault_at: Option<Duration>,
     /// How long the nodes stay off [default: blackout: 1; power-cut: 2; late-store: 30]

@@ -35,6 +35,14 @@ pub enum Workload {
     SlowNode,
     /// A blip at whose peak everything that the leader sends its peers becomes 850 ms late
     BadLink,
+    /// A blip from whose peak on the leader runs for 100 ms in every 900
+    StutteringLeader,
+    /// A blip at whose start every round trip between nodes grows from 40 ms to 65
+    LongerPath,
+    /// A blip from whose peak on the leader hears no peer, though they still hear it
+    OneWayCut,
+    /// A blip at whose peak two followers of five voters, or one of three, are paused
+    TwoSilent,
     /// A blip in which a commit takes 130 ms
     SlowCommits,
     /// A blip in which a tenth of the fleet and 50 watchers of all data stop reading for a minute
@@ -65,7 +73,31 @@ pub enum Fault {
     KillLeader,
     PauseLeader,
     DelayLeader,
+    StutterLeader,
+    CutTrafficToLeader,
+    PauseFollowers,
+    LengthenPaths,
     KillAll,
+}
+
+impl Fault {
+    /// Whether the cluster may elect another leader because of it.
+    pub fn excuses_election(self) -> bool {
+        !matches!(self, Self::PauseFollowers | Self::LengthenPaths)
+    }
+
+    /// Whether the leader keeps running, but so badly that it should be replaced.
+    pub fn impairs_leader(self) -> bool {
+        matches!(
+            self,
+            Self::DelayLeader | Self::StutterLeader | Self::CutTrafficToLeader
+        )
+    }
+
+    /// Whether the other voters must be a majority without those that it hits.
+    pub fn hits_minority(self) -> bool {
+        !matches!(self, Self::KillAll | Self::LengthenPaths)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +128,10 @@ impl Workload {
             Self::Failover | Self::RenewalStorm => Some(Fault::KillLeader),
             Self::FailoverPause => Some(Fault::PauseLeader),
             Self::BadLink => Some(Fault::DelayLeader),
+            Self::StutteringLeader => Some(Fault::StutterLeader),
+            Self::LongerPath => Some(Fault::LengthenPaths),
+            Self::OneWayCut => Some(Fault::CutTrafficToLeader),
+            Self::TwoSilent => Some(Fault::PauseFollowers),
             Self::Blackout | Self::PowerCut | Self::LateStore => Some(Fault::KillAll),
             _ => None,
         }
@@ -111,7 +147,10 @@ impl Workload {
 
     /// Whether the nodes reach each other through a relay.
     pub fn delays_peers(self) -> bool {
-        matches!(self, Self::BadLink | Self::SlowCommits)
+        matches!(
+            self,
+            Self::BadLink | Self::SlowCommits | Self::LongerPath | Self::OneWayCut
+        )
     }
 
     /// How long the nodes stay off, if they lose power.

@@ -153,6 +153,21 @@ fn a_dropped_repeated_or_reordered_event_is_caught() {
 }
 
 #[test]
+fn a_session_that_its_client_gave_up_is_lost_but_has_not_expired_early() {
+    let (lost, early) = ("no live session was lost", "no lease expired early");
+    let give_up = |story: &mut Story| story.a.sessions[0].gave_up = Some(at_ms(400));
+    assert_eq!(failures_after(give_up), [lost]);
+
+    let told = failures_after(|story| story.a.sessions[0].told_gone = Some(at_ms(400)));
+    assert_eq!(told, [lost, early]);
+    let also_expired = failures_after(|story| {
+        give_up(story);
+        story.a.sessions[0].safe_until = at_ms(8150);
+    });
+    assert_eq!(also_expired, [lost, early]);
+}
+
+#[test]
 fn an_altered_event_is_caught() {
     let failures = failures_after(|story| {
         story.history[2].0.value = b"altered";

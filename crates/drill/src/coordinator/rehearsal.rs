@@ -77,6 +77,7 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
             Err(error) = run.site.starve_follower(&run.pool), if shape.workload == Workload::SlowNode => {
                 return Err(error);
             }
+            Err(error) = stutter_leader(run, origin) => return Err(error),
         }
     } else {
         let progress = describe(crew.progress(Generation::First)?, shape);
@@ -154,7 +155,8 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
     let (generator_cpu, mut measures) = Evidence::merge(evidence);
     measures.failures.merge(run.pool.failures());
     let fault_at = fault_time(run, origin);
-    if let Some(at) = fault_at.filter(|_| shape.workload == Workload::BadLink) {
+    if let Some(at) = fault_at.filter(|_| shape.workload.fault().is_some_and(Fault::impairs_leader))
+    {
         let elections = run.pool.elections();
         let next = elections.iter().find(|election| election.at >= at);
         let took = next.map(|election| election.at.seconds_after(at));
@@ -318,6 +320,7 @@ fn fault_time(run: &Run<'_>, origin: Moment) -> Option<Moment> {
     let shape = &run.fleet.shape;
     let usual = match shape.workload.fault()? {
         Fault::KillAll => return Some(origin),
+        Fault::LengthenPaths => Duration::ZERO,
         _ if shape.workload == Workload::RenewalStorm => shape.duration / 3,
         // The dead fleet's leases expire from 2/3 of a TTL on, and nothing is busier than that.
         _ => shape.ttl * 3 / 4,
@@ -327,6 +330,9 @@ fn fault_time(run: &Run<'_>, origin: Moment) -> Option<Moment> {
 
 fn election_window(run: &Run<'_>, origin: Moment) -> Option<Range<Moment>> {
     let (at, shape) = (fault_time(run, origin)?, &run.fleet.shape);
+    if !shape.workload.fault()?.excuses_election() {
+        return None;
+    }
     let slack = if run.site.is_own() {
         Duration::ZERO
     } else {
@@ -357,12 +363,28 @@ async fn inflict(run: &Run<'_>, origin: Moment) -> anyhow::Result<()> {
         Fault::KillLeader => "killed the leader".into(),
         Fault::PauseLeader => "paused the leader".into(),
         Fault::DelayLeader => "delayed what the leader sends".into(),
+        Fault::StutterLeader => "made the leader stutter".into(),
+        Fault::CutTrafficToLeader => "cut what peers send to the leader".into(),
+        Fault::PauseFollowers => "paused all followers that can be spared".into(),
+        Fault::LengthenPaths => "lengthened the paths between the nodes".into(),
         Fault::KillAll => "killed every node".into(),
     });
     if fault == Fault::KillAll {
         empty_page_cache(run)?;
         run.clock.sleep_until(at + run.fleet.shape.outage).await;
         run.site.mend()?;
+    }
+    Ok(())
+}
+
+/// Keeps the leader stuttering from the fault's time on. Returns at once if that is not the drill's job.
+async fn stutter_leader(run: &Run<'_>, origin: Moment) -> anyhow::Result<()> {
+    if run.site.is_own()
+        && run.fleet.shape.workload.fault() == Some(Fault::StutterLeader)
+        && let Some(at) = fault_time(run, origin)
+    {
+        run.clock.sleep_until(at).await;
+        run.site.stutter_leader(&run.pool).await?;
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Stands between the drill's own nodes, and delays what they send each other.
+//! Stands between the drill's own nodes, and delays or holds what they send each other.
 
 use std::io;
 use std::net::SocketAddr;
@@ -10,7 +10,7 @@ use tidewater_cluster::Cluster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -20,6 +20,8 @@ const CHUNKS_IN_FLIGHT: usize = 4096;
 pub struct Relay {
     /// For what each node sends.
     delays: Arc<Mutex<Vec<Duration>>>,
+    /// A node that receives nothing. Its data waits, as TCP's would while packets are dropped.
+    cut_to: watch::Sender<Option<usize>>,
     _listeners: JoinSet<()>,
 }
 
@@ -28,6 +30,7 @@ impl Relay {
     pub fn insert(cluster: &mut Cluster) -> anyhow::Result<Self> {
         let urls: Arc<[_]> = cluster.nodes().map(|node| cluster.peer_url(node)).collect();
         let delays = Arc::new(Mutex::new(vec![Duration::ZERO; urls.len()]));
+        let cut_to = watch::Sender::new(None);
         let mut listeners = JoinSet::new();
         for node in cluster.nodes() {
             let (advertised, behind) = cluster.hide_peer_port(node)?;
@@ -37,11 +40,13 @@ impl Relay {
                 behind,
                 urls: urls.clone(),
                 delays: delays.clone(),
+                cut_to: cut_to.subscribe(),
             };
             listeners.spawn(port.serve(listener));
         }
         Ok(Self {
             delays,
+            cut_to,
             _listeners: listeners,
         })
     }
@@ -53,6 +58,11 @@ impl Relay {
     pub fn delay_one(&self, node: usize, delay: Duration) {
         self.delays.lock()[node] = delay;
     }
+
+    /// Holds everything that is sent to `node`. `None` ends the cut.
+    pub fn cut_traffic_to(&self, node: Option<usize>) {
+        self.cut_to.send_replace(node);
+    }
 }
 
 #[derive(Clone)]
@@ -61,6 +71,7 @@ struct Port {
     behind: SocketAddr,
     urls: Arc<[String]>,
     delays: Arc<Mutex<Vec<Duration>>>,
+    cut_to: watch::Receiver<Option<usize>>,
 }
 
 impl Port {
@@ -84,8 +95,8 @@ impl Port {
         let ((from_dialler, to_dialler), (from_node, to_node)) =
             (dialler.into_split(), node.into_split());
         tokio::try_join!(
-            self.pump(sender, from_dialler, to_node),
-            self.pump(Some(self.node), from_node, to_dialler)
+            self.pump(sender, Some(self.node), from_dialler, to_node),
+            self.pump(Some(self.node), sender, from_node, to_dialler)
         )?;
         Ok(())
     }
@@ -93,6 +104,7 @@ impl Port {
     async fn pump(
         &self,
         sender: Option<usize>,
+        receiver: Option<usize>,
         mut from: OwnedReadHalf,
         mut to: OwnedWriteHalf,
     ) -> io::Result<()> {
@@ -107,10 +119,13 @@ impl Port {
             Ok(())
         };
         let write = async move {
+            let mut cut_to = self.cut_to.clone();
+            let is_open = |cut: &Option<usize>| cut.is_none() || *cut != receiver;
             while let Some((due, bytes)) = arrivals.recv().await {
                 if due > Instant::now() {
                     sleep_until(due).await;
                 }
+                cut_to.wait_for(is_open).await.map_err(io::Error::other)?;
                 to.write_all(&bytes).await?;
             }
             to.shutdown().await

@@ -32,8 +32,25 @@ const LIFE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Half of a slow commit's round trip.
 const SLOW_PATH: Duration = Duration::from_millis(65);
 const BAD_LINK: Duration = Duration::from_millis(850);
-/// A starved node runs for a tenth of each of these.
-const STARVATION_PERIOD: Duration = Duration::from_millis(100);
+/// One way between any two nodes in `longer-path`, before its fault and after it.
+const SHORTER_PATH: Duration = Duration::from_millis(20);
+const LONGER_PATH: Duration = Duration::from_micros(32_500);
+
+/// How long a node is paused, and how long it then runs, over and over.
+#[derive(Clone, Copy)]
+struct DutyCycle {
+    paused: Duration,
+    running: Duration,
+}
+
+const STARVATION: DutyCycle = DutyCycle {
+    paused: Duration::from_millis(90),
+    running: Duration::from_millis(10),
+};
+const STUTTER: DutyCycle = DutyCycle {
+    paused: Duration::from_millis(800),
+    running: Duration::from_millis(100),
+};
 
 pub struct Site {
     /// Starts every key. Empty on the drill's own cluster.
@@ -128,9 +145,7 @@ impl Site {
                         | Workload::RollingRestart
                         | Workload::Rebuild
                         | Workload::SlowNode
-                ) || workload
-                    .fault()
-                    .is_some_and(|fault| fault != Fault::KillAll);
+                ) || workload.fault().is_some_and(Fault::hits_minority);
                 ensure!(
                     args.own.nodes >= 3 || !loses_a_voter,
                     "{workload} needs at least 3 nodes"
@@ -179,15 +194,15 @@ impl Site {
         }
         self.mend()?;
         self.with_running(|running| {
-            let delay = if workload == Workload::SlowCommits {
-                SLOW_PATH
-            } else {
-                Duration::ZERO
+            let delay = match workload {
+                Workload::SlowCommits => SLOW_PATH,
+                Workload::LongerPath => SHORTER_PATH,
+                _ => Duration::ZERO,
             };
-            running
-                .relay
-                .as_ref()
-                .inspect(|relay| relay.delay_all(delay));
+            if let Some(relay) = &running.relay {
+                relay.delay_all(delay);
+                relay.cut_traffic_to(None);
+            }
         });
         self.connect(clock).await
     }
@@ -251,15 +266,23 @@ impl Site {
                  ..
              }| {
                 let leader = || pool.leader().context("there is no leader to fail");
+                let relay = || relay.as_ref().expect("the workload has a relay");
                 match fault {
                     Fault::KillAll => cluster.cut_power(&cluster.nodes().collect::<Vec<_>>())?,
                     Fault::KillLeader => {
                         let replicas = cluster.nodes().skip(cluster.spec().voters).step_by(5);
                         cluster.kill_together(&replicas.chain([leader()?]).collect::<Vec<_>>())?;
                     }
-                    Fault::DelayLeader => {
-                        let relay = relay.as_ref().expect("the workload delays peers");
-                        relay.delay_one(leader()?, BAD_LINK);
+                    Fault::DelayLeader => relay().delay_one(leader()?, BAD_LINK),
+                    Fault::CutTrafficToLeader => relay().cut_traffic_to(Some(leader()?)),
+                    Fault::LengthenPaths => relay().delay_all(LONGER_PATH),
+                    // `stutter_leader` runs for as long as this fault lasts.
+                    Fault::StutterLeader => {}
+                    Fault::PauseFollowers => {
+                        for node in spare_followers(cluster, leader()?) {
+                            paused.push(node);
+                            cluster.pause(node)?;
+                        }
                     }
                     Fault::PauseLeader => {
                         let leader = leader()?;
@@ -275,14 +298,24 @@ impl Site {
     /// Lets a follower run for only a tenth of the time, until the future is dropped.
     pub async fn starve_follower(&self, pool: &Pool) -> anyhow::Result<Infallible> {
         let node = usize::from(pool.leader().context("there is no leader")? == 0);
+        self.pause_repeatedly(node, STARVATION).await
+    }
+
+    /// Makes the present leader stutter, also once it has been replaced, until the future is dropped.
+    pub async fn stutter_leader(&self, pool: &Pool) -> anyhow::Result<Infallible> {
+        let leader = pool.leader().context("there is no leader to fail")?;
+        self.pause_repeatedly(leader, STUTTER).await
+    }
+
+    async fn pause_repeatedly(&self, node: usize, cycle: DutyCycle) -> anyhow::Result<Infallible> {
         let _resume = scopeguard::guard((), |()| {
             self.with_running(|running| running.cluster.resume(node));
         });
         loop {
             self.change(|running| Ok(running.cluster.pause(node)?))?;
-            sleep(STARVATION_PERIOD * 9 / 10).await;
+            sleep(cycle.paused).await;
             self.change(|running| Ok(running.cluster.resume(node)?))?;
-            sleep(STARVATION_PERIOD / 10).await;
+            sleep(cycle.running).await;
         }
     }
 
@@ -327,15 +360,8 @@ impl Site {
     /// Kills as many followers as can be spared.
     pub fn leave_bare_majority(&self, pool: &Pool) -> anyhow::Result<()> {
         self.change(|Running { cluster, .. }| {
-            let (leader, voters) = (
-                pool.leader().context("there is no leader")?,
-                cluster.spec().voters,
-            );
-            let spare: Vec<_> = (0..voters)
-                .filter(|&node| node != leader)
-                .take((voters - 1) / 2)
-                .collect();
-            Ok(cluster.kill_together(&spare)?)
+            let leader = pool.leader().context("there is no leader")?;
+            Ok(cluster.kill_together(&spare_followers(cluster, leader))?)
         })
     }
 
@@ -412,6 +438,13 @@ impl Site {
         let (pool, _monitors) = self.connect(clock).await?;
         dataset::delete_own(&pool, &self.prefix).await
     }
+}
+
+/// As many followers as the cluster can lose and still have a majority.
+fn spare_followers(cluster: &Cluster, leader: usize) -> Vec<usize> {
+    let voters = cluster.spec().voters;
+    let followers = (0..voters).filter(|&node| node != leader);
+    followers.take((voters - 1) / 2).collect()
 }
 
 fn own_spec(args: &DrillArgs, machine: &Machine) -> anyhow::Result<Spec> {

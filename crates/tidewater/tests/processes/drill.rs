@@ -101,6 +101,46 @@ fn clients_that_use_every_node_come_through_a_late_store_and_slow_commits() {
     assert!(put_ms >= 130.0, "{line}");
 }
 
+/// Runs a workload that must pass, and returns the figure of that name.
+fn figure_of(options: &str, name: &str) -> f64 {
+    let report = succeed(&mut drill(options));
+    let figure = || {
+        report
+            .split_once(name)?
+            .1
+            .split_whitespace()
+            .next()?
+            .parse()
+            .ok()
+    };
+    figure().unwrap_or_else(|| panic!("{name} is missing from {report}"))
+}
+
+#[test]
+fn a_leader_that_hears_no_peer_is_replaced() {
+    assert!(
+        figure_of(
+            "one-way-cut --nodes 3 --fault-at 0.2",
+            "the leader gave way"
+        ) > 0.0
+    );
+}
+
+#[test]
+fn a_stuttering_leader_is_replaced() {
+    assert!(
+        figure_of(
+            "stuttering-leader --nodes 3 --fault-at 0.2",
+            "the leader gave way"
+        ) > 0.0
+    );
+}
+
+#[test]
+fn a_longer_path_delays_commits_and_causes_no_election() {
+    assert!(figure_of("longer-path --nodes 3", "put p50") >= 65.0);
+}
+
 #[test]
 fn a_fleet_comes_through_a_power_cut() {
     let report = succeed(&mut drill("power-cut --nodes 1 --outage 0.5"));
