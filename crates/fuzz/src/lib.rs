@@ -45,6 +45,7 @@ pub const TARGETS: &[Target] = &[
     resolver::DNS_QUERY,
     resolver::REQUEST,
     resolver::STATE_FILE,
+    resolver::XDS_REQUEST,
     text::GATEWAY_JSON,
     text::TOKEN,
     text::CONFIG_FILE,

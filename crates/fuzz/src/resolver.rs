@@ -1,4 +1,4 @@
-//! What the resolver reads: DNS queries, HTTP requests and its state file.
+//! What the resolver reads: DNS queries, HTTP and xDS requests, and its state file.
 
 use tidewater_resolver::decoders;
 
@@ -29,4 +29,10 @@ pub const STATE_FILE: Target = Target {
     name: "resolver_state",
     samples: || vec![decoders::state_sample()],
     run: decoders::load_state,
+};
+
+pub const XDS_REQUEST: Target = Target {
+    name: "xds_request",
+    samples: decoders::xds_samples,
+    run: decoders::answer_xds,
 };

@@ -9,6 +9,7 @@ use hickory_proto::{
     op::{Edns, Message, MessageType, OpCode, Query, ResponseCode},
     rr::{Name, RecordType},
 };
+use prost::Message as _;
 use tidewater_client::discovery::Record;
 
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
     http,
     list::{BadRecords, Instance, List, Lists},
     state_file,
+    xds::{DiscoveryRequest, ResourceType, Subscriptions},
 };
 
 const ADDRESSES: [&str; 4] = ["10.0.0.1:80", "[fd00::1]:80", "db.example:5432", "10.0.0.2"];
@@ -70,6 +72,38 @@ pub fn answer_http(target: &str) -> bool {
     };
     serde_json::from_slice::<serde_json::Value>(&reply.body).expect("the answer is JSON");
     reply.status.is_success()
+}
+
+pub fn xds_samples() -> Vec<Vec<u8>> {
+    let names = ["*", "api", "api/site=east/tag=v2", "ledger/leader"];
+    ResourceType::ALL
+        .map(|it| xds_request(it, &names).encode_to_vec())
+        .into()
+}
+
+/// Answers an xDS request, and checks that acknowledging the answer brings no further one.
+pub fn answer_xds(message: &[u8]) -> bool {
+    let (mut subscriptions, now) = (Subscriptions::default(), Instant::now());
+    let directory = directory_with("api", ADDRESSES, now);
+    let mut exchange = || {
+        subscriptions
+            .handle_request(DiscoveryRequest::decode(message).ok()?)
+            .ok()?;
+        subscriptions
+            .poll_responses(&directory, now, Duration::from_secs(9))
+            .pop()
+    };
+    let is_answered = exchange().is_some();
+    assert!(exchange().is_none());
+    is_answered
+}
+
+pub(crate) fn xds_request(resource_type: ResourceType, names: &[&str]) -> DiscoveryRequest {
+    DiscoveryRequest {
+        type_url: resource_type.url().into(),
+        resource_names: names.iter().map(|&name| name.into()).collect(),
+        ..DiscoveryRequest::default()
+    }
 }
 
 pub fn state_sample() -> Vec<u8> {

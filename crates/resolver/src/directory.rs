@@ -4,7 +4,7 @@
 //! therefore always means that the store had no instance, and never that it has not been read.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -185,5 +185,50 @@ impl Unanswerable {
             Self::Denied => "the resolver's user may not read this",
             Self::NotFollowed => "the resolver does not follow this name",
         }
+    }
+}
+
+/// The lists of several services. There is no selection while one of them is not loaded, since a
+/// consumer would take that service for empty.
+#[derive(Default)]
+pub struct Selection {
+    pub lists: BTreeMap<String, Arc<List>>,
+    pub freshness: Freshness,
+}
+
+impl Selection {
+    /// Every service that the user may read. It is an error if there can be none.
+    pub fn all(directory: &Directory, now: Instant) -> Result<Self, Unanswerable> {
+        let mut selection: Option<Self> = None;
+        for (_, section) in directory
+            .sections()
+            .filter(|(scope, _)| scope.kind() == Kind::Service)
+        {
+            let snapshot = match &*section {
+                Ok(snapshot) => snapshot,
+                Err(Unanswerable::Denied) => continue,
+                Err(reason) => return Err(*reason),
+            };
+            let selection = selection.get_or_insert_default();
+            selection.freshness = selection
+                .freshness
+                .or_older(directory.freshness(snapshot, now)?);
+            selection.lists.extend(snapshot.lists.clone());
+        }
+        selection.ok_or(Unanswerable::Denied)
+    }
+
+    pub fn named(
+        directory: &Directory,
+        names: &[String],
+        now: Instant,
+    ) -> Result<Self, Unanswerable> {
+        let mut selection = Self::default();
+        for name in names {
+            let found = directory.find(Kind::Service, name, now)?;
+            selection.freshness = selection.freshness.or_older(found.freshness);
+            selection.lists.insert(name.clone(), found.list);
+        }
+        Ok(selection)
     }
 }

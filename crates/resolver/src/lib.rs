@@ -1,18 +1,17 @@
-//! Answers DNS and HTTP queries about services and leaders, for programs that link no client.
+//! Answers DNS, HTTP and xDS queries about services and leaders, for programs that link no client.
 //!
 //! The resolver is an ordinary client of the store. No query reaches the store: each is answered
 //! from an immutable snapshot, which a background task replaces when the store changes.
 //!
 //! ```text
-//! store -> follow -> services, leaders -> directory -> dns, http
+//! store -> follow -> services, leaders -> directory -> dns, http, xds
 //!                                            ^  |
 //!                                            |  v
 //!                                         state_file
 //! ```
 //!
-//! `hold`, `services`, `leaders`, `dns::answer` and `http::api` make the decisions. They take the
-//! time and randomness as arguments and do no I/O. A further protocol, such as xDS, needs only the
-//! `Directory`: its lists, their versions and its signal of a change.
+//! `hold`, `services`, `leaders`, `dns::answer`, `http::api` and `xds::subscriptions` make the
+//! decisions. They take the time and randomness as arguments and do no I/O.
 
 #[doc(hidden)]
 pub mod decoders;
@@ -31,6 +30,7 @@ mod services;
 mod state_file;
 mod tls;
 pub mod web;
+mod xds;
 
 pub use dns::Domain;
 pub use resolver::{Addresses, Config, Resolver};

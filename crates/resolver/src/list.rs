@@ -82,3 +82,17 @@ impl List {
         })
     }
 }
+
+/// Chooses the instances that have a site, and all of some tags.
+#[derive(Default)]
+pub struct Filter {
+    pub site: Option<String>,
+    pub tags: Vec<String>,
+}
+
+impl Filter {
+    pub fn admits(&self, record: &Record) -> bool {
+        self.site.as_ref().is_none_or(|site| *site == record.site)
+            && self.tags.iter().all(|tag| record.tags.contains(tag))
+    }
+}

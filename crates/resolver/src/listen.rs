@@ -48,7 +48,11 @@ pub async fn accept<Served: Future<Output: Send> + Send>(
         tokio::spawn(async move {
             let _place = place;
             stream.set_nodelay(true)?;
-            socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(CLIENT_TIMEOUT))?;
+            let socket = socket2::SockRef::from(&stream);
+            socket.set_tcp_user_timeout(Some(CLIENT_TIMEOUT))?;
+            // A quiet stream from a machine that has lost power would keep its place for good.
+            let keepalive = socket2::TcpKeepalive::new().with_time(CLIENT_TIMEOUT);
+            socket.set_tcp_keepalive(&keepalive.with_interval(CLIENT_TIMEOUT))?;
             let stream: Box<dyn Stream> = match tls {
                 Some(tls) => {
                     Box::new(timeout(CLIENT_TIMEOUT, tls.acceptor().accept(stream)).await??)

@@ -22,12 +22,16 @@ const HTTP_STATUSES: [&str; 5] = ["200", "400", "403", "404", "503"];
 pub static COUNTERS: Counters = Counters {
     dns_answers: [const { Counter::new() }; _],
     http_answers: [const { Counter::new() }; _],
+    xds_responses: Counter::new(),
+    xds_rejections: Counter::new(),
     save_failures: Counter::new(),
 };
 
 pub struct Counters {
     dns_answers: [Counter; DNS_CODES.len()],
     http_answers: [Counter; HTTP_STATUSES.len()],
+    pub xds_responses: Counter,
+    pub xds_rejections: Counter,
     pub save_failures: Counter,
 }
 
@@ -79,6 +83,13 @@ pub fn reply(directory: &Directory, now: Instant) -> Reply {
         "Failed attempts to save the state file",
     );
     page.sample(&[], COUNTERS.save_failures.get());
+    page.counter("xds_responses_total", "Responses sent to xDS clients");
+    page.sample(&[], COUNTERS.xds_responses.get());
+    page.counter(
+        "xds_rejections_total",
+        "Responses that an xDS client rejected",
+    );
+    page.sample(&[], COUNTERS.xds_rejections.get());
     page.into()
 }
 

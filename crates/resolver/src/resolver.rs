@@ -24,7 +24,7 @@ use crate::{
     listen,
     metrics::COUNTERS,
     state_file::StateFile,
-    web,
+    web, xds,
 };
 
 /// The least time between two saves.
@@ -54,6 +54,7 @@ pub struct Addresses {
     pub dns: SocketAddr,
     pub dns_tls: Option<SocketAddr>,
     pub http: SocketAddr,
+    pub xds: Option<SocketAddr>,
 }
 
 /// A running resolver. Its listeners stay open until the process ends.
@@ -113,16 +114,22 @@ impl Resolver {
     }
 }
 
-/// TCP clients are served on a thread of their own, so that a large answer delays no change.
-fn start_listeners(config: &Config, directory: &Arc<Directory>) -> anyhow::Result<Addresses> {
+/// Starts a thread that runs whatever is spawned on the returned runtime.
+fn start_runtime(thread_name: &str) -> std::io::Result<tokio::runtime::Handle> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new()
-        .name("resolver-tcp".into())
+        .name(thread_name.into())
         .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-    let _entered = handle.enter();
+    Ok(handle)
+}
+
+/// TCP clients are served on a thread of their own, so that a large answer delays no change.
+fn start_listeners(config: &Config, directory: &Arc<Directory>) -> anyhow::Result<Addresses> {
+    let runtime = start_runtime("resolver-tcp")?;
+    let _entered = runtime.enter();
 
     let tls = config.tls.as_ref();
     let mut addresses = config.listen;
@@ -152,7 +159,28 @@ fn start_listeners(config: &Config, directory: &Arc<Directory>) -> anyhow::Resul
     }
 
     addresses.http = web::serve(addresses.http, tls, Arc::clone(directory))?;
+    if let Some(address) = addresses.xds {
+        addresses.xds = Some(start_xds(address, tls, Arc::clone(directory))?);
+    }
     Ok(addresses)
+}
+
+/// Every change wakes every xDS stream, so they have a thread that DNS and HTTP do not wait for.
+fn start_xds(
+    address: SocketAddr,
+    tls: Option<&TlsFiles>,
+    directory: Arc<Directory>,
+) -> anyhow::Result<SocketAddr> {
+    let runtime = start_runtime("resolver-xds")?;
+    let _entered = runtime.enter();
+    let tls = tls.map(|files| files.follow(&["h2"])).transpose()?;
+    let listener =
+        listen::bind(address).with_context(|| format!("cannot listen on {address} (--xds)"))?;
+    let address = listener.local_addr()?;
+    tokio::spawn(listen::accept(listener, tls, move |stream| {
+        xds::serve_connection(stream, directory)
+    }));
+    Ok(address)
 }
 
 struct Saver {

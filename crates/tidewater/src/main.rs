@@ -65,7 +65,7 @@ enum Command {
     Discover(discover::DiscoverArgs),
     /// Take an instance out of service, or put it back
     Drain(drain::DrainArgs),
-    /// Answer DNS and HTTP queries about services and leaders
+    /// Answer DNS, HTTP and xDS queries about services and leaders
     Resolver(Box<resolver::ResolverArgs>),
     /// Show how many instances are back, which services are empty, and which elections lack a leader
     Fleet(Box<fleet::FleetArgs>),

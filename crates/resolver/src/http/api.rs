@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -10,11 +9,10 @@ use hyper::StatusCode;
 use serde::Serialize;
 use serde_json::json;
 
-use super::request::{Filter, Request, Resource};
+use super::request::{Request, Resource};
 use crate::{
-    directory::{Directory, Found, Freshness, Unanswerable},
-    list::{Instance, List},
-    scope::Kind,
+    directory::{Directory, Found, Selection},
+    list::{Filter, Instance},
     web::Reply,
 };
 
@@ -100,46 +98,7 @@ fn list(name: &str, found: &Found, filter: &Filter, now: Instant) -> Reply {
     Reply::dated(&body, found.freshness)
 }
 
-/// The lists of several services. There is no selection while one of them is not loaded, since a
-/// consumer would take that service for empty.
-#[derive(Default)]
-struct Selection {
-    lists: BTreeMap<String, Arc<List>>,
-    freshness: Freshness,
-}
-
 impl Selection {
-    /// Every service that the user may read. It is an error if there can be none.
-    fn all(directory: &Directory, now: Instant) -> Result<Self, Unanswerable> {
-        let mut selection: Option<Self> = None;
-        for (_, section) in directory
-            .sections()
-            .filter(|(scope, _)| scope.kind() == Kind::Service)
-        {
-            let snapshot = match &*section {
-                Ok(snapshot) => snapshot,
-                Err(Unanswerable::Denied) => continue,
-                Err(reason) => return Err(*reason),
-            };
-            let selection = selection.get_or_insert_default();
-            selection.freshness = selection
-                .freshness
-                .or_older(directory.freshness(snapshot, now)?);
-            selection.lists.extend(snapshot.lists.clone());
-        }
-        selection.ok_or(Unanswerable::Denied)
-    }
-
-    fn named(directory: &Directory, names: &[String], now: Instant) -> Result<Self, Unanswerable> {
-        let mut selection = Self::default();
-        for name in names {
-            let found = directory.find(Kind::Service, name, now)?;
-            selection.freshness = selection.freshness.or_older(found.freshness);
-            selection.lists.insert(name.clone(), found.list);
-        }
-        Ok(selection)
-    }
-
     fn counts(&self) -> Reply {
         let counts: BTreeMap<_, _> = self
             .lists

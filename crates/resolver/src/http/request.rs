@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use percent_encoding::percent_decode_str;
-use tidewater_client::discovery::Record;
 
-use crate::{scope::Kind, web::Reply};
+use crate::{list::Filter, scope::Kind, web::Reply};
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(60);
 const MAX_WAIT: Duration = Duration::from_mins(10);
@@ -26,19 +25,6 @@ pub enum Resource {
     /// The targets of these services, or of all if there are none.
     Prometheus(Vec<String>),
     Status,
-}
-
-#[derive(Default)]
-pub struct Filter {
-    site: Option<String>,
-    tags: Vec<String>,
-}
-
-impl Filter {
-    pub fn admits(&self, record: &Record) -> bool {
-        self.site.as_ref().is_none_or(|site| *site == record.site)
-            && self.tags.iter().all(|tag| record.tags.contains(tag))
-    }
 }
 
 impl Request {

@@ -1,4 +1,4 @@
-//! `resolver`: DNS and HTTP answers about services and leaders.
+//! `resolver`: DNS, HTTP and xDS answers about services and leaders.
 
 use std::{
     net::SocketAddr,
@@ -39,6 +39,9 @@ struct Settings {
     /// Answer HTTP here
     #[arg(long, default_value = DEFAULT_HTTP, value_name = "ADDR")]
     http: SocketAddr,
+    /// Also serve xDS here, for Envoy and gRPC. It takes 127.0.0.1:8690 if ADDR is left out
+    #[arg(long, num_args = 0..=1, default_missing_value = "127.0.0.1:8690", value_name = "ADDR")]
+    xds: Option<SocketAddr>,
     /// Follow only this service. May be repeated [default: every service]
     #[arg(long, value_parser = Scope::service, value_name = "NAME")]
     service: Vec<Scope>,
@@ -116,11 +119,19 @@ pub fn start_for_dev(
     )
 }
 
-pub fn describe(Addresses { dns, dns_tls, http }: Addresses) -> String {
+pub fn describe(
+    Addresses {
+        dns,
+        dns_tls,
+        http,
+        xds,
+    }: Addresses,
+) -> String {
     let dns_tls = dns_tls.map_or_else(String::new, |address| {
         format!(", DNS over TLS on {address}")
     });
-    format!("The resolver answers DNS on {dns}{dns_tls} and HTTP on {http}.")
+    let xds = xds.map_or_else(String::new, |address| format!(", xDS on {address}"));
+    format!("The resolver answers DNS on {dns}{dns_tls}{xds} and HTTP on {http}.")
 }
 
 impl Settings {
@@ -131,6 +142,7 @@ impl Settings {
                 dns: self.dns,
                 dns_tls: self.dns_tls,
                 http: self.http,
+                xds: self.xds,
             },
             tls: self.tls.files(),
             scopes: (self

@@ -1,0 +1,166 @@
+//! Serves xDS's gRPC streams over HTTP/2.
+
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use bytes::Bytes;
+use h2::{RecvStream, SendStream, server::SendResponse};
+use hyper::{Request, Response, header};
+use prost::Message;
+use tidewater_client::wire::{
+    Code, Status,
+    frame::{self, Deframer},
+};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use super::{DiscoveryRequest, ResourceType, Subscriptions};
+use crate::{
+    directory::Directory,
+    listen::{CLIENT_TIMEOUT, Stream},
+    metrics::COUNTERS,
+};
+
+const MAX_STREAMS: u32 = 1024;
+const MAX_HEAD_BYTES: u32 = 16 << 10;
+/// Envoy describes itself in about 50 KiB.
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The directory gives no signal when a stale list is confirmed unchanged.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_LOGGED_BYTES: usize = 512;
+
+const UNKNOWN_METHOD: Status = Status::constant(
+    Code::Unimplemented,
+    "the resolver serves the state-of-the-world streams of ADS and EDS, version 3",
+);
+const CLIENT_GONE: Status = Status::constant(Code::Unavailable, "the client does not read");
+
+/// Serves a connection until it fails, or has had no stream for [`CLIENT_TIMEOUT`].
+pub async fn serve_connection(stream: Box<dyn Stream>, directory: Arc<Directory>) {
+    let handshake = h2::server::Builder::new()
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(MAX_HEAD_BYTES)
+        .handshake(stream);
+    let Ok(Ok(mut connection)) = timeout(CLIENT_TIMEOUT, handshake).await else {
+        return;
+    };
+    let mut calls = JoinSet::new();
+    loop {
+        let is_idle = calls.is_empty();
+        tokio::select! {
+            accepted = connection.accept() => {
+                let Some(Ok((request, respond))) = accepted else {
+                    return;
+                };
+                calls.spawn(serve_call(request, respond, Arc::clone(&directory)));
+            }
+            Some(_) = calls.join_next() => {}
+            () = sleep(CLIENT_TIMEOUT), if is_idle => return,
+        }
+    }
+}
+
+async fn serve_call(
+    request: Request<RecvStream>,
+    mut respond: SendResponse<Bytes>,
+    directory: Arc<Directory>,
+) -> Result<(), h2::Error> {
+    let head = Response::builder().header(header::CONTENT_TYPE, "application/grpc");
+    let mut responses = respond.send_response(head.body(()).expect("a constant head"), false)?;
+    let implied_type = match request.uri().path() {
+        "/envoy.service.discovery.v3.AggregatedDiscoveryService/StreamAggregatedResources" => None,
+        "/envoy.service.endpoint.v3.EndpointDiscoveryService/StreamEndpoints" => {
+            Some(ResourceType::Assignment)
+        }
+        _ => return responses.send_trailers(UNKNOWN_METHOD.to_trailers()),
+    };
+    let outcome = converse(
+        request.into_body(),
+        &mut responses,
+        implied_type,
+        &directory,
+    )
+    .await;
+    responses.send_trailers(outcome.err().unwrap_or(Status::OK).to_trailers())
+}
+
+/// A slow client has no backlog: once it has read a response, it is sent the latest lists.
+async fn converse(
+    mut requests: RecvStream,
+    responses: &mut SendStream<Bytes>,
+    implied_type: Option<ResourceType>,
+    directory: &Directory,
+) -> Result<(), Status> {
+    let (mut subscriptions, mut changes) = (Subscriptions::default(), directory.subscribe());
+    let (mut deframer, mut log) = (Deframer::new(MAX_REQUEST_BYTES), RejectionLog::default());
+    loop {
+        tokio::select! {
+            data = requests.data() => {
+                let Some(Ok(chunk)) = data else {
+                    return Ok(());
+                };
+                let _ = requests.flow_control().release_capacity(chunk.len());
+                deframer.push(chunk);
+            }
+            _ = timeout(RECHECK_INTERVAL, changes.changed()) => {}
+        }
+        while let Some(message) = deframer.next_message()? {
+            let mut request = DiscoveryRequest::decode(message)?;
+            if let Some(implied) = implied_type {
+                request.type_url = implied.url().into();
+            }
+            log.note(&request);
+            subscriptions.handle_request(request)?;
+        }
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        for response in subscriptions.poll_responses(directory, Instant::now(), unix_time) {
+            let sent = timeout(CLIENT_TIMEOUT, send(responses, frame::encode(&response))).await;
+            sent.ok().flatten().ok_or(CLIENT_GONE)?;
+            COUNTERS.xds_responses.increment();
+        }
+    }
+}
+
+/// Sends `bytes` as the client's window allows. `None` if the stream has ended.
+async fn send(stream: &mut SendStream<Bytes>, mut bytes: Bytes) -> Option<()> {
+    while !bytes.is_empty() {
+        stream.reserve_capacity(bytes.len());
+        if stream.capacity() == 0 {
+            poll_fn(|context| stream.poll_capacity(context))
+                .await?
+                .ok()?;
+        }
+        let chunk = bytes.split_to(stream.capacity().min(bytes.len()));
+        stream.send_data(chunk, false).ok()?;
+    }
+    Some(())
+}
+
+/// Counts the responses that a stream's client rejects, and logs the first.
+#[derive(Default)]
+struct RejectionLog {
+    /// A client need name itself only in its first request.
+    node: String,
+    has_logged: bool,
+}
+
+impl RejectionLog {
+    fn note(&mut self, request: &DiscoveryRequest) {
+        let cut = |text: &str| text[..text.floor_char_boundary(MAX_LOGGED_BYTES)].to_owned();
+        if let Some(node) = &request.node {
+            self.node = cut(&node.id);
+        }
+        if let Some(detail) = &request.error_detail {
+            COUNTERS.xds_rejections.increment();
+            if !std::mem::replace(&mut self.has_logged, true) {
+                let reason = cut(&detail.message);
+                tracing::warn!(node = ?self.node, ?reason, "an xDS client rejected a response");
+            }
+        }
+    }
+}

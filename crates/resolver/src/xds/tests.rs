@@ -1,0 +1,134 @@
+//! The protocol's rules, without sockets. `tests/go/discovery` runs a real gRPC client.
+
+use std::time::{Duration, Instant};
+
+use prost::Message;
+
+use super::{
+    DiscoveryRequest,
+    ResourceType::{self, Assignment, Cluster, Listener},
+    Subscriptions,
+    messages::{self, ClusterLoadAssignment},
+};
+use crate::{
+    decoders::{directory_with, unloaded_directory, xds_request},
+    directory::Directory,
+};
+
+const START_UNIX_SECONDS: u64 = 1000;
+
+struct Stream {
+    subscriptions: Subscriptions,
+    start: Instant,
+    elapsed: Duration,
+}
+
+impl Stream {
+    fn new() -> Self {
+        Self {
+            subscriptions: Subscriptions::default(),
+            start: Instant::now(),
+            elapsed: Duration::ZERO,
+        }
+    }
+
+    fn ask(&mut self, resource_type: ResourceType, names: &[&str]) -> &mut Self {
+        self.subscriptions
+            .handle_request(xds_request(resource_type, names))
+            .unwrap();
+        self
+    }
+
+    /// Each response in brackets, with its resources' names and its assignments' addresses.
+    fn receive(&mut self, directory: &Directory) -> String {
+        let unix_time = Duration::from_secs(START_UNIX_SECONDS) + self.elapsed;
+        let responses =
+            self.subscriptions
+                .poll_responses(directory, self.start + self.elapsed, unix_time);
+        let texts = responses.iter().map(|response| {
+            let resources: Vec<_> = response.resources.iter().map(describe).collect();
+            format!("[{}]", resources.join(", "))
+        });
+        texts.collect()
+    }
+}
+
+fn describe(resource: &messages::Any) -> String {
+    if resource.type_url != Assignment.url() {
+        return messages::Listener::decode(&*resource.value).unwrap().name;
+    }
+    let assignment = ClusterLoadAssignment::decode(&*resource.value).unwrap();
+    let endpoints = assignment.endpoints.iter().flat_map(|it| &it.lb_endpoints);
+    endpoints.fold(assignment.cluster_name, |text, it| {
+        let socket = &it.endpoint.address.socket_address;
+        format!("{text} {}:{}", socket.address, socket.port_value)
+    })
+}
+
+#[test]
+fn nothing_is_called_empty_or_absent_before_the_store_has_been_read() {
+    let mut stream = Stream::new();
+    stream.ask(Cluster, &[]).ask(Assignment, &["api", "none"]);
+    assert_eq!(stream.receive(&unloaded_directory()), "");
+    assert_eq!(
+        stream
+            .ask(Listener, &["api"])
+            .receive(&unloaded_directory()),
+        "[api]"
+    );
+    let directory = directory_with("api", ["10.0.0.1:80"], stream.start);
+    assert_eq!(stream.receive(&directory), "[api][api 10.0.0.1:80, none]");
+}
+
+#[test]
+fn a_resource_is_sent_again_only_if_it_changed_or_was_subscribed_to_again() {
+    for (resource_type, sent) in [(Assignment, "[api 10.0.0.1:80]"), (Cluster, "[api]")] {
+        let mut stream = Stream::new();
+        let directory = directory_with("api", ["10.0.0.1:80"], stream.start);
+        let names = ["api", "api/tga=v2"];
+        assert_eq!(stream.ask(resource_type, &names).receive(&directory), sent);
+        assert_eq!(stream.ask(resource_type, &names).receive(&directory), "");
+        stream.ask(resource_type, &[]).ask(resource_type, &names);
+        assert_eq!(stream.receive(&directory), sent);
+        assert!(
+            !stream
+                .ask(resource_type, &[])
+                .receive(&directory)
+                .contains("api")
+        );
+    }
+}
+
+#[test]
+fn instances_that_a_client_would_reject_are_left_out() {
+    let mut stream = Stream::new();
+    let addresses = [
+        "10.0.0.1:80",
+        "[::ffff:10.0.0.1]:80",
+        "10.0.0.2",
+        "db.example:80",
+    ];
+    let directory = directory_with("api", addresses, stream.start);
+    stream.ask(Assignment, &["api", "api/tag=v2"]);
+    assert_eq!(stream.receive(&directory), "[api 10.0.0.1:80, api/tag=v2]");
+}
+
+#[test]
+fn a_client_that_connects_again_gets_no_stale_list_older_than_its_own() {
+    for (known_seconds, from_stale) in [
+        (START_UNIX_SECONDS + 30, ""),
+        (START_UNIX_SECONDS - 30, "[api 10.0.0.1:80]"),
+    ] {
+        let mut stream = Stream::new();
+        let request = DiscoveryRequest {
+            version_info: (known_seconds * 1000).to_string(),
+            ..xds_request(Assignment, &["api"])
+        };
+        stream.subscriptions.handle_request(request).unwrap();
+        stream.elapsed = Duration::from_secs(60);
+        let stale = directory_with("api", ["10.0.0.1:80"], stream.start);
+        assert_eq!(stream.receive(&stale), from_stale);
+        let fresh = directory_with("api", ["10.0.0.2:80"], stream.start + stream.elapsed);
+        assert_eq!(stream.receive(&fresh), "[api 10.0.0.2:80]");
+    }
+}

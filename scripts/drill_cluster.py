@@ -1,0 +1,35 @@
+"""Starts a drill, and finds the nodes that it started, so that another client can run beside it."""
+
+import re
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+
+def client_urls_of_children(pid: int) -> set[str]:
+    urls: set[str] = set()
+    # A thread or a child may end while it is being read.
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            for child in children.read_text().split():
+                command = Path(f"/proc/{child}/cmdline").read_text()
+                urls.update(re.findall(r"--listen-client-urls[=\0]([^\0]+)", command))
+    return urls
+
+
+@contextmanager
+def running_blip(binary: str, flags: list[str]) -> Iterator[tuple[subprocess.Popen[str], str]]:
+    """Gives the drill, whose progress and report are on its `stdout`, and its five endpoints."""
+    command = [binary, "drill", "blip", "--nodes=5", *flags]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as drill:
+        try:
+            while len(urls := client_urls_of_children(drill.pid)) < 5:
+                assert drill.poll() is None, drill.communicate()[0]
+                time.sleep(0.1)
+            yield drill, ",".join(sorted(urls))
+        finally:
+            drill.terminate()
