@@ -163,9 +163,9 @@ func (s scenario) alternate(stores [2]*store, via string) (rows []row, _ error) 
 	started := time.Now()
 	for turn := 0; turn == 0 || s.scope != once && turn < turns && time.Since(started) < scenarioTime; turn++ {
 		for side, store := range stores {
-			before := processorTime(store.node)
+			before := timing.CPUTime(store.node.PID())
 			waits, runs, err := s.takeTurn(store, via)
-			cpu[side].Add((processorTime(store.node) - before) / time.Duration(runs))
+			cpu[side].Add((timing.CPUTime(store.node.PID()) - before) / time.Duration(runs))
 			if side == 1 && errors.Is(err, context.DeadlineExceeded) {
 				log.Printf("%s: etcd did not finish %q by %s in %s", store.name, s.name, via, *limit)
 			} else if err != nil {
@@ -217,14 +217,4 @@ func (s scenario) takeTurn(on *store, via string) (waits []wait, runs int64, _ e
 		err = errors.Join(err, context.DeadlineExceeded)
 	}
 	return waits, runs, err
-}
-
-// processorTime reads the node's CPU clock, since the ticks in /proc are as long as a turn.
-func processorTime(node *cluster.Node) time.Duration {
-	const schedulerClock = 2 // See clock_getcpuclockid(3).
-	var now unix.Timespec
-	if err := unix.ClockGettime(int32(^node.PID()<<3|schedulerClock), &now); err != nil {
-		return 0 // The node is gone, and its calls say so.
-	}
-	return time.Duration(now.Nano())
 }

@@ -1,8 +1,9 @@
-// Command gauge times one node on inputs that the drill never sends.
+// Command gauge times one node on inputs that the drill never sends, and compares clusters.
 //
 //	gauge -server tidewater -etcd etcd   every call through gRPC and JSON, beside etcd
 //	gauge -server tidewater -commands    the command line and etcdctl
 //	gauge -server tidewater -neighbours  what one greedy client costs the others
+//	gauge -server tidewater -clusters    five nodes, beside those of -zookeeper and -etcd
 //
 // Each case checks what it was given, so that a wrong or short answer cannot pass for a fast one.
 package main
@@ -80,6 +81,9 @@ func run() error {
 	}
 	if *server == "" || *keys < 10*txnOps || *valueBytes < 0 {
 		return fmt.Errorf("give -server, at least %d -keys, and -value-bytes of zero or more", 10*txnOps)
+	}
+	if *fiveNodes {
+		return compareClusters(chosen)
 	}
 	if !*commands && !*neighbours {
 		return compare(chosen)
