@@ -6,7 +6,6 @@ use std::{
 };
 
 use futures_util::future::{BoxFuture, select_all};
-use imbl::ordmap::DiffItem;
 use tidewater_client::{
     ChangedKeys, Client, Error, KeyRange, View,
     wire::{Code, errors},
@@ -15,11 +14,10 @@ use tokio::time::{sleep, sleep_until};
 
 use crate::{
     directory::{Directory, Section, Snapshot, Unanswerable},
-    hold::Times,
     leaders,
     list::{BadRecords, Entries, Lists},
     scope::{Kind, Scope},
-    services::Services,
+    services::ServiceLists,
 };
 
 /// Changes are gathered for this long, so that a storm builds each list at most 50 times a second,
@@ -28,7 +26,6 @@ const BATCH_TIME: Duration = Duration::from_millis(20);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
 /// Each try with a wrong password costs a node a password hash.
 const RETRY_AFTER_REJECTION: Duration = Duration::from_secs(3);
-const BAD_RECORDS_LOGGED_PER_BATCH: usize = 10;
 
 static NO_ENTRIES: Entries = Entries::new();
 
@@ -49,7 +46,7 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
             .map(|prefix| Source::new(&client, prefix))
             .collect(),
         changed: ChangedKeys::Any,
-        services: Services::new(&lists, hold, Instant::now()),
+        services: ServiceLists::new(&lists, hold, Instant::now()),
         lists,
         bad_records: BadRecords::new(),
     };
@@ -75,7 +72,7 @@ struct Follower<'a> {
     sources: Vec<Source>,
     /// What has changed since `lists` was brought up to date.
     changed: ChangedKeys,
-    services: Services,
+    services: ServiceLists,
     lists: Lists,
     bad_records: BadRecords,
 }
@@ -116,15 +113,13 @@ impl Follower<'_> {
             .map(View::age)
             .max()?;
         let changed = std::mem::replace(&mut self.changed, ChangedKeys::Only(Vec::new()));
-        let known_bad = self.bad_records.clone();
         match self.scope.kind() {
-            Kind::Service => self.update_services(
-                changed,
-                Times {
-                    now,
-                    confirmed: now - age,
-                },
-            ),
+            Kind::Service => {
+                let views = [0, 1, 2].map(|index| self.sources[index].entries());
+                self.services.update(views, changed, now, age);
+                self.lists = self.services.lists().clone();
+                self.bad_records = self.services.bad_records.clone();
+            }
             Kind::Leader => leaders::update(
                 self.scope,
                 self.sources[0].entries(),
@@ -133,7 +128,6 @@ impl Follower<'_> {
                 &mut self.bad_records,
             ),
         }
-        log_bad_records(&known_bad, &self.bad_records);
         Some(Ok(Snapshot {
             lists: self.lists.clone(),
             bad_records: self.bad_records.clone(),
@@ -141,40 +135,6 @@ impl Follower<'_> {
             age_when_taken: age,
             is_from_file: false,
         }))
-    }
-
-    fn update_services(&mut self, changed: ChangedKeys, times: Times) {
-        let views = [0, 1, 2].map(|index| self.sources[index].entries());
-        let held_before = self.services.held();
-        self.services.update(
-            views,
-            changed,
-            times,
-            &mut self.lists,
-            &mut self.bad_records,
-        );
-        let held = self.services.held();
-        for service in held.difference(&held_before) {
-            tracing::warn!(
-                ?service,
-                "most instances have vanished; holding the last list"
-            );
-        }
-        for service in held_before.difference(&held) {
-            tracing::info!(?service, "no longer holding the last list");
-        }
-    }
-}
-
-fn log_bad_records(known: &BadRecords, present: &BadRecords) {
-    let added = known
-        .diff(present)
-        .filter_map(|difference| match difference {
-            DiffItem::Add(key, reason) => Some((key, reason)),
-            _ => None,
-        });
-    for (key, reason) in added.take(BAD_RECORDS_LOGGED_PER_BATCH) {
-        tracing::warn!(?key, ?reason, "skipping a bad record");
     }
 }
 

@@ -12,7 +12,7 @@ use tidewater_client::{
 };
 
 use crate::{
-    list::{BadRecords, Entries, Instance, List, Lists},
+    list::{BadRecords, Entries, Instance, List, Lists, log_bad_records},
     scope::Scope,
 };
 
@@ -24,6 +24,7 @@ pub fn update(
     lists: &mut Lists,
     bad_records: &mut BadRecords,
 ) {
+    let known_bad = bad_records.clone();
     let keys = match changed {
         ChangedKeys::Only(keys) => keys,
         ChangedKeys::Any => {
@@ -64,6 +65,7 @@ pub fn update(
             }
         }
     }
+    log_bad_records(&known_bad, bad_records);
 }
 
 /// The name by which consumers know the election that `key` is in, and the prefix of its keys.

@@ -33,7 +33,9 @@ pub mod web;
 mod xds;
 
 pub use dns::Domain;
-pub use resolver::{Addresses, Config, Resolver};
+pub use list::{Entries, Instance, Lists};
+pub use resolver::{Addresses, Config, MAX_HOLD, Resolver};
 pub use scope::Scope;
+pub use services::ServiceLists;
 pub use state_file::Owner;
 pub use tls::TlsFiles;

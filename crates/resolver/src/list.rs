@@ -8,6 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
     KeyValue,
@@ -16,6 +17,8 @@ use tidewater_client::{
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::dns::EncodedRecords;
+
+const BAD_RECORDS_LOGGED_PER_BATCH: usize = 10;
 
 /// The keys of one view.
 pub type Entries = BTreeMap<Bytes, KeyValue>;
@@ -94,5 +97,18 @@ impl Filter {
     pub fn admits(&self, record: &Record) -> bool {
         self.site.as_ref().is_none_or(|site| *site == record.site)
             && self.tags.iter().all(|tag| record.tags.contains(tag))
+    }
+}
+
+/// Logs the first few bad records that were not known before.
+pub fn log_bad_records(known: &BadRecords, present: &BadRecords) {
+    let added = known
+        .diff(present)
+        .filter_map(|difference| match difference {
+            DiffItem::Add(key, reason) => Some((key, reason)),
+            _ => None,
+        });
+    for (key, reason) in added.take(BAD_RECORDS_LOGGED_PER_BATCH) {
+        tracing::warn!(?key, ?reason, "skipping a bad record");
     }
 }

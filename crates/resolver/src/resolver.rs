@@ -31,7 +31,7 @@ use crate::{
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Lists that do not change are saved this often, so that the file's age stays close to the truth.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
-const MAX_HOLD: Duration = Duration::from_hours(24 * 365);
+pub const MAX_HOLD: Duration = Duration::from_hours(24 * 365);
 const MAX_TTL: Duration = Duration::from_hours(24);
 
 /// The settings. `tidewater resolver --help` describes each.

@@ -15,17 +15,20 @@ use tidewater_client::{
 
 use crate::{
     hold::{ServiceState, Times},
-    list::{BadRecords, Entries, Lists},
+    list::{BadRecords, Entries, Lists, log_bad_records},
 };
 
-pub struct Services {
+/// The lists of some services, with the instances that are held.
+pub struct ServiceLists {
+    lists: Lists,
+    pub(crate) bad_records: BadRecords,
     states: BTreeMap<String, ServiceState>,
     /// When each running hold ends, by service.
     holds: BTreeMap<String, Instant>,
     hold: Duration,
 }
 
-impl Services {
+impl ServiceLists {
     /// Starts from saved lists, so that the first read of the store is compared with them.
     pub fn new(saved: &Lists, hold: Duration, now: Instant) -> Self {
         let mut states = BTreeMap::new();
@@ -44,44 +47,67 @@ impl Services {
             states.insert(name.clone(), state);
         }
         Self {
+            lists: saved.clone(),
+            bad_records: BadRecords::new(),
             states,
             holds: BTreeMap::new(),
             hold,
         }
     }
 
-    /// Brings `lists` and `bad_records` up to date with the listings, records and drains in `views`.
+    pub fn lists(&self) -> &Lists {
+        &self.lists
+    }
+
+    /// Brings the lists up to date with the listings, records and drains in `views`, which have every
+    /// change from more than `age` ago. Logs new bad records, and holds that begin or end.
     pub fn update(
         &mut self,
         views: [&Entries; 3],
         changed: ChangedKeys,
-        times: Times,
-        lists: &mut Lists,
-        bad_records: &mut BadRecords,
+        now: Instant,
+        age: Duration,
     ) {
+        let (held_before, known_bad) = (self.held(), self.bad_records.clone());
+        let confirmed = now - age;
+        self.apply(views, changed, Times { now, confirmed });
+        log_bad_records(&known_bad, &self.bad_records);
+        let held = self.held();
+        for service in held.difference(&held_before) {
+            tracing::warn!(
+                ?service,
+                "most instances have vanished; holding the last list"
+            );
+        }
+        for service in held_before.difference(&held) {
+            tracing::info!(?service, "no longer holding the last list");
+        }
+    }
+
+    fn apply(&mut self, views: [&Entries; 3], changed: ChangedKeys, times: Times) {
         let keys = match changed {
             ChangedKeys::Only(keys) => keys,
-            ChangedKeys::Any => self.every_key(views, bad_records),
+            ChangedKeys::Any => self.every_key(views),
         };
         let mut instances = BTreeMap::<&str, BTreeSet<&str>>::new();
         for key in &keys {
             if let Some((service, id)) = names_in(key) {
                 instances.entry(service).or_default().insert(id);
             } else if views.iter().any(|view| view.contains_key(key)) {
-                bad_records.insert(
+                self.bad_records.insert(
                     key.clone(),
                     "the key does not end in SERVICE/ID, in UTF-8".into(),
                 );
             } else {
-                bad_records.remove(key);
+                self.bad_records.remove(key);
             }
         }
         for (service, ids) in instances {
             let state = self.states.entry(service.into()).or_default();
             for id in ids {
                 let keys = InstanceKeys::new(service.as_bytes(), id.as_bytes());
-                bad_records.remove(&keys.listing);
-                bad_records.remove(&keys.record);
+                self.bad_records.remove(&keys.listing);
+                self.bad_records.remove(&keys.record);
                 let [listings, records, drains] = views;
                 let drain = drains.get(&keys.drain);
                 let record = read_instance(
@@ -89,23 +115,23 @@ impl Services {
                     records.get(&keys.record),
                     drain,
                     |bad| {
-                        bad_records.insert(bad.key, bad.error.to_string());
+                        self.bad_records.insert(bad.key, bad.error.to_string());
                     },
                 );
                 state.set(id.into(), record.map(Arc::new), drain.is_some(), times.now);
             }
-            self.settle(service, times, lists);
+            self.settle(service, times);
         }
         let ended: Vec<_> = self
             .holds
             .extract_if(.., |_, until| *until <= times.confirmed)
             .collect();
         for (service, _) in ended {
-            self.settle(&service, times, lists);
+            self.settle(&service, times);
         }
     }
 
-    fn settle(&mut self, service: &str, times: Times, lists: &mut Lists) {
+    fn settle(&mut self, service: &str, times: Times) {
         let state = self
             .states
             .get_mut(service)
@@ -117,14 +143,14 @@ impl Services {
         };
         if list.instances.is_empty() {
             self.states.remove(service);
-            lists.remove(service);
+            self.lists.remove(service);
         } else {
-            lists.insert(service.into(), Arc::new(list));
+            self.lists.insert(service.into(), Arc::new(list));
         }
     }
 
     /// The keys that exist, and those that may have been deleted unseen.
-    fn every_key(&self, views: [&Entries; 3], bad_records: &BadRecords) -> Vec<Bytes> {
+    fn every_key(&self, views: [&Entries; 3]) -> Vec<Bytes> {
         let known = self.states.iter().flat_map(|(service, state)| {
             state
                 .ids()
@@ -132,7 +158,7 @@ impl Services {
         });
         let present = views.into_iter().flat_map(Entries::keys);
         present
-            .chain(bad_records.keys())
+            .chain(self.bad_records.keys())
             .cloned()
             .chain(known)
             .collect()
@@ -141,10 +167,12 @@ impl Services {
     pub fn clear(&mut self) {
         self.states.clear();
         self.holds.clear();
+        self.lists.clear();
+        self.bad_records.clear();
     }
 
     /// The services whose lists are being held.
-    pub fn held(&self) -> BTreeSet<String> {
+    fn held(&self) -> BTreeSet<String> {
         self.holds.keys().cloned().collect()
     }
 }
