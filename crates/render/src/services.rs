@@ -1,0 +1,170 @@
+//! Services' lists, which keep their instances when most vanish at once, by the resolver's rule.
+//!
+//! That rule compares a list with the one before it. After a power cut this process has seen no
+//! earlier list, and would replace a good file with an empty one. So it first takes, from the
+//! store's history, the moment within the hold at which the most instances were listed.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::{Duration, Instant},
+};
+
+use tidewater_client::{
+    ChangedKeys, Error, EventType, KeyRange, Result, Revision, WatchOptions,
+    discovery::{DRAINS, LISTINGS, RECORDS},
+    wire::{
+        Code, Method, Status,
+        operatorpb::{FindTimeRequest, FindTimeResponse},
+    },
+};
+use tidewater_resolver::{Lists, ServiceLists};
+use tokio::time::timeout;
+
+use crate::snapshot::Snapshot;
+
+/// A request for progress is lost if its stream breaks.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const MAX_UNANSWERED_ASKS: usize = 40;
+const NO_HISTORY: Status =
+    Status::constant(Code::Unavailable, "no node sent the recent history in time");
+
+/// The lists that are carried from one rendering to the next.
+pub struct Services {
+    hold: Duration,
+    /// Whether there is an earlier file to protect, so that a first list needs the history.
+    looks_back: bool,
+    /// By what follows `/services/` in the prefix: `NAME/`, or nothing for every service.
+    tracked: BTreeMap<String, Tracked>,
+}
+
+struct Tracked {
+    lists: ServiceLists,
+    /// Whether the present rendering has brought the lists up to date.
+    is_current: bool,
+}
+
+impl Services {
+    pub fn new(hold: Duration, looks_back: bool) -> Self {
+        Self {
+            hold,
+            looks_back: looks_back && !hold.is_zero(),
+            tracked: BTreeMap::new(),
+        }
+    }
+
+    pub fn begin_rendering(&mut self) {
+        self.tracked
+            .values_mut()
+            .for_each(|it| it.is_current = false);
+    }
+
+    /// Forgets the lists that the rendering did not use, and returns when the first hold ends.
+    pub fn end_rendering(&mut self) -> Option<Instant> {
+        self.tracked.retain(|_, tracked| tracked.is_current);
+        let lists = self
+            .tracked
+            .values()
+            .flat_map(|it| it.lists.lists().values());
+        lists.filter_map(|list| list.held_until).min()
+    }
+
+    /// Lists that include that of `service`, or those of every service.
+    pub async fn lists(&mut self, snapshot: &mut Snapshot, service: Option<&str>) -> Result<Lists> {
+        let has_all = self.tracked.get("").is_some_and(|all| all.is_current);
+        let suffix = service
+            .filter(|_| !has_all)
+            .map_or_else(String::new, |name| format!("{name}/"));
+        let tracked = match self.tracked.entry(suffix.clone()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let mut lists = ServiceLists::new(&Lists::new(), self.hold, Instant::now());
+                if self.looks_back
+                    && let Some(peak) = recent_peak(snapshot, &suffix, self.hold).await?
+                {
+                    update(
+                        &mut lists,
+                        &mut Snapshot::new(&snapshot.client, Some(peak)),
+                        &suffix,
+                    )
+                    .await?;
+                }
+                entry.insert(Tracked {
+                    lists,
+                    is_current: false,
+                })
+            }
+        };
+        if !tracked.is_current {
+            update(&mut tracked.lists, snapshot, &suffix).await?;
+            tracked.is_current = true;
+        }
+        Ok(tracked.lists.lists().clone())
+    }
+}
+
+async fn update(lists: &mut ServiceLists, snapshot: &mut Snapshot, suffix: &str) -> Result<()> {
+    let listings = snapshot.prefix(&format!("{LISTINGS}{suffix}")).await?;
+    let records = snapshot.prefix(&format!("{RECORDS}{suffix}")).await?;
+    let drains = snapshot.prefix(&format!("{DRAINS}{suffix}")).await?;
+    lists.update(
+        [&listings, &records, &drains],
+        ChangedKeys::Any,
+        Instant::now(),
+        Duration::ZERO,
+    );
+    Ok(())
+}
+
+/// The latest revision within `window` that had the most listings, if that is more than now.
+async fn recent_peak(
+    snapshot: &mut Snapshot,
+    suffix: &str,
+    window: Duration,
+) -> Result<Option<Revision>> {
+    let prefix = format!("{LISTINGS}{suffix}");
+    snapshot.prefix(&prefix).await?;
+    let (client, present) = (&snapshot.client, snapshot.revision.expect("a read sets it"));
+    let request = FindTimeRequest {
+        seconds: window.as_secs(),
+        is_age: true,
+        at_end: false,
+    };
+    let found: FindTimeResponse = client.read(Method::FindTime, &request).await?;
+    let options = WatchOptions {
+        from: Some(
+            Revision(found.earliest.max(found.oldest))
+                .min(present)
+                .next(),
+        ),
+        previous_values: false,
+    };
+    let mut watch = client
+        .watch(KeyRange::prefix(prefix.into()), options)
+        .await?;
+    let (mut below_peak, mut peak, mut unanswered) = (0_u64, None, 0);
+    while watch.through() < present {
+        watch.ask_for_progress();
+        let Ok(changes) = timeout(ASK_AGAIN_AFTER, watch.next()).await else {
+            unanswered += 1;
+            if unanswered == MAX_UNANSWERED_ASKS {
+                return Err(Error::Unavailable(NO_HISTORY));
+            }
+            continue;
+        };
+        unanswered = 0;
+        for event in changes?.events {
+            let Some(entry) = event.kv.as_ref().filter(|it| it.mod_revision <= present.0) else {
+                break;
+            };
+            if event.r#type() == EventType::Delete {
+                if below_peak == 0 {
+                    peak = Some(Revision(entry.mod_revision).previous());
+                }
+                below_peak += 1;
+            } else if entry.version == 1 {
+                below_peak = below_peak.saturating_sub(1);
+            }
+        }
+    }
+    Ok(peak.filter(|_| below_peak > 0))
+}
