@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use crate::{
     Timetable, Tuning,
-    delay::{Delays, StandingDelay},
+    delay::{Delays, LinkQueue, StandingDelay},
     deliveries::Deliveries,
     handshakes::Handshakes,
     starts::Starts,
@@ -22,6 +22,10 @@ use crate::{
 const TICKS_PER_TRIP: u32 = 3;
 /// A timer may be this late on an idle shard, which is its baseline.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
+/// A shard that has work for less than this part of its time has room for more starts at once.
+const IDLE_BELOW: f64 = 0.5;
+/// A shard that is busier than this may be delaying the pings itself, by crowding its host.
+const CALM_BELOW: f64 = 0.25;
 
 /// One shard's. `C` stands for a client's connection, and `D` for a write's worth of events.
 ///
@@ -36,6 +40,7 @@ pub struct Scheduler<C, D> {
     pub teardown: Timetable,
     retries: Timetable,
     tuning: Tuning,
+    link: LinkQueue,
     lateness: StandingDelay,
     /// The ticks of the present trip, and how late they were in all.
     trip: (u32, Duration),
@@ -80,6 +85,7 @@ impl<C: Clone, D> Scheduler<C, D> {
             teardown: Timetable::new(tuning.teardown_spacing, 4 * tuning.patience),
             retries: Timetable::new(tuning.retry_spacing, tuning.longest_retry - tuning.patience),
             tuning,
+            link: LinkQueue::new(tuning),
             lateness: StandingDelay::new(tuning),
             trip: Default::default(),
             ticked: now,
@@ -108,8 +114,11 @@ impl<C: Clone, D> Scheduler<C, D> {
         if self.trip.0 == TICKS_PER_TRIP {
             self.lateness.observe(std::mem::take(&mut self.trip).1, now);
         }
+        let is_calm = self.starts.are_few() && self.busy < CALM_BELOW;
+        let queue = self.link.queue_in(link, is_calm, now);
         let delays = Delays {
-            link,
+            link: queue,
+            path: link - queue,
             shard: self.lateness.get(now),
             apply: apply_lag.saturating_sub(self.tuning.tolerated_apply),
         };
@@ -118,12 +127,13 @@ impl<C: Clone, D> Scheduler<C, D> {
         (self.handshakes).tick(passed, std::mem::take(&mut self.starts.begun));
         let fading = self.tuning.fading(passed);
         let busy = busy.div_duration_f64(passed).min(1.0);
+        self.starts.lend_places(busy.max(self.busy) < IDLE_BELOW);
         self.busy = self.busy * fading + busy * (1.0 - fading);
         let starts = match self.starts.starting() {
             0 => 0.0,
             _ => self.starts.recent(),
         };
-        self.deliveries.tick(passed, link, self.busy, starts);
+        self.deliveries.tick(passed, queue, self.busy, starts);
     }
 
     /// Adds this pass's turns to `turns`, in the order of service. Returns when to call again, or

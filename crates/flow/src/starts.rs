@@ -62,6 +62,10 @@ pub struct Starts<T> {
     starting: Vec<Start<T>>,
     lapsed: Vec<T>,
     window: usize,
+    /// Places beyond the window, lent while the shard is idle.
+    spare: usize,
+    /// The starts of the present storm that have finished since the node was last crowded.
+    carried: usize,
     delays: Delays,
     /// Steadier than the worst of `delays`, so that one good tick does not put a slow node back.
     mean_delay: Duration,
@@ -91,6 +95,8 @@ impl<T: Clone> Starts<T> {
             starting: Vec::new(),
             lapsed: Vec::new(),
             window: tuning.usual_window,
+            spare: 0,
+            carried: 0,
             delays: Delays::default(),
             mean_delay: Duration::ZERO,
             recent: 0.0,
@@ -138,6 +144,11 @@ impl<T: Clone> Starts<T> {
         self.is_badly_linked && self.delays.link.max(self.delays.apply) > self.tuning.patience / 4
     }
 
+    /// Whether so few are starting that the window could not make them fewer.
+    pub(crate) fn are_few(&self) -> bool {
+        self.starting.len().min(self.window()) <= self.tuning.least_window
+    }
+
     pub(crate) fn recent(&self) -> f64 {
         self.recent
     }
@@ -151,7 +162,7 @@ impl<T: Clone> Starts<T> {
     }
 
     pub(crate) fn window(&self) -> usize {
-        self.window
+        self.window + self.spare
     }
 
     pub(crate) fn greeting_delay(&self) -> Duration {
@@ -175,7 +186,7 @@ impl<T: Clone> Starts<T> {
         let tuning = &self.tuning;
         // A client whose reply stands in the link's queue has not finished. If it passed for that, a
         // longer queue would free places faster, and so grow without end.
-        let quiet = tuning.quiet + 2 * delays.link;
+        let quiet = tuning.quiet + 2 * (delays.link + delays.path);
         self.starting.retain_mut(|start| {
             start.quiet += tuning.tick;
             if is_busy(&start.client) {
@@ -185,8 +196,14 @@ impl<T: Clone> Starts<T> {
             if !goes_on && !start.has_called {
                 self.lapsed.push(start.client.clone());
             }
+            self.carried += usize::from(!goes_on && start.has_called);
             goes_on
         });
+        if delays.link.max(self.mean_delay) > tuning.crowded
+            || self.starting.len() + self.waiting() == 0
+        {
+            self.carried = 0;
+        }
         // It takes as long to grow by a part as to lose one, but a late tick earns no growth.
         let part = |time: Duration| {
             (self.window as f64 * time.div_duration_f64(tuning.memory)).ceil() as usize
@@ -212,6 +229,30 @@ impl<T: Clone> Starts<T> {
         self.recent *= tuning.fading(passed);
     }
 
+    /// Call after each tick. The window takes a second to triple, which suits a link whose queue shows
+    /// late. But after an election or a start, a line stands before a shard that has nothing to do. So
+    /// an idle shard lends places quickly once its link has carried a few whole starts, and takes them
+    /// back as quickly.
+    pub(crate) fn lend_places(&mut self, is_idle: bool) {
+        let tuning = &self.tuning;
+        let in_use = self.starting.len().saturating_sub(self.window);
+        self.spare = if self.delays.link.max(self.delays.apply) > tuning.tolerated
+            || self.delays.shard > tuning.crowded
+        {
+            self.spare / 2
+        } else if self.waiting() == 0 {
+            self.spare.min(2 * in_use)
+        } else if is_idle
+            && self.carried >= tuning.usual_window
+            && self.starting.len() + tuning.usual_window > self.window()
+        {
+            self.spare + tuning.usual_window
+        } else {
+            self.spare
+        }
+        .min(tuning.idle_window.saturating_sub(self.window));
+    }
+
     /// Those that were admitted and made no call. If they kept their admission, a fleet that dials
     /// and then pauses would start all at once.
     pub(crate) fn lapsed(&mut self) -> impl Iterator<Item = T> {
@@ -223,7 +264,7 @@ impl<T: Clone> Starts<T> {
     pub(crate) fn admit(&mut self, now: Instant, is_crowded: bool) -> Option<T> {
         let window = match is_crowded {
             true => self.tuning.least_window,
-            false => self.window,
+            false => self.window(),
         };
         if self.starting.len() >= window {
             return None;

@@ -18,6 +18,8 @@ pub struct Tuning {
     pub tolerated: Duration,
     /// Past this standing delay, starting more clients only makes each start slower.
     pub crowded: Duration,
+    /// No path on earth grows by more than this, so a longer delay is always a queue.
+    pub longest_detour: Duration,
     /// Apply works in long steps, as in an expiry, and only a wait beyond this counts as its queue.
     pub tolerated_apply: Duration,
 
@@ -26,6 +28,8 @@ pub struct Tuning {
     pub least_window: usize,
     /// Where the window rests between storms.
     pub usual_window: usize,
+    /// How far the window may leap while the shard is idle, as it is in an election.
+    pub idle_window: usize,
     /// A client that has asked for nothing for this long has finished starting.
     pub quiet: Duration,
     /// One that never stops asking gives up its place after this long.
@@ -76,9 +80,11 @@ impl Tuning {
         stale_after: Duration::from_secs(2),
         tolerated: Duration::from_millis(3),
         crowded: Duration::from_millis(20),
+        longest_detour: Duration::from_millis(350),
         tolerated_apply: Duration::from_millis(250),
         least_window: 8,
         usual_window: 32,
+        idle_window: 256,
         quiet: Duration::from_millis(100),
         longest_start: Duration::from_secs(2),
         longest_greeting: Duration::from_millis(1800),

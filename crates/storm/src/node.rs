@@ -98,7 +98,16 @@ impl World {
             .collect();
         let node = &self.nodes[node];
         let own = node.contention + node.link.wait(self.now);
-        2 * self.setting.round_trip + own + *waits.select_nth_unstable(2).1
+        let election = self.setting.election.filter(|&(from, _)| self.now >= from);
+        let until_leader = election.map_or(Duration::ZERO, |(_, to)| to.saturating_sub(self.now));
+        let paths = 2 * (self.setting.round_trip + self.detour());
+        until_leader + paths + own + *waits.select_nth_unstable(2).1
+    }
+
+    /// What a round trip between two nodes now takes beyond its first length.
+    fn detour(&self) -> Duration {
+        let detour = self.setting.detour.filter(|&(from, _)| self.now >= from);
+        detour.map_or(Duration::ZERO, |(_, longer_by)| longer_by)
     }
 
     /// Appends to the log, and returns when that is committed.
@@ -122,6 +131,7 @@ impl World {
 
     pub fn ping(&mut self, index: usize) {
         let (luck, now) = (self.between(0.3, 1.7), self.instant());
+        let detour = self.detour();
         let node = &mut self.nodes[index];
         let worked = std::mem::take(&mut node.worked) / self.setting.shards as u32;
         node.utilization += (worked.div_duration_f64(BEAT) - node.utilization) / 10.0;
@@ -129,7 +139,7 @@ impl World {
         let crowding = (0.5 / node.speed + node.utilization.min(1.0)) * luck;
         node.contention = self.setting.contention.mul_f64(crowding);
         let wait = node.contention + node.link.wait(self.now);
-        node.link_delay.observe(wait, now);
+        node.link_delay.observe(wait + detour, now);
         for shard in (index * self.setting.shards..).take(self.setting.shards) {
             let stall = -self.between(1e-9, 1.0).ln();
             let stall = self.setting.stall.mul_f64(stall);

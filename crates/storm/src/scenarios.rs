@@ -310,8 +310,28 @@ pub const REPLICA_FLOOD: Scenario = scenario(
     },
     |it| starts_within(it, 1500 * MS) && it.renewal_p99 <= 600 * MS,
 );
+pub const ELECTION: Scenario = scenario(
+    "an election of 300 ms in a blip",
+    Setting {
+        client: Client::Go(5),
+        instances: 2000,
+        election: Some((seconds(4), Duration::from_millis(4300))),
+        ..QUIET
+    },
+    |it| starts_within(it, 300 * MS),
+);
+pub const DETOUR: Scenario = scenario(
+    "paths get 40 ms longer before a blip",
+    Setting {
+        instances: 1500,
+        first_due: seconds(2),
+        detour: Some((SECOND, Duration::from_millis(40))),
+        ..QUIET
+    },
+    |it| starts_within(it, 2500 * MS) && it.oldest_event <= SECOND,
+);
 
-pub const ALL: [Scenario; 25] = [
+pub const ALL: [Scenario; 27] = [
     BLIP,
     SINGLE_BLIP,
     WIDE_BLIP,
@@ -337,4 +357,6 @@ pub const ALL: [Scenario; 25] = [
     WIDE_HANDSHAKE_FLOOD,
     SIXTEEN_SHARDS,
     REPLICA_FLOOD,
+    ELECTION,
+    DETOUR,
 ];

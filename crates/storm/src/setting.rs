@@ -79,6 +79,10 @@ pub struct Setting {
     pub node_restarts: bool,
     /// When the last two nodes are cut off, so that nothing comes from them.
     pub two_cut_off: Option<Duration>,
+    /// From when, and until when, there is no leader.
+    pub election: Option<(Duration, Duration)>,
+    /// When the round trips between the nodes get longer, and by how much.
+    pub detour: Option<(Duration, Duration)>,
     /// How far the first node's apply stays behind.
     pub apply_lag: Duration,
     /// The first so many instances never stop making calls.
@@ -112,6 +116,8 @@ impl Setting {
         node_dies: None,
         node_restarts: false,
         two_cut_off: None,
+        election: None,
+        detour: None,
         apply_lag: Duration::ZERO,
         restless: 0,
         handshake_flood: 0,

@@ -57,8 +57,9 @@ func (s scene) audience(node *cluster.Node, key string, size int) (watchers []*l
 	return watchers
 }
 
-// fillLink delays the node's peer traffic, and waits until the node takes that for a queue.
-func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) {
+// fillLink delays the node's peer traffic, and waits until the node takes that for a queue. The delay
+// surges as a queue's does, since a level one is a longer path. The returned function ends it.
+func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) (drain func()) {
 	require.Eventually(t, func() bool {
 		// A link that has only ever been timed with the delay takes it for distance.
 		c.Delay(0, node)
@@ -68,6 +69,22 @@ func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) {
 		queue, err := node.Metric("tidewater_network_queue_seconds")
 		return err == nil && queue >= linkQueue.Seconds()*0.9
 	}, trial.Patience, pause, "the node never saw the queue")
+	ctx, stop := context.WithCancel(t.Context())
+	var surging sync.WaitGroup
+	surging.Go(func() {
+		for step := 0; ctx.Err() == nil; step++ {
+			c.Delay(linkQueue/2+linkQueue/24*time.Duration(step%12), node)
+			load.Sleep(ctx, linkQueue/2)
+		}
+		c.Delay(0, node)
+	})
+	drain = func() {
+		stop()
+		surging.Wait()
+	}
+	t.Cleanup(drain)
+	awaitMetric(t, node, "tidewater_event_hold_seconds", 1)
+	return drain
 }
 
 // awaitLine waits until most of so many new clients stand in line at the node.
@@ -340,7 +357,7 @@ func TestFullLinkRenewsASessionThatMustLogIn(t *testing.T) {
 		return err
 	}))
 
-	fillLink(t, c, node)
+	drain := fillLink(t, c, node)
 	var admitted atomic.Int64
 	var crowd errgroup.Group
 	for i := range line {
@@ -358,6 +375,6 @@ func TestFullLinkRenewsASessionThatMustLogIn(t *testing.T) {
 		return err
 	}))
 	require.Less(t, admitted.Load(), int64(line/2), "the renewal waited behind new clients")
-	c.Heal()
+	drain()
 	require.NoError(t, crowd.Wait())
 }

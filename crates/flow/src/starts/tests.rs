@@ -149,7 +149,15 @@ fn nobody_waits_for_a_greeting_for_longer_than_a_session_can() {
 #[test]
 fn only_a_long_line_at_a_full_link_or_a_lagging_node_is_worth_leaving() {
     let is_worth_leaving = |time, link, shard, apply| {
-        let (mut node, delays) = (Shard::with_line(500), Delays { link, shard, apply });
+        let (mut node, delays) = (
+            Shard::with_line(500),
+            Delays {
+                link,
+                shard,
+                apply,
+                ..Delays::default()
+            },
+        );
         node.run(time, delays, true);
         node.starts.is_worth_leaving(node.now)
     };
