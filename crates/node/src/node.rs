@@ -279,6 +279,7 @@ impl Node {
             trimmed,
             proposals_pending: shared.pending_writes() as u64,
             quota_bytes: shared.admission.quota_bytes(),
+            limiting_voter: shared.admission.limiting_voter(),
             log_bytes: store.log.bytes_after(trimmed),
             checkpoint_bytes: checkpoint.bytes,
             history_bytes: store.history.disk_bytes(),

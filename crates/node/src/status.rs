@@ -38,6 +38,8 @@ pub struct NodeStatus {
     /// Writes taken from the front end and not yet answered.
     pub proposals_pending: u64,
     pub quota_bytes: u64,
+    /// The voter whose small quota has nearly been reached, while most voters allow more.
+    pub limiting_voter: Option<NodeId>,
     pub log_bytes: u64,
     pub checkpoint_bytes: u64,
     pub history_bytes: u64,

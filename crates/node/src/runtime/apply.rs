@@ -233,10 +233,10 @@ impl StateWriter {
     /// Tells everyone who waits for what has been applied, waking nobody under a lock.
     fn publish(&mut self, shared: &Shared, busy: Duration) {
         let state = shared.store.state();
-        let (auth, keys) = (state.auth(), state.key_count());
+        let (auth, keys, live_bytes) = (state.auth(), state.key_count(), state.live_bytes());
         let (revision, rules) = (state.revision(), (auth.revision(), auth.enabled()));
         drop(state);
-        shared.admission.handle_applied(keys);
+        shared.admission.handle_applied(keys, live_bytes);
 
         let Answers { writes, reads } = self.notifier.take_answers();
         writes

@@ -218,7 +218,9 @@ fn start_once(
         return Ok(None);
     }
     let state = shared.store.state();
-    shared.admission.handle_applied(state.key_count());
+    shared
+        .admission
+        .handle_applied(state.key_count(), state.live_bytes());
     shared.apply_wait.note_loaded(state.needs_ticks());
     tracing::info!(keys = state.key_count(), "loaded the checkpoint");
     drop(state);

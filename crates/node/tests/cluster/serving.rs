@@ -213,6 +213,27 @@ async fn every_node_keeps_to_the_least_of_the_voters_quotas_until_that_voter_is_
 }
 
 #[tokio::test]
+async fn a_voter_whose_quota_is_below_the_data_stops_puts_but_no_session() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.fill("data", 100).await;
+    cluster.members[2].stop().await;
+    cluster.members[2].config.quota_bytes = 1000;
+    cluster.members[2].start();
+    let small = Some(cluster.node(2).id());
+    let is_named = || {
+        let mut statuses = cluster.running().map(|it| it.status());
+        statuses.all(|it| it.health.serving && it.limiting_voter == small)
+    };
+    eventually("all name the small voter", is_named).await;
+    for (lease, node) in (1..).zip(cluster.running()) {
+        assert_eq!(run(node, put_op("more")).await, Err(errors::NO_SPACE));
+        run(node, grant_op(lease, 600)).await.unwrap();
+        let registration = leased_put_op(&format!("instance{lease}"), lease);
+        run(node, registration).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_replica_warns_quiet_watches_by_the_voters_retention() {
     let cluster = Cluster::start_with(1, |config| config.retention.revisions = Some(10)).await;
     let mut replica = Member::new("replica");

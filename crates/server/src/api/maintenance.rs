@@ -50,6 +50,11 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let lost_disks = node.lost_disks().map(|cause| format!("tidewater: {cause}"));
     let problems = problems(&status, stale_read_age(node))
         .chain(node.survey_wait().map(|wait| format!("tidewater: {wait}")))
+        .chain(
+            status
+                .limiting_voter
+                .map(|member| small_quota_problem(node, member)),
+        )
         .chain(lacks_history)
         .chain(lost_disks);
     let alarms = summary.alarms.iter().map(|alarm| {
@@ -122,6 +127,16 @@ fn problems(status: &NodeStatus, staleness: Option<Duration>) -> impl Iterator<I
     let undialled = (status.undialled.iter())
         .map(|member| format!("tidewater: cannot dial member {member} at its peer URL"));
     problems.into_iter().flatten().chain(undialled)
+}
+
+fn small_quota_problem(node: &Node, member: NodeId) -> String {
+    let topology = node.topology();
+    let listing = topology.iter().find(|it| it.profile.member == member.0);
+    let name = listing.map_or_else(|| member.to_string(), |it| it.profile.name.clone());
+    format!(
+        "tidewater: voter {name} has a smaller quota than most, which limits puts on every node: \
+        give it more memory or a larger --quota-backend-bytes"
+    )
 }
 
 /// The name of the node that a replica copies from.

@@ -42,10 +42,13 @@ impl World {
             !(has_put && process.store.is_short_of_space()),
             "a node with a full disk proposed a put"
         );
+        let live_bytes = process.store.state().live_bytes();
         let flag = self.machines[machine].config.quota_bytes;
+        // A quota below the live data admits only sessions.
+        let most = flag.max(live_bytes.saturating_sub(1));
         assert!(
-            (1..=flag).contains(&request.proposal.quota_bytes),
-            "a node proposed under a larger quota than its own"
+            (1..=most).contains(&request.proposal.quota_bytes),
+            "a node left room for data under a larger quota than its own"
         );
         if !request.proposal.is_empty() {
             return Some(request);

@@ -155,7 +155,8 @@ impl Process {
 
     /// Makes what the real node makes only once it has its state.
     pub fn note_loaded(&mut self) {
-        (self.admission).handle_applied(self.store.state().key_count());
+        let keys = self.store.state().key_count();
+        (self.admission).handle_applied(keys, self.store.state().live_bytes());
         self.apply_wait
             .note_loaded(self.store.state().needs_ticks());
         self.checkpointer = Checkpointer::new(self.store.clone());
@@ -298,7 +299,10 @@ impl World {
             }
         }
         let keys = store.state().key_count();
-        self.process(machine).admission.handle_applied(keys);
+        let live_bytes = store.state().live_bytes();
+        self.process(machine)
+            .admission
+            .handle_applied(keys, live_bytes);
         let Answers { writes, reads } = self.process(machine).notifier.take_answers();
         for (request, result) in writes {
             if let Some(request) = request {

@@ -11,9 +11,12 @@ use std::sync::{
 use tidewater_consensus::Bounds;
 use tidewater_state::{Proposal, Reply, Rules};
 use tidewater_storage::StorageError;
-use tidewater_wire::{Revision, Status, errors};
+use tidewater_wire::{NodeId, Revision, Status, errors};
 
-use crate::{NodeConfig, config::RESERVE_DIVISOR, machine::store::Store};
+use crate::{
+    NodeConfig,
+    machine::{space::quota_terms::Quotas, store::Store},
+};
 
 const NOT_LOADED: usize = usize::MAX;
 
@@ -27,6 +30,13 @@ pub struct WriteAdmission {
     data_memory_bytes: AtomicU64,
     /// The smallest quota among the other voters.
     voters_quota_bytes: AtomicU64,
+    /// See [`Quotas::usual`].
+    usual_quota_bytes: AtomicU64,
+    /// The member id of a voter whose quota is well below the usual one, or zero.
+    small_voter: AtomicU64,
+    live_bytes: AtomicU64,
+    /// See [`Quotas::live_when_exceeded`].
+    live_bytes_when_exceeded: AtomicU64,
     /// The cluster's format, as of the last entries applied.
     format: AtomicU8,
     /// See [`Store::half_retention`]. Zero if there is none.
@@ -61,6 +71,10 @@ impl WriteAdmission {
             data_memory_bytes: config.data_memory_bytes.unwrap_or_default().into(),
             config,
             voters_quota_bytes: u64::MAX.into(),
+            usual_quota_bytes: 0.into(),
+            small_voter: 0.into(),
+            live_bytes: 0.into(),
+            live_bytes_when_exceeded: 0.into(),
             format: 0.into(),
             own_half_retention: 0.into(),
             voters_half_retention: 0.into(),
@@ -81,8 +95,13 @@ impl WriteAdmission {
                 at.is_none()
             });
         }
-        proposal.quota_bytes = self.quota_bytes();
-        proposal.reserve_bytes = proposal.quota_bytes / RESERVE_DIVISOR;
+        let quotas = Quotas {
+            least: self.quota_bytes(),
+            usual: self.usual_quota_bytes.load(Relaxed),
+            live: self.live_bytes.load(Relaxed),
+            live_when_exceeded: self.live_bytes_when_exceeded.load(Relaxed),
+        };
+        (proposal.quota_bytes, proposal.reserve_bytes) = quotas.terms();
         proposal.rules = self.rules();
         RefusedCommands(refused)
     }
@@ -91,6 +110,13 @@ impl WriteAdmission {
     pub fn quota_bytes(&self) -> u64 {
         self.own_quota_bytes()
             .min(self.voters_quota_bytes.load(Relaxed))
+    }
+
+    /// The voter whose small quota has nearly been reached, while most voters allow more.
+    pub fn limiting_voter(&self) -> Option<NodeId> {
+        let (member, quota) = (self.small_voter.load(Relaxed), self.quota_bytes());
+        let is_nearly_full = self.live_bytes.load(Relaxed) >= quota - quota / 10;
+        (member != 0 && is_nearly_full).then_some(NodeId(member))
     }
 
     /// See [`NodeConfig::quota_with`]. Zero until the state is loaded.
@@ -119,8 +145,9 @@ impl WriteAdmission {
         own.max((voters > 0).then_some(Revision(voters)))
     }
 
-    /// Call with the number of live keys once the state is loaded, and after entries are applied.
-    pub fn handle_applied(&self, keys: usize) {
+    /// Call with the live keys and bytes once the state is loaded, and after entries are applied.
+    pub fn handle_applied(&self, keys: usize, live_bytes: u64) {
+        self.live_bytes.store(live_bytes, Relaxed);
         self.keys.store(keys, Relaxed);
         self.format.store(self.store.format(), Relaxed);
     }
@@ -158,6 +185,27 @@ impl WriteAdmission {
     pub(super) fn set_voters_bounds(&self, bounds: Bounds) {
         self.voters_quota_bytes.store(bounds.quota_bytes, Relaxed);
         (self.voters_half_retention).store(bounds.half_retention, Relaxed);
+    }
+
+    /// A node that is not serving has yet to learn how much data there is.
+    pub(super) fn set_usual_quota(
+        &self,
+        bytes: u64,
+        small_voter: Option<NodeId>,
+        is_serving: bool,
+    ) {
+        self.usual_quota_bytes.store(bytes, Relaxed);
+        self.small_voter
+            .store(small_voter.unwrap_or_default().0, Relaxed);
+        let (live, when_exceeded) = (
+            self.live_bytes.load(Relaxed),
+            &self.live_bytes_when_exceeded,
+        );
+        if live <= self.quota_bytes() {
+            when_exceeded.store(0, Relaxed);
+        } else if is_serving && when_exceeded.load(Relaxed) == 0 {
+            when_exceeded.store(live, Relaxed);
+        }
     }
 
     pub(super) fn set_full_elsewhere(&self, is_full: bool) {

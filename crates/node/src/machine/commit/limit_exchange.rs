@@ -72,5 +72,7 @@ impl LimitExchange {
             quota_bytes: self.bounds.quota_bytes(store.member, now),
             half_retention: self.bounds.half_retention().unwrap_or_default().0,
         });
+        let (usual, small) = (self.bounds.usual_quota_bytes(), self.bounds.small_voter());
+        (self.admission).set_usual_quota(usual, small, core.status().serving);
     }
 }

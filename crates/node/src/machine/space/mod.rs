@@ -3,5 +3,6 @@
 pub(crate) mod ballast;
 pub(crate) mod disk_space;
 pub(crate) mod full_disks;
+pub(crate) mod quota_terms;
 pub(crate) mod relief;
 pub(crate) mod voter_bounds;

@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 use tidewater_consensus::{Listing, Membership};
 use tidewater_wire::{NodeId, Revision};
 
+use crate::config::RESERVE_DIVISOR;
+
 #[derive(Default)]
 pub struct VoterBounds {
     /// By member.
@@ -61,6 +63,20 @@ impl VoterBounds {
         self.quotas.retain(|member, _| holds(member));
         let others = self.quotas.iter().filter(|(member, _)| **member != but);
         others.map(|(_, quota)| *quota).min().unwrap_or(u64::MAX)
+    }
+
+    /// The quota that at least half of the voters allow, or zero if none is known.
+    pub fn usual_quota_bytes(&self) -> u64 {
+        let quotas = || self.quotas.values().copied();
+        let is_usual =
+            |quota: &u64| 2 * quotas().filter(|it| it >= quota).count() >= self.quotas.len();
+        quotas().filter(is_usual).max().unwrap_or(0)
+    }
+
+    /// The voter with the least quota, if that is well below the usual one.
+    pub fn small_voter(&self) -> Option<NodeId> {
+        let (member, least) = self.quotas.iter().min_by_key(|(_, quota)| **quota)?;
+        (self.usual_quota_bytes() - least > least / RESERVE_DIVISOR).then_some(*member)
     }
 
     pub fn half_retention(&self) -> Option<Revision> {
