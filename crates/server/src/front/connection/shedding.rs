@@ -19,6 +19,8 @@ use super::Connection;
 
 /// The retry hint for a client that would wait it out before it tried another node.
 const SHORT_HINT_MS: std::ops::Range<u64> = 10..40;
+/// A client with more calls in flight is at work, and would lose more by their unknown outcomes than by waiting.
+const CALLS_OF_A_START: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct ShedState {
@@ -88,7 +90,8 @@ impl Connection {
         let is_first = |kind: &Cell<_>| kind.replace(Some(sweep.began)) != Some(sweep.began);
         let mut is_starting = false;
         if is_first(calls) {
-            is_starting = self.start.withdraw_if_starting();
+            is_starting =
+                self.passing_calls() <= CALLS_OF_A_START && self.start.withdraw_if_starting();
             if is_starting {
                 let (mut told, flow) = (state.told.get(), self.shard.scheduling.flow());
                 flow.starts.shedder.dismiss(&mut told, Instant::now());
