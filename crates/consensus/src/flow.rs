@@ -50,6 +50,9 @@ pub const FULL_ROUND_READS: usize = 32;
 pub const FULL_ROUND_BYTES: usize = 8 << 10;
 /// A round that serves this many means that waiting will gather more.
 const BUSY_ROUND: usize = 3;
+/// While apply is behind, entries are this fraction of its lag apart, up to [`LONGEST_GAP`].
+const GAPS_PER_LAG: u32 = 3;
+const LONGEST_GAP: Duration = Duration::from_millis(5);
 
 /// Starts a round at once when idle, as the last one finishes when busy, and sooner when full.
 #[derive(Default)]
@@ -69,6 +72,12 @@ impl Pacer {
             (false, true) => self.started + BUSY_GAP,
             (true, _) => self.started + ROUND_PATIENCE,
         }
+    }
+
+    /// When the next entry may be made, given how long entries now wait to be applied. Made sooner, it
+    /// would only wait longer, and apply can share its work among threads only if entries are large.
+    pub fn next_round_for_apply(&self, lag: Duration) -> Duration {
+        self.started + LONGEST_GAP.min(lag / GAPS_PER_LAG)
     }
 
     pub fn is_busy(&self) -> bool {

@@ -207,3 +207,24 @@ fn a_batch_that_a_relay_loses_is_sent_again() {
     assert!(cluster.write(REPLICA + 1, "b") < 400 * MS);
     assert_eq!(cluster.payloads(REPLICA + 1), ["a", "b"]);
 }
+
+#[test]
+fn entries_are_larger_only_while_the_leaders_apply_is_behind() {
+    let mut cluster = Cluster::new(3);
+    let leader = cluster.leader().unwrap();
+    let entries = [false, true, false].map(|is_behind| {
+        cluster.node(leader).apply_stalled = is_behind;
+        cluster.node(leader).report_applied();
+        let before = cluster.node(leader).applied.len();
+        for _ in 0..100 {
+            cluster.propose(leader, "write");
+            cluster.run(MS);
+        }
+        assert!(cluster.write(leader, &before.to_string()) < 12 * MS);
+        cluster.node(leader).applied.len() - before
+    });
+    assert!(
+        matches!(entries, [50..=101, 20..30, 50..=101]),
+        "{entries:?}"
+    );
+}

@@ -24,6 +24,7 @@ impl Core {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
         let mut own_change = self.next_own_change();
+        let apply_lag = self.apply_lag();
         let leading = self.lead();
         leading.uncommitted.release(committed);
         let stalled = health.needs(LeaseHold::Stop);
@@ -36,6 +37,7 @@ impl Core {
             leading
                 .pacer
                 .next_round(unfinished && !leading.pacer.allows_a_pair(now))
+                .max(leading.pacer.next_round_for_apply(apply_lag))
         } else if self.needs_entry_to_settle() {
             now
         } else if self.delivery.needs_ticks && !stalled {
