@@ -86,6 +86,7 @@ impl PutQueue {
         }
 
         let before = changes.len();
+        changes.reserve(self.len());
         let mut made = ahead(made.into_iter(), |made| {
             made.iter().for_each(Change::prefetch)
         });
