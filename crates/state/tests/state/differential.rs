@@ -12,13 +12,18 @@ use std::{
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use tidewater_state::{
-    BatchSizes, Job, NoWorkers, Op, ParallelWriter, Reply, State, Sweep, Workers,
+    BatchSizes, Caller, Command, Job, NoWorkers, Op, ParallelWriter, Proposal, Reply, Rules, State,
+    Sweep, Workers, has,
 };
-use tidewater_wire::{Revision, Status, pb};
+use tidewater_wire::{
+    Revision, Status,
+    pb::{self, compare::TargetUnion, request_op::Request},
+};
 
 use crate::{
     random_log::{Entry, RandomLog},
-    store::{Store, reload},
+    store::{Store, put, reload, txn},
+    tenants::grant,
 };
 
 const ENTRIES: usize = 60;
@@ -182,4 +187,88 @@ fn a_node_gives_the_replies_history_and_hashes_of_a_serial_oracle() {
         shared_runs.load(Relaxed) > seeds as usize * ENTRIES,
         "too little was done in parallel"
     );
+}
+
+/// Applies entries of users' commands in both ways. Returns whether the last command was refused.
+fn is_last_refused(entries: &[&[(&str, Op)]]) -> bool {
+    let entry = |commands: &&[(&str, Op)]| {
+        let commands = commands.iter().cloned().map(|(user, op)| Command {
+            caller: Caller::Certificate { user: user.into() },
+            op,
+        });
+        let proposal = Proposal {
+            commands: commands.collect(),
+            rules: Rules::Format4,
+            ..Proposal::default()
+        };
+        Entry {
+            advance: Default::default(),
+            proposal,
+        }
+    };
+    let workers = TestWorkers {
+        threads: 2,
+        random: None,
+        shared_runs: Arc::default(),
+    };
+    let mut writer = ParallelWriter::new(
+        workers,
+        BatchSizes {
+            min_keys: 1,
+            ..BatchSizes::default()
+        },
+    );
+    let (mut oracle, mut node, mut expected) = (Store::default(), Store::default(), Vec::new());
+    let setup = RandomLog::new(0).with_auth().setup();
+    for entry in [setup].into_iter().chain(entries.iter().map(entry)) {
+        let replies = apply_one_by_one(&mut oracle, &entry, true);
+        expected = answers(&oracle, replies);
+        let replies = apply_as_a_node(&mut writer, &mut node, &entry, true);
+        assert_eq!(answers(&node, replies), expected);
+    }
+    assert!(node.state.into_chunks().eq(oracle.state.into_chunks()));
+    expected.last().unwrap().is_err()
+}
+
+#[test]
+fn a_lease_that_a_queued_put_empties_is_guarded_by_its_grantee_again() {
+    let write = |key, lease| Op::Put(put(key, "", lease));
+    let lease = (1 << 60) + 1;
+    // Ann has used her lease, which now has only a key that Bob may write.
+    let before = [
+        ("ann", grant(0, 5)),
+        ("ann", write("a", lease)),
+        ("all", write("c", lease)),
+        ("all", write("a", 0)),
+    ];
+    let joins = ("bob", write("d", lease));
+    assert!(!is_last_refused(&[&before, std::slice::from_ref(&joins)]));
+    assert!(is_last_refused(&[
+        &before,
+        &[("bob", write("c", 0)), joins]
+    ]));
+}
+
+#[test]
+fn a_corrupt_store_queues_no_put() {
+    let alarm = Op::Alarm(pb::AlarmRequest {
+        action: pb::alarm_request::AlarmAction::Activate.into(),
+        member_id: 1,
+        alarm: pb::AlarmType::Corrupt.into(),
+    });
+    assert!(is_last_refused(&[
+        &[("root", alarm)],
+        &[("all", Op::Put(put("a", "", 0)))]
+    ]));
+}
+
+/// Checkpoints hold the longest TTL under which a conditional put has created a key.
+#[test]
+fn a_key_that_a_queued_put_creates_is_not_taken_for_a_new_lock() {
+    let overwrite = Op::Txn(pb::TxnRequest {
+        compare: vec![has("b".into(), TargetUnion::CreateRevision(0))],
+        ..txn([Request::RequestPut(put("a", "", 1))], [])
+    });
+    let ops = [grant(1, 60), Op::Put(put("a", "", 0)), overwrite];
+    assert!(!is_last_refused(&[&ops.map(|op| ("all", op))]));
 }

@@ -59,6 +59,13 @@ impl RandomLog {
         }
     }
 
+    pub fn with_auth(self) -> Self {
+        Self {
+            has_auth: true,
+            ..self
+        }
+    }
+
     /// The first entry, which makes the users and the limits.
     pub fn setup(&self) -> Entry {
         let mut rules = vec![
