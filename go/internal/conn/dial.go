@@ -124,15 +124,17 @@ func (r *Router) dialAny(ctx context.Context, round *round) *Link {
 		inFlight = append(inFlight, address)
 	}
 	var halfTime <-chan time.Time
-	var standIn <-chan string
+	// On a long path a search outlasts the first head start, so the one before the latest is still heard out.
+	var standIn, earlierStandIn <-chan string
+	isDue := true
 	for untried, room := toFront(candidates(), round.first), maxDialsInFlight; len(inFlight)+len(untried) > 0; {
-		if len(untried) > 0 && len(inFlight) < room {
+		if isDue && len(untried) > 0 && len(inFlight) < room {
 			address := untried[0]
 			learntAreSilent := r.nodes.isLearnt(address) && slices.ContainsFunc(inFlight, r.nodes.isLearnt)
 			untried = untried[1:]
 			start(address)
 			// A node that has just come up is not frozen, and has a whole fleet at its door.
-			if standIn = nil; !r.wasDown[address] {
+			if earlierStandIn, standIn = standIn, nil; !r.wasDown[address] {
 				standIn = r.knocks.findStandIn(ctx, knockAfter, knockPatience, address, untried, r.knock)
 			}
 			if last, ok := r.nodes.lastGiven(); ok && round.isStranded && learntAreSilent && slices.Contains(untried, last) {
@@ -143,6 +145,7 @@ func (r *Router) dialAny(ctx context.Context, round *round) *Link {
 				halfTime = time.After(max(r.sessions.timeLeft()/2, leastHeadStart))
 			}
 		}
+		isDue = true
 		select {
 		case result := <-results:
 			at := slices.Index(inFlight, result.address)
@@ -165,6 +168,8 @@ func (r *Router) dialAny(ctx context.Context, round *round) *Link {
 			}
 		case address := <-standIn:
 			untried = toFront(untried, address)
+		case address := <-earlierStandIn:
+			untried, isDue = toFront(untried, address), slices.Contains(untried, address)
 		case <-time.After(clock.Jitter(r.headStart(inFlight))):
 			// A node that is starting, or whose hint has run out, must not wait for a silent one.
 			if len(untried) == 0 {

@@ -119,3 +119,13 @@ func TestAClientLeavesTwoCutOffNodesAtOnceButNotAThird(t *testing.T) {
 		require.Equal(t, moves < maxHastyMoves, r.heed(link, <-link.complaints) != nil)
 	}
 }
+
+func TestARefusedCallStopsPausingOnceTheClientHasMoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, began := newLink(NewRouter(t.Context(), Options{}), "cut-off:2379", "", nil), time.Now()
+		time.AfterFunc(time.Millisecond, func() { link.leave(errHungUp) })
+		retry := Retry{failures: 10}
+		require.NoError(t, retry.Wait(t.Context(), link, classify(rpctypes.ErrGRPCNoLeader, nil)))
+		require.Equal(t, time.Millisecond, time.Since(began))
+	})
+}

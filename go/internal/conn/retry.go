@@ -86,7 +86,16 @@ func (r *Retry) Wait(ctx context.Context, link *Link, err error) error {
 	if r.Patient {
 		pause = link.router.sessions.shorten(pause)
 	}
-	clock.Sleep(ctx, pause)
+	// The pause spares a node that refused the call, so it ends if the client moves meanwhile.
+	var moved <-chan struct{}
+	if f.kind == turnedAway && link.Usable() {
+		moved = link.Left()
+	}
+	select {
+	case <-time.After(pause):
+	case <-moved:
+	case <-ctx.Done():
+	}
 	r.failures++
 	// The hint binds only while the client stays with that node.
 	for hint := time.After(f.hint); ; r.turnedAway(link, f) {
