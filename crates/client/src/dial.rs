@@ -585,6 +585,37 @@ mod tests {
         assert!(dialler.try_leaving(&slow).await);
     }
 
+    #[tokio::test]
+    async fn a_node_that_answers_knocks_stands_in_for_two_frozen_ones() {
+        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (in_use, frozen, live) = (bind().await, bind().await, bind().await);
+        let addresses = [&in_use, &frozen, &live].map(|node| node.local_addr().unwrap());
+        let endpoints = addresses.map(|address| address.to_string().parse::<Endpoint>().unwrap());
+        tokio::spawn(async move { while live.accept().await.is_ok() {} });
+        let dialler = Dialler::new(endpoints.to_vec(), Options::default());
+        let peer = Peer {
+            address: addresses[0],
+            round_trip: Duration::ZERO,
+        };
+        dialler.state().settle_on(endpoints[0].clone(), peer);
+        let stand_in = timeout(Duration::from_secs(60), dialler.stand_in_for(peer)).await;
+        assert_eq!(stand_in.unwrap(), endpoints[2]);
+    }
+
+    #[tokio::test]
+    async fn dials_of_closed_ports_are_spaced_unless_a_session_is_near_doubt() {
+        // A socket that is bound and does not listen refuses connections.
+        let closed = tokio::net::TcpSocket::new_v4().unwrap();
+        closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let endpoint: Endpoint = closed.local_addr().unwrap().to_string().parse().unwrap();
+        let dialler = Dialler::new(vec![endpoint], Options::default());
+        assert_eq!(dialler.spacing(), None);
+        assert!(dialler.dial().await.is_err());
+        assert!(dialler.spacing().unwrap() <= Duration::from_millis(200));
+        let _counted = dialler.count_session(Arc::new(|| Some(Duration::from_secs(1))));
+        assert_eq!(dialler.spacing(), None);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_given_endpoint_is_dialled_beside_silent_learned_ones() {
         let silent = [(); 6].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());

@@ -230,8 +230,8 @@ mod tests {
         assert!(began.elapsed() < time_left);
     }
 
-    #[tokio::test]
-    async fn a_node_without_a_leader_gets_only_half_of_a_sessions_time() {
+    /// A client that is connected to its only node.
+    async fn connected() -> (Client, Arc<Route>) {
         let node = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let config = crate::Config::new([node.local_addr().unwrap().to_string()]).unwrap();
         // Any answer to a health check shows a node to be alive.
@@ -247,6 +247,34 @@ mod tests {
         });
         let client = Client::new(config).unwrap();
         let route = client.router.route().await.unwrap();
+        (client, route)
+    }
+
+    #[tokio::test]
+    async fn an_election_is_waited_out_but_a_cut_off_node_is_left_at_once() {
+        let ((client, route), mut backoff) = (connected().await, Backoff::default());
+        let mut status = errors::NO_LEADER;
+        backoff.failed(&client, Some(&route), &status).unwrap();
+        assert!(route.is_usable());
+        status.retry_after = Some(Duration::from_secs(1));
+        backoff.failed(&client, Some(&route), &status).unwrap();
+        assert!(!route.is_usable());
+    }
+
+    #[tokio::test]
+    async fn a_slow_node_is_left_only_if_there_is_another() {
+        let ((client, route), mut backoff) = (connected().await, Backoff::default());
+        for others in [vec![], vec!["127.0.0.2:2379".parse().unwrap()]] {
+            client.router.dialler.learn(1, &others);
+            (backoff.failed(&client, Some(&route), &errors::BADLY_LINKED)).unwrap();
+            backoff.pause().await;
+            assert_eq!(route.is_usable(), others.is_empty());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_without_a_leader_gets_only_half_of_a_sessions_time() {
+        let (client, route) = connected().await;
         let half = PATIENCE / 4;
         let _counted = client
             .router

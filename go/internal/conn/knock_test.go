@@ -84,6 +84,17 @@ func TestADialPassesTwoFrozenNodesBeforeTheirHeadStartsEnd(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAConnectedClientFindsAStandInForItsFrozenNode(t *testing.T) {
+	frozen, live := listen(t, false), listen(t, true)
+	r := NewRouter(t.Context(), Options{Addresses: []string{frozen, listen(t, false), live}})
+	select {
+	case standIn := <-r.findStandInFor(t.Context(), newLink(r, frozen, frozen, nil), clock.Now()):
+		require.Equal(t, live, standIn)
+	case <-time.After(time.Minute):
+		t.Fatal("no stand-in was found")
+	}
+}
+
 func TestDialsOfClosedPortsAreSpreadOutAndNoMoreFrequent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const outage = 40 * time.Second

@@ -141,3 +141,36 @@ func TestDialOptionsEndNoWriteWhileEveryNodeIsSilent(t *testing.T) {
 	cut.Store(tidewatertest.NewPath(t, []string{s.proxy(stall).address, s.proxy(stall).address}))
 	must(s.etcdClient(cut.Load().Config().Endpoints...).Put(s.ctx, "key", "value"))
 }
+
+func TestDialOptionsFollowNewEndpointsAndAllowCallsToOneNode(t *testing.T) {
+	s := start(t, 1)
+	old, next := s.proxy(forward), s.proxy(forward)
+	client := s.etcdClient(old.address)
+	must(client.Put(s.ctx, "key", "value"))
+	must(client.Status(s.ctx, next.address))
+	require.Equal(t, 1, next.count("Status"))
+	client.SetEndpoints(next.address)
+	s.until("reads go to the new endpoint", func() bool {
+		must(client.Get(s.ctx, "key"))
+		return next.count("Range") > 0
+	})
+}
+
+// Events look like answers on a stream of watches. If they counted, the node would seem to owe nothing.
+func TestDialOptionsKeepProbingForAWatchThatIsUnconfirmedAfterAnEvent(t *testing.T) {
+	s := start(t, 1)
+	p := s.proxy(forward)
+	client := s.etcdClient(p.address)
+	client.Watch(s.ctx, "key")
+	p.holdWatchReplies.Store(true)
+	go client.Watch(s.ctx, "other")
+	require.True(t, receive(s, p.held).Created)
+	probes := p.count("List")
+	s.until("the node has been probed between events", func() bool {
+		s.put("key", "value")
+		receive(s, p.held).pass()
+		// This gap is longer than any for which an answer may be owed, and shorter than an idle stream's.
+		time.Sleep(2 * time.Second)
+		return p.count("List") >= probes+4
+	})
+}
