@@ -26,8 +26,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 use commands::{
     Admin, access, backup, completions, dev, discover, drain, fleet, found, history, keys, kick,
-    limit, lock, locks, member, register, resolver, revoke, rotate_secret, status, top, vouch,
-    watch,
+    limit, lock, locks, member, register, render, resolver, revoke, rotate_secret, status, top,
+    vouch, watch,
 };
 
 #[global_allocator]
@@ -67,6 +67,8 @@ enum Command {
     Drain(drain::DrainArgs),
     /// Answer DNS, HTTP and xDS queries about services and leaders
     Resolver(Box<resolver::ResolverArgs>),
+    /// Write files from templates and the store's keys, then check and reload them
+    Render(Box<render::RenderArgs>),
     /// Show how many instances are back, which services are empty, and which elections lack a leader
     Fleet(Box<fleet::FleetArgs>),
     /// Show each node's role, lag, sessions, watches and history, or a lock's queue
@@ -128,6 +130,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Discover(args) => block_on(discover::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Resolver(args) => block_on(resolver::run(*args)),
+        Command::Render(args) => block_on(render::run(*args)),
         Command::Fleet(args) => block_on(fleet::run(*args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Top(args) => block_on(top::run(args)),

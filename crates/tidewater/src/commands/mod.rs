@@ -21,6 +21,7 @@ mod moment;
 mod nodes;
 mod position;
 pub mod register;
+pub mod render;
 pub mod resolver;
 pub mod revoke;
 pub mod rotate_secret;

@@ -27,6 +27,7 @@ mod migration;
 mod pipelines;
 mod queues;
 mod reboots;
+mod render;
 mod reports;
 mod resolver;
 mod runbook;

@@ -1,0 +1,259 @@
+//! `tidewater render`, with real files, checks and reloads.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::{PermissionsExt, symlink},
+    process::Command,
+};
+
+use nix::sys::signal::Signal;
+use tidewater_client::{Operation, Txn};
+
+use crate::support::{Background, LONG_TTL, TestCluster, eventually, fail, spec, succeed};
+
+const SERVERS: &str = "{% for it in service('api') %}{{ it.endpoint }} {% endfor %}";
+
+fn write(cluster: &TestCluster, name: &str, text: &str) {
+    fs::write(cluster.dir().join(name), text).unwrap();
+}
+
+fn read(cluster: &TestCluster, name: &str) -> String {
+    fs::read_to_string(cluster.dir().join(name)).unwrap_or_default()
+}
+
+fn render(cluster: &TestCluster, arguments: &[&str]) -> Command {
+    let mut command = cluster.tidewater(&["render"]);
+    command.args(arguments).current_dir(cluster.dir());
+    command
+}
+
+#[tokio::test]
+async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    for (key, value) in [
+        ("/config/which", "/config/pay"),
+        ("/config/pay", r#"{"fee": "<{{ 1 }}>"}"#),
+        ("/services/api/a\nevil b", "[::1]:80"),
+        ("/services/api/b", "h:2"),
+        (
+            "/instances/api/b",
+            r#"{"address": "h", "port": 2, "tags": ["v 2"]}"#,
+        ),
+        (
+            "/instances/api/sick",
+            r#"{"address": "h", "state": "failing"}"#,
+        ),
+        ("/services/api/junk", "no address"),
+        ("/services/my db/1", "d:1"),
+    ] {
+        client.put(key, value).await.unwrap();
+    }
+    let session = client.session(LONG_TTL).await.unwrap();
+    let _leadership = session.campaign("ledger", "l:7").await.unwrap();
+    for (template, expected) in [
+        (
+            "{{ (key(key('/config/which')) | fromjson).fee }}",
+            "<{{ 1 }}>",
+        ),
+        ("\u{feff}{{ key('none', default=5) }}\r\n", "5\r\n"),
+        ("{{ keys('/config/') | join(',') }}", "pay,which"),
+        (SERVERS, "[::1]:80 h:2 "),
+        ("{{ service('api')[0].id }}", "a%0Aevil%20b"),
+        (
+            "{{ service('api', tag='v 2') | map(attribute='port') | join }}",
+            "2",
+        ),
+        ("{{ service('api', all=true)[-1].state }}", "failing"),
+        (
+            "{% for name in services() %}{{ name }}={{ service(name) | length }} {% endfor %}",
+            "api=2 my%20db=1 ",
+        ),
+        (
+            "{{ leader('ledger').port }}{% if leader('other') %}!{% endif %}",
+            "7",
+        ),
+    ] {
+        write(&cluster, "in.html", template);
+        assert_eq!(succeed(&mut render(&cluster, &["in.html"])), expected);
+    }
+    write(&cluster, "out", "old");
+    for (template, cause) in [
+        ("\n{{ key('none') }}", "there is no key \"none\""),
+        ("\n{{ service('api')[0].adress }}", "undefined"),
+        ("\n{{ service('api', tga='v2') }}", "tga"),
+        ("\n{% for %}", "syntax error"),
+    ] {
+        write(&cluster, "in", template);
+        let complaint = fail(&mut render(&cluster, &["in:out"]), 1);
+        assert!(
+            complaint.contains(cause) && complaint.contains("in:2"),
+            "{complaint}"
+        );
+    }
+    assert_eq!(read(&cluster, "out"), "old");
+}
+
+#[tokio::test]
+async fn no_file_shows_half_of_a_transaction() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let put_both = async move |count: u32| {
+        let put = |key| Operation::put(key, count.to_string());
+        client
+            .txn(Txn::new().then(put("a")).then(put("b")))
+            .await
+            .unwrap();
+    };
+    put_both(0).await;
+    write(&cluster, "a.j2", "{{ key('a') }} ");
+    write(&cluster, "b.j2", "{{ key('b') }}\n");
+    let arguments = [
+        "a.j2:a",
+        "b.j2:b",
+        "--watch",
+        "--settle=0",
+        "--reload=cat a b >> seen",
+    ];
+    let _renderer = Background::start(render(&cluster, &arguments));
+    let mut count = 0;
+    crate::support::soon(async {
+        while read(&cluster, "seen").lines().count() < 20 {
+            count += 1;
+            put_both(count).await;
+        }
+    })
+    .await;
+    eventually(async || read(&cluster, "seen").ends_with(&format!("{count} {count}\n"))).await;
+    for line in read(&cluster, "seen").lines() {
+        let (a, b) = line.split_once(' ').unwrap();
+        assert_eq!(a, b);
+    }
+}
+
+#[tokio::test]
+async fn haproxy_checks_the_documented_template_and_a_bad_value_replaces_nothing() {
+    let cluster = TestCluster::start(1).await;
+    let (_, page) = include_str!("../../../../docs/render.md")
+        .split_once("```jinja\n")
+        .unwrap();
+    write(&cluster, "in", page.split_once("```").unwrap().0);
+    write(&cluster, "real.cfg", "old");
+    let real = cluster.dir().join("real.cfg");
+    fs::set_permissions(&real, Permissions::from_mode(0o640)).unwrap();
+    symlink(&real, cluster.dir().join("link.cfg")).unwrap();
+    cluster.run(&["put", "/services/api/one", "127.0.0.2:80"]);
+    let arguments = [
+        "in:link.cfg",
+        "--check=haproxy -c -f \"$1\"",
+        "--reload=echo >> reloads",
+    ];
+    assert_eq!(
+        succeed(&mut render(&cluster, &arguments)),
+        "rendered\tlink.cfg\nreloaded\n"
+    );
+    let good = read(&cluster, "real.cfg");
+    assert!(
+        good.ends_with("8080\n  server one 127.0.0.2:80 weight 1\n"),
+        "{good}"
+    );
+    assert_eq!(
+        fs::metadata(&real).unwrap().permissions().mode() & 0o777,
+        0o640
+    );
+    assert_eq!(
+        succeed(&mut render(&cluster, &arguments)),
+        "unchanged\tlink.cfg\n"
+    );
+
+    let files = || fs::read_dir(cluster.dir()).unwrap().count();
+    let files_before = files();
+    cluster.run(&["put", "/config/edge/timeout", "soon"]);
+    assert!(fail(&mut render(&cluster, &arguments), 1).contains("no file is replaced"));
+    let hung_check = [
+        "in:link.cfg",
+        "--check=sleep 600; true",
+        "--command-timeout=50ms",
+    ];
+    assert!(fail(&mut render(&cluster, &hung_check), 1).contains("--command-timeout"));
+    assert_eq!((read(&cluster, "real.cfg"), files()), (good, files_before));
+    assert_eq!(read(&cluster, "reloads"), "\n");
+}
+
+#[test]
+fn a_reload_that_failed_or_was_cut_short_is_made_by_the_next_run() {
+    let cluster = TestCluster::stopped(spec(1));
+    for reload in ["--reload=false", "--reload=kill -9 $PPID"] {
+        write(&cluster, "in", reload);
+        assert!(
+            !render(&cluster, &["in:out", reload])
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+        let run = || succeed(&mut render(&cluster, &["in:out", "--reload=true"]));
+        assert_eq!(
+            [run(), run()],
+            ["unchanged\tout\nreloaded\n", "unchanged\tout\n"]
+        );
+    }
+    assert!(fail(&mut render(&cluster, &["in:./in"]), 1).contains("also a template"));
+}
+
+#[tokio::test]
+async fn a_watcher_outlasts_a_missing_key_and_a_bad_template() {
+    let cluster = TestCluster::start(1).await;
+    write(&cluster, "in", "{{ key(key('which', default='a')) }}");
+    let renderer = Background::start(render(&cluster, &["in:out", "--watch", "--settle=10ms"]));
+    let becomes = async |text| eventually(async || read(&cluster, "out") == text).await;
+    cluster.run(&["put", "a", "1"]);
+    becomes("1").await;
+    cluster.run(&["put", "which", "b"]);
+    write(&cluster, "in", "{% broken");
+    renderer.signal(Signal::SIGHUP);
+    for value in ["2", "3"] {
+        cluster.run(&["put", "b", value]);
+        becomes(value).await;
+    }
+    write(&cluster, "in", "new");
+    renderer.signal(Signal::SIGHUP);
+    becomes("new").await;
+}
+
+#[tokio::test]
+async fn a_power_cut_of_store_fleet_and_renderer_empties_no_list() {
+    let mut cluster = TestCluster::start(1).await;
+    write(
+        &cluster,
+        "in",
+        &format!("{SERVERS}{{{{ key('note', default='') }}}}"),
+    );
+    for id in ["1", "2", "3"] {
+        cluster.run(&["put", &format!("/services/api/{id}"), &format!("h:{id}")]);
+    }
+    succeed(&mut render(&cluster, &["in:out"]));
+    cluster.run(&["del", "/services/", "--prefix"]);
+    cluster.kill(0).unwrap();
+    fail(&mut render(&cluster, &["in:out", "--timeout=100ms"]), 1);
+
+    let renderer = Background::start(render(&cluster, &["in:out", "--watch", "--settle=10ms"]));
+    cluster.start_all().await;
+    assert_eq!(renderer.line(), "unchanged\tout");
+    let becomes = async |text| eventually(async || read(&cluster, "out") == text).await;
+    cluster.run(&["put", "note", "!"]);
+    becomes("h:1 h:2 h:3 !").await;
+    cluster.run(&["put", "/services/api/4", "h:4"]);
+    cluster.run(&["put", "/services/api/5", "h:5"]);
+    becomes("h:4 h:5 !").await;
+
+    // A hold ends by itself, with no further change in the store.
+    drop(renderer);
+    let renderer = Background::start(render(
+        &cluster,
+        &["in:out", "--watch", "--settle=10ms", "--hold=200ms"],
+    ));
+    renderer.line();
+    cluster.run(&["del", "/services/", "--prefix"]);
+    becomes("!").await;
+}
