@@ -173,6 +173,11 @@ impl Machine {
                 vast_chunks: 1,
                 compaction_grace: dice.time(MS..=4 * SECOND),
                 scrub_interval: dice.time(200 * MS..=2 * SECOND),
+                // The later of two segments first, since single seals give the other order.
+                run_both: Some(|earlier, later| {
+                    later();
+                    earlier();
+                }),
             },
             ..Tuning::default()
         };

@@ -26,6 +26,7 @@ pub use files::{
 };
 pub use history::{
     Backfill, Backlog, Bookmark, Gap, History, HistoryError, HistoryOptions, Long, Page, Query,
+    RunBoth,
 };
 pub use log::{
     DamagedLog, Entry, HardState, Log, LogGap, LogKeeper, LogOptions, LogReader, Position,

@@ -2,6 +2,10 @@
 
 use tidewater_storage::{HistoryOptions, LogOptions};
 
+/// From this many cores, history uses up to four threads. With fewer, they would only take time from
+/// apply (`journal/history-threads.md`).
+const HISTORY_HELPER_CORES: usize = 4;
+
 /// Sizes that no operator needs to change. Tests shrink them to reach them.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -20,8 +24,7 @@ pub struct Tuning {
     pub load_threads: usize,
     /// At a start. A sync of a file that needs none still waits for the device, and those waits overlap.
     pub sync_threads: usize,
-    /// Whether history is indexed and freed on two threads of their own. With under four cores they
-    /// would only take time from apply (`journal/history-threads.md`).
+    /// Whether history is indexed and freed on two threads of their own.
     pub has_history_helpers: bool,
     pub log: LogOptions,
     pub history: HistoryOptions,
@@ -38,9 +41,20 @@ impl Default for Tuning {
             expiry_window: 32_768,
             load_threads: cores.min(8),
             sync_threads: 32,
-            has_history_helpers: cores >= 4,
+            has_history_helpers: cores >= HISTORY_HELPER_CORES,
             log: LogOptions::default(),
-            history: HistoryOptions::default(),
+            history: HistoryOptions {
+                run_both: (cores >= HISTORY_HELPER_CORES).then_some(run_on_two_threads),
+                ..HistoryOptions::default()
+            },
         }
     }
+}
+
+/// The second thread inherits the caller's name and priority.
+fn run_on_two_threads(first: &mut (dyn FnMut() + Send), second: &mut (dyn FnMut() + Send)) {
+    std::thread::scope(|scope| {
+        scope.spawn(second);
+        first();
+    });
 }

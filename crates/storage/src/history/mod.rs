@@ -22,6 +22,7 @@ mod holdings;
 mod indexing;
 mod key_index;
 mod page;
+mod pairs;
 mod read;
 mod remains;
 mod retention;
@@ -56,6 +57,7 @@ use self::{
 };
 pub use self::{
     page::{Long, Page, Query},
+    pairs::RunBoth,
     read::HistoryError,
     transfer::{Backfill, Bookmark},
 };
@@ -169,6 +171,8 @@ pub struct HistoryOptions {
     pub compaction_grace: Duration,
     /// One segment is checked for damage this often.
     pub scrub_interval: Duration,
+    /// Set it to seal two segments at once when sealing is behind.
+    pub run_both: Option<RunBoth>,
 }
 
 impl Default for HistoryOptions {
@@ -181,6 +185,7 @@ impl Default for HistoryOptions {
             vast_chunks: 1024,
             compaction_grace: Duration::from_secs(15),
             scrub_interval: Duration::from_secs(60),
+            run_both: None,
         }
     }
 }

@@ -45,7 +45,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const FLOOD_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Upkeep {
-    next_serial: u64,
+    pub next_serial: u64,
     /// Whether the sizes of the segments found at the start are known.
     is_measured: bool,
     /// Compactions whose grace is running: when each was seen, and its floor.
@@ -261,6 +261,9 @@ impl History {
 
     /// Writes the oldest unsealed changes up to `through`. False if there are none.
     fn seal_next(&self, upkeep: &mut Upkeep, through: Revision, pace: Pace) -> Result<bool> {
+        if self.seal_pair(upkeep, through, pace)? {
+            return Ok(true);
+        }
         let (head, view) = (self.head(), self.view.load_full());
         let Some(span) = self.next_to_seal(&view, through.min(head)) else {
             return Ok(false);
@@ -307,15 +310,43 @@ impl History {
             .cloned()
             .collect();
         let segment = Segment {
+            borrows: !stubs.is_empty(),
+            ..self.next_segment(upkeep, span, sealed_at)
+        };
+        self.require_room(upkeep, &segment, changes)?;
+        upkeep.next_serial += 1;
+        let segment = self.write_segment(segment, changes, usual_pace)?;
+        if segment.borrows {
+            self.kept.lock().add(&segment, stubs);
+        }
+        self.condemn(replaced, Some(segment));
+        Ok(())
+    }
+
+    /// Describes the next file to be written. It is dated now by default.
+    pub(super) fn next_segment(
+        &self,
+        upkeep: &Upkeep,
+        span: Gap,
+        sealed_at: Option<Duration>,
+    ) -> Segment {
+        Segment {
             after: span.after,
             through: span.through,
             sealed_at: sealed_at.unwrap_or_else(|| self.timeline.lock().date(Duration::ZERO)),
             serial: upkeep.next_serial,
-            borrows: !stubs.is_empty(),
+            borrows: false,
             bytes: 0,
-        };
-        self.require_room(upkeep, &segment, changes)?;
-        upkeep.next_serial += 1;
+        }
+    }
+
+    /// Makes a segment durable, and does not publish it.
+    pub(super) fn write_segment(
+        &self,
+        segment: Segment,
+        changes: &[&Change],
+        usual_pace: Pace,
+    ) -> Result<Segment> {
         let pause = || {
             self.tend_tail();
             match self.backlog().is_growing_fast() {
@@ -323,12 +354,7 @@ impl History {
                 false => usual_pace,
             }
         };
-        let segment = segment::write_segment(&self.shelf.disk, segment, changes, &pause)?;
-        if segment.borrows {
-            self.kept.lock().add(&segment, stubs);
-        }
-        self.condemn(replaced, Some(segment));
-        Ok(())
+        segment::write_segment(&self.shelf.disk, segment, changes, &pause)
     }
 
     /// Stops reading these segments, and starts reading their replacement in the same step.

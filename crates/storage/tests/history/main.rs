@@ -7,6 +7,7 @@ mod model;
 mod remains;
 mod rewrite;
 mod stubs;
+mod threads;
 
 use std::time::Duration;
 

@@ -16,6 +16,7 @@ pub const OPTIONS: HistoryOptions = HistoryOptions {
     vast_chunks: 1024,
     compaction_grace: Duration::from_secs(10),
     scrub_interval: Duration::from_secs(60),
+    run_both: None,
 };
 
 pub fn open(disk: &MemDisk, options: HistoryOptions, head: Revision) -> History {
