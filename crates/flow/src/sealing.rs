@@ -20,6 +20,8 @@ const LONGEST_HEALTHY_CHECKPOINT: Duration = Duration::from_secs(5);
 /// Nothing stops when replay reaches its limit, so even a node that cannot write a checkpoint
 /// allows this much, which is more than a fleet of 40,000 needs to restart.
 const LEAST_RATE_FOR_CHECKPOINTS: u64 = 8 << 20;
+/// For a larger fleet it allows this much for each lease, about twice what a restart in 30 s writes.
+const LEAST_RATE_PER_LEASE: u64 = 200;
 /// A voter may slow the others to this, which is some 35,000 small puts a second.
 const LEAST_ASKED_RATE: u64 = 20 << 20;
 
@@ -38,6 +40,8 @@ pub struct Unsealed {
 pub struct Sealing {
     history: Arrears,
     log: Arrears,
+    /// The most leases that the cluster has lately held.
+    pub fleet_size: u64,
 }
 
 #[derive(Debug, Default)]
@@ -86,7 +90,8 @@ impl Sealing {
 
     /// Each with whether its cause is a busy node, and not a faulty one.
     fn rates(&self) -> [(Option<u64>, bool); 2] {
-        let Self { history, log } = self;
+        let (history, log) = (&self.history, &self.log);
+        let least_rate = LEAST_RATE_FOR_CHECKPOINTS.max(self.fleet_size * LEAST_RATE_PER_LEASE);
         // Room that a flood takes during the first cannot be had back, since writes never stop.
         let checkpoint_time = match log.recent_seal.is_zero() {
             true => log.seal_time().max(LONGEST_HEALTHY_CHECKPOINT),
@@ -98,8 +103,7 @@ impl Sealing {
                 history.seal_time() <= LONGEST_HEALTHY_SEAL,
             ),
             (
-                (log.rate(checkpoint_time.max(SAMPLE_INTERVAL)))
-                    .map(|rate| rate.max(LEAST_RATE_FOR_CHECKPOINTS)),
+                (log.rate(checkpoint_time.max(SAMPLE_INTERVAL))).map(|rate| rate.max(least_rate)),
                 log.seal_time() <= LONGEST_HEALTHY_CHECKPOINT,
             ),
         ]
@@ -177,6 +181,23 @@ mod tests {
                 "{checkpoint_ms} ms: {rate} of {most}"
             );
         }
+    }
+
+    #[test]
+    fn a_late_checkpoint_does_not_hold_up_a_large_fleets_restart() {
+        let mut sealing = Sealing {
+            fleet_size: 400_000,
+            ..Sealing::default()
+        };
+        sealing.observe_log(Duration::from_secs(1), || Unsealed {
+            bytes: LIMIT,
+            is_due: true,
+            room: Some(0),
+        });
+        assert_eq!(
+            [sealing.rate(), sealing.asked_rate()],
+            [Some(80_000_000); 2]
+        );
     }
 
     #[test]

@@ -48,6 +48,7 @@ impl Core {
 
     /// The same for the log that no checkpoint covers.
     pub fn observe_log(&mut self, uncovered: impl FnOnce() -> Unsealed) {
+        self.grants.sealing.fleet_size = self.grants.fleet_size;
         self.grants.sealing.observe_log(self.now, uncovered);
     }
 

@@ -86,3 +86,24 @@ fn replicas_that_write_little_take_no_credit_from_those_that_write_much() {
     assert_eq!(write(&mut cluster, 7, 10), [13, 7]);
     assert_eq!(write(&mut cluster, 0, 40), [13, 13]);
 }
+
+#[test]
+fn among_many_writers_the_busiest_gets_the_largest_share() {
+    let mut cluster = sealing_well();
+    for id in REPLICA..=LAST_REPLICA {
+        cluster.core(id).set_profile(Default::default());
+    }
+    for _ in 0..30 {
+        for id in REPLICA..=LAST_REPLICA {
+            let weight = if id == LAST_REPLICA {
+                1 << 20
+            } else {
+                64 << 10
+            };
+            cluster.core(id).report_written(weight);
+        }
+        cluster.run(100 * MS);
+    }
+    let parts = [REPLICA, LAST_REPLICA].map(|id| cluster.core(id).grant().nodes);
+    assert_eq!(parts, [12, 5], "equal shares would be eighths");
+}

@@ -8,6 +8,7 @@ pub(crate) mod loader;
 pub(crate) mod manifest;
 pub(crate) mod merger;
 pub(crate) mod newest;
+mod replay_budget;
 pub(crate) mod replay_cost;
 pub(crate) mod schedule;
 pub(crate) mod scrub;

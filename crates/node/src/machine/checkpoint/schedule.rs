@@ -19,14 +19,17 @@
 //! waits for nothing, and outranks clients for cores and the disk, or on busy cores it would last
 //! through everyone's turn. During a load a member lets every other turn go, and presses in the rest.
 //!
-//! A flood leaves no time for turns, and two periods' work makes a checkpoint pressing. From three,
-//! write credit [paces writes](tidewater_flow::sealing), which holds what a start would replay to five.
+//! A flood leaves no time for turns, and two periods' work makes a checkpoint pressing. Further behind,
+//! write credit [paces writes](tidewater_flow::sealing), which holds replay to its [`ReplayBudget`].
 
 use std::time::Duration;
 
 use tidewater_flow::sealing::Unsealed;
 
-use super::replay_cost::{BYTE_WORK, PUT_WORK};
+use super::{
+    replay_budget::ReplayBudget,
+    replay_cost::{BYTE_WORK, PUT_WORK},
+};
 use crate::machine::store::Store;
 
 /// About what a checkpoint takes.
@@ -37,13 +40,6 @@ const FLOOD_PERIOD: Duration = Duration::from_secs(2);
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// In a flood, a checkpoint is written gently until the last one is this many periods' work behind.
 const PRESSING_PERIODS: u64 = 2;
-/// Writes are paced from this many periods behind, to stay within the limit.
-const PACED_PERIODS: u64 = 3;
-const LIMIT_PERIODS: u64 = 5;
-/// A period is as many times longer as the index takes this long to read.
-const INDEX_WORK: u64 = 400_000_000;
-/// A period is as many times longer as the fleet has this many leases.
-const PERIOD_LEASES: u64 = 32_768;
 
 pub(crate) struct CheckpointSchedule {
     /// The work that is heeded, when it was last raised, and what it was at the newest checkpoint.
@@ -133,18 +129,18 @@ impl CheckpointSchedule {
 impl Store {
     /// Whether finishing a checkpoint now matters more than clients' latency.
     pub fn is_checkpoint_pressing(&self) -> bool {
-        let periods = self.uncovered_work() / period(self).max(1);
-        periods >= PACED_PERIODS || (periods > 0 && self.checkpoint.is_late())
+        let (work, budget) = (self.uncovered_work(), budget(self));
+        work >= budget.paced_from() || (work >= budget.period && self.checkpoint.is_late())
     }
 
     /// What a start would replay, in the weight of write credit.
     pub fn uncovered_log(&self) -> Unsealed {
-        let (bytes, period) = (self.uncovered_work() / BYTE_WORK, period(self) / BYTE_WORK);
-        let room = (period * LIMIT_PERIODS).saturating_sub(bytes);
+        let (work, budget) = (self.uncovered_work(), budget(self));
+        let room = budget.limit.saturating_sub(work) / BYTE_WORK;
         Unsealed {
-            bytes,
-            is_due: bytes >= period,
-            room: (bytes / PACED_PERIODS >= period).then_some(room),
+            bytes: work / BYTE_WORK,
+            is_due: work >= budget.period,
+            room: (work >= budget.paced_from()).then_some(room),
         }
     }
 
@@ -183,12 +179,17 @@ fn has_padded_log(store: &Store) -> bool {
     (bytes * BYTE_WORK).saturating_sub(store.uncovered_work()) >= period(store)
 }
 
-/// Each checkpoint writes the whole index, so a large one is written less often. A large fleet's
-/// ordinary writes would otherwise be a flood, and be paced.
 fn period(store: &Store) -> u64 {
-    let index_work = store.checkpoint.summary().pure_index_bytes() * BYTE_WORK;
-    let times = (index_work / INDEX_WORK).max(store.apply.fleet_size() / PERIOD_LEASES);
-    (store.tuning.checkpoint_work).saturating_mul(times.max(1))
+    budget(store).period
+}
+
+fn budget(store: &Store) -> ReplayBudget {
+    let index_bytes = store.checkpoint.summary().pure_index_bytes();
+    ReplayBudget::new(
+        store.tuning.checkpoint_work,
+        index_bytes,
+        store.apply.fleet_size(),
+    )
 }
 
 #[cfg(test)]
@@ -221,7 +222,7 @@ mod tests {
                 let need = schedule.heed(work(tenths), &marks, tenths < load_ends, now);
                 if job.is_none() && need != Need::None {
                     // Only a load lets a turn go.
-                    let periods = if load_ends == 0 { 2 } else { PACED_PERIODS };
+                    let periods = if load_ends == 0 { 2 } else { 3 };
                     assert!(work(tenths) - covered <= periods * PERIOD);
                     job = Some((tenths, schedule.stamp(), 0));
                 }
