@@ -1,6 +1,6 @@
 """Four replicas share a core, and a burst of comparisons puts them all over 3 s behind their voter.
 
-None is better off than another, so they should keep their watches. Control: the burst is short.
+None is better off than another, but P5 has each end its watches. Control: the burst is short.
 """
 
 import threading
