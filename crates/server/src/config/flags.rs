@@ -70,7 +70,7 @@ const USED: &[(Group, &[Row])] = &[
         ("trust-disk", SWITCH, "After a reboot, go on with a bare majority after three election timeouts. One faulty disk can then lose a write"),
         ("replica-of", "PEER_URLS", "Run as a non-voting replica fed by these nodes"),
         ("heartbeat-interval", "MS", "Time between the leader's heartbeats [default: 100]"),
-        ("election-timeout", "MS", "Silence after which a leader is replaced [default: 1000]"),
+        ("election-timeout", "MS", "Silence after which a leader is replaced [default: 325 to 1000, by recent delays]"),
     ]),
     (Group::History, &[
         ("auto-compaction-mode", "MODE", "periodic or revision [default: periodic]"),

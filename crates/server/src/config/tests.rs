@@ -32,6 +32,12 @@ fn no_flags_means_one_node_on_loopback() {
 }
 
 #[test]
+fn an_election_timeout_is_fixed_only_if_it_is_given() {
+    let is_fixed = |flags| load(flags, &[]).unwrap().node.is_election_timeout_fixed;
+    assert!(is_fixed("--election-timeout 1000") && !is_fixed(""));
+}
+
+#[test]
 fn a_mistake_is_refused_by_name() {
     let cases = [
         ("--no-such-flag", "--no-such-flag"),

@@ -14,6 +14,7 @@ mod damage;
 mod discovery;
 mod drill;
 mod edge;
+mod failover;
 mod fleet;
 mod formats;
 mod freeze_guard;
