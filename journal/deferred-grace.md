@@ -1,0 +1,37 @@
+# Grace only for the leases that need it
+
+## The problem
+
+After a failover the lease clock stopped for 1 s, and for 1 or 3 s when followers fell silent. That is time for live clients to move. But after a blip
+the dead fleet's leases waited too, and with them every leadership: the lag was 1.5 s with the leader killed, 2.2 s with it silent, and 3.2 s with two followers silent.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A shorter grace | Not built. etcd's client and the drill's need all of it ([two-cut-off.md](two-cut-off.md)) |
+| Extend only the leases last renewed through the silent node | Not built. A fifth of the dead fleet was last renewed there too, so nearly every service would still wait for one. It also adds to the state |
+| Extend, in apply, every lease that was being renewed on time | Not built. It goes through all leases just when the cluster is busiest, and needs a new format |
+| Owe the stop, and make it only before such a lease would end | Kept |
+
+A holder that renews after a third of its TTL has two thirds left when the fault comes. So the leases that end in the next third of a TTL were abandoned
+before it. Stopping later gives a live lease exactly the same time, and by then its holder has usually renewed elsewhere. The choice is the leader's alone and only
+ever slows the clock, so P7 and mixed clusters are untouched.
+
+Lag from load still stops the clock at once. While a stop is put off the budget is full and regains nothing, which under lasting overload would cost a lease up to 1.3 s.
+
+## What it does not gain
+
+- A holder that dies less than about 5 s before the fault looks alive with a TTL of 8 s. The lag is then as it was. Telling those apart would take a record of closed connections in the log.
+- There is one clock. If any lease needs the grace, every lease that ends after it waits too.
+- A candidate that watches its predecessor through the silent node learns that it leads only once it moves. In the drill's `failover-pause` the last dead lease
+  ended 0.4 s after its earliest moment, and the lag was still 1.7 s. That instance moves about 1.5 s after its next renewal is due.
+
+## What gives less
+
+A holder that renews after more than two thirds of its TTL gets no grace if the fault comes in that last third. And one node that keeps stalling, or lags while it
+sends its clients away, earns 2 s at a time and not 3.
+
+## Wrong guesses
+
+I first owed a new leader's second as a lump. A story showed it added to a stop for lag that used to overlap it. It now accrues as the second passes.

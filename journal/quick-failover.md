@@ -1,0 +1,55 @@
+# Replacing a leader before the election timeout
+
+## The problem
+
+At `d0e4c37` a killed leader cost 0.3 s and a silent one 1 s, however good the network. A leader whose messages were 850 ms late was
+replaced after 2.6 to 3.4 s, since its own request to take over crossed the late link. One that ran for 100 ms in every 900 was never
+replaced, and a dead lease of 8 s lasted 51 s. And any round trip over 200 ms counted as a bad link.
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| Each follower gives up by itself, sooner | Not built. A follower without a leader ends the streams that require one, so each false alarm on one link would reach clients. And the first to stand is ignored by those who find out a moment later |
+| The leader notices its own pauses, and steps down | Built, as one row of the health table. It needs the leader's help, so it is not enough. It also keeps such a node from standing first |
+| Followers tell each other what they suspect, and a majority acts | Kept. A lone suspicion costs nothing, and the first pre-vote succeeds |
+
+A late leader's entries keep arriving during the vote. A candidate that drops them falls behind the voters that do not, and is refused. So all
+who give up on such a leader drop its messages, for a second at most.
+
+## How long to wait
+
+During a silence nothing tells a starved process from a frozen one: the kernels of both acknowledge packets.
+
+| Option | Verdict |
+|---|---|
+| A fixed timeout of 300 ms | Not built. Overloaded machines stall for longer than that |
+| Ask TCP whether the peer's kernel still answers | Not built. It finds a powerless machine, but not a frozen process |
+| A mean and variance of the gaps | Not built. A busy leader's thousands of short gaps would drown the one long one that matters |
+| Eight times the worst recent lateness, of the leader's thread, the follower's and the link | Kept. Threads measure their own lateness against their deadlines, which shows starvation long before any gap does |
+
+The floor is 325 ms beyond the usual gap. A path that gets 300 ms longer in one direction is silent for that long, and must cause no election.
+A shorter heartbeat would not lower it. The price is that a stall of that length with no warning now causes one election. Its victim is then heard
+again, which counts as lateness, so the next leader gets the whole second. An operator who sets `--election-timeout` keeps the fixed wait.
+
+Three stories of a full link began with an instant silence of 400 ms or more. They now run with a fixed timeout, and a new one fills the queue in two steps.
+
+## Distance
+
+An echo is now due a round trip after its probe, where the round trip is that of the last echo, up to 200 ms. After a stall, the last echo of the burst is
+fresh, so loss and stutter still count. A minimum over a window was not built: a step up would have counted as late until the window had passed.
+
+## What went wrong
+
+- With every leader's messages 400 ms late, a story reached term 76 in 30 s. Voters backed a new election 200 ms after their vote, before the winner could be heard.
+  I had first only lengthened their own back-off, which does not stop them from backing others. They now do neither for 450 ms.
+- The stuttering row stepped down in the middle of the leader's poll, which panicked. Until then only the probes' poll could step down.
+- In the simulator a path of 300 ms seemed to stop writes for 30 s, in 2 seeds of 200. With the shipped window in place of the seeds' tiny ones it did not.
+
+## Left as it was
+
+A leader that hears nobody still steps down only after 1 s, and is replaced 0.4 s later. Its followers could notice the missing echoes sooner. But a flood that
+fills its inbound link looks the same, and shows no lateness beforehand.
+
+After a power cut with one voter dark, the survey waits 0.3 s for it. The dark voter no longer gets a turn to stand, which saves up to 50 ms. The 0.3 s stay,
+since a late voter may be the one witness of a second old disk.
