@@ -35,3 +35,6 @@ sends its clients away, earns 2 s at a time and not 3.
 ## Wrong guesses
 
 I first owed a new leader's second as a lump. A story showed it added to a stop for lag that used to overlap it. It now accrues as the second passes.
+
+A first test of this used real processes, and on overloaded cores it once held the abandoned lease. The nodes beside it had stalled for 0.6 s while that lease was young, which
+earns it the grace; that cause is inferred. The check is now in the simulator, which runs the same apply code.

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use crate::clients::TTL;
 use crate::dice::MS;
 use crate::world::World;
 
@@ -114,6 +115,27 @@ impl World {
             "P8: {fault} stopped writes for over {heartbeats} heartbeats"
         );
         (fault, elections)
+    }
+
+    /// Every machine must be healed, and no lease alive.
+    pub fn check_only_a_live_lease_gets_grace(&mut self) {
+        self.run_for_heartbeats(CALM_HEARTBEATS);
+        let leader = self.leader().expect("P8: a calm cluster has no leader");
+        let follower = usize::from(leader == 0);
+        let life = TTL + self.abandon_a_lease(follower);
+        self.run_until(self.now + life - 200 * MS);
+        let live_lease_ends = self.now + TTL + self.abandon_a_lease(follower);
+        self.run_until(self.now + 100 * MS);
+        self.crash(leader, false, TTL * 2);
+
+        self.run_until(self.now + 300 * MS);
+        self.run_for_heartbeats(KILLED_LEADER_HEARTBEATS);
+        assert_eq!(self.oracle.leases(), 1, "P7: an abandoned lease got grace");
+        self.run_until(live_lease_ends + self.settings.heartbeat * 10);
+        assert_eq!(self.oracle.leases(), 1, "P8: a live lease got no grace");
+        self.demand("P7: an abandoned lease did not expire", |world| {
+            world.oracle.leases() == 0
+        });
     }
 
     fn run_for_heartbeats(&mut self, heartbeats: u32) {

@@ -24,5 +24,9 @@ async fn a_killed_leader_is_replaced_because_its_port_refuses() {
         log.contains("given up on the leader: its port refuses connections")
     };
     eventually(async || survivors.iter().any(has_given_up)).await;
-    cluster.client_of(&survivors).put("key", "value").await.unwrap();
+    cluster
+        .client_of(&survivors)
+        .put("key", "value")
+        .await
+        .unwrap();
 }
