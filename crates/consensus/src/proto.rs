@@ -184,7 +184,7 @@ pub struct Change {
 pub struct Envelope {
     #[prost(
         oneof = "Body",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30, 40, 41, 50"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 30, 40, 41, 50"
     )]
     pub body: Option<Body>,
 }
@@ -232,6 +232,11 @@ pub enum Body {
     /// The padding of a [`Forward`] has come.
     #[prost(message, tag = "18")]
     Passed(()),
+    /// From a follower that confirms its own reads. From format 4 on.
+    #[prost(message, tag = "19")]
+    TermCheck(TermCheck),
+    #[prost(message, tag = "20")]
+    TermReply(TermReply),
     /// Builds before format 4 drop this unanswered.
     #[prost(message, tag = "40")]
     LogRequest(LogRequest),
@@ -434,6 +439,38 @@ pub struct Read {
     /// In the request: it stands for a full round of reads, and should not wait for more.
     #[prost(bool, tag = "4")]
     pub full: bool,
+}
+
+/// Asks a voter to answer if it is in this term, and has this version of the membership.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct TermCheck {
+    /// As in a [`Read`].
+    #[prost(fixed64, tag = "1")]
+    pub boot: u64,
+    #[prost(uint64, tag = "2")]
+    pub through: u64,
+    #[prost(uint64, tag = "3")]
+    pub term: u64,
+    #[prost(uint64, tag = "4")]
+    pub members: u64,
+    /// The sender's [run](crate::RunId).
+    #[prost(fixed64, tag = "5")]
+    pub run: u64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct TermReply {
+    #[prost(message, required, tag = "1")]
+    pub check: TermCheck,
+    /// The sender's [run](crate::RunId).
+    #[prost(fixed64, tag = "2")]
+    pub run: u64,
+    /// From the leader: its commit index.
+    #[prost(uint64, optional, tag = "3")]
+    pub commit: Option<u64>,
+    /// From the leader: the runs that it knows.
+    #[prost(message, optional, tag = "4")]
+    pub runs: Option<Runs>,
 }
 
 /// How the clients of a node, and of the replicas behind it, are doing.

@@ -261,6 +261,8 @@ impl Core {
             Body::Passed(()) => self.handle_passed(from),
             Body::Read(request) => self.handle_read(from, request),
             Body::ReadReply(reply) => self.handle_read_reply(reply),
+            Body::TermCheck(check) => self.handle_term_check(from, check),
+            Body::TermReply(reply) => self.handle_term_reply(from, reply),
             Body::Survey(survey) => self.handle_survey(from, survey),
             Body::Answer(answer) => {
                 self.note_voter_is_up(from);

@@ -3,10 +3,13 @@
 //! Every read takes the next ticket, whether it is a client's or a request from a node further
 //! from the leader. A node asks its upstream about all its tickets at once. The leader confirms
 //! its own by Raft's ReadIndex, with a context that it mints and never uses twice, so a
-//! repeated request can only cause a new round and never ride on an old one.
+//! repeated request can only cause a new round and never ride on an old one. A follower
+//! usually saves a round trip, by [asking a majority itself](follower_reads).
 //!
 //! A node also reads a few times a second for itself. It serves clients only while it has lately
 //! applied what such a read confirmed, which tests the whole path in both directions.
+
+mod follower_reads;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +17,7 @@ use std::time::Duration;
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
+use self::follower_reads::FollowerReads;
 use super::Core;
 use crate::flow::{FULL_ROUND_READS, Pacer};
 use crate::proto::{Body, Read};
@@ -48,6 +52,7 @@ pub struct Reads {
     /// On the leader: the voters who have answered the latest round, quickest first.
     answered: Vec<NodeId>,
     ask_the_rest_at: Option<Duration>,
+    as_follower: FollowerReads,
     /// The read that this node makes for itself, while it is unconfirmed, and when it began.
     probe: Option<(Ticket, Duration)>,
     next_probe: Duration,
@@ -177,6 +182,7 @@ impl Core {
             self.reads.probe = Some((self.reads.issue(), self.callers_now));
             self.reads.next_probe = self.now + gap;
         }
+        self.poll_witnesses();
         self.start_read_round(gap);
         if let Some(at) = self.reads.ask_the_rest_at
             && self.reads.asked > self.reads.confirmed
@@ -218,11 +224,15 @@ impl Core {
         if waiting == 0 || !self.is_due(start_at) {
             return;
         }
+        let has_probe = (self.reads.probe).is_some_and(|(probe, _)| probe > self.reads.asked);
         let through = self.reads.issue();
         (self.reads.asked, self.reads.asked_at) = (through, self.now);
         self.reads.gathered = 0;
         self.reads.pacer.start_round(self.now, waiting as usize);
         if let Some(peer) = target.0 {
+            if self.ask_witnesses(peer, through, has_probe) {
+                return;
+            }
             let request = Read {
                 boot: self.config.boot,
                 through: through.0,

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use crate::cluster::*;
 
 #[test]
@@ -57,4 +59,90 @@ fn apply_lag_rises_while_apply_is_stuck_and_is_gone_once_it_has_caught_up() {
     cluster.node(2).apply_stalled = false;
     cluster.node(2).report_applied();
     assert!(cluster.core(2).apply_lag().is_zero());
+}
+
+/// Reads on node `id`, and returns how long the confirmation took.
+#[track_caller]
+fn read(cluster: &mut Cluster, id: u64) -> Duration {
+    let ticket = cluster.core(id).read();
+    cluster.within(SECOND, |cluster| cluster.nodes[&id].confirmed.0 >= ticket)
+}
+
+/// The times of 200 reads in a row, shortest first. That is long enough to pick witnesses.
+fn read_often(cluster: &mut Cluster, id: u64) -> Vec<Duration> {
+    let mut times: Vec<_> = (0..200).map(|_| read(cluster, id)).collect();
+    times.sort();
+    times
+}
+
+/// One step until the node is polled, and two for the messages.
+const ONE_ROUND_TRIP: Duration = Duration::from_millis(3);
+
+#[test]
+fn a_follower_confirms_its_reads_in_one_round_trip() {
+    for voters in 2..=7 {
+        let mut cluster = Cluster::new(voters);
+        read_often(&mut cluster, 2);
+        assert_eq!(read_often(&mut cluster, 2)[190], ONE_ROUND_TRIP);
+        cluster.write(1, "a");
+        let written = cluster.core(1).committed();
+        read(&mut cluster, 2);
+        assert!(cluster.node(2).confirmed.1 >= written);
+    }
+}
+
+#[test]
+fn a_follower_with_witnesses_confirms_nothing_in_any_minority() {
+    for (voters, minorities) in [
+        (3, vec![vec![2]]),
+        (4, vec![vec![1, 2], vec![2, 3]]),
+        (5, vec![vec![1, 2], vec![2, 3]]),
+        (7, vec![vec![1, 2, 3], vec![1, 2, 4], vec![2, 3, 4]]),
+    ] {
+        for minority in minorities {
+            let mut cluster = Cluster::new(voters);
+            cluster.repeat_messages = true;
+            read_often(&mut cluster, 2);
+            let others: Vec<_> = (1..=voters).filter(|id| !minority.contains(id)).collect();
+            cluster.separate(&minority, &others);
+            let ticket = cluster.core(2).read();
+            cluster.run(3 * SECOND);
+            assert!(cluster.node(2).confirmed.0 < ticket, "{minority:?}");
+        }
+    }
+}
+
+#[test]
+fn a_late_answer_from_a_witness_confirms_no_later_read() {
+    let mut cluster = Cluster::new(5);
+    read_often(&mut cluster, 2);
+    cluster.delayed.extend([(3, 2), (4, 2), (5, 2)]);
+    read(&mut cluster, 2);
+    cluster.separate(&[1], &[3, 4, 5]);
+    cluster.cut.extend([(2, 3), (2, 4), (2, 5)]);
+    cluster.delayed.clear();
+    let ticket = cluster.core(2).read();
+    cluster.run(150 * MS);
+    assert!(cluster.node(2).confirmed.0 < ticket);
+}
+
+#[test]
+fn a_silent_witness_delays_one_read_a_little_and_is_replaced() {
+    for silent in 3..=5 {
+        let mut cluster = Cluster::new(5);
+        read_often(&mut cluster, 2);
+        cluster.stop(silent);
+        let times = read_often(&mut cluster, 2);
+        assert!(times[199] <= 14 * MS && times[197] <= 5 * MS, "{times:?}");
+        assert_eq!(times[100], ONE_ROUND_TRIP);
+    }
+}
+
+#[test]
+fn a_follower_that_reaches_only_the_leader_reads_through_it() {
+    let mut cluster = Cluster::new(5);
+    read_often(&mut cluster, 2);
+    cluster.separate(&[2], &[3, 4, 5]);
+    let times = read_often(&mut cluster, 2);
+    assert!(times[199] <= 14 * MS && times[190] <= 6 * MS, "{times:?}");
 }

@@ -246,3 +246,23 @@ async fn a_replica_warns_quiet_watches_by_the_voters_retention() {
     let is_told = || replica.node().half_retention() == Some(Revision(last.0 - 5));
     eventually("it knows where half of that begins", is_told).await;
 }
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "that is what holds up apply")]
+async fn a_follower_answers_heartbeats_while_its_disk_and_its_apply_both_hang() {
+    let cluster = Cluster::start(3).await;
+    cluster.converge().await;
+    let leader = cluster.leader().await;
+    let [hung, other] = [1, 2].map(|n| &cluster.members[(leader + n) % 3]);
+    let (syncs, state) = (hung.disk.stall_syncs(), hung.node().state());
+    let revision = put(cluster.node(leader), "key").await;
+
+    // The hung node is now the only one that can confirm the leader's reads.
+    other.node().shutdown().await;
+    for _ in 0..100 {
+        cluster.node(leader).confirm().await.unwrap();
+    }
+    assert!(hung.node().revision() < revision);
+    drop((syncs, state));
+    assert_eq!(put(hung.node(), "key").await, revision.next());
+}

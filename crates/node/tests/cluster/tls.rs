@@ -94,3 +94,25 @@ async fn a_certificate_that_is_not_a_peers_gets_no_data() {
     .await;
     assert!(replica.node().state().get(b"later").is_none());
 }
+
+#[tokio::test]
+async fn entries_larger_than_a_sockets_buffer_arrive_whole() {
+    for tls in [None, Some(shared_certificate())] {
+        let adjust = |config: &mut NodeConfig| tls.iter().for_each(|tls| secure(config, tls));
+        let cluster = Cluster::start_with(3, adjust).await;
+        let follower = cluster.node((cluster.leader().await + 1) % 3);
+        let large_put = |n: u8| {
+            tidewater_state::Op::Put(tidewater_wire::pb::PutRequest {
+                key: vec![b'k', n].into(),
+                value: vec![n; 1 << 20].into(),
+                ..Default::default()
+            })
+        };
+        follower
+            .write(proposal((0..8).map(large_put)))
+            .await
+            .unwrap();
+        cluster.converge().await;
+        assert!(cluster.running().all(|node| node.state().key_count() == 8));
+    }
+}

@@ -44,6 +44,8 @@ struct Volume {
     capacity: Option<u64>,
     steps_until_crash: Option<u64>,
     fail_next_sync: bool,
+    /// Syncs of files wait for as long as this guard lives.
+    sync_stall: Weak<()>,
     /// How many noticed copies lie between this and a new disk.
     generation: u64,
     device: Option<SlowDevice>,
@@ -316,6 +318,13 @@ impl MemDisk {
         guard
     }
 
+    /// Makes syncs of files block until the result is dropped.
+    pub fn stall_syncs(&self) -> Arc<()> {
+        let guard = Arc::new(());
+        self.volume.lock().sync_stall = Arc::downgrade(&guard);
+        guard
+    }
+
     fn path(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
     }
@@ -495,6 +504,9 @@ impl DiskFile for MemFile {
 
     fn sync(&self) -> Result<()> {
         let mut volume = self.volume.lock();
+        while volume.sync_stall.strong_count() > 0 {
+            MutexGuard::unlocked(&mut volume, || std::thread::sleep(Duration::from_millis(1)));
+        }
         volume.step(&self.path)?;
         let dirty = volume.inode(self.id).dirty_sectors.len();
         volume.spend(Work::Sync, dirty * SECTOR_BYTES);

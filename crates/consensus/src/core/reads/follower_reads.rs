@@ -1,0 +1,215 @@
+//! A follower confirms its reads in one round trip, by asking a majority itself.
+//!
+//! ReadIndex needs two facts, both from after the read began: the leader's commit index, and that a
+//! majority is still in the leader's term. It does not matter who collects them, or in which order. So
+//! a follower asks the leader and other voters, its *witnesses*, at the same time, and counts itself.
+//!
+//! ```text
+//! through the leader   follower -> leader -> two followers -> leader -> follower
+//! here                 follower -> leader and one witness -> follower
+//! ```
+//!
+//! The rounds that carry the node's own probe still go through the leader. They also ask all other
+//! followers, and the quickest become the witnesses. If an answer is late, rounds go through the leader
+//! until it comes or the next probe picks other witnesses. Builds before format 4 do not answer.
+
+use std::time::Duration;
+
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use crate::proto::{Body, Runs, TermCheck, TermReply};
+use crate::{Core, RunId, Ticket};
+
+#[derive(Default)]
+pub struct FollowerReads {
+    /// The leader, the term and the version of the membership, for which alone the rest holds.
+    context: (Option<NodeId>, Term, u64),
+    /// The last ticket that the leader has answered for, its commit index, and the runs that it knows.
+    leader: Option<(Ticket, LogIndex, Runs)>,
+    /// The followers that have answered since `canvassed`, quickest first.
+    witnesses: Vec<Witness>,
+    /// The last round in which all followers were asked.
+    canvassed: Ticket,
+    /// Whether there has been a round without a probe since then.
+    has_readers: bool,
+    /// The oldest unconfirmed round that was asked of witnesses, and when it will be late.
+    timed: Option<(Ticket, Duration)>,
+    is_late: bool,
+}
+
+struct Witness {
+    id: NodeId,
+    run: RunId,
+    /// It was in this term after this ticket was issued.
+    through: Ticket,
+}
+
+impl Core {
+    /// Asks the leader and the witnesses about the reads up to `through`. Returns false if the round
+    /// must go through the leader instead.
+    pub(super) fn ask_witnesses(
+        &mut self,
+        leader: NodeId,
+        through: Ticket,
+        has_probe: bool,
+    ) -> bool {
+        if !self.may_confirm_as_follower() {
+            return false;
+        }
+        let (needed, late_at) = (self.witnesses_needed(), self.now + self.witness_timeout());
+        let state = self.follower_reads();
+        if has_probe {
+            if std::mem::take(&mut state.has_readers) {
+                state.witnesses.clear();
+                (state.canvassed, state.timed, state.is_late) = (through, None, false);
+                let mut followers = self.other_voters();
+                followers.retain(|id| *id != leader && needed > 0);
+                self.send_term_checks(followers, through);
+            }
+            return false;
+        }
+        state.has_readers = true;
+        let Some(witnesses) = state.witnesses.get(..needed).filter(|_| !state.is_late) else {
+            return false;
+        };
+        let witnesses = witnesses.iter().map(|witness| witness.id);
+        let asked = [leader].into_iter().chain(witnesses).collect();
+        state.timed.get_or_insert((through, late_at));
+        self.send_term_checks(asked, through);
+        true
+    }
+
+    /// Has a late round asked again, through the leader.
+    pub(super) fn poll_witnesses(&mut self) {
+        let (asked, confirmed) = (self.reads.asked, self.reads.confirmed);
+        let late_at = self.reads.asked_at + self.witness_timeout();
+        let timed = &mut self.follower_reads().timed;
+        if timed.take_if(|(round, _)| *round <= confirmed).is_some() && asked > confirmed {
+            *timed = Some((asked, late_at));
+        }
+        if let Some((_, late_at)) = *timed
+            && self.is_due(late_at)
+        {
+            let state = self.follower_reads();
+            (state.timed, state.is_late) = (None, true);
+            self.reads.asked = confirmed;
+        }
+    }
+
+    fn send_term_checks(&mut self, voters: Vec<NodeId>, through: Ticket) {
+        let check = TermCheck {
+            boot: self.config.boot,
+            through: through.0,
+            term: self.term().0,
+            members: self.members.current.version,
+            run: self.survey_state.own_run.0,
+        };
+        for voter in voters {
+            self.send(voter, Body::TermCheck(check));
+        }
+    }
+
+    pub(in crate::core) fn handle_term_check(&mut self, from: NodeId, check: TermCheck) {
+        let leads = self.role.is_leader();
+        // A new leader does not know the commit index until an entry of its own has committed.
+        if self.may_take_part()
+            && self.accept_run(from, RunId(check.run))
+            && self.agrees_with(&check)
+            && (!leads || self.raft.has_committed_in_term())
+        {
+            let reply = TermReply {
+                check,
+                run: self.survey_state.own_run.0,
+                commit: leads.then(|| self.committed().0),
+                runs: leads.then(|| self.known_runs()),
+            };
+            self.send(from, Body::TermReply(reply));
+        }
+    }
+
+    pub(in crate::core) fn handle_term_reply(&mut self, from: NodeId, reply: TermReply) {
+        let (check, run) = (reply.check, RunId(reply.run));
+        let is_valid = (check.boot, check.run) == (self.config.boot, self.survey_state.own_run.0)
+            && self.agrees_with(&check)
+            && self.may_confirm_as_follower()
+            && self.members.current.is_voter(from)
+            && self.accept_run(from, run);
+        if !is_valid {
+            return;
+        }
+        let (through, is_leader) = (Ticket(check.through), self.leader() == Some(from));
+        let state = self.follower_reads();
+        if is_leader {
+            if let Some((commit, runs)) = reply.commit.zip(reply.runs)
+                && (state.leader.as_ref()).is_none_or(|(last, ..)| *last < through)
+            {
+                state.leader = Some((through, LogIndex(commit), runs));
+            }
+        } else if through >= state.canvassed {
+            let witness = Witness {
+                id: from,
+                run,
+                through,
+            };
+            match state.witnesses.iter_mut().find(|known| known.id == from) {
+                Some(known) if known.through < through => *known = witness,
+                Some(_) => {}
+                None => state.witnesses.push(witness),
+            }
+        }
+        if let Some((through, index)) = self.confirmed_by_majority() {
+            self.follower_reads().is_late = false;
+            self.confirm(through, index);
+        }
+    }
+
+    /// The last ticket that the leader and enough witnesses have answered for, and what to apply first.
+    fn confirmed_by_majority(&mut self) -> Option<(Ticket, LogIndex)> {
+        let needed = self.witnesses_needed();
+        let state = self.follower_reads();
+        let (through, index, runs) = state.leader.as_ref()?;
+        let witnesses = state.witnesses.get(..needed)?;
+        // The leader may be the only one of this majority to know that a witness has a clone.
+        let is_displaced = |witness: &Witness| {
+            (runs.latest.get(&witness.id.0)).is_some_and(|run| RunId(*run).displaces(witness.run))
+        };
+        let through = (witnesses.iter().map(|it| it.through)).fold(*through, Ticket::min);
+        (!witnesses.iter().any(is_displaced)).then_some((through, *index))
+    }
+
+    fn may_confirm_as_follower(&self) -> bool {
+        let members = &self.members.current;
+        members.format >= 4
+            && self.may_take_part()
+            && !self.divergence.is_disputed()
+            && self.upstream_peer().is_some_and(|id| members.is_voter(id))
+    }
+
+    fn agrees_with(&self, check: &TermCheck) -> bool {
+        (check.term, check.members) == (self.term().0, self.members.current.version)
+    }
+
+    /// How many voters make a majority together with the leader and, unless it is a learner, this node.
+    fn witnesses_needed(&self) -> usize {
+        let members = &self.members.current;
+        let counted = 1 + usize::from(members.is_voter(self.config.id));
+        members.majority().saturating_sub(counted)
+    }
+
+    fn witness_timeout(&self) -> Duration {
+        super::ASK_THE_REST_AFTER + self.round_trip()
+    }
+
+    /// The state for the present leader, term and membership. What was known under others is dropped.
+    fn follower_reads(&mut self) -> &mut FollowerReads {
+        let context = (self.leader(), self.term(), self.members.current.version);
+        let state = &mut self.reads.as_follower;
+        if state.context != context {
+            *state = FollowerReads {
+                context,
+                ..FollowerReads::default()
+            };
+        }
+        state
+    }
+}
