@@ -57,7 +57,8 @@ pub(super) struct Link {
     unready: bool,
     hears_no_writes: bool,
     via: Vec<u64>,
-    awaited: Option<Awaited>,
+    /// Oldest first, and at most one for each heartbeat.
+    awaited: Vec<Awaited>,
     /// The last entry that was awaited took too long, and the replica gained no ground meanwhile.
     is_too_slow: bool,
     pub next_pull: Duration,
@@ -90,7 +91,7 @@ impl Source {
 
     pub fn note_snapshot_offer(&mut self, peer: NodeId, now: Duration) {
         if let Some(link) = self.link.as_mut().filter(|link| link.peer == peer) {
-            (link.fed_at, link.awaited, link.is_too_slow) = (now, None, false);
+            (link.fed_at, link.awaited, link.is_too_slow) = (now, Vec::new(), false);
         }
     }
 
@@ -218,17 +219,20 @@ impl Core {
             lacking: index.0.saturating_sub(committed.0),
         };
         let is_own_fault = self.monitors.lag.is_busy() || self.disk_is_backed_up();
-        link.is_too_slow = match link
-            .awaited
-            .filter(|it| committed < it.index && !is_own_fault)
+        let timed = link.awaited.len();
+        (link.awaited).retain(|it| committed < it.index && !is_own_fault);
+        link.is_too_slow &= link.awaited.len() == timed;
+        if let Some(oldest) = link.awaited.first()
+            && self.now >= oldest.since + self.timing.replica.source_timeout
         {
-            Some(it) if self.now < it.since + self.timing.replica.source_timeout => {
-                return;
-            }
-            Some(it) => next.lacking >= it.lacking,
-            None => false,
-        };
-        link.awaited = Some(next);
+            link.is_too_slow = next.lacking >= oldest.lacking;
+            link.awaited.clear();
+        }
+        // Several are timed at once, or one that came just in time would put off the verdict until the
+        // replica had stopped serving.
+        if (link.awaited.last()).is_none_or(|it| self.now >= it.since + self.config.heartbeat) {
+            link.awaited.push(next);
+        }
     }
 
     fn shun(&mut self, source: &mut Source, peer: NodeId) {
@@ -283,7 +287,7 @@ impl Core {
             unready: false,
             hears_no_writes: false,
             via: Vec::new(),
-            awaited: None,
+            awaited: Vec::new(),
             is_too_slow: false,
             next_pull: self.now,
             rewind: true,
