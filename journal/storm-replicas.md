@@ -2,7 +2,7 @@
 
 K26 was seen once, on several hundred cores ([tenfold.md](tenfold.md)), and no cheap test showed it. `crates/storm/src/replicas` now does, in about 20 s of one core. No policy was changed.
 
-**In the model the collapse is fed by repeated renewals, more than by shedding.** That has not been checked on real machines.
+**In the model the collapse is fed by repeated renewals, more than by shedding.** [repeated-renewals.md](repeated-renewals.md) confirms that on real processes, and has the fix.
 
 ## Why a second model
 
