@@ -139,6 +139,7 @@ pub(crate) fn resolve(file: &Path) -> anyhow::Result<PathBuf> {
         ensure!(path.is_file(), "it is not a regular file");
         return Ok(path);
     }
+    ensure!(!file.to_string_lossy().ends_with('/'), "it names no file");
     let file = path::absolute(file)?;
     let folder = folder_of(&file)
         .canonicalize()

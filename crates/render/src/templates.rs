@@ -183,6 +183,7 @@ fn read_template(path: &str) -> anyhow::Result<String> {
         "it is larger than 4 MiB"
     );
     ensure!(!source.contains('\0'), "it has NUL bytes; save it as UTF-8");
+    ensure!(length > 0, "it is empty");
     // Some editors add a byte order mark, which most programs would choke on in the output.
     Ok(source.trim_start_matches('\u{feff}').into())
 }

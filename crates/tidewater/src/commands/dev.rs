@@ -38,6 +38,9 @@ pub struct DevArgs {
     /// Where the resolver answers HTTP [default: 127.0.0.1:8680, or a free port with another --port]
     #[arg(long, value_name = "ADDR")]
     http: Option<SocketAddr>,
+    /// Have the resolver also serve xDS here. It takes 127.0.0.1:8690 if ADDR is left out
+    #[arg(long, num_args = 0..=1, default_missing_value = resolver::DEFAULT_XDS, value_name = "ADDR")]
+    xds: Option<SocketAddr>,
     /// Keep data and logs here, and resume from them. By default they are deleted on exit
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -71,6 +74,7 @@ pub async fn run(args: DevArgs) -> anyhow::Result<ExitCode> {
         cluster.dir(),
         args.dns.unwrap_or(default_address(resolver::DEFAULT_DNS)),
         args.http.unwrap_or(default_address(resolver::DEFAULT_HTTP)),
+        args.xds,
     )
     .context("cannot start the resolver")?;
     let outcome = tokio::select! {

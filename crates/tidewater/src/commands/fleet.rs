@@ -31,6 +31,7 @@ const MAX_ROWS: usize = 20;
 const MAX_NAMES: usize = 5;
 
 #[derive(clap::Args)]
+#[command(mut_arg("listen_cert", |flag| flag.requires("http")))]
 pub struct FleetArgs {
     /// Keep running, and print a line whenever the counts change
     #[arg(long)]

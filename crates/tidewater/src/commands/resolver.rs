@@ -20,6 +20,7 @@ use crate::{
 
 pub const DEFAULT_DNS: &str = "127.0.0.1:8653";
 pub const DEFAULT_HTTP: &str = "127.0.0.1:8680";
+pub const DEFAULT_XDS: &str = "127.0.0.1:8690";
 
 #[derive(clap::Args)]
 pub struct ResolverArgs {
@@ -40,7 +41,7 @@ struct Settings {
     #[arg(long, default_value = DEFAULT_HTTP, value_name = "ADDR")]
     http: SocketAddr,
     /// Also serve xDS here, for Envoy and gRPC. It takes 127.0.0.1:8690 if ADDR is left out
-    #[arg(long, num_args = 0..=1, default_missing_value = "127.0.0.1:8690", value_name = "ADDR")]
+    #[arg(long, num_args = 0..=1, default_missing_value = DEFAULT_XDS, value_name = "ADDR")]
     xds: Option<SocketAddr>,
     /// Follow only this service. May be repeated [default: every service]
     #[arg(long, value_parser = Scope::service, value_name = "NAME")]
@@ -101,11 +102,13 @@ pub fn start_for_dev(
     folder: &Path,
     dns: SocketAddr,
     http: SocketAddr,
+    xds: Option<SocketAddr>,
 ) -> anyhow::Result<Resolver> {
     let defaults = <Settings as clap::Parser>::try_parse_from(["resolver"])?;
     let settings = Settings {
         dns,
         http,
+        xds,
         state_file: folder.join(&defaults.state_file),
         ..defaults
     };

@@ -199,6 +199,9 @@ fn a_reload_that_failed_or_was_cut_short_is_made_by_the_next_run() {
         );
     }
     assert!(fail(&mut render(&cluster, &["in:./in"]), 1).contains("also a template"));
+    assert!(fail(&mut render(&cluster, &["in:absent/"]), 1).contains("names no file"));
+    write(&cluster, "in", "");
+    assert!(fail(&mut render(&cluster, &["in:out"]), 1).contains("it is empty"));
 }
 
 #[tokio::test]

@@ -1,0 +1,11 @@
+# xDS
+
+gRPC resolves a DNS name again only when a connection fails, so stock clients missed new instances.
+
+- **Messages.** A crate generated from Envoy's whole API brings tonic, and would be compiled in each of the gate's builds. The resolver needs 25 small messages, so it declares those. grpc-go in the gate would reject a wrong field number.
+- **Not loaded.** xDS has no such answer. Leaving a listener or cluster out of a response deletes it in the client, so those follow from the name alone and are always sent. Only the assignment is withheld.
+- **Weights.** gRPC's round robin ignores endpoints' weights and honours localities'. Envoy by default does the opposite. A locality for each site and weight satisfies both: the gate checks 9 to 1 in grpc-go, and Envoy sent 6 and 3 of 9 requests for 2 to 1.
+- **Filters** are in the path, as `api/tag=v2`. A target is parsed as a URL, and a query is no part of the name that the client asks for, so `?tag=v2` would not filter.
+- **Not built:** incremental xDS, and priorities by site.
+
+Tried outside the gate: Envoy 1.40.2 with the documented files, also with EDS alone over TLS; Python's grpcio 1.86.1; and unbound 1.17.1 as a stub zone. Envoy and unbound both dropped a frozen instance. Java and Node.js clients were not tried.
