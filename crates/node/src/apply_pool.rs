@@ -7,7 +7,7 @@
 
 use std::{
     cell::Cell,
-    sync::Mutex,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -18,13 +18,24 @@ use crate::Priority;
 
 /// Apply spins for this long on the last jobs before it sleeps, which is about what waking it takes.
 const SPIN: Duration = Duration::from_micros(50);
+/// Each thread's allocator arena is kept this far ahead of its use.
+const PREFAULT_BYTES: usize = 4 << 20;
+const PAGE_BYTES: usize = 4 << 10;
+/// A helper allocates about a megabyte in this many batches.
+const BATCHES_PER_PREFAULT: u64 = 16;
 
 thread_local! {
+    /// How many batches this thread has helped with.
+    static BATCHES: Cell<u64> = const { Cell::new(0) };
     /// How long this thread has slept while helpers finished its jobs.
     static SLEPT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-pub struct ApplyPool(ThreadPool);
+pub struct ApplyPool {
+    pool: ThreadPool,
+    /// Each block that waits to be prefaulted holds a clone, so that stalled helpers leave only a few.
+    prefaults: Arc<()>,
+}
 
 impl ApplyPool {
     /// How many threads apply uses on the cores that this process has.
@@ -42,15 +53,18 @@ impl ApplyPool {
             .use_current_thread()
             .thread_name(|_| "apply-helper".into())
             .start_handler(|_| Priority::Commit.apply());
-        Self(builder.build().expect("apply's helper threads start"))
+        Self {
+            pool: builder.build().expect("apply's helper threads start"),
+            prefaults: Arc::default(),
+        }
     }
 }
 
 impl Workers for ApplyPool {
     /// A thread outside the pool could not take back its calls for help, so it works alone.
     fn threads(&self) -> usize {
-        match self.0.current_thread_index() {
-            Some(_) => self.0.current_num_threads(),
+        match self.pool.current_thread_index() {
+            Some(_) => self.pool.current_num_threads(),
             None => 1,
         }
     }
@@ -64,18 +78,40 @@ impl Workers for ApplyPool {
         let jobs: Vec<_> = jobs.into_iter().map(|job| Mutex::new(Some(job))).collect();
         // Jobs are in key order. So a thread that always starts at the same place finds its branches cached.
         let work = || {
-            let own = self.0.current_thread_index().unwrap_or(0);
-            let (earlier, later) = jobs.split_at(own * jobs.len() / self.0.current_num_threads());
+            let own = self.pool.current_thread_index().unwrap_or(0);
+            let (earlier, later) =
+                jobs.split_at(own * jobs.len() / self.pool.current_num_threads());
             for mut job in later.iter().chain(earlier).flat_map(Mutex::try_lock) {
                 job.take().into_iter().for_each(|job| job());
             }
         };
-        self.0.in_place_scope(|scope| {
-            (1..threads).for_each(|_| scope.spawn(|_| work()));
+        let help = || {
+            work();
+            BATCHES.set(BATCHES.get() + 1);
+            if BATCHES.get().is_multiple_of(BATCHES_PER_PREFAULT) {
+                self.prefault();
+            }
+        };
+        self.pool.in_place_scope(|scope| {
+            (1..threads).for_each(|_| scope.spawn(|_| help()));
             work();
             // The scope would wait by yielding, which hands the core to a shard for its whole time slice.
             wait_for(&jobs);
         });
+    }
+
+    /// The first touch of a huge page can take milliseconds in a virtual machine, and a whole batch
+    /// would wait for it. So a block from this thread's arena is touched by a helper outside any batch.
+    /// Once freed, it returns to that arena, and the next records are made in it.
+    fn prefault(&self) {
+        if Arc::strong_count(&self.prefaults) < self.threads() {
+            let pending = self.prefaults.clone();
+            let mut block = Box::<[u8]>::new_uninit_slice(PREFAULT_BYTES);
+            self.pool.spawn(move || {
+                (block.iter_mut().step_by(PAGE_BYTES)).for_each(|byte| _ = byte.write(0));
+                std::hint::black_box((block, pending));
+            });
+        }
     }
 }
 
@@ -107,10 +143,7 @@ pub(crate) fn busy_time() -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use std::{
-        sync::{Arc, Barrier},
-        thread,
-    };
+    use std::{sync::Barrier, thread};
 
     use super::*;
 
@@ -124,7 +157,7 @@ mod tests {
         with_pool(3, |pool| {
             let barrier = Arc::new(Barrier::new(3));
             for barrier in [barrier.clone(), barrier.clone()] {
-                pool.0
+                pool.pool
                     .spawn(move || (0..2).for_each(|_| _ = barrier.wait()));
             }
             barrier.wait();

@@ -27,6 +27,8 @@ use crate::{Change, Command, Reply, State, Sweep, Terms, tree::BATCH_KEYS};
 
 /// A thread that finishes early takes another job, which evens out a late start or a slow core.
 const JOBS_PER_THREAD: usize = 3;
+/// A fleet's commands take about a megabyte of memory in this many.
+const COMMANDS_PER_PREFAULT: u64 = 2048;
 
 pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 
@@ -37,6 +39,8 @@ pub trait Workers: Send {
     /// Returns once every job has run, in any order and on any threads. The calling thread should
     /// begin with the first, whose data is in its cache.
     fn run(&self, jobs: Vec<Job<'_>>);
+    /// A hint that the calling thread is allocating steadily, so that an idle one may get pages ready.
+    fn prefault(&self) {}
 }
 
 /// Leaves everything to the calling thread.
@@ -97,6 +101,7 @@ pub struct ParallelWriter {
     is_queueing: bool,
     /// Whether the next commands that are looked ahead to will be applied one by one in any case.
     backs_off: bool,
+    commands: u64,
 }
 
 struct Pool {
@@ -135,6 +140,7 @@ impl ParallelWriter {
             prepared: 0,
             is_queueing: false,
             backs_off: false,
+            commands: 0,
         }
     }
 
@@ -176,6 +182,10 @@ impl ParallelWriter {
         changes: &mut Vec<Change>,
         sweep: &mut Option<Sweep>,
     ) -> Result<Reply, Status> {
+        self.commands += 1;
+        if self.commands.is_multiple_of(COMMANDS_PER_PREFAULT) {
+            self.pool.workers.prefault();
+        }
         self.prepared = self.prepared.saturating_sub(1);
         if self.is_queueing && state.is_independent_of(&self.queue, &command, terms, want_reply) {
             if command.op.is_grant() {
