@@ -50,6 +50,7 @@ impl State {
         changes: &mut Vec<Change>,
         sweep: &mut Option<Sweep>,
     ) {
+        ended.iter().for_each(Tree::prefetch);
         self.leases.remove_all(ids);
         let before = changes.len();
         self.delete_leased(ended, Cause::Expired, changes, sweep);
@@ -69,7 +70,7 @@ impl State {
         while !is_full && ids.len() < max_leases {
             let wanted = LOOKUP_LEASES.min(max_leases - ids.len());
             let take = |due: &[LeaseId]| {
-                leased.of_all(due.iter().copied()).for_each(Tree::prefetch);
+                drop(leased.of_all(due.iter().copied()));
                 let before = ids.len();
                 for &id in due {
                     let keys = leased.remove_lease(id).expect("the lease exists");

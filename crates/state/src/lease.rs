@@ -179,6 +179,14 @@ impl Leases {
         Duration::from_millis(deadline_ms.saturating_sub(self.clock_ms).saturating_add(1))
     }
 
+    /// Sorts and looks up what [`Leases::offer_due`] will come to next, and returns those ids.
+    pub fn prepare_due(&mut self, max: usize) -> Vec<LeaseId> {
+        let due = self.by_deadline.first_before(self.clock_ms, max);
+        let ids: Vec<_> = due.iter().map(|(_, id)| *id).collect();
+        self.by_id.warm(&ids);
+        ids
+    }
+
     /// Offers up to `max` overdue leases to `take`, the longest overdue first. It returns how many of
     /// them the caller will [remove](Self::remove), and those are not offered again. False if none is due.
     pub fn offer_due(&mut self, max: usize, take: impl FnOnce(&[LeaseId]) -> usize) -> bool {

@@ -3,7 +3,7 @@
 //! | Round | The calling thread, before it joins the others | The other threads |
 //! |---|---|---|
 //! | 1 | Removes the leases from the lease table | Make tombstones, and route each key to its subtree |
-//! | 2 | Counts the deletions for tenants, and publishes them | Take the keys out of their subtrees |
+//! | 2 | Counts and publishes the deletions, and finds the next batch's leases | Take the keys out of their subtrees |
 
 use tidewater_wire::{LeaseId, Revision};
 
@@ -11,7 +11,7 @@ use super::{Expired, Job, Pool};
 use crate::{
     Cause, Change, Record, State, Sweep,
     expiry::is_large,
-    keys::{Keyspace, Totals},
+    keys::Totals,
     tree::{Edit, Part, Routed, Tree},
 };
 
@@ -45,8 +45,7 @@ impl State {
         } else {
             let large = ended.split_off(small);
             let deletions = self.make_deletions(&ids[..small], ended, pool.job_count(keys), pool);
-            self.keys
-                .remove_in_parallel(deletions, pool, std::mem::take(changes), publish);
+            self.remove_in_parallel(deletions, small, pool, std::mem::take(changes), publish);
             self.end_taken(&ids[small..], large, changes, sweep);
         }
         Expired {
@@ -78,6 +77,40 @@ impl State {
         pool.run_beside(|| self.leases.remove_all(ids), jobs.collect());
         results
     }
+
+    fn remove_in_parallel(
+        &mut self,
+        mut deletions: Vec<Deletions>,
+        lease_count: usize,
+        pool: &Pool,
+        mut changes: Vec<Change>,
+        publish: impl FnOnce(Vec<Change>) + Send,
+    ) {
+        let (keys, leases) = (&mut self.keys, &mut self.leases);
+        let count = deletions.iter().map(|it| it.removals.len()).sum();
+        let mut removals = Vec::with_capacity(count);
+        for some in &mut deletions {
+            keys.totals.subtract_all(some.totals);
+            removals.append(&mut some.removals);
+        }
+        let account_and_publish = || {
+            let before = changes.len();
+            changes.reserve(count);
+            deletions
+                .into_iter()
+                .for_each(|some| changes.extend(some.changes));
+            keys.usage.note(&changes[before..], None);
+            keys.owners
+                .forget_replaced(&changes[before..], None, &keys.leased);
+            publish(changes);
+            let next = leases.prepare_due(lease_count);
+            drop(keys.leased.of_all(next.into_iter()));
+        };
+        keys.tree
+            .edit_in_parts(&mut removals, pool.job_count(count), |jobs| {
+                pool.run_beside(account_and_publish, jobs)
+            });
+    }
 }
 
 impl Deletions {
@@ -105,38 +138,6 @@ impl Deletions {
             }
         }
         deletions
-    }
-}
-
-impl Keyspace {
-    fn remove_in_parallel(
-        &mut self,
-        mut deletions: Vec<Deletions>,
-        pool: &Pool,
-        mut changes: Vec<Change>,
-        publish: impl FnOnce(Vec<Change>) + Send,
-    ) {
-        let count = deletions.iter().map(|it| it.removals.len()).sum();
-        let mut removals = Vec::with_capacity(count);
-        for some in &mut deletions {
-            self.totals.subtract_all(some.totals);
-            removals.append(&mut some.removals);
-        }
-        let account_and_publish = || {
-            let before = changes.len();
-            changes.reserve(count);
-            deletions
-                .into_iter()
-                .for_each(|some| changes.extend(some.changes));
-            self.usage.note(&changes[before..], None);
-            self.owners
-                .forget_replaced(&changes[before..], None, &self.leased);
-            publish(changes);
-        };
-        self.tree
-            .edit_in_parts(&mut removals, pool.job_count(count), |jobs| {
-                pool.run_beside(account_and_publish, jobs)
-            });
     }
 }
 

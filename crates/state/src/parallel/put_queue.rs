@@ -9,7 +9,7 @@ use crate::{
     Caller, Change,
     keys::{Keyspace, cost},
     prefetch::{ahead, prefetch},
-    tree::{BATCH_KEYS, Edit, Part, Routed},
+    tree::{Edit, Part, Routed},
     write::next_version,
 };
 
@@ -79,7 +79,11 @@ impl PutQueue {
             })
             .collect();
         let job_count = pool.job_count(self.len() * BatchSizes::PUT_KEYS);
-        (keys.tree).edit_in_parts(&mut upserts, job_count, |jobs| pool.workers.run(jobs));
+        let warm_leases =
+            || (keys.leased).warm(self.puts.iter().map(|(put, _)| LeaseId(put.lease)));
+        (keys.tree).edit_in_parts(&mut upserts, job_count, |jobs| {
+            pool.run_beside(warm_leases, jobs)
+        });
         let mut made = vec![None; self.len()];
         for Routed { order, edit, .. } in upserts {
             made[order as usize] = edit.change;
@@ -87,24 +91,20 @@ impl PutQueue {
 
         let before = changes.len();
         changes.reserve(self.len());
-        let mut made = ahead(made.into_iter(), |made| {
+        let made = ahead(made.into_iter(), |made| {
             made.iter().for_each(Change::prefetch)
         });
-        for puts in self.puts.chunks(BATCH_KEYS) {
-            keys.leased
-                .warm(puts.iter().map(|(put, _)| LeaseId(put.lease)));
-            for ((put, revision), made) in puts.iter().zip(&mut made) {
-                let change = match made {
-                    Some(change) => {
-                        keys.totals.count(&change);
-                        change
-                    }
-                    // Its part of the tree was full.
-                    None => keys.put(&put.key, |old| next_version(put, old, *revision)),
-                };
-                keys.leased.follow(&change);
-                changes.push(change);
-            }
+        for ((put, revision), made) in self.puts.iter().zip(made) {
+            let change = match made {
+                Some(change) => {
+                    keys.totals.count(&change);
+                    change
+                }
+                // Its part of the tree was full.
+                None => keys.put(&put.key, |old| next_version(put, old, *revision)),
+            };
+            keys.leased.follow(&change);
+            changes.push(change);
         }
         keys.account_for(&changes[before..], None);
         self.puts.clear();
