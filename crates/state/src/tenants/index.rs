@@ -16,6 +16,8 @@ use tidewater_wire::KeyRange;
 pub(super) struct Index {
     /// Where each stretch starts, in order. No limit counts a key before the first.
     starts: Vec<Bytes>,
+    /// The first 16 bytes of each start, as a number. These settle most comparisons.
+    heads: Vec<u128>,
     /// For each stretch, in order and without repeats.
     limits: Vec<Vec<usize>>,
 }
@@ -43,11 +45,20 @@ impl Index {
                 }
             }
         }
-        Self { starts, limits }
+        let heads = starts.iter().map(|start| head(start)).collect();
+        Self {
+            starts,
+            heads,
+            limits,
+        }
     }
 
     pub fn at(&self, key: &[u8]) -> &[usize] {
-        let started = self.starts.partition_point(|start| &start[..] <= key);
+        let wanted = head(key);
+        let mut started = self.heads.partition_point(|head| *head < wanted);
+        if self.heads.get(started) == Some(&wanted) {
+            started += self.starts[started..].partition_point(|start| &start[..] <= key);
+        }
         self.limits[..started].last().map_or(&[], Vec::as_slice)
     }
 
@@ -63,11 +74,45 @@ impl Index {
     }
 }
 
+/// Padding with zeros can make unequal keys tie, but never reverses their order.
+fn head(key: &[u8]) -> u128 {
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    }))
+}
+
 /// The first key after `range`.
 fn end(range: &KeyRange) -> Option<Bytes> {
     match range.end() {
         Bound::Included(key) => Some([key, &[0]].concat().into()),
         Bound::Excluded(end) => Some(Bytes::copy_from_slice(end)),
         Bound::Unbounded => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_whose_heads_tie_are_told_apart() {
+        let pieces: [&[u8]; 5] = [b"", b"\0", b"a", b"/fifteen-bytes/", &[0xff; 16]];
+        let keys: Vec<Bytes> = (0..125)
+            .map(|n| {
+                [n / 25, n / 5 % 5, n % 5]
+                    .map(|at| pieces[at])
+                    .concat()
+                    .into()
+            })
+            .collect();
+        let prefixes = keys.iter().skip(1).step_by(3).cloned();
+        let ranges: Vec<_> = prefixes.map(|it| vec![KeyRange::prefix(it)]).collect();
+        let index = Index::new(&ranges, |_| true);
+        for key in &keys {
+            let expected = (0..ranges.len()).filter(|at| ranges[*at][0].contains(key));
+            assert!(index.at(key).iter().copied().eq(expected), "{key:?}");
+        }
     }
 }

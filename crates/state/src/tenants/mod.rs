@@ -19,6 +19,7 @@ mod usage;
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use prost::Message;
 use tidewater_wire::{
     Code, KeyRange, Status,
@@ -66,6 +67,8 @@ pub struct TenantLimits {
     prefix_index: Index,
     byte_index: Index,
     lease_index: Index,
+    /// The positions of each user's limits.
+    by_user: HashMap<String, Range<usize>>,
     digest: u64,
 }
 
@@ -81,6 +84,12 @@ impl TenantLimits {
         let [byte_index, lease_index] = [Resource::Bytes, Resource::Leases]
             .map(|resource| Index::new(&ranges, |at| limits[at].resource() == resource));
         let user_limits = limits.partition_point(|limit| !name(limit).0);
+        let mut by_user = HashMap::default();
+        for (at, limit) in limits.iter().enumerate() {
+            if let Some(Tenant::User(user)) = &limit.tenant {
+                by_user.entry(user.clone()).or_insert(at..at).end = at + 1;
+            }
+        }
         let list = LimitList { limits };
         Arc::new(Self {
             // A state without limits hashes as it does in format 1.
@@ -93,6 +102,7 @@ impl TenantLimits {
             prefix_index: Index::new(&ranges, |at| at >= user_limits),
             byte_index,
             lease_index,
+            by_user,
             ranges,
         })
     }
@@ -114,8 +124,8 @@ impl TenantLimits {
 
     /// The limit on `resource` that `caller` has as a user.
     pub fn of_user(&self, caller: &Caller, resource: Resource) -> Option<usize> {
-        let sought = (false, user_of(caller)?.as_bytes(), resource.into());
-        self.limits.binary_search_by_key(&sought, name).ok()
+        let mut own = self.by_user.get(&**user_of(caller)?)?.clone();
+        own.find(|at| self.limits[*at].resource == i32::from(resource))
     }
 
     /// The limits on `resource` of the prefixes that `key` has.

@@ -15,7 +15,7 @@ use tidewater_wire::{
 use super::{TenantLimits, user_of};
 use crate::{
     Caller, Change, Record, Rules, State, Sweep, deletions::Deletions, keys::cost,
-    lease_map::LeaseMap,
+    lease_map::LeaseMap, prefetch::AHEAD,
 };
 
 #[derive(Clone, Default)]
@@ -79,10 +79,14 @@ impl Usage {
     }
 
     fn note_each(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
-        let changed = changes.iter().map(|Change { record, prev }| {
-            let new = Some(record).filter(|record| !record.is_tombstone());
-            (record.key(), prev.as_ref(), new)
-        });
+        let changed = changes
+            .iter()
+            .enumerate()
+            .map(|(at, Change { record, prev })| {
+                changes.get(at + AHEAD).inspect(|later| later.prefetch());
+                let new = Some(record).filter(|record| !record.is_tombstone());
+                (record.key(), prev.as_ref(), new)
+            });
         let swept = sweep.iter().flat_map(|sweep| &sweep.removed);
         let tallies = Arc::make_mut(&mut self.tallies);
         // A hundred users' limits may count one key, so a batch's bytes are first summed by stretch.
