@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 const LINE_BYTES: usize = 64;
 /// About as many misses as a core can have in flight.
-pub(crate) const AHEAD: usize = 16;
+const AHEAD: usize = 16;
 
 /// Asks for the `bytes` at `start`, which need not be valid.
 #[inline]

@@ -11,7 +11,8 @@ use super::{Expired, Job, Pool};
 use crate::{
     Cause, Change, Record, State, Sweep,
     expiry::is_large,
-    keys::Totals,
+    keys::{Keyspace, Totals},
+    tenants::ByteGrowth,
     tree::{Edit, Part, Routed, Tree},
 };
 
@@ -27,6 +28,7 @@ struct Deletions {
     changes: Vec<Change>,
     removals: Vec<Routed<Removal>>,
     totals: Totals,
+    tenants_bytes: ByteGrowth,
 }
 
 impl State {
@@ -67,12 +69,12 @@ impl State {
         let per_job = ended.len().div_ceil(job_count);
         let mut results = Vec::new();
         results.resize_with(ended.len().div_ceil(per_job), Deletions::default);
-        let (tree, mut ended) = (&self.keys.tree, ended.into_iter());
+        let (keyspace, mut ended) = (&self.keys, ended.into_iter());
         let jobs = results.iter_mut().map(|result| -> Job {
             let leases: Vec<_> = ended.by_ref().take(per_job).collect();
             let before = self.revision;
             self.revision.0 += leases.len() as i64;
-            Box::new(move || *result = Deletions::of(leases, before, tree))
+            Box::new(move || *result = Deletions::of(leases, before, keyspace))
         });
         pool.run_beside(|| self.leases.remove_all(ids), jobs.collect());
         results
@@ -91,6 +93,8 @@ impl State {
         let mut removals = Vec::with_capacity(count);
         for some in &mut deletions {
             keys.totals.subtract_all(some.totals);
+            keys.usage
+                .note_bytes(std::mem::take(&mut some.tenants_bytes));
             removals.append(&mut some.removals);
         }
         let account_and_publish = || {
@@ -99,7 +103,7 @@ impl State {
             deletions
                 .into_iter()
                 .for_each(|some| changes.extend(some.changes));
-            keys.usage.note(&changes[before..], None);
+            keys.usage.note_leases(&changes[before..], None);
             keys.owners
                 .forget_replaced(&changes[before..], None, &keys.leased);
             publish(changes);
@@ -115,12 +119,12 @@ impl State {
 
 impl Deletions {
     /// Each lease takes one of the revisions after `revision`.
-    fn of(leases: Vec<Tree>, mut revision: Revision, tree: &Tree) -> Self {
+    fn of(leases: Vec<Tree>, mut revision: Revision, keyspace: &Keyspace) -> Self {
         let count = leases.iter().map(Tree::len).sum();
         let mut deletions = Self {
             changes: Vec::with_capacity(count),
             removals: Vec::with_capacity(count),
-            totals: Totals::default(),
+            ..Self::default()
         };
         for leases in leases.chunks(OVERLAPPED_LEASES) {
             Tree::warm_small(leases.iter());
@@ -133,10 +137,11 @@ impl Deletions {
                         .push(Change::deletion(record.clone(), revision));
                     deletions
                         .removals
-                        .push(tree.route(0, Removal(Some(record.clone()))));
+                        .push(keyspace.tree.route(0, Removal(Some(record.clone()))));
                 }
             }
         }
+        deletions.tenants_bytes = keyspace.usage.measure_bytes(&deletions.changes, None);
         deletions
     }
 }

@@ -53,13 +53,27 @@ impl Index {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.starts.is_empty()
+    }
+
+    /// The limits that count `key`, in order.
     pub fn at(&self, key: &[u8]) -> &[usize] {
+        self.counting(self.stretch_of(key))
+    }
+
+    /// Stretches are numbered from 1, and 0 stands for the keys before them.
+    pub fn stretch_of(&self, key: &[u8]) -> usize {
         let wanted = head(key);
         let mut started = self.heads.partition_point(|head| *head < wanted);
         if self.heads.get(started) == Some(&wanted) {
             started += self.starts[started..].partition_point(|start| &start[..] <= key);
         }
-        self.limits[..started].last().map_or(&[], Vec::as_slice)
+        started
+    }
+
+    pub fn counting(&self, stretch: usize) -> &[usize] {
+        self.limits[..stretch].last().map_or(&[], Vec::as_slice)
     }
 
     pub fn stretches(&self) -> impl Iterator<Item = (KeyRange, &[usize])> {

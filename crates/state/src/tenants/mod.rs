@@ -31,7 +31,7 @@ use self::index::Index;
 pub(crate) use self::{
     grantees::{Grantee, Grantees},
     owners::Owners,
-    usage::Usage,
+    usage::{ByteGrowth, Usage},
 };
 use crate::{Caller, validate::require};
 

@@ -15,7 +15,7 @@ use tidewater_wire::{
 use super::{TenantLimits, user_of};
 use crate::{
     Caller, Change, Record, Rules, State, Sweep, deletions::Deletions, keys::cost,
-    lease_map::LeaseMap, prefetch::AHEAD,
+    lease_map::LeaseMap,
 };
 
 #[derive(Clone, Default)]
@@ -69,51 +69,77 @@ impl TenantLimits {
     }
 }
 
+/// What some changes add to the bytes of each stretch of keys. A hundred users' limits may count one
+/// key, so a batch is summed like this before any limit's tally is touched.
+#[derive(Default)]
+pub(crate) struct ByteGrowth(SmallVec<[(usize, i64); RECENT_STRETCHES]>);
+
+/// A change is added to an earlier one's sum only if that is among this many of the latest.
+const RECENT_STRETCHES: usize = 8;
+
+/// Each changed key, with its version before and after.
+fn versions<'a>(
+    changes: &'a [Change],
+    sweep: Option<&'a Sweep>,
+) -> impl Iterator<Item = (&'a [u8], Option<&'a Record>, Option<&'a Record>)> {
+    let changed = changes.iter().map(|Change { record, prev }| {
+        let new = Some(record).filter(|record| !record.is_tombstone());
+        (record.key(), prev.as_ref(), new)
+    });
+    let swept = sweep.into_iter().flat_map(|sweep| &sweep.removed);
+    changed.chain(swept.map(|old| (old.key(), Some(old), None)))
+}
+
 impl Usage {
     /// Takes note of what a command or an expiry did.
     #[inline]
     pub fn note(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
         if !self.limits.is_empty() {
-            self.note_each(changes, sweep);
+            self.note_bytes(self.measure_bytes(changes, sweep));
+            self.note_leases(changes, sweep);
         }
     }
 
-    fn note_each(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
-        let changed = changes
-            .iter()
-            .enumerate()
-            .map(|(at, Change { record, prev })| {
-                changes.get(at + AHEAD).inspect(|later| later.prefetch());
-                let new = Some(record).filter(|record| !record.is_tombstone());
-                (record.key(), prev.as_ref(), new)
-            });
-        let swept = sweep.iter().flat_map(|sweep| &sweep.removed);
-        let tallies = Arc::make_mut(&mut self.tallies);
-        // A hundred users' limits may count one key, so a batch's bytes are first summed by stretch.
-        let mut sums = SmallVec::<[(&[usize], i64); 8]>::new();
-        let settle = |tallies: &mut [Tally], (counting, growth): (&[usize], i64)| {
-            for &at in counting {
-                tallies[at].bytes = tallies[at].bytes.strict_add_signed(growth);
-            }
-        };
+    /// The part of [`Usage::note`] that any thread can do.
+    pub fn measure_bytes(&self, changes: &[Change], sweep: Option<&Sweep>) -> ByteGrowth {
+        let (index, ByteGrowth(mut sums)) = (&self.limits.byte_index, ByteGrowth::default());
+        if index.is_empty() {
+            return ByteGrowth(sums);
+        }
         let bytes = |record: Option<&Record>| {
             record.map_or(0, |it| cost(it.key(), it.value_len()).cast_signed())
         };
-        for (key, old, new) in changed.chain(swept.map(|old| (old.key(), Some(old), None))) {
-            let (counting, growth) = (self.limits.byte_index.at(key), bytes(new) - bytes(old));
-            match (sums.iter_mut()).find(|(known, _)| std::ptr::eq(*known, counting)) {
+        for (key, old, new) in versions(changes, sweep) {
+            let (stretch, growth) = (index.stretch_of(key), bytes(new) - bytes(old));
+            let mut recent = sums.iter_mut().rev().take(RECENT_STRETCHES);
+            match recent.find(|(known, _)| *known == stretch) {
                 Some((_, sum)) => *sum += growth,
-                None => sums.push((counting, growth)),
+                None => sums.push((stretch, growth)),
             }
-            if sums.len() == sums.inline_size() {
-                sums.drain(..).for_each(|sum| settle(tallies, sum));
+        }
+        ByteGrowth(sums)
+    }
+
+    pub fn note_bytes(&mut self, ByteGrowth(sums): ByteGrowth) {
+        let tallies = Arc::make_mut(&mut self.tallies);
+        for (stretch, growth) in sums {
+            for &at in self.limits.byte_index.counting(stretch) {
+                tallies[at].bytes = tallies[at].bytes.strict_add_signed(growth);
             }
+        }
+    }
+
+    pub fn note_leases(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
+        if self.limits.lease_index.is_empty() {
+            return;
+        }
+        let tallies = Arc::make_mut(&mut self.tallies);
+        for (key, old, new) in versions(changes, sweep) {
             for &at in self.limits.lease_index.at(key) {
                 new.inspect(|new| tallies[at].add_keys(new.lease(), 1));
                 old.inspect(|old| tallies[at].subtract_key(old.lease()));
             }
         }
-        sums.into_iter().for_each(|sum| settle(tallies, sum));
     }
 }
 
