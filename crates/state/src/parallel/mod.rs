@@ -76,7 +76,7 @@ impl BatchSizes {
 impl Default for BatchSizes {
     fn default() -> Self {
         Self {
-            min_keys: 192,
+            min_keys: 512,
             max_keys: 2048,
             job_keys: 48,
         }
