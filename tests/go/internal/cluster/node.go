@@ -187,6 +187,16 @@ func (n *Node) Confine() error {
 // Pause freezes the process together with its freeze guard, so its sockets stay open.
 func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
 
+// Freeze is Pause, but leaves the node's freeze guard running, which resets its client connections.
+func (n *Node) Freeze() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p := n.process; p.running() {
+		p.paused = true
+		_ = p.handle.Signal(syscall.SIGSTOP) // It fails only if the process has just exited.
+	}
+}
+
 // Resume wakes a paused process.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
 

@@ -21,7 +21,7 @@ type Fault struct {
 }
 
 // Catalogue lists every kind of round.
-var Catalogue = slices.Concat(Outages, Stragglers)
+var Catalogue = slices.Concat(Outages, Stragglers, []Fault{{"freeze", strike(freeze)}})
 
 // Stragglers are the rounds in which a node answers heartbeats but cannot work, or has missed a
 // change of members.

@@ -76,6 +76,12 @@ func pause(t *trial.Trial, node *cluster.Node) error {
 	return nil
 }
 
+func freeze(t *trial.Trial, node *cluster.Node) error {
+	t.Note("freeze %v, but not its guard", node)
+	node.Freeze()
+	return nil
+}
+
 func isolate(t *trial.Trial, node *cluster.Node) error {
 	t.Note("isolate %v", node)
 	t.Isolate(node)
