@@ -23,8 +23,8 @@ const (
 )
 
 // rawWatch returns a stream whose one watch has been created.
-func (r *rig) rawWatch(conn *grpc.ClientConn) pb.Watch_WatchClient {
-	stream, err := pb.NewWatchClient(conn).Watch(r.ctx)
+func (r *rig) rawWatch(ctx context.Context, conn *grpc.ClientConn) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
 	r.must(err)
 	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("watched")}}
 	r.must(stream.Send(&pb.WatchRequest{RequestUnion: create}))
@@ -41,7 +41,8 @@ func TestCutOffNodeSendsClientsAwayAndDeniesNoProposedWrite(t *testing.T) {
 	kv, leases := pb.NewKVClient(conn), pb.NewLeaseClient(conn)
 	lease, err := leases.LeaseGrant(r.ctx, &pb.LeaseGrantRequest{TTL: 60})
 	r.must(err)
-	watch := r.rawWatch(conn)
+	watch := r.rawWatch(r.ctx, conn)
+	needsLeader := r.rawWatch(clientv3.WithRequireLeader(r.ctx), conn)
 	renewals, err := leases.LeaseKeepAlive(r.ctx)
 	r.must(err)
 	r.must(renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease.ID}))
@@ -64,6 +65,9 @@ func TestCutOffNodeSendsClientsAwayAndDeniesNoProposedWrite(t *testing.T) {
 	_, err = pb.NewLeaseClient(r.connect(node)).LeaseGrant(clientv3.WithRequireLeader(r.ctx), &pb.LeaseGrantRequest{TTL: 60}, grpc.Trailer(&trailer))
 	require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
 	require.Equal(t, []string{"1000"}, trailer.Get(hintTrailer), "nothing tells this from an election")
+	// Go's client would not survive reopening this one, so it lasts until the node stops serving.
+	_, err = needsLeader.Recv()
+	require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
 
 	r.Heal()
 	r.must(node.WaitReady(r.ctx))
@@ -76,7 +80,7 @@ func TestElectionEndsNoStreamAndRefusesNoCall(t *testing.T) {
 	r := newSerialRig(t, cluster.Config{Size: 3})
 	leader, followers := r.roles()
 	conn := r.connect(followers[0])
-	watch := r.rawWatch(conn)
+	watch := r.rawWatch(r.ctx, conn)
 	r.Isolate(leader)
 	_, err := pb.NewKVClient(conn).Put(r.ctx, &pb.PutRequest{Key: []byte("watched")})
 	r.must(err)
@@ -90,7 +94,7 @@ func TestLateNodeSendsAwayItsStartsButServesThoseWithNoOtherNode(t *testing.T) {
 	_, followers := r.roles()
 	node := followers[0]
 	conn := r.connect(node)
-	watch := r.rawWatch(conn)
+	watch := r.rawWatch(r.ctx, conn)
 	r.SetLinks([]*cluster.Node{node}, cluster.Except(r.Nodes(), node), cluster.Link{Delay: 1500 * time.Millisecond})
 	put := func() error {
 		_, err := pb.NewKVClient(conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key")})

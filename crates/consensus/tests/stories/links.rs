@@ -292,6 +292,17 @@ fn a_minority_that_hears_nobody_else_sheds_only_starts() {
 }
 
 #[test]
+fn voters_that_hear_all_but_the_leader_shed_all_clients() {
+    let mut cluster = settled(5);
+    cluster.separate(&[1], &[4, 5]);
+    cluster.run(1500 * MS);
+    assert_eq!(shedding(&cluster), [4, 5].map(|id| (id, Shedding::Clients)));
+    cluster.cut.clear();
+    cluster.run(500 * MS);
+    assert_eq!(shedding(&cluster), []);
+}
+
+#[test]
 fn an_ordinary_election_sheds_nobody() {
     for voters in [3, 5] {
         let mut cluster = settled(voters);

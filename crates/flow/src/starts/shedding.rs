@@ -15,10 +15,10 @@ use crate::Tuning;
 /// The refusals that a connection gets without the usual hold. etcd's Go client gives a call up after
 /// 100 refusals, which must take it seconds if every node refuses.
 const PROMPT_REFUSALS: u8 = 8;
-/// One new connection in this many is served without a refusal. Of five nodes, that is 0.4% of a fleet.
-const SERVED_ONE_IN: u32 = 50;
-/// So is the first in this many times [`Tuning::patience`], which suits a few clients that dial slowly.
-const SERVED_ONE_EVERY: u32 = 5;
+/// One hasty newcomer in this many is served without a refusal. Of five nodes, that is 0.4% of a fleet.
+const HASTY_SERVED_ONE_IN: u32 = 50;
+/// So is the first careful newcomer in this many times [`Tuning::patience`].
+const CAREFUL_SERVED_EVERY: u32 = 2;
 /// The mean gap between the connections that one shard tells to leave at once. Their handshakes then
 /// take about a quarter of another shard.
 const DEPARTURE_SPACING: Duration = Duration::from_millis(2);
@@ -32,6 +32,17 @@ pub enum Trouble {
     CutOff,
 }
 
+/// How a client came to make its first call.
+#[derive(Clone, Copy, Debug)]
+pub enum Newcomer {
+    /// It called as soon as a late greeting came, so no other node has greeted it.
+    WithoutChoice,
+    /// It waited for its greeting or checked health first. If it leaves, it stays away for a second.
+    Careful,
+    /// It called at once. If it leaves and finds no other node, it is back within milliseconds.
+    Hasty { random: u32 },
+}
+
 /// One shard's state.
 #[derive(Debug)]
 pub struct Shedder {
@@ -40,8 +51,6 @@ pub struct Shedder {
     trouble: Option<(Trouble, Instant)>,
     /// When a connection may next be served without a refusal.
     next_exemption: Option<Instant>,
-    /// The connections that have been refused since the last one was served so.
-    refused: u32,
     /// A token bucket, as the time up to which departures have been spent.
     departures_until: Option<Instant>,
 }
@@ -61,7 +70,6 @@ impl Shedder {
             patience: tuning.patience,
             trouble: None,
             next_exemption: None,
-            refused: 0,
             departures_until: None,
         }
     }
@@ -76,25 +84,19 @@ impl Shedder {
         }
     }
 
-    /// Whether to refuse a call on a connection that is not admitted. A client that `has_no_choice`
-    /// has shown so by waiting for a late greeting.
-    pub fn refuses(&mut self, told: &mut Told, has_no_choice: bool, now: Instant) -> bool {
+    /// Whether to refuse a call on a connection that is not admitted.
+    pub fn refuses(&mut self, told: &mut Told, caller: Newcomer, now: Instant) -> bool {
         if self.renew(told) != Some(Trouble::Late) {
             return false;
         }
-        let until = told.refused_until.get_or_insert_with(|| {
-            if has_no_choice {
+        let until = told.refused_until.get_or_insert_with(|| match caller {
+            Newcomer::WithoutChoice => now,
+            Newcomer::Careful if self.next_exemption.is_none_or(|next| now >= next) => {
+                self.next_exemption = Some(now + self.patience * CAREFUL_SERVED_EVERY);
                 now
-            } else if self.refused + 1 == SERVED_ONE_IN
-                || self.next_exemption.is_none_or(|next| now >= next)
-            {
-                self.next_exemption = Some(now + self.patience * SERVED_ONE_EVERY);
-                self.refused = 0;
-                now
-            } else {
-                self.refused += 1;
-                now + self.patience
             }
+            Newcomer::Hasty { random } if random.is_multiple_of(HASTY_SERVED_ONE_IN) => now,
+            _ => now + self.patience,
         });
         now < *until
     }
@@ -147,12 +149,19 @@ mod tests {
     fn a_late_node_refuses_new_clients_but_serves_each_kind_that_has_no_choice() {
         let (mut shedder, now) = in_trouble(Trouble::Late);
         let mut stays = Told::default();
-        for second in 0..3 {
+        for second in [0, 2, 4] {
             let now = now + PATIENCE * second;
-            let served = (0..999).filter(|_| !shedder.refuses(&mut Told::default(), false, now));
-            assert_eq!(served.count(), 20, "of those that dial anew");
-            assert_eq!(shedder.refuses(&mut stays, false, now), second == 0);
-            assert!(!shedder.refuses(&mut Told::default(), true, now));
+            let mut served = |kind: fn(u32) -> Newcomer| {
+                let is_served = |&n: &u32| !shedder.refuses(&mut Told::default(), kind(n), now);
+                (0..1000).filter(is_served).count()
+            };
+            assert_eq!(served(|random| Newcomer::Hasty { random }), 20);
+            assert_eq!(served(|_| Newcomer::Careful), 1);
+            assert_eq!(served(|_| Newcomer::WithoutChoice), 1000);
+            assert_eq!(
+                shedder.refuses(&mut stays, Newcomer::Careful, now),
+                second == 0
+            );
         }
     }
 

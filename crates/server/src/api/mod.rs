@@ -29,6 +29,7 @@ use tidewater_flow::{
     memory::{Held, Use},
     starts::shedding::Trouble,
 };
+use tidewater_node::Shedding;
 use tidewater_wire::{Code, Method, MethodKind, Status, errors};
 use tokio::time::sleep_until;
 
@@ -341,8 +342,14 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Resu
             _ => NOT_CURRENT,
         }),
         outcome = handler => outcome,
-        Some(()) = OptionFuture::from(shed) => Err(errors::BADLY_LINKED),
+        Some(true) = OptionFuture::from(shed.map(|it| it.map(|()| may_reopen(call)))) => Err(errors::BADLY_LINKED),
     }
+}
+
+/// Whether a stream can be ended early without harm. Go's client would give it up for good if it came
+/// back to "no leader", so that risk is taken only if another node is known to have one.
+fn may_reopen(call: &Call) -> bool {
+    !call.require_leader || call.shard().health().shedding == Shedding::Clients
 }
 
 async fn lasting_on_one_request(

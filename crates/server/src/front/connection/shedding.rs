@@ -11,7 +11,7 @@ use std::{
 
 use tidewater_flow::{
     Tuning,
-    starts::shedding::{Told, Trouble},
+    starts::shedding::{Newcomer, Told, Trouble},
 };
 use tokio::sync::Notify;
 
@@ -61,15 +61,25 @@ impl Connection {
         if self.trouble().is_none() {
             return false;
         }
-        let (mut told, has_no_choice) = (self.shedding.told.get(), self.start.has_no_choice());
+        let newcomer = if self.start.has_no_choice() {
+            Newcomer::WithoutChoice
+        } else if self.start.has_tested_node() {
+            Newcomer::Careful
+        } else {
+            Newcomer::Hasty {
+                random: rand::random(),
+            }
+        };
+        let mut told = self.shedding.told.get();
         let shedder = &mut self.shard.scheduling.flow().starts.shedder;
-        let refuses = shedder.refuses(&mut told, has_no_choice, Instant::now());
+        let refuses = shedder.refuses(&mut told, newcomer, Instant::now());
         self.shedding.told.set(told);
         refuses
     }
 
     /// The retry hint for a refusal that should send its client to another node now.
     pub fn hint_to_move(&self) -> Option<Duration> {
+        self.trouble()?;
         let (mut told, mut flow) = (self.shedding.told.get(), self.shard.scheduling.flow());
         let hurries = flow.starts.shedder.hurries(&mut told, Instant::now());
         self.shedding.told.set(told);
