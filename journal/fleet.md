@@ -38,3 +38,5 @@ One node with 40,000 leases and 80,000 keys, an unoptimised build, two busy core
 | The command itself, in 68 MiB | 16 ms, 15 ms |
 
 That is about 0.014 cores for the whole cluster, where a blip takes about 10. A single run took 0.35 s.
+
+`scripts/bench-fleet.py` with 1,500 instances on those two cores (load average 90) could not tell the two apart. In three alternate pairs the nodes took 1.31, 1.27 and 1.21 cores unwatched, and 1.31, 1.27 and 1.30 watched. Ready p99 was 268, 541 and 1,171 ms, against 502, 1,106 and 586 ms.
