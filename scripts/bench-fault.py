@@ -101,6 +101,9 @@ class Bench:
         Neighbour entries are permanent, so a failed ARP query never tells anyone that a node is
         gone. That is the worst case, as behind a router that sends no ICMP.
         """
+        # Linux tries all even ports before any odd one. The default range has 14,116 of them, which
+        # two fleets from one address use up, and each further connect then costs 3 ms of CPU.
+        Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("1024 65535")
         macs = [f"02:00:00:00:00:{node + 1:02x}" for node in VOTERS]
         neighbours = [f"neigh add {self.host(n)} lladdr {macs[n]} dev lan" for n in VOTERS]
         raise_links = ["link set lo up", "link set lan up", *neighbours]
