@@ -509,7 +509,10 @@ impl Clone for Node {
         match self {
             Self::Leaf(entries) => {
                 (entries.iter()).for_each(|entry| entry.record.prefetch_count());
-                Self::Leaf(entries.clone())
+                // A leaf is copied in order to be changed, so it keeps its room to grow.
+                let mut copy = Vec::with_capacity(entries.capacity().min(FULL));
+                copy.extend_from_slice(entries);
+                Self::Leaf(copy)
             }
             Self::Branch(children, heads) => {
                 children.iter().for_each(|child| child.tree.prefetch());
