@@ -99,7 +99,7 @@ impl Waiting {
 }
 
 impl ApplyQueue {
-    /// Wakes no thread, so the caller must call one of the two methods that get jobs done.
+    /// Wakes no thread, so the caller must call [`apply_here_if_small`](Self::apply_here_if_small).
     pub fn push(&self, job: Job) {
         let mut waiting = self.waiting.lock();
         if !waiting.is_closed {
@@ -112,10 +112,6 @@ impl ApplyQueue {
         self.waiting.lock().can_be_claimed()
     }
 
-    pub fn leave_to_apply_thread(&self) {
-        self.wake_apply_thread(self.waiting.lock());
-    }
-
     /// Does the next job if it is likely to be quick, and leaves the rest to the apply thread.
     pub fn apply_here_if_small(&self, shared: &Shared) -> Result<(), Fatal> {
         let (mut waiting, mut done) = (self.waiting.lock(), Ok(()));
@@ -125,16 +121,12 @@ impl ApplyQueue {
         {
             done = Waiting::do_next(&mut waiting, shared);
         }
-        self.wake_apply_thread(waiting);
-        done
-    }
-
-    fn wake_apply_thread(&self, mut waiting: MutexGuard<Waiting>) {
         if waiting.can_be_claimed() || waiting.is_closed {
             waiting.is_left_to_thread = true;
             drop(waiting);
             self.changed.notify_one();
         }
+        done
     }
 
     /// Drops the waiting jobs, and ends the apply thread once the job in hand is done.

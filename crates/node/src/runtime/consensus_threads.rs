@@ -41,8 +41,13 @@ impl ConsensusThreads {
         loop {
             shared.poller.wait();
             let is_running = self.drive(shared, self.consensus.lock());
-            while let Some(log) = self.log.claim() {
-                self.apply.leave_to_apply_thread();
+            loop {
+                // This delays the sync less than waking the apply thread would. If it takes long, the
+                // next thread to run a round claims the log.
+                self.apply.apply_here_if_small(shared)?;
+                let Some(log) = self.log.claim() else {
+                    break;
+                };
                 let Some(synced) = self.log.sync(shared, log)? else {
                     continue;
                 };
@@ -56,7 +61,6 @@ impl ConsensusThreads {
             if !is_running {
                 return Ok(());
             }
-            self.apply.apply_here_if_small(shared)?;
         }
     }
 
