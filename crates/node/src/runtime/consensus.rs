@@ -28,6 +28,8 @@ use crate::{
 
 /// Inputs that one round takes, so that they starve neither the peers nor the timers.
 const INPUTS_PER_ROUND: usize = 1024;
+/// The timer is left alone if it would go off at most this much before the deadline.
+const TIMER_SLACK: Duration = Duration::from_micros(100);
 
 type Effect = machine::Effect<Answer<Applied>, Answer<()>>;
 
@@ -92,8 +94,10 @@ impl Consensus {
             let now = self.shared.now();
             self.round(now)?;
             let deadline = self.driver.next_deadline();
-            // Waking early does no harm, and most deadlines are put off before they come.
-            if self.timer_at <= now || deadline < self.timer_at {
+            // Most deadlines are put off before they come, and moving the timer is cheaper than waking.
+            if self.timer_at <= now
+                || !(self.timer_at..self.timer_at + TIMER_SLACK).contains(&deadline)
+            {
                 self.timer_at = deadline;
                 let delay = deadline.saturating_sub(self.shared.now());
                 self.shared.poller.wake_after(delay);
