@@ -90,7 +90,8 @@ impl Core {
             self.send(from, Body::Passed(()));
         }
         for mut run in forward.runs {
-            if self.role.is_leader() {
+            if let Some(leading) = self.role.leading_mut() {
+                leading.last_forwarder = Some(from);
                 self.take_run(run);
             } else if self.may_relay(run.hops as usize) {
                 run.hops += 1;

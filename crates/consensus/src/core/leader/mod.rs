@@ -38,6 +38,8 @@ pub struct Leading {
     /// The incarnations that were members by then.
     inherited: Vec<NodeId>,
     pub intake: Intake,
+    /// The follower that last forwarded batches, and so is the likeliest to wait for a commit.
+    pub last_forwarder: Option<NodeId>,
     pub lease_clock: LeaseClock,
     pacer: Pacer,
     spares: Spares,
@@ -116,6 +118,7 @@ impl Core {
                 elected_at: self.now,
                 inherited: self.other_members(),
                 intake: Intake::default(),
+                last_forwarder: None,
                 lease_clock,
                 pacer: Pacer::default(),
                 spares: Spares::default(),

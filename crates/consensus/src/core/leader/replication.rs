@@ -54,7 +54,9 @@ impl Core {
 
     /// Unlike an empty append, this needs no reply.
     pub(in crate::core) fn announce_commit(&mut self) {
-        for id in self.other_members() {
+        let mut members = self.other_members();
+        members.sort_by_key(|id| Some(*id) != self.lead().last_forwarder);
+        for id in members {
             if let Some(progress) = self.raft.progress(id)
                 && progress.is_replicating()
                 && let index = self.committed().min(progress.sent())
