@@ -81,3 +81,19 @@ fn nobody_is_spare_where_commits_are_slow() {
     let syncs = syncs_in_writes(&mut cluster, &[2, 3, 4, 5]);
     assert!(syncs.iter().all(|&syncs| syncs >= 99), "{syncs:?}");
 }
+
+#[test]
+fn a_commit_that_is_a_little_slower_than_usual_calls_on_no_spare() {
+    let mut cluster = Cluster::new(5);
+    (1..=5).for_each(|id| cluster.node(id).sync_time = 3 * TICK);
+    syncs_in_writes(&mut cluster, &[]);
+    cluster.node(2).sync_time = 6 * TICK;
+    let before = cluster.core(1).events().clone();
+    write(&mut cluster, 1);
+    assert_eq!(*cluster.core(1).events(), before);
+
+    // If it stays so, a quicker follower takes its place.
+    syncs_in_writes(&mut cluster, &[]);
+    let syncs = syncs_in_writes(&mut cluster, &[2, 4]);
+    assert!(syncs[0] <= 10 && syncs[1] >= 100, "{syncs:?}");
+}

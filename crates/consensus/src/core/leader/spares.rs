@@ -14,15 +14,26 @@ use tidewater_wire::{LogIndex, NodeId};
 use crate::flow::ROUND_PATIENCE;
 use crate::{Core, Event};
 
+/// An entry is late once it has taken twice the usual time, or this long.
+const LATE_AT_THE_LATEST: Duration = Duration::from_millis(3);
+/// The usual time of a commit is an average over about this many.
+const COMMITS_AVERAGED: u32 = 8;
+
 #[derive(Default)]
 pub struct Spares {
     /// The followers that the leader counts on. While there are none, nobody is spare.
     needed: Vec<NodeId>,
-    /// The uncommitted entry that is being timed, and when it will be late.
+    /// The uncommitted entry that is being timed, and since when.
     timed: Option<(LogIndex, Duration)>,
+    usual_commit: Duration,
 }
 
 impl Spares {
+    /// Calling on the spares makes a busy cluster busier, so what is usual there must not count as late.
+    fn late_after(&self) -> Duration {
+        (2 * self.usual_commit).clamp(ROUND_PATIENCE, LATE_AT_THE_LATEST)
+    }
+
     pub fn includes(&self, id: NodeId) -> bool {
         !self.needed.is_empty() && !self.needed.contains(&id)
     }
@@ -42,31 +53,42 @@ impl Core {
     }
 
     pub(super) fn choose_spares(&mut self) {
-        let Some((index, late_at)) = self.lead().spares.timed else {
+        let Some((index, since)) = self.lead().spares.timed else {
             return;
         };
         let is_committed = self.committed() >= index;
-        if self.now >= late_at {
+        let waited = self.now - since;
+        // A follower that has turned slow by degrees is never late, so the usual time is checked too.
+        let spares = &self.lead().spares;
+        if waited >= spares.late_after() || spares.usual_commit > ROUND_PATIENCE {
             self.lead().spares.needed.clear();
-        } else if is_committed && self.synced() >= index && self.lead().spares.needed.is_empty() {
+        } else if is_committed
+            && waited < ROUND_PATIENCE
+            && self.synced() >= index
+            && self.lead().spares.needed.is_empty()
+        {
             let mut needed = self.other_voters();
             needed.retain(|id| self.acknowledged_by(*id) >= index);
             needed.truncate(self.members.current.majority() - 1);
             self.lead().spares.needed = needed;
         }
         if is_committed {
-            self.lead().spares.timed = None;
+            let spares = &mut self.lead().spares;
+            spares.timed = None;
+            let others = spares.usual_commit * (COMMITS_AVERAGED - 1);
+            spares.usual_commit = (others + waited.min(LATE_AT_THE_LATEST)) / COMMITS_AVERAGED;
         }
     }
 
     /// Follows the appends of this poll, since any of them wakes a spare too.
     pub(super) fn call_on_spares(&mut self) {
-        let (newest, late_at) = (self.last_index(), self.now + ROUND_PATIENCE);
+        let (newest, now) = (self.last_index(), self.now);
         if self.committed() == newest {
             return;
         }
         let leading = self.lead();
-        let (_, late_at) = *leading.spares.timed.get_or_insert((newest, late_at));
+        let (_, since) = *leading.spares.timed.get_or_insert((newest, now));
+        let late_at = since + leading.spares.late_after();
         if !leading.spares.needed.is_empty() {
             self.deadline = self.deadline.min(late_at);
             return;
