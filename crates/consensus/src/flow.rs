@@ -40,6 +40,7 @@ impl Window {
 
 /// The least gap between rounds under load. A round costs the leader a dozen system calls.
 const BUSY_GAP: Duration = Duration::from_micros(600);
+const BUSY_READ_GAP: Duration = Duration::from_micros(200);
 /// How long a round waits for the one before it. On a quick network and disk that has finished by
 /// then, so that one message brings both an entry and the news that the last has committed.
 pub const ROUND_PATIENCE: Duration = Duration::from_micros(1500);
@@ -78,6 +79,15 @@ impl Pacer {
     /// would only wait longer, and apply can share its work among threads only if entries are large.
     pub fn next_round_for_apply(&self, lag: Duration) -> Duration {
         self.started + LONGEST_GAP.min(lag / GAPS_PER_LAG)
+    }
+
+    /// As [`next_round`](Self::next_round), for reads. They need no sync, so a round may follow a finished one sooner.
+    pub fn next_read_round(&self, unfinished: bool) -> Duration {
+        let next = self.next_round(unfinished);
+        match unfinished {
+            true => next,
+            false => next.min(self.started + BUSY_READ_GAP),
+        }
     }
 
     pub fn is_busy(&self) -> bool {

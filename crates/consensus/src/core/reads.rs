@@ -219,7 +219,12 @@ impl Core {
         if full {
             reads.pacer.hurry();
         }
-        let start_at = reads.pacer.next_round(reads.asked > reads.confirmed);
+        // Replicas may be many, so they and the nodes that relay for them keep the longer gap.
+        let unfinished = reads.asked > reads.confirmed;
+        let start_at = match self.config.replica || !reads.relayed.is_empty() {
+            true => reads.pacer.next_round(unfinished),
+            false => reads.pacer.next_read_round(unfinished),
+        };
         let waiting = reads.issued.0 - reads.asked.max(reads.confirmed).0;
         if waiting == 0 || !self.is_due(start_at) {
             return;
