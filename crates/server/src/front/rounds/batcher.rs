@@ -8,7 +8,7 @@ use std::{cell::RefCell, sync::Arc, time::Duration};
 use tidewater_wire::{Status, errors};
 use tokio::{
     sync::{Notify, Semaphore, oneshot},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 /// Consensus gathers rounds too. A request that also waited here would take two of its trips.
@@ -16,7 +16,8 @@ pub(super) const ROUNDS_OUT: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Limits {
-    /// The least time from one round's start to the next, unless the batcher is hurried.
+    /// One round starts in each such period of the wall clock, unless the batcher is hurried. Busy
+    /// shards on all nodes therefore send theirs at the same moment, and share log entries.
     pub spacing: Duration,
     /// Past this many, a request is refused.
     pub waiting: usize,
@@ -65,6 +66,10 @@ impl<I, O: 'static> Batcher<I, O> {
         R: IntoIterator<Item = Result<O, Status>>,
     {
         let slots = Arc::new(Semaphore::new(ROUNDS_OUT));
+        let (started, date) = (
+            Instant::now(),
+            std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        );
         loop {
             self.filled.notified().await;
             // When commits turn slow, the slots fill at once. A request that waited for one would take
@@ -72,9 +77,16 @@ impl<I, O: 'static> Batcher<I, O> {
             let slow_spacing = self.limits.spacing * ROUNDS_OUT as u32;
             let slot = timeout(slow_spacing, Arc::clone(&slots).acquire_owned()).await;
             launch(self.waiting.take(), &round, || drop(slot));
-            let _ = timeout(self.limits.spacing, self.hurried.notified()).await;
+            let rest = rest_of_period(date + started.elapsed(), self.limits.spacing);
+            let _ = timeout(rest, self.hurried.notified()).await;
         }
     }
+}
+
+/// The time from `now` until the next multiple of `period`.
+fn rest_of_period(now: Duration, period: Duration) -> Duration {
+    let passed = now.as_nanos().checked_rem(period.as_nanos());
+    period - Duration::from_nanos(passed.unwrap_or(0) as u64)
 }
 
 /// Starts a round of the requests whose callers still wait, answers them, and then calls `ended`.
@@ -110,6 +122,14 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn rounds_that_start_in_one_period_are_followed_at_the_same_moment() {
+        let ms = Duration::from_millis;
+        for now in [ms(60), ms(61), ms(89)] {
+            assert_eq!(now + rest_of_period(now, ms(30)), ms(90));
+        }
+    }
 
     #[tokio::test(flavor = "local")]
     async fn those_that_wait_leave_together_but_not_the_abandoned_or_the_excess() {
