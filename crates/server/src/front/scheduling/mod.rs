@@ -24,6 +24,9 @@ use tokio::{
 
 use self::work_line::WorkLine;
 
+/// Held deliveries come due one by one, and waking for each would cost as much as writing it.
+const WAKE_UPS_PER_HOLD: u32 = 40;
+
 type Flow = Scheduler<Rc<Progress>, Batch>;
 
 pub(crate) struct Scheduling {
@@ -161,6 +164,8 @@ impl Scheduling {
                 yield_now().await;
                 continue;
             };
+            let shortest_rest = self.flow().gauges(now).hold / WAKE_UPS_PER_HOLD;
+            let until = until.max((now + shortest_rest).min(self.flow().tick_due()));
             rest.as_mut().reset(until.into());
             tokio::select! {
                 biased;
