@@ -147,8 +147,10 @@ fn suits_any_node(method: Method) -> bool {
 
 async fn admit(call: &Call) -> Result<(), Status> {
     let shard = call.shard();
-    if call.method == Method::HealthCheck {
-        call.connection.start.note_health_check();
+    match call.method {
+        Method::HealthCheck => call.connection.start.note_health_check(),
+        Method::HealthWatch => call.connection.start.note_health_watch(),
+        _ => {}
     }
     if matches!(call.method, Method::LeaseGrant | Method::LeaseKeepAlive) {
         call.connection.intake.note_session();

@@ -25,6 +25,7 @@ pub(crate) struct Start {
     /// A client checks health on the connection that it means to use, so a pause after that is no
     /// sign of a start elsewhere.
     has_checked_health: Cell<bool>,
+    has_watched_health: Cell<bool>,
     /// When a client that waited for its greeting got it.
     greeted_at: Cell<Option<Instant>>,
 }
@@ -47,6 +48,7 @@ impl Start {
             waiters: Cell::new(0),
             has_begun: Cell::new(false),
             has_checked_health: Cell::new(false),
+            has_watched_health: Cell::new(false),
             greeted_at: Cell::new(None),
         }
     }
@@ -66,7 +68,9 @@ impl Start {
 
     /// Whether the client waited for its greeting or checked health, before it called.
     pub fn has_tested_node(&self) -> bool {
-        self.has_checked_health.get() || self.greeted_at.get().is_some()
+        self.has_checked_health.get()
+            || self.has_watched_health.get()
+            || self.greeted_at.get().is_some()
     }
 
     /// Whether a call that comes now was waiting for the greeting, and so found no other node.
@@ -150,6 +154,10 @@ impl Start {
             self.leave();
             self.progress.reach(Stage::SentAway(wait));
         }
+    }
+
+    pub fn note_health_watch(&self) {
+        self.has_watched_health.set(true);
     }
 
     pub fn note_heard(&self) {
