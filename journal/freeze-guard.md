@@ -58,6 +58,8 @@ The rows without a guard are earlier runs of `d0e4c37` on the same workload.
 | | Frozen, guard | 0.39 s | 1.9 s | 3.3 s | 0 | 0.1% |
 | | Packets dropped | 0.88 s | 16.6 s | 15.6 s | 1,174 | 0.1% |
 
+In the runs with packets dropped, the script still gave the whole fleet one source address. That probably ran short of ports, which slows `connect`, so their times may be too high.
+
 Two tails were not traced. With the leader frozen, the p99 stayed at 1.2 to 1.9 s until the ramp ended. With two frozen, the slowest starts were those of the ramp's last second.
 
 With the quicker elections, 300 instances on three shared cores had a lag of 0.56 s with the leader frozen and 0.20 s with two followers. With the guards
