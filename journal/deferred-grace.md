@@ -20,6 +20,21 @@ ever slows the clock, so P7 and mixed clusters are untouched.
 
 Lag from load still stops the clock at once. While a stop is put off the budget is full and regains nothing, which under lasting overload would cost a lease up to 1.3 s.
 
+## Numbers
+
+Leadership lag in the drill, with 600 instances on four shared cores. Each figure is one run, and none lost a session. The new build also has
+[the quicker election](quick-failover.md), whose part is about the change in how long writes paused. The grace was not measured alone.
+
+| Workload | `d0e4c37` | Now | Writes paused, before and now |
+|---|---|---|---|
+| `failover` | 1.47 s | 0.20 s | 0.30; 0.04 s |
+| `bad-link` | 5.30 s | 0.91, 1.09 s | 0.92 s, and the leader stayed for 2.2; 0.35 s |
+| `failover-pause` | 2.17 s | 1.70, 2.07 s | 1.01; 0.36 s |
+| `two-silent` | 4.78 s | 5.01 s | 0.08; 0.04 s |
+
+The last two wait for the drill's own clients, as below; for `two-silent` that is inferred. With 300 instances of the Go module, which leaves a silent node sooner, the lag was 0.27 s
+with the leader killed, 0.54 s with it silent, and 0.21 s with two followers silent. Of 300 unchanged etcd clients, 19 gave up their sessions beside a silent leader, against 24 before.
+
 ## What it does not gain
 
 - A holder that dies less than about 5 s before the fault looks alive with a TTL of 8 s. The lag is then as it was. Telling those apart would take a record of closed connections in the log.

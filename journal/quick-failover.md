@@ -39,6 +39,22 @@ Three stories of a full link began with an instant silence of 400 ms or more. Th
 An echo is now due a round trip after its probe, where the round trip is that of the last echo, up to 200 ms. After a stall, the last echo of the burst is
 fresh, so loss and stutter still count. A minimum over a window was not built: a step up would have counted as late until the window had passed.
 
+## Numbers
+
+Five voters of a debug build shared three or four cores of a busy machine. The figure is the slowest put at a follower, in each run.
+
+| The leader is | All new | One voter of `d0e4c37` | Three of `d0e4c37`, so no majority suspects |
+|---|---|---|---|
+| Killed | 37, 47, 113 ms | 85 ms | 301 ms |
+| Frozen | 337, 340, 342 ms | 398 ms | 1,006 ms |
+| Cut off | 336, 346, 360 ms | 403 ms | 1,004 ms |
+
+- The drill's `bad-link` with 600 instances had another leader after 0.35 s, against 2.2 s. Its `stuttering-leader` had one after 0.34 s.
+- Beside a stuttering leader or follower without clients, a dead lease of 8 s lasted 8.2 to 8.3 s.
+- 8, 32, 64 and 128 busy loops that began at one instant on the leader's only core caused no election. The slowest put took 258 ms, so the margin is not large.
+- Nor did four clusters and their fleets on the same four cores, though their starts took up to 45 s.
+- Nor did 18 steps between round trips of 0, 24 and 300 ms, with jitter.
+
 ## What went wrong
 
 - With every leader's messages 400 ms late, a story reached term 76 in 30 s. Voters backed a new election 200 ms after their vote, before the winner could be heard.
@@ -51,5 +67,5 @@ fresh, so loss and stutter still count. A minimum over a window was not built: a
 A leader that hears nobody still steps down only after 1 s, and is replaced 0.4 s later. Its followers could notice the missing echoes sooner. But a flood that
 fills its inbound link looks the same, and shows no lateness beforehand.
 
-After a power cut with one voter dark, the survey waits 0.3 s for it. The dark voter no longer gets a turn to stand, which saves up to 50 ms. The 0.3 s stay,
+After a power cut with one voter dark, the survey waits 0.3 s for it. The dark voter no longer gets a turn to stand, which saves up to 50 ms. With 300 of etcd's clients, one dark voter cost 0.4 s of ready p99 and of lag. The 0.3 s stay,
 since a late voter may be the one witness of a second old disk.
