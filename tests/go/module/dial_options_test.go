@@ -72,7 +72,9 @@ func TestDialOptionsMoveRenewalsAndWatchesOffTwoPausedNodes(t *testing.T) {
 	at := slices.Index(s.Endpoints(), "http://"+client.addressOf("LeaseKeepAlive"))
 	s.Nodes()[at].Pause()
 	s.Nodes()[(at+1)%5].Pause()
-	revision := s.put("key", "value")
+	// The put is made twice if it reaches a node just as that stops.
+	s.put("key", "value")
+	revision := s.list("key").Kvs[0].CreateRevision
 	require.Equal(t, revision, receive(s, events).Events[0].Kv.ModRevision)
 	s.until("the lease is renewed on another node", func() bool {
 		renewal := receive(s, renewals)
