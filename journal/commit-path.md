@@ -60,7 +60,7 @@ now     shard > consensus > leader > follower (syncs) > leader > consensus (appl
 
 Five nodes of one core on a quiet machine, etcd's Go client, no LTO. Each cell is two runs of 0.5 s, five minutes apart. The second pass was quicker throughout,
 and equal settings differ by up to a tenth, so **only the steps to Threads and to Reads stand out from the noise.** The first six rows each add to the one above, and the rest each add to Origin.
-The switches are in [a patch](patches/commit-path-switches.patch).
+The switches are in [a patch](patches/commit-path-switches.patch) for `077c27b1`.
 
 | A second | Puts | Gets | Recipe, 1 client | Recipe, 20 | Lock call, 20 | Puts, 200, thousands | Gets, 200, thousands |
 |---|---|---|---|---|---|---|---|

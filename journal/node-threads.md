@@ -1,5 +1,7 @@
 # The node's threads and peer links
 
+The threads have since been [redrawn](commit-path.md).
+
 ## The problem
 
 A node has three cores, and the front end needs most of them. Everything below it must cost little,

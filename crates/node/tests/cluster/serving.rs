@@ -1,9 +1,15 @@
 //! A healthy cluster at work.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
-use tidewater_node::{Node, NodeConfig};
-use tidewater_state::{Op, Proposal};
+use tidewater_node::{ChangeListener, Node, NodeConfig, WAKE_ALL_INTERVAL};
+use tidewater_state::{Change, Op, Proposal};
 use tidewater_wire::{LeaseId, Revision, errors, pb};
 
 use crate::support::*;
@@ -265,4 +271,34 @@ async fn a_follower_answers_heartbeats_while_its_disk_and_its_apply_both_hang() 
     assert!(hung.node().revision() < revision);
     drop((syncs, state));
     assert_eq!(put(hung.node(), "key").await, revision.next());
+}
+
+/// Cares about one key, and counts its wake-ups.
+struct KeyListener(&'static str, AtomicU32);
+
+impl ChangeListener for KeyListener {
+    fn cares_about(&self, changes: &[&Change]) -> bool {
+        (changes.iter()).any(|change| change.record.key() == self.0.as_bytes())
+    }
+
+    fn wake(&self) {
+        self.1.fetch_add(1, Relaxed);
+    }
+}
+
+#[tokio::test]
+async fn a_listener_is_woken_for_each_of_its_changes_and_seldom_for_others() {
+    let cluster = Cluster::start(1).await;
+    let node = cluster.node(0);
+    let [caring, other] = ["key", "other"].map(|key| Arc::new(KeyListener(key, 0.into())));
+    let started = Instant::now();
+    node.add_change_listener(caring.clone());
+    node.add_change_listener(other.clone());
+    for _ in 0..100 {
+        let before = caring.1.load(Relaxed);
+        put(node, "key").await;
+        eventually("it is woken", || caring.1.load(Relaxed) > before).await;
+    }
+    let wake_ups = other.1.load(Relaxed);
+    assert!(WAKE_ALL_INTERVAL * wake_ups.saturating_sub(1) <= started.elapsed());
 }
