@@ -123,7 +123,11 @@ impl World {
         let leader = self.leader().expect("P8: a calm cluster has no leader");
         let follower = usize::from(leader == 0);
         let life = TTL + self.abandon_a_lease(follower);
-        self.run_until(self.now + life - 200 * MS);
+        // The lease ages by the leader's clock, which may be a tenth slow.
+        let clock = &self.machines[leader].clock;
+        let nearly_over_at = clock.time_of(clock.read(self.now) + life - 200 * MS);
+        tracing::info!(wait = ?(nearly_over_at - self.now), ?life, "a lease is abandoned");
+        self.run_until(nearly_over_at);
         let live_lease_ends = self.now + TTL + self.abandon_a_lease(follower);
         self.run_until(self.now + 100 * MS);
         self.crash(leader, false, TTL * 2);
