@@ -30,9 +30,10 @@ On four cores of a busy machine.
 | Case | Before | After |
 |---|---|---|
 | The slowest new connection while 1,000 resume on one node, alternate runs | 443; 364 ms | 241; 228 ms |
+| 400 Go clients: ready p99 with no fault; with the leader killed. After includes the quicker failover | 57; 279 ms | 122; 175 ms |
 | A power cut with 1,000 Go clients: ready p99 with all five back; with one dark | | 0.45; 0.66 s |
 
-What remains in the first row is the wait for 32 starts to finish. A killed leader could not be compared with no fault there: the fleet was short of cores, and
+What remains in the first row is the wait for 32 starts to finish. The machine's noise is as large as the killed leader's cost: a fleet of 1,000 was short of cores, and
 had a p99 of 0.65 s with the fault and 1.2 s without.
 
 ## Starts beside crashing clients are not a matter of admission
@@ -45,6 +46,8 @@ were 118 kB in the first 5 s and 1.1 MB after 20 s, which is over 1 GB a second.
 | 500 a second, before; after | 30; 15 ms | 56; 44 ms |
 | 1,000 a second, before | 36 ms | 5.3 s |
 | The same after, twice, beside builds | 29; 116 ms | 8.7; 12.4 s |
+| Alternately on a busier host: before | 1.4; 0.7 s | 31; 21 s |
+| And after | 0.4; 0.1 s | 25; 15 s |
 
 The node's core and the clients' three were nearly full. The window had grown to 1,410, so it held nobody back. Half of the shard's time was in the kernel,
 and no function of the node's took over 7%. So this is the cost of the bytes, about 1 ms for each start, and nothing was changed for it. More cores or a shorter TTL avoid it.
