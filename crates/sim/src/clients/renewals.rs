@@ -14,7 +14,7 @@ impl World {
     pub(super) fn renew(&mut self, machine: usize, session: usize, lease: LeaseId) {
         let round = self.begin_round(machine);
         // A wrong prediction must be safe, so some renewals are looked up against the plan.
-        let is_mispredicted = self.clients.sessions[session].renewing && self.dice.one_in(8);
+        let is_mispredicted = self.dice.one_in(8);
         let process = self.process(machine);
         let round_time = process.slack.slowest(round.proposed);
         let handling = match is_mispredicted {
