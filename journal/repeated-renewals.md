@@ -26,7 +26,7 @@ The storm model blamed repeated renewals ([storm-replicas.md](storm-replicas.md)
 The usual slack of two rounds covers only the first repeat or two. So a lease that is still being repeated after its first answer gets twice that, in a proposal of its own.
 The price is that such a lease, if its client then dies, lasts up to 2.5 s longer. The most slack is still 5 s. etcd's Go client stops at its first answer, and normally keeps the usual slack.
 
-The simulator's front end uses the same code, and also looks up one renewal in eight against the plan, as a wrong clock would. In 1,500 seeds it answered 10,717 that way, and no lease ended early.
+The simulator's front end uses the same code, and also looks up one renewal in eight against the plan, as a wrong clock would. At first it did so only for sessions that went on renewing, and a planted look-up that ignored the deadline passed 100 seeds. It now fails 16 of them.
 
 ## Each change in the model
 

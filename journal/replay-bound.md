@@ -107,3 +107,25 @@ the expiry, so it is the recent peak that counts.
 **The log's scrub had the merge's fault,** found by reading. It runs between checkpoints, on their thread, and read each frame by itself, up to 4,096 in a step.
 Each read may wait 160 ms, so beside the log's syncs one step could keep checkpoints away for minutes. `scrub_costs.rs` counted 502 reads for 500 frames, and now 2.
 A step through a run made one for each block, and now makes one in all. Left: a log segment that the start did not read takes 16 reads, or 2.6 s at worst.
+
+## Five seconds at 400,000
+
+The period grew with the fleet and the limit was five periods, which made 24 s at 400,000. Such a fleet makes about 0.7 s of replay work a second, and a checkpoint takes 1 to 2 s.
+
+| Option | Verdict |
+|---|---|
+| A period of 1 s, and five of them | Reasoned. Checkpoints would never pause, and each writes an index of about 100 MB |
+| **A period of 2 s, and a limit of two and a half** | Chosen. Pacing begins at 3 s, which an expiry reaches, so its floor now grows with the fleet: 200 bytes a second for each lease, twice what a restart writes |
+
+`player --instances 400000 --cores-per-voter 5 --data-value-bytes 1024` at `3810cd1b`, without link-time optimization. One run of each, side by side, with files in memory.
+
+| | Before | After |
+|---|---|---|
+| Most uncovered work in a blip, on each voter | 5.4, 5.6, 7.6 s | 2.5, 3.0, 3.0 s |
+| Ready p99; expiry late | 0.36; 3.0 s | 0.20; 2.7 s |
+| With `--power-cut-at 9`: until the slowest voter served | 6.2 s | 3.0 s |
+| Most uncovered work in that run | 12.3 s | 3.8 s |
+| The checkpoint thread's CPU, in the two runs | 8.9, 6.6 s | 10.5, 10.7 s |
+
+The price is 2.4 times as many indexes, or by arithmetic 20 MB/s more in a blip. A slow disk was not tried. There, and in a flood, the floor lets replay pass the limit if checkpoints take long.
+A flood beside a fleet of 100,000 to 400,000 is also paced sooner than it was. A million instances keep their period of 12 s, and their limit falls from 60 s to 30 s.

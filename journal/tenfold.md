@@ -64,3 +64,8 @@ The lease clock held throughout, which is why no session was lost and no leaders
 | Send clients away only while others have room | Ends 2 and 3 | Not built. The roster has what it needs |
 
 The last two are small, but there was no machine time to try them at this size, and the storm model has no replicas.
+
+## The question for the next run
+
+Since then the feedback has been cut ([repeated-renewals.md](repeated-renewals.md)), and apply and history use several threads. One machine cannot hold the clients, so only separate ones can say:
+**do 400,000 real clients finish starting after a failover, without crowding between replicas?** `scripts/bench-tenfold.py` makes that run. It has been rehearsed with 1,000 and 3,000 instances on loopback addresses.
