@@ -2,7 +2,7 @@
 
 In the expiry of a million instances, history gets 1.7 million changes a second at about 1.4 µs each, and it had one thread. The expiry window was 17 ms of the lease clock.
 
-**Together these changes took the expiry from 12 to 14 s late to about 10 s. The target is 1 s.** Apply was full in every run, so history was not yet the limit, and its threads showed no gain in time.
+**Together these changes took the expiry from 12 to 14 s late to about 10 s, in two runs each, which noise could explain. The target is 1 s.** Apply was full in every run, so history was not yet the limit, and its threads showed no gain in time.
 
 ## Each by itself
 
@@ -19,7 +19,7 @@ Every run passed its checks. Each figure is one run, and equal settings differed
 | Both of the last two | 8.9 s | 0.39 s | 0.83 |
 | All four | 13.9, 12.1 s | 0.54, 0.39 s | 0.72, 0.72 |
 
-The run without both kinds of thread was the best, and the one without pairs nearly the worst, so those rows are noise. The chunks are the only change that every run agrees with.
+The run without both kinds of thread was the best, and the one without pairs nearly the worst, so those rows are noise. The three runs without larger chunks were all 12 s late or more, which is the only sign of a gain.
 
 The threads are kept for their headroom. Over a blip, sealing took 9 s of CPU, indexing 2.2 s and freeing 1.4 s. On one thread that was already 0.8 of a core while the expiry ran at a fifth of real time.
 A node with under four cores keeps the one thread. The window is kept for separate machines, where a commit takes longer than in memory. That has not been measured. It is unchanged up to 200,000 leases.
