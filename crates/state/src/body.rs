@@ -3,15 +3,17 @@
 //! Small parts are bytes. A long list stays a list of records until the client has room for it,
 //! so a slow reader of gigabytes holds eight bytes a key.
 
-use std::{collections::VecDeque, mem, vec};
+use std::{collections::VecDeque, mem, sync::Arc, vec};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::{DecodeError, Message};
 use tidewater_wire::frame::{field_len, open_field};
 
-use crate::{Record, State};
+use crate::{Record, State, list_cache::BlockRef};
 
 const LONG_BLOCK_BYTES: usize = 64 << 10;
+/// The most that the numbers after a list take.
+const TRAILER_BYTES: usize = 16;
 /// Of a list's records, about this many are looked up to tell what it shares with the store.
 const SAMPLED_RECORDS: usize = 64;
 
@@ -30,6 +32,36 @@ pub struct Body {
 enum Piece {
     Bytes(Bytes),
     Records(RecordField, vec::IntoIter<Record>),
+    /// Becomes one of the others when its turn comes.
+    Cached(BlockRef),
+}
+
+impl Piece {
+    /// The records that it keeps alive.
+    fn records(&self) -> &[Record] {
+        match self {
+            Self::Bytes(_) => &[],
+            Self::Records(_, records) => records.as_slice(),
+            Self::Cached(block) => &block.records,
+        }
+    }
+
+    /// How many hold its records through the same references.
+    fn sharers(&self) -> usize {
+        match self {
+            Self::Cached(block) => Arc::strong_count(&block.records),
+            _ => 1,
+        }
+    }
+
+    fn resolve(&mut self) {
+        if let Self::Cached(block) = self {
+            *self = match block.encoded() {
+                Some(bytes) => Self::Bytes(bytes),
+                None => Self::Records(BlockRef::FIELD, Vec::clone(&block.records).into_iter()),
+            };
+        }
+    }
 }
 
 /// How to encode records as a field of a response.
@@ -53,7 +85,7 @@ impl Body {
     pub fn held_bytes(&self) -> usize {
         let pieces = self.pieces.iter().map(|piece| match piece {
             Piece::Bytes(bytes) => bytes.len(),
-            Piece::Records(_, records) => size_of_val(records.as_slice()),
+            _ => size_of_val(piece.records()),
         });
         self.tail.len() + pieces.sum::<usize>()
     }
@@ -61,20 +93,17 @@ impl Body {
     /// An estimate of the memory that its records take and `state` does not: they are old, or have
     /// been replaced since it was made. Those who hold the same record each answer for a part.
     pub fn unshared_bytes(&self, state: &State) -> usize {
-        let lists = self.pieces.iter().filter_map(|piece| match piece {
-            Piece::Records(_, records) => Some(records.as_slice()),
-            Piece::Bytes(_) => None,
-        });
-        let count: usize = lists.clone().map(<[_]>::len).sum();
+        let count: usize = self.pieces.iter().map(|piece| piece.records().len()).sum();
         let stride = count.div_ceil(SAMPLED_RECORDS).max(1);
         let is_unshared = |record: &&Record| {
             (state.get(record.key())).is_none_or(|live| live.digest() != record.digest())
         };
         let (mut bytes, mut next) = (0, 0);
-        for list in lists {
+        for piece in &self.pieces {
+            let list = piece.records();
             let sample = list.iter().skip(next).step_by(stride).filter(is_unshared);
             bytes += sample
-                .map(|it| it.memory_bytes() / it.holders())
+                .map(|it| it.memory_bytes() / (it.holders() * piece.sharers()))
                 .sum::<usize>();
             next = (next + stride - list.len() % stride) % stride;
         }
@@ -133,21 +162,31 @@ impl Body {
                         self.pieces.push_front(Piece::Bytes(start.into()));
                     }
                 }
+                cached @ Piece::Cached(_) => cached.resolve(),
                 _ => drop(self.pieces.pop_front()),
             }
         }
     }
 
     /// Takes up to `max` of the next bytes without copying, if they are held in one block. Short
-    /// blocks with more behind them are left to be copied, so that they can share a write.
+    /// blocks with more behind them are left to be copied, so that they can share a write. So is the
+    /// last block of a list, with the numbers that follow it.
     pub fn take_block(&mut self, max: usize) -> Option<Bytes> {
-        let Piece::Bytes(bytes) = self.pieces.front_mut()? else {
+        let piece = self.pieces.front_mut()?;
+        piece.resolve();
+        let Piece::Bytes(bytes) = piece else {
             return None;
         };
-        if bytes.is_empty() || bytes.len() < max.min(self.len).min(LONG_BLOCK_BYTES) {
+        if bytes.is_empty()
+            || bytes.len() < max.min(self.len).min(LONG_BLOCK_BYTES)
+            || (1..=TRAILER_BYTES).contains(&(self.len - bytes.len()))
+        {
             return None;
         }
         let block = bytes.split_to(max.min(bytes.len()));
+        if bytes.is_empty() {
+            self.pieces.pop_front();
+        }
         self.len -= block.len();
         Some(block)
     }
@@ -210,6 +249,13 @@ impl Body {
         }
     }
 
+    /// Adds a block of a cached list, whose records take `len` bytes.
+    pub(crate) fn push_block(&mut self, block: BlockRef, len: usize) {
+        self.seal_tail();
+        self.pieces.push_back(Piece::Cached(block));
+        self.len += len;
+    }
+
     pub(crate) fn push_message_fields(&mut self, message: &impl Message) {
         let len = message.encoded_len();
         self.len += len;
@@ -225,8 +271,6 @@ impl Body {
         records: impl Iterator<Item = &'a Record> + Clone,
         copy_budget: &mut usize,
     ) {
-        /// Room for the numbers that follow a list, so that adding them moves nothing.
-        const TRAILER_BYTES: usize = 16;
         let (mut len, mut has_stubs) = (0, false);
         for record in records.clone() {
             len += field.len(record);

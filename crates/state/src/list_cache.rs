@@ -1,182 +1,185 @@
 //! Encoded replies to the lists that clients keep asking for.
 //!
-//! Records lie all over the heap, so encoding a list misses the cache twice for each. A kept reply
-//! is one block. Nothing has to invalidate it: each use walks the tree's leaves and compares
-//! pointers with the records that it was made from, which it keeps alive. Only those that differ
-//! are read and encoded.
+//! Records lie all over the heap, so encoding a list misses the CPU's cache twice for each. A cached
+//! list is a few blocks of encoded records. Nothing has to invalidate it: each use walks the tree's
+//! leaves and compares pointers with the records that each block was made from, which the block keeps
+//! alive. Only the blocks that differ are rebuilt, so a change costs the same however long the list is.
 
-use bytes::{Bytes, BytesMut};
+mod block;
+
+use std::sync::Arc;
+
 use lru::LruCache;
 use parking_lot::Mutex;
-use prost::Message;
-use tidewater_wire::{KeyRange, pb};
-use xxhash_rust::xxh3::xxh3_64;
+use tidewater_wire::KeyRange;
 
+pub(crate) use self::block::BlockRef;
+use self::block::{Block, Draft};
 use crate::{
-    Body, Record,
-    body::RecordField,
-    range::KVS,
+    Body,
     tree::{Span, Tree},
 };
 
 /// A shorter list is as quick to encode as to find.
 const MIN_KEYS: usize = 8;
-/// These bound the time for which one request's lists hold up apply, at about a millisecond.
-const MAX_KEYS: usize = 8192;
-const MAX_BYTES: usize = 2 << 20;
-/// Each part has a lock, and room for a few of the longest lists.
-const PARTS: usize = 16;
-/// What a list costs beyond its bytes and its records' entries.
+/// The limits for one request. They bound the time for which it holds up apply, at about a millisecond.
+const MAX_COMPARED_KEYS: usize = 65_536;
+const MAX_ENCODED_KEYS: usize = 8192;
+const MAX_REBUILT_BYTES: usize = 2 << 20;
+/// A request gets no further list from the cache once it has had this much.
+const MAX_TAKEN_BYTES: usize = 2 << 20;
+/// One list may fill one part in this many of the cache.
+const LONGEST_LIST_SHARE: usize = 4;
+/// A thread that finds another at work on a list of up to this many keys encodes it by itself.
+const SHORT_LIST_KEYS: usize = 1024;
+/// What a list costs beyond its blocks.
 const OVERHEAD_BYTES: usize = 256;
-const FIELD: RecordField = RecordField::whole(KVS);
 
-/// A node's lists, for any thread. One that finds another at work on the same part does without.
-pub struct ListCache([Mutex<Part>; PARTS]);
-
-/// What one request may still take from the cache.
-pub(crate) struct Allowance<'a> {
-    cache: &'a ListCache,
-    keys: usize,
-    bytes: usize,
-}
-
-/// The lists that were used least lately make room.
-#[repr(align(128))]
-struct Part {
-    lists: LruCache<KeyRange, List>,
-    bytes: usize,
+/// A node's lists, for any thread.
+pub struct ListCache {
+    index: Mutex<Index>,
     max_bytes: usize,
 }
 
-#[derive(Default)]
-struct List {
-    /// Each with the length of its part of `reply`.
-    records: Vec<(Record, usize)>,
-    reply: Bytes,
+/// What one request may still take from the cache, and spend on it.
+pub(crate) struct Allowance<'a> {
+    cache: &'a ListCache,
+    compared_keys: usize,
+    encoded_keys: usize,
+    rebuilt_bytes: usize,
+    taken_bytes: usize,
 }
+
+/// The lists that were used least recently make room.
+struct Index {
+    /// Each list with the bytes that it counts for.
+    lists: LruCache<KeyRange, (List, usize)>,
+    bytes: usize,
+}
+
+/// Blocks in key order. Some may be out of date or missing, since each is checked before it is used.
+type List = Arc<Mutex<Vec<Block>>>;
 
 impl ListCache {
     /// Records that the store has since replaced may hold as much again as `max_bytes`.
     pub fn new(max_bytes: usize) -> Self {
-        Self([(); PARTS].map(|()| {
-            Mutex::new(Part {
-                lists: LruCache::unbounded(),
-                bytes: 0,
-                max_bytes: max_bytes / PARTS,
-            })
-        }))
+        let index = Mutex::new(Index {
+            lists: LruCache::unbounded(),
+            bytes: 0,
+        });
+        Self { index, max_bytes }
     }
 
     pub(crate) fn allowance(&self) -> Allowance<'_> {
         Allowance {
             cache: self,
-            keys: MAX_KEYS,
-            bytes: MAX_BYTES,
+            compared_keys: MAX_COMPARED_KEYS,
+            encoded_keys: MAX_ENCODED_KEYS,
+            rebuilt_bytes: MAX_REBUILT_BYTES,
+            taken_bytes: MAX_TAKEN_BYTES,
+        }
+    }
+
+    fn find(&self, range: &KeyRange) -> Option<List> {
+        Some(Arc::clone(&self.index.lock().lists.get(range)?.0))
+    }
+
+    /// Stores a list whose blocks take `block_bytes`, or forgets it if it has none.
+    fn store(&self, range: &KeyRange, list: &List, block_bytes: usize) {
+        // Evicted lists are freed after the index has been unlocked.
+        let mut evicted = Vec::new();
+        let mut index = self.index.lock();
+        let range = match index.lists.pop_entry(range) {
+            Some((range, (_, bytes))) => {
+                index.bytes -= bytes;
+                range
+            }
+            None => range.detached(),
+        };
+        if block_bytes > 0 {
+            let bytes = OVERHEAD_BYTES + range.byte_len() + block_bytes;
+            index.bytes += bytes;
+            index.lists.put(range, (Arc::clone(list), bytes));
+        }
+        while index.bytes > self.max_bytes
+            && let Some((_, (list, bytes))) = index.lists.pop_lru()
+        {
+            index.bytes -= bytes;
+            evicted.push(list);
         }
     }
 }
 
 impl Allowance<'_> {
-    /// Every record of `range`, which is at `span` in `keys`. `None` if too few or too many, or
-    /// if a value is not loaded yet.
+    /// Every record of `range`, which is at `span` in `keys`. `None` if they are too few or too many,
+    /// if a value is not loaded yet, or if the list needs more work than one request may do. That
+    /// work is kept, so the next request goes on from there.
     pub fn list(&mut self, keys: &Tree, range: &KeyRange, span: Span) -> Option<Body> {
-        if !(MIN_KEYS..=self.keys).contains(&span.len()) || self.bytes == 0 {
+        let count = span.len();
+        if !(MIN_KEYS..=self.compared_keys).contains(&count) || self.taken_bytes == 0 {
             return None;
         }
-        self.keys -= span.len();
-        let part = &self.cache.0[xxh3_64(range.start()) as usize % PARTS];
-        let body = part.try_lock()?.list(keys, range, span)?;
-        self.bytes = self.bytes.saturating_sub(body.len());
+        self.compared_keys -= count;
+        let list = self.cache.find(range).unwrap_or_default();
+        let mut blocks = match count <= SHORT_LIST_KEYS {
+            true => list.try_lock()?,
+            false => list.lock(),
+        };
+        let weigh = |blocks: &[Block]| blocks.iter().map(Block::weight).sum::<usize>();
+        let earlier_weight = weigh(&blocks);
+        let is_current = self.update(&mut blocks, keys, span);
+        if weigh(&blocks) != earlier_weight {
+            self.cache.store(range, &list, weigh(&blocks));
+        }
+        let body = is_current.then(|| Block::reply(&blocks, count))?;
+        self.taken_bytes = self.taken_bytes.saturating_sub(body.len());
         Some(body)
     }
-}
 
-impl Part {
-    fn list(&mut self, keys: &Tree, range: &KeyRange, span: Span) -> Option<Body> {
-        let (count, live) = (span.len(), keys.records(span));
-        if let Some(list) = self.lists.get(range)
-            && list.records.len() == count
-            && (live.clone().zip(&list.records)).all(|(live, (kept, _))| live.is_same(kept))
-        {
-            return Some(Body::shared(list.reply.clone()));
-        }
-        let (range, earlier) = match self.lists.pop_entry(range) {
-            Some((range, earlier)) => {
-                self.bytes -= earlier.weight(&range);
-                (range, earlier)
+    /// Makes `blocks` hold exactly the records at `span`. Returns false if it had to stop early.
+    fn update(&mut self, blocks: &mut Vec<Block>, keys: &Tree, span: Span) -> bool {
+        let (mut index, mut start) = (0, span.start);
+        while start < span.end {
+            let is_last = index + 1 >= blocks.len();
+            if let Some(block) = blocks.get(index)
+                && let end = start + block.count()
+                && (end == span.end || (end < span.end && !is_last))
+                && block.matches(keys.records(start..end))
+            {
+                (index, start) = (index + 1, end);
+                continue;
             }
-            None => (range.detached(), List::default()),
-        };
-        let list = earlier.renewed(live, count)?;
-        let body = Body::shared(list.reply.clone());
-        self.bytes += list.weight(&range);
-        self.lists.put(range, list);
-        while self.bytes > self.max_bytes
-            && let Some((range, list)) = self.lists.pop_lru()
-        {
-            self.bytes -= list.weight(&range);
-        }
-        Some(body)
-    }
-}
-
-impl List {
-    /// The list of `count` `live` records, copying whatever runs of them this one has.
-    fn renewed<'a>(self, live: impl Iterator<Item = &'a Record>, count: usize) -> Option<Self> {
-        let trailer = pb::RangeResponse {
-            count: count as i64,
-            ..Default::default()
-        };
-        let mut kept = self.records.into_iter().peekable();
-        let mut records = Vec::with_capacity(count);
-        let mut sources = Vec::new();
-        let (mut offset, mut bytes) = (0, trailer.encoded_len());
-        for record in live {
-            let is_gone =
-                |(old, _): &(Record, _)| !old.is_same(record) && old.key() <= record.key();
-            while let Some((_, len)) = kept.next_if(is_gone) {
-                offset += len;
+            if self.rebuilt_bytes == 0 || self.encoded_keys == 0 {
+                return false;
             }
-            let entry = match kept.next_if(|(old, _)| old.is_same(record)) {
-                Some((old, len)) => {
-                    match sources.last_mut() {
-                        Some(Source::Kept(run)) if run.end == offset => run.end += len,
-                        _ => sources.push(Source::Kept(offset..offset + len)),
-                    }
-                    offset += len;
-                    (old, len)
-                }
-                None if record.is_cold() => return None,
-                None => {
-                    sources.push(Source::New(record));
-                    (record.clone(), FIELD.len(record))
-                }
+            let end = match is_last {
+                true => span.end,
+                false => (keys.position_after(blocks[index].last_key())).clamp(start, span.end),
             };
-            bytes += entry.1;
-            if bytes > MAX_BYTES {
-                return None;
+            let earlier = (index < blocks.len()).then(|| blocks.remove(index));
+            let draft = Draft::new(
+                earlier,
+                keys.records(start..end),
+                end - start,
+                &mut self.encoded_keys,
+                &mut self.rebuilt_bytes,
+            );
+            start += draft.count();
+            let bytes = blocks[..index].iter().map(Block::len).sum::<usize>() + draft.len();
+            let expected_bytes = bytes * span.len() / (start - span.start).max(1);
+            if expected_bytes > self.cache.max_bytes / LONGEST_LIST_SHARE {
+                blocks.clear();
+                return false;
             }
-            records.push(entry);
-        }
-        let mut reply = BytesMut::with_capacity(bytes);
-        for source in sources {
-            match source {
-                Source::Kept(run) => reply.extend_from_slice(&self.reply[run]),
-                Source::New(record) => FIELD.encode(record, &mut reply),
+            for block in draft.encode() {
+                blocks.insert(index, block);
+                index += 1;
+            }
+            if start < end {
+                return false;
             }
         }
-        trailer.encode_raw(&mut reply);
-        let reply = reply.freeze();
-        Some(Self { records, reply })
+        blocks.truncate(index);
+        true
     }
-
-    fn weight(&self, range: &KeyRange) -> usize {
-        OVERHEAD_BYTES + range.byte_len() + self.reply.len() + size_of_val(&self.records[..])
-    }
-}
-
-/// Where a part of a renewed reply comes from.
-enum Source<'a> {
-    Kept(std::ops::Range<usize>),
-    New(&'a Record),
 }

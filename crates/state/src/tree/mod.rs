@@ -124,6 +124,12 @@ impl Tree {
         }
     }
 
+    /// The number of records whose keys are at most `key`.
+    pub fn position_after(&self, key: &[u8]) -> usize {
+        let (position, found) = self.position(key);
+        position + usize::from(found)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Record> + Clone {
         self.records(0..self.len())
     }
