@@ -27,6 +27,18 @@ pub fn raise_descriptor_limit() -> io::Result<()> {
     Ok(setrlimit(Resource::Nofile, limit)?)
 }
 
+/// Grows the kernel's table of this process's descriptors now, up to the limit or 65,536 (0.5 MiB).
+///
+/// Linux doubles the table as it fills. In a process with several threads, each doubling stops every
+/// `accept` and `open` for an RCU grace period, which takes tens of milliseconds on a busy machine.
+pub fn reserve_descriptors() -> io::Result<()> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = limit.min(65_536) as i32 - 1;
+    let (any_descriptor, _) = io::pipe()?;
+    rustix::io::fcntl_dupfd_cloexec(any_descriptor, highest)?;
+    Ok(())
+}
+
 /// The time since the machine booted, including any for which it was suspended.
 ///
 /// `Instant` stands still in a suspend, though the rest of the cluster does not. It would then pass
@@ -34,4 +46,18 @@ pub fn raise_descriptor_limit() -> io::Result<()> {
 pub fn uptime() -> Duration {
     let since_boot = clock_gettime(COUNTS_SUSPEND).try_into();
     since_boot.expect("uptime is not negative")
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_descriptor_table_has_its_full_size_once_reserved() {
+        reserve_descriptors().unwrap();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let size = status.lines().find_map(|line| line.strip_prefix("FDSize:"));
+        let size: u64 = size.unwrap().trim().parse().unwrap();
+        assert!(size >= getrlimit(Resource::Nofile).current.unwrap().min(65_536));
+    }
 }

@@ -12,6 +12,7 @@ use std::{
 use anyhow::Context;
 use futures_util::future::join_all;
 use rustix::process::{Resource, getrlimit};
+use tidewater_host::{raise_descriptor_limit, reserve_descriptors};
 use tidewater_node::{Node, NodeConfig};
 use tokio::{
     net::TcpListener,
@@ -42,6 +43,9 @@ pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
 
 fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
     let config = Config::load(args)?;
+    // The usual soft limit of 1,024 would not hold a tenth of a node's clients. Reserving the
+    // descriptors is quickest before the log's thread starts.
+    let raised = raise_descriptor_limit().and_then(|()| reserve_descriptors());
     logging::init(&config.log)?;
     for notice in &config.notices {
         warn!("{notice}");
@@ -55,7 +59,7 @@ fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
         );
     }
     // The usual soft limit of 1,024 would not hold a tenth of a node's clients.
-    if let Err(error) = tidewater_host::raise_descriptor_limit() {
+    if let Err(error) = raised {
         warn!(%error, "cannot raise the limit on open files");
     }
     let runtime = tokio::runtime::Builder::new_current_thread()
