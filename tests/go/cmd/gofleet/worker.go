@@ -67,6 +67,8 @@ func work(in io.Reader, out io.Writer) error {
 		plan: job.Plan, config: config, out: json.NewEncoder(out),
 		popularServices: newZipf(job.Plan.services()), popularConfigs: newZipf(configKeys),
 	}
+	postponeGC(w.Instances/job.Step, w.Start.Add(w.Ramp+lastStartTime))
+	reserveDescriptors(connectionsPerWorker)
 	for number := job.First; number < w.Instances; number += job.Step {
 		time.AfterFunc(time.Until(w.Start.Add(w.due(number))), func() { live(w, number) })
 	}
