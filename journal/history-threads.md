@@ -22,6 +22,7 @@ Every run passed its checks. Each figure is one run, and equal settings differed
 The run without both kinds of thread was the best, and the one without pairs nearly the worst, so those rows are noise. The three runs without larger chunks were all 12 s late or more, which is the only sign of a gain.
 
 The threads are kept for their headroom. Over a blip, sealing took 9 s of CPU, indexing 2.2 s and freeing 1.4 s. On one thread that was already 0.8 of a core while the expiry ran at a fifth of real time.
+At 40,000 on four cores, two alternate pairs had a ready p99 of 14 to 15 ms with the changes and 16 ms without, and history took 0.05 s more CPU in 15 s.
 A node with under four cores keeps the one thread. The window is kept for separate machines, where a commit takes longer than in memory. That has not been measured. It is unchanged up to 200,000 leases.
 
 ## Choices
