@@ -108,5 +108,8 @@ The drill on nodes of three cores, with at most 50,000 data keys. One run each. 
 
 ## What is left
 
+The combination that was kept has not been run at full size: the last rows above include two changes that were dropped. A blip was profiled, but no single commit in it was traced.
+A lone Lock call had seemed 7% slower at `85e0075` than at `d0e4c37`. Beside the recipe, on one core and in memory, it ran at 0.98 of its rate before and 1.02 after, so that was not reproduced.
+
 Shards are 70% of a blip's CPU and 60% of `steady`'s, so neither CPU target can be met below them. They are woken for each call and each renewal.
 The slowest second of a blip is the first, with a p99 of 130 to 150 ms, in which the drill's own timers were up to 120 ms late.
