@@ -1,7 +1,7 @@
 //! Answers a peer's calls, by passing each to the job that it concerns.
 //!
-//! The caller pulls, one answer at a time, so a slow caller costs its peer no memory beyond the
-//! snapshot that it is reading.
+//! An answer is made only once the socket has taken the last, so a slow caller costs its peer no memory
+//! beyond the snapshot that it is reading.
 //!
 //! History goes to one caller at a time. It is not urgent, and dozens of new replicas fetching it
 //! together would take the link and the cores that the log needs.
@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_storage::Bookmark;
+use tidewater_storage::{Bookmark, Gap};
 use tidewater_wire::{LogIndex, Revision};
 
 use super::{
@@ -29,6 +29,8 @@ pub struct PeerSession {
     snapshot: Option<(LogIndex, Chunks)>,
     has_history: bool,
     bookmark: Bookmark,
+    /// The end of the span of history that goes on at the bookmark.
+    exporting_through: Option<Revision>,
     /// Those that are yet to be sent.
     remains: Bytes,
 }
@@ -48,12 +50,24 @@ impl PeerSession {
             snapshot: None,
             has_history: false,
             bookmark: Bookmark::default(),
+            exporting_through: None,
             remains: Bytes::new(),
         }
     }
 
     pub fn answer(&mut self, request: Request) -> Response {
         self.try_answer(request).into()
+    }
+
+    fn export_page(&mut self, gap: Gap, taken: usize) -> Result<Bytes, String> {
+        self.exporting_through = None;
+        let segment = self.store.tuning.history.segment_bytes;
+        let most = HISTORY_BYTES_PER_ANSWER.min(segment as usize / 4);
+        let page = (self.store.history).export_from(gap, taken, &mut self.bookmark, most);
+        let page = page.map_err(|error| error.to_string())?;
+        let (sent_through, _) = self.bookmark.position();
+        self.exporting_through = (sent_through < gap.through).then_some(gap.through);
+        Ok(page.into())
     }
 
     fn try_answer(&mut self, request: Request) -> Result<Bytes, String> {
@@ -90,12 +104,12 @@ impl PeerSession {
                     return Err(HISTORY_IS_LENT.into());
                 }
                 self.has_history = true;
-                let gap = span.gap();
-                let (history, segment) = (&store.history, store.tuning.history.segment_bytes);
-                let most = HISTORY_BYTES_PER_ANSWER.min(segment as usize / 4);
-                let taken = span.taken() as usize;
-                let exported = history.export_from(gap, taken, &mut self.bookmark, most);
-                exported.map(Bytes::from).map_err(|error| error.to_string())
+                self.export_page(span.gap(), span.taken() as usize)
+            }
+            Question::NextPage(()) => {
+                let through = self.exporting_through.ok_or("no history is being sent")?;
+                let (after, taken) = self.bookmark.position();
+                self.export_page(Gap { after, through }, taken)
             }
             Question::Remains(span) => {
                 if span.taken == Some(0) {

@@ -23,6 +23,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest request names the keys of a damaged block, or 256 of a missing run.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
+/// How many requests for the pieces of a stream are outstanding. A piece is 1 MiB or more, so TCP's window
+/// is the limit. The sender makes a piece only once its socket has taken the last, so they cost no memory.
+const PIPELINE_DEPTH: usize = 64;
 
 /// Places calls to peers.
 #[derive(Clone)]
@@ -84,7 +87,7 @@ pub fn answer_calls(
 ) -> io::Result<()> {
     let mut stream = Blocking::new(connection.stream, REQUEST_TIMEOUT)?;
     loop {
-        let request = frame::read_message(&mut stream.0, MAX_REQUEST_BYTES)?;
+        let request = frame::read_message(&mut stream.socket, MAX_REQUEST_BYTES)?;
         connection.trust.check()?;
         if is_stopping() {
             return Ok(());
@@ -96,7 +99,11 @@ pub fn answer_calls(
 trait ReadWrite: Read + Write + Send {}
 impl<S: Read + Write + Send> ReadWrite for S {}
 
-struct Blocking(Box<dyn ReadWrite>);
+struct Blocking {
+    socket: Box<dyn ReadWrite>,
+    /// Requests that have been sent, and whose answers have not been read.
+    outstanding: usize,
+}
 
 impl Blocking {
     fn new(stream: Stream, timeout: Duration) -> io::Result<Self> {
@@ -107,7 +114,7 @@ impl Blocking {
             socket.set_write_timeout(Some(timeout))?;
             Ok(socket)
         };
-        Ok(Self(match stream {
+        let socket: Box<dyn ReadWrite> = match stream {
             Stream::Plain(socket) => Box::new(detach(socket)?),
             Stream::Tls(stream) => match *stream {
                 TlsStream::Client(stream) => {
@@ -119,18 +126,79 @@ impl Blocking {
                     Box::new(StreamOwned::new(tls, detach(socket)?))
                 }
             },
-        }))
+        };
+        Ok(Self { socket, outstanding: 0 })
     }
 
     fn send(&mut self, message: &impl prost::Message) -> io::Result<()> {
-        self.0.write_all(&frame::of_message(message))?;
-        self.0.flush()
+        self.socket.write_all(&frame::of_message(message))?;
+        self.socket.flush()
+    }
+
+    fn request(&mut self, request: &Request) -> io::Result<()> {
+        self.outstanding += 1;
+        self.send(request)
+    }
+
+    fn next_response(&mut self) -> io::Result<Response> {
+        self.outstanding -= 1;
+        frame::read_message(&mut self.socket, frame::MAX_FRAME_BYTES)
     }
 }
 
 impl Call for Blocking {
     fn ask(&mut self, request: Request) -> io::Result<Response> {
-        self.send(&request)?;
-        frame::read_message(&mut self.0, frame::MAX_FRAME_BYTES)
+        self.request(&request)?;
+        while self.outstanding > 1 {
+            self.next_response()?;
+        }
+        self.next_response()
+    }
+
+    fn ask_next(&mut self, request: Request) -> io::Result<Response> {
+        while self.outstanding < PIPELINE_DEPTH {
+            self.request(&request)?;
+        }
+        self.next_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    fn end(socket: UnixStream) -> Blocking {
+        socket.set_read_timeout(Some(REQUEST_TIMEOUT)).unwrap();
+        Blocking {
+            socket: Box::new(socket),
+            outstanding: 0,
+        }
+    }
+
+    #[test]
+    fn a_stream_is_requested_ahead_and_a_later_question_gets_its_own_answer() {
+        let (near, far) = UnixStream::pair().unwrap();
+        let (mut caller, mut peer) = (end(near), end(far));
+        // The peer answers each request with its number, but none until it has a whole pipeline.
+        let peer = std::thread::spawn(move || {
+            let (mut asked, mut answered) = (0, 0);
+            while frame::read_message::<Request>(&mut peer.socket, MAX_REQUEST_BYTES).is_ok() {
+                asked += 1;
+                while asked >= PIPELINE_DEPTH && answered < asked {
+                    answered += 1;
+                    peer.send(&Response::from(Err(answered.to_string()))).unwrap();
+                }
+            }
+        });
+        for number in 1..=100 {
+            let answer = caller.ask_next(Request::default()).unwrap();
+            assert_eq!(answer.declined, Some(number.to_string()));
+        }
+        let answer = caller.ask(Request::default()).unwrap();
+        assert_eq!(answer.declined, Some((100 + PIPELINE_DEPTH).to_string()));
+        drop(caller);
+        peer.join().unwrap();
     }
 }

@@ -60,13 +60,27 @@ pub struct Backfill {
     committed_by: Duration,
 }
 
-/// Where an export left off in a long revision, which spares the next one a search.
+/// Where an export left off. In a long revision, that spares the next one a search.
 #[derive(Clone, Copy, Default)]
 pub struct Bookmark {
     revision: Revision,
     taken: usize,
     /// The serial of a segment, and an offset in it.
     place: Option<(u64, u64)>,
+}
+
+impl Bookmark {
+    fn after(revision: Revision) -> Self {
+        Self {
+            revision: revision.next(),
+            ..Self::default()
+        }
+    }
+
+    /// The last revision that was exported whole, and how many changes of the next were too.
+    pub fn position(&self) -> (Revision, usize) {
+        (self.revision.previous(), self.taken)
+    }
 }
 
 impl Backfill {
@@ -161,6 +175,7 @@ impl History {
         if taken == 0
             && let Some(page) = self.whole_revisions(gap, max_bytes, long)?
         {
+            *bookmark = Bookmark::after(page.through);
             return Ok(self.encode(gap.after, &page, false));
         }
         let revision = gap.after.next();
@@ -177,7 +192,7 @@ impl History {
         if !self.values.fill_all(stubs).map_err(HistoryError::Io)? {
             return Err(self.explain_absence(gap.after));
         }
-        *bookmark = next.unwrap_or_default();
+        *bookmark = next.unwrap_or(Bookmark::after(revision));
         let through = revision;
         Ok(self.encode(gap.after, &Page { changes, through }, next.is_some()))
     }

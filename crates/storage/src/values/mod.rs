@@ -268,6 +268,31 @@ impl Loading {
         None
     }
 
+    /// The stubs of up to this many damaged blocks, in key order.
+    pub fn next_damaged_batch(&self, blocks: usize) -> Option<Vec<Record>> {
+        /// A batch takes no further block once it has this many bytes of keys, which a request must name.
+        const KEY_BYTES: usize = 1 << 20;
+        let (mut batch, mut key_bytes) = (Vec::new(), 0);
+        let blocks = blocks.min(self.damaged_blocks());
+        for stubs in std::iter::from_fn(|| self.next_damaged()).take(blocks) {
+            key_bytes += stubs.iter().map(|stub| stub.key().len()).sum::<usize>();
+            batch.extend(stubs);
+            if key_bytes >= KEY_BYTES {
+                break;
+            }
+        }
+        batch.sort_by(|a, b| a.key().cmp(b.key()));
+        // A block may have been emptied meanwhile, so that another's turn came twice.
+        batch.dedup_by(|a, b| a.key() == b.key());
+        (!batch.is_empty()).then_some(batch)
+    }
+
+    pub fn damaged_blocks(&self) -> usize {
+        let mut damaged = self.damaged.lock();
+        damaged.retain(|&place| !self.block(place).stubs.lock().is_empty());
+        damaged.len()
+    }
+
     /// Stops listing a stub of a damaged block, because a peer has filled it or none ever will.
     pub fn forget(&self, stub: &Record) {
         if let Some(place) = self.locate(stub) {

@@ -28,7 +28,7 @@ use crate::{
     Fatal,
     machine::{
         history::dates::DateKeeper,
-        protocol::calls::{Call, Peers, Question, ask},
+        protocol::calls::{Call, Peers, Question, ask, ask_next},
         store::Store,
     },
 };
@@ -700,7 +700,7 @@ impl Job {
             }
             Source::Peer(call) => {
                 self.draft.set_pace(Pace::Steady);
-                let chunk = ask(&mut **call, Question::NextChunk(()))?;
+                let chunk = ask_next(&mut **call, Question::NextChunk(()))?;
                 if !chunk.is_empty() {
                     self.draft.push_chunk(&chunk, &decode_whole(&chunk)?)?;
                 }

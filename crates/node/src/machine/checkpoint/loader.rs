@@ -10,7 +10,7 @@
 //! | The node is the only voter, and it is live after replay | Stops |
 //! | The same, but it is not live | Forgets it, and compacts any history that needs it |
 
-use std::{io, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use bytes::Bytes;
 use prost::Message;
@@ -37,6 +37,8 @@ const LONGEST_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Whole records that take their stubs' place while readers wait, which is about 0.1 ms.
 const SETTLED_AT_ONCE: usize = 256;
 const BYTES_PER_ANSWER: usize = 4 << 20;
+/// The most damaged blocks that one request covers. Their values fill about one answer.
+const MAX_BLOCKS_PER_REQUEST: usize = 64;
 
 #[derive(Default)]
 pub struct Loader {
@@ -45,6 +47,11 @@ pub struct Loader {
     failed_at: Option<Duration>,
     /// To the peer that last repaired something.
     call: Option<Box<dyn Call>>,
+    /// How many damaged blocks the next request may cover beside the first. It grows while repairs succeed,
+    /// so a distant peer costs few round trips, and a slow one is not asked for more than it can do in time.
+    extra_blocks: usize,
+    /// The last blocks that were read were damaged too, and a request has room for more.
+    is_gathering_damage: bool,
     has_reported: bool,
     /// Why a peer last failed, and when the log may next say so.
     last_error: Option<io::Error>,
@@ -76,9 +83,11 @@ impl Loader {
                     .clamp(RETRY_DELAY, LONGEST_RETRY_DELAY);
         }
         if now >= self.retry_at
-            && let Some(stubs) = loading.next_damaged()
+            && !std::mem::take(&mut self.is_gathering_damage)
+            && let Some(stubs) = loading.next_damaged_batch(1 + self.extra_blocks)
         {
             let listed = stubs.len();
+            self.extra_blocks = (self.extra_blocks * 2 + 1).min(MAX_BLOCKS_PER_REQUEST - 1);
             let mut left = self.repair(store, &loading, stubs, peers);
             self.try_own_disk(store, &loading, &mut left, now)?;
             if left.len() < listed {
@@ -91,7 +100,10 @@ impl Loader {
             }
         }
         let _io = Io::Loading.enter();
+        let damaged = loading.damaged_blocks();
         if let Some(stubs) = loading.load_next()? {
+            self.is_gathering_damage =
+ (damaged + 1..=self.extra_blocks).contains(&loading.damaged_blocks());
             store.settle(&stubs);
             self.can_wait = true;
             return Ok(true);
@@ -149,7 +161,7 @@ impl Loader {
         }
     }
 
-    /// Asks one peer after another for a damaged block's values. Returns the stubs that are left.
+    /// Asks one peer after another for damaged blocks' values. Returns the stubs that are left.
     fn repair(
         &mut self,
         store: &Store,
@@ -165,8 +177,8 @@ impl Loader {
             .other_voters()
             .into_iter()
             .map(|peer| peers.open(peer));
-        let mut compacted = Vec::new();
-        let is_among = |keys: &[Bytes], stub: &Record| keys.iter().any(|key| key == stub.key());
+        let mut compacted = BTreeSet::new();
+        let is_among = |keys: &BTreeSet<Bytes>, stub: &Record| keys.contains(stub.key());
         for call in self.call.take().map(Ok).into_iter().chain(others) {
             let asked =
                 call.map(|mut call| (fetch(store, loading.revision, &stubs, &mut *call), call));
@@ -174,14 +186,16 @@ impl Loader {
                 Ok((Ok(offer), call)) => (offer, call),
                 Ok((Err(error), _)) | Err(error) => {
                     tracing::debug!(%error, "a peer did not repair values");
-                    self.last_error = Some(error);
+                    (self.last_error, self.extra_blocks) = (Some(error), 0);
                     continue;
                 }
             };
+            let wanted = stubs.len();
             Record::fill_all(&stubs, offer.records.iter().map(Vec::as_slice));
             compacted.extend(offer.compacted);
             store.finish_with(loading, &mut stubs, |stub| is_among(&compacted, stub));
-            if stubs.is_empty() {
+            let has_more = offer.records.iter().map(Vec::len).sum::<usize>() >= BYTES_PER_ANSWER;
+            if stubs.is_empty() || (has_more && stubs.len() < wanted) {
                 self.call = Some(call);
                 break;
             }

@@ -14,7 +14,7 @@ use tidewater_wire::{NodeId, Revision};
 use super::{arrival::HistoryWait, holdings::Holdings, piecing::gather_remains};
 use crate::Fatal;
 use crate::machine::{
-    protocol::calls::{Call, HISTORY_IS_LENT, Peers, Question, Span, ask},
+    protocol::calls::{Call, HISTORY_IS_LENT, Peers, Question, Span, ask, ask_next},
     store::Store,
 };
 
@@ -107,6 +107,7 @@ impl Backfiller {
 
     /// Takes one page, newest part first. A part that fails leaves the older ones to be tried.
     fn fetch(&mut self, store: &Store, mut visit: Visit, now: Duration) -> Result<bool, Fatal> {
+        let is_streaming = visit.part.is_some() && store.membership().format >= 4;
         let part = visit.part.take().or_else(|| visit.next_part(store));
         let Some((Gap { after, through }, mut part)) =
             part.and_then(|part| Some((part.wanted()?, part)))
@@ -119,7 +120,11 @@ impl Backfiller {
             lineage: store.membership().lineage,
             taken: Some(part.taken() as u64),
         });
-        let error = match ask(&mut *visit.call, question) {
+        let page = match is_streaming {
+            true => ask_next(&mut *visit.call, Question::NextPage(())),
+            false => ask(&mut *visit.call, question),
+        };
+        let error = match page {
             Ok(page) => match part.receive(&store.history, &page) {
                 Ok(()) => {
                     visit.part = part.wanted().map(|_| part);

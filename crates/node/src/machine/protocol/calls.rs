@@ -21,11 +21,19 @@ pub trait Peers {
 /// One connection, whose other end is a [`PeerSession`](crate::machine::PeerSession).
 pub trait Call: Send {
     fn ask(&mut self, request: Request) -> io::Result<Response>;
+
+    /// Gets the next piece of a stream, for which the same request is made over and over.
+    ///
+    /// A connection with a round trip repeats the request ahead of time. Those answers are lost at the next
+    /// [`ask`](Self::ask), so ask nothing else until the stream has ended or is given up.
+    fn ask_next(&mut self, request: Request) -> io::Result<Response> {
+        self.ask(request)
+    }
 }
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27, 35")]
     pub(crate) question: Option<Question>,
 }
 
@@ -66,6 +74,9 @@ pub(crate) enum Question {
     /// Answered with the next bytes of what damage has left of these revisions, or with nothing at their end.
     #[prost(message, tag = "27")]
     Remains(Span),
+    /// Answered with the next page of the span of history that was last asked for. From format 4 on.
+    #[prost(message, tag = "35")]
+    NextPage(()),
 }
 
 #[derive(Clone, prost::Message)]
@@ -108,12 +119,22 @@ pub struct Response {
 }
 
 pub(crate) fn ask(call: &mut dyn Call, question: Question) -> io::Result<Bytes> {
-    let response = call.ask(Request {
-        question: Some(question),
-    })?;
-    match response.declined {
-        Some(reason) => Err(io::Error::other(reason)),
-        None => Ok(response.answer),
+    let question = Some(question);
+    call.ask(Request { question })?.into_answer()
+}
+
+/// See [`Call::ask_next`].
+pub(crate) fn ask_next(call: &mut dyn Call, question: Question) -> io::Result<Bytes> {
+    let question = Some(question);
+    call.ask_next(Request { question })?.into_answer()
+}
+
+impl Response {
+    fn into_answer(self) -> io::Result<Bytes> {
+        match self.declined {
+            Some(reason) => Err(io::Error::other(reason)),
+            None => Ok(self.answer),
+        }
     }
 }
 
