@@ -328,6 +328,8 @@ pub enum Event {
     LinkBlocked,
     /// A leader that was paused again and again gave way.
     Stuttered,
+    /// A leader began a transfer to a voter in a preferred site.
+    ReturnedToSite,
     /// These three are why a majority gave up on its leader before the election timeout.
     GoneLeaderReplaced,
     SilentLeaderReplaced,

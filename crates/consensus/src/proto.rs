@@ -301,6 +301,12 @@ pub struct Probe {
     /// At how many overdue beats the sender's traffic stops excusing it. Absent before format 4.
     #[prost(uint32, optional, tag = "12")]
     pub overdue_limit: Option<u32>,
+    /// Absent from an echo, and before format 4.
+    #[prost(message, optional, boxed, tag = "13")]
+    pub placement: Option<Box<crate::Placement>>,
+    /// The sender has no symptom, and would take over from a leader in a worse site.
+    #[prost(bool, tag = "14")]
+    pub volunteers: bool,
     /// The sender's [run](crate::RunId).
     #[prost(fixed64, tag = "30")]
     pub run: u64,

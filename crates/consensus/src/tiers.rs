@@ -10,6 +10,9 @@
 //!
 //! A replica keeps its place if it can. A gap is filled first by one that has lost its source, and
 //! then by one that feeds nobody. One that is not fit keeps its place too, but feeds nobody.
+//!
+//! Each site has a tree of its own, under its own members. A site without a fit member gets two copies
+//! of the log from elsewhere, and passes them on. Replicas that name no site go under all the followers.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -22,6 +25,8 @@ use crate::Listing;
 const MEMBER_FAN_OUT: usize = 4;
 /// A replica's link is mostly its clients'. At 400,000 instances they take as much as one copy.
 const REPLICA_FAN_OUT: usize = 2;
+/// The replicas of a site without members that copy from another site. One may then fail.
+const REMOTE_FEEDS: usize = 2;
 /// A batch is relayed only so often, which ends its travels if replicas have chosen each other as
 /// sources. A replica further down could write nothing.
 pub const MAX_TIERS: usize = 8;
@@ -29,22 +34,42 @@ pub const MAX_TIERS: usize = 8;
 /// Sets the `place` of each replica that wants one, starting from the places that they have. Those
 /// that are left over when no fit node has room get none, and stay with the source that they have.
 pub fn arrange(topology: &mut [Listing], leader: NodeId) {
-    let mut tree = Tree::new(topology);
-    let fit = |listing: &&Listing| listing.is_fit();
-    let members = topology.iter().filter(|listing| !listing.is_replica);
-    let mut tier: Vec<u64> = members.filter(fit).map(|member| member.id).collect();
-    if tier.len() > 1 {
-        tier.retain(|&id| id != leader.0);
-    }
-    let mut fan_out = MEMBER_FAN_OUT;
-    for _ in 0..MAX_TIERS {
-        tier = tree.fill_below(&tier, fan_out);
-        fan_out = REPLICA_FAN_OUT;
-        tier.retain(|&id| Listing::find(topology, NodeId(id)).is_some_and(Listing::is_fit));
+    let anywhere = roots(topology.iter(), leader);
+    let mut remote_roots = anywhere.iter().copied().cycle();
+    let replicas = topology.iter().filter(|listing| listing.wants_assignment);
+    let mut places = BTreeMap::new();
+    for site in BTreeSet::from_iter(replicas.map(Listing::site)) {
+        let mut tree = Tree::new(topology, site);
+        let local = roots(topology.iter().filter(|it| it.site() == site), leader);
+        let (mut tier, mut fan_out) = if site.is_empty() {
+            (anywhere.clone(), MEMBER_FAN_OUT)
+        } else if local.is_empty() {
+            tree.pinned.retain(|source, _| !anywhere.contains(source));
+            let count = REMOTE_FEEDS.min(anywhere.len());
+            (remote_roots.by_ref().take(count).collect(), 1)
+        } else {
+            (local, MEMBER_FAN_OUT)
+        };
+        for _ in 0..MAX_TIERS {
+            tier = tree.fill_below(&tier, fan_out);
+            fan_out = REPLICA_FAN_OUT;
+            tier.retain(|&id| Listing::find(topology, NodeId(id)).is_some_and(Listing::is_fit));
+        }
+        places.extend(tree.places);
     }
     for listing in topology {
-        listing.assigned_source = tree.places.get(&listing.id).copied();
+        listing.assigned_source = places.get(&listing.id).copied();
     }
+}
+
+/// The fit members among `nodes`. The leader is one only if there is no other.
+fn roots<'a>(nodes: impl Iterator<Item = &'a Listing>, leader: NodeId) -> Vec<u64> {
+    let members = nodes.filter(|listing| !listing.is_replica && listing.is_fit());
+    let mut roots = Vec::from_iter(members.map(|member| member.id));
+    if roots.len() > 1 {
+        roots.retain(|&id| id != leader.0);
+    }
+    roots
 }
 
 fn fan_out_of(source: &Listing) -> usize {
@@ -54,6 +79,7 @@ fn fan_out_of(source: &Listing) -> usize {
     }
 }
 
+/// The replicas of one site.
 #[derive(Default)]
 struct Tree {
     /// By the source that they have had, those with most to lose by a move first.
@@ -66,7 +92,7 @@ struct Tree {
 }
 
 impl Tree {
-    fn new(topology: &[Listing]) -> Self {
+    fn new(topology: &[Listing], site: &str) -> Self {
         let mut tree = Self::default();
         let source_of = |replica: &Listing| {
             replica
@@ -79,7 +105,7 @@ impl Tree {
         for replica in topology.iter().filter(|listing| listing.is_replica) {
             *fed.entry(source_of(replica)).or_default() += 1;
             match replica.wants_assignment {
-                true => free.push(replica),
+                true => free.extend((replica.site() == site).then_some(replica)),
                 false => *tree.pinned.entry(source_of(replica)).or_default() += 1,
             }
         }
@@ -260,6 +286,22 @@ mod tests {
                 .iter()
                 .all(|node| matches!(node.assigned_source, Some(3..=5)))
         );
+    }
+
+    #[test]
+    fn the_log_crosses_only_to_a_site_without_members_and_only_twice() {
+        let mut topology = arranged(80);
+        let sites = "abbcc".chars().chain("abcd".chars().cycle());
+        for (node, site) in topology.iter_mut().zip(sites) {
+            node.profile.placement.site = site.into();
+        }
+        rearrange(&mut topology);
+        let crossings = topology[5..].iter().filter(|replica| {
+            let source = Listing::find(&topology, NodeId(replica.assigned_source.unwrap()));
+            source.unwrap().site() != replica.site()
+        });
+        assert_eq!(Vec::from_iter(crossings.map(Listing::site)), ["d", "d"]);
+        assert_eq!(rearrange(&mut topology), 0);
     }
 
     #[test]

@@ -19,6 +19,7 @@ pub struct Timing {
     pub election: ElectionTiming,
     pub health: HealthTiming,
     pub give_way: GiveWayTiming,
+    pub site: SiteTiming,
     pub lease_clock: LeaseClockTiming,
     pub membership: MembershipTiming,
     pub recovery: RecoveryTiming,
@@ -101,6 +102,25 @@ pub struct GiveWayTiming {
     pub abstain_for: Duration,
     /// How much later a voter stands if it would have to give way once elected: 1 s.
     pub unfit_candidate_delay: Duration,
+}
+
+/// How leadership returns to a preferred site, and how a node finds others in its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SiteTiming {
+    /// How long a voter must be ready without a break before it is given the job: 3 s.
+    pub ready_for: Duration,
+    /// A voter is not ready while it takes this long to acknowledge an entry: 0.5 s.
+    pub max_log_lag: Duration,
+    /// How long the second return in a row waits: 5 s.
+    pub min_backoff: Duration,
+    /// Each further one doubles that, up to this: 640 s.
+    pub max_backoff: Duration,
+    /// How long after a wait has ended the next is still doubled: 300 s.
+    pub backoff_memory: Duration,
+    /// How long a leader that was asked to hand over is not given the job back: 60 s.
+    pub decline_for: Duration,
+    /// How long a request for a snapshot waits for the topology to show who is near: 1.2 s.
+    pub topology_wait: Duration,
 }
 
 /// How long the lease clock may be held back for the clients of a few nodes.
@@ -233,6 +253,15 @@ impl Timing {
                 peer_cooldown_lapse: patience,
                 abstain_for: patience * 3,
                 unfit_candidate_delay: patience,
+            },
+            site: SiteTiming {
+                ready_for: patience * 3,
+                max_log_lag: patience / 2,
+                min_backoff: patience * 5,
+                max_backoff: patience * 640,
+                backoff_memory: patience * 300,
+                decline_for: patience * 60,
+                topology_wait: heartbeat * 12,
             },
             lease_clock: LeaseClockTiming {
                 grace: patience,

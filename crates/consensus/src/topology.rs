@@ -6,6 +6,8 @@ use tidewater_flow::demand::Demand;
 use tidewater_flow::rebalance::{Room, Standing};
 use tidewater_wire::NodeId;
 
+use crate::Placement;
+
 /// Further replicas still serve, from a member, but nobody lists or places them.
 pub const MAX_LISTINGS: usize = 1024;
 /// If more than one replica in this many lags, it is load, and moving clients about would not help.
@@ -26,6 +28,9 @@ pub struct Profile {
     pub peer_url: String,
     #[prost(string, repeated, tag = "4")]
     pub client_urls: Vec<String>,
+    /// Empty from builds before format 4, and if the leader or a relay runs one.
+    #[prost(message, required, tag = "5")]
+    pub placement: Placement,
 }
 
 /// What one node says of itself, and where the leader has placed it.
@@ -83,6 +88,11 @@ impl Listing {
     /// Whether it should be given clients, and replicas to feed.
     pub fn is_fit(&self) -> bool {
         self.is_serving && !self.is_slow
+    }
+
+    /// Empty if the node names none.
+    pub fn site(&self) -> &str {
+        &self.profile.placement.site
     }
 
     fn has_lagged(&self) -> bool {

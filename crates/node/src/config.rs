@@ -9,13 +9,17 @@ use std::{
 };
 
 use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
-use tidewater_consensus::{Profile, Timing};
+use tidewater_consensus::{Placement, Profile, Timing};
 use tidewater_wire::{ClusterId, NodeId, Url};
 
 /// A node's settings. The default is one node on loopback.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     pub name: String,
+    /// The node's datacenter or zone, or empty.
+    pub site: String,
+    /// The sites that should have the leader, best first.
+    pub leader_sites: Vec<String>,
     pub data_dir: PathBuf,
     /// Where the log goes, if not under `data_dir`.
     pub wal_dir: Option<PathBuf>,
@@ -66,6 +70,8 @@ impl Default for NodeConfig {
     fn default() -> Self {
         Self {
             name: "default".into(),
+            site: String::new(),
+            leader_sites: Vec::new(),
             data_dir: "default.tidewater".into(),
             wal_dir: None,
             runtime_dir: "/dev/shm".into(),
@@ -159,6 +165,10 @@ impl NodeConfig {
                 .cloned()
                 .unwrap_or_default(),
             client_urls: urls.cloned().collect(),
+            placement: Placement {
+                site: self.site.clone(),
+                leader_sites: self.leader_sites.clone(),
+            },
         }
     }
 

@@ -13,17 +13,17 @@ use crate::world::World;
 pub const MAX_EDGE: usize = 12;
 
 impl World {
-    /// Only beside few voters, where a second tier takes few replicas.
+    /// Only beside few voters or in sites, where a second tier takes few replicas.
     pub fn build_edge(&mut self) {
         let voters = self.settings.layout.founders;
         let has_tiers = match self.scenario {
             Scenario::Random => voters <= 3 && self.dice.one_in(6),
-            steered => steered == Scenario::ReplicaTiers,
+            steered => matches!(steered, Scenario::ReplicaTiers | Scenario::Sites),
         };
         if !has_tiers {
             return;
         }
-        let first_tier = 4 * (voters - 1).max(1);
+        let first_tier = 4 * (voters - 1).clamp(1, 2);
         for _ in 0..first_tier + 1 + self.dice.below(4) {
             let config = NodeConfig {
                 replica_of: (0..voters).map(url).collect(),

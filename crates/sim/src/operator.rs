@@ -73,7 +73,7 @@ impl World {
             revisions: self.dice.one_in(4).then(|| self.dice.size(20..=300)),
             disk_bytes: None,
         };
-        let config = NodeConfig {
+        let mut config = NodeConfig {
             name: url.clone(),
             advertise_peer_urls: vec![url],
             retention,
@@ -81,6 +81,7 @@ impl World {
             election_timeout: self.settings.heartbeat * ELECTION_HEARTBEATS,
             ..config
         };
+        self.assign_site(&mut config);
         self.add_machine(config);
     }
 

@@ -62,6 +62,8 @@ pub enum Scenario {
     Suspicions,
     /// Crowds of sessions start and expire, so that apply shares the key tree among jobs.
     Crowds,
+    /// Voters and replicas are in sites, of which one should lead and keeps being cut off.
+    Sites,
 }
 
 /// What a scenario fixes.
@@ -104,6 +106,13 @@ impl Scenario {
                 5,
                 2,
                 &[Stutter, LongerPath, OneWay, SilenceTwo, FalseReset, Kill],
+            ),
+            Self::Sites => (
+                5,
+                2,
+                &[
+                    Kill, Wipe, Isolate, Depose, Stutter, LongerPath, OneWay, StallDisk, PowerLoss,
+                ],
             ),
             Self::AbandonedHistory => (3, 0, &[]),
             Self::StrandedFollowers => (5, 1, &[StrandAFollower, StrandAFollower, RollBack, Chaos]),

@@ -70,6 +70,18 @@ fn stranded_followers() {
 }
 
 #[test]
+fn sites() {
+    assert_reaches(
+        Scenario::Sites,
+        &[
+            "consensus: ReturnedToSite",
+            "run: a site flapped, and the leader did not",
+            "run: the second site took over",
+        ],
+    );
+}
+
+#[test]
 fn gray_failures() {
     assert_reaches(
         Scenario::GrayFailures,

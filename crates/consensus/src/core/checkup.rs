@@ -93,7 +93,7 @@ impl Core {
             .with(Symptom::NoVoterServes, !self.some_voter_serves())
     }
 
-    /// What a leader finds in its links each time that it probes them.
+    /// What a leader finds in its links and its site each time that it probes the other voters.
     pub(super) fn leader_link_health(&self) -> Report {
         Report::default()
             .with(
@@ -101,6 +101,13 @@ impl Core {
                 self.monitors.links.are_late_in_office(),
             )
             .with(Symptom::MajorityBlocked, self.is_majority_blocked())
+            // A leader that is elected while no step-down is allowed could not leave a bad link.
+            .with(
+                Symptom::Misplaced,
+                self.sites.voters.is_outranked(self.config.id)
+                    && self.sites.backoff.is_over(self.now)
+                    && self.cooldowns.allows_step_down(self.now),
+            )
     }
 
     /// What a follower finds in its leader. It is empty if there is none.

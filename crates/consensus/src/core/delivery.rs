@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
+use super::sites::SnapshotSender;
 use crate::flow::Window;
 use crate::log::{Log, Unreadable, weight};
 use crate::proto::{Body, Mark, Trimmed};
@@ -150,13 +151,19 @@ impl Core {
         if self.now < self.delivery.next_snapshot_request {
             return None;
         }
+        let neighbour = match upstream.map(|upstream| self.choose_snapshot_sender(upstream)) {
+            Some(SnapshotSender::NotYetKnown) => return None,
+            Some(SnapshotSender::Neighbour(neighbour)) => Some(neighbour),
+            Some(SnapshotSender::Usual) | None => None,
+        };
         let turn = self.delivery.snapshot_requests;
         let nth = |peers: Vec<NodeId>, n: usize| peers.get(n % peers.len().max(1)).copied();
-        let from = match upstream {
+        let usual = match upstream {
             Some(upstream) if turn < REQUESTS_OF_UPSTREAM || turn.is_multiple_of(2) => upstream,
             Some(upstream) => nth(self.other_voters(), turn / 2).unwrap_or(upstream),
             None => nth(self.other_members(), turn)?,
         };
+        let from = neighbour.unwrap_or(usual);
         self.delivery.next_snapshot_request = self.now + self.timing.recovery.fetch_retry;
         self.delivery.snapshot_requests += 1;
         // A node can call only the members that it knows, and these may have changed since.

@@ -2,6 +2,7 @@
 //!
 //! Followers take turns rather than draw lots: once they have given up on the leader, the voter
 //! next after it stands first, and the others that are up follow at short gaps, so votes rarely split.
+//! Voters in a preferred [site](crate::sites) take their turns before the rest.
 //! A follower gives up when a majority [suspects](super::suspicion) the leader. By itself it does so
 //! after an election timeout of silence, or three heartbeats if the leader's connection was reset.
 //!
@@ -21,6 +22,8 @@ use crate::raft::{Kind, Message, State};
 
 /// An election waits for a sync of the pre-votes, then of the candidate's vote, then of the others.
 const SYNCS_PER_ELECTION: u32 = 3;
+/// The turns, of half a heartbeat each, that are left empty after those of a preferred site.
+const TURNS_BETWEEN_SITES: u32 = 2;
 
 #[derive(Default)]
 pub struct Election {
@@ -108,18 +111,18 @@ impl Core {
     /// Puts this node's turn to stand after `start`, counting turns from the voter after `first`.
     /// Voters that have fallen silent get no turn.
     pub(super) fn take_turn_after(&mut self, start: Duration, first: NodeId) {
-        let place = |id: NodeId| (id <= first, id);
+        let priority = |id: NodeId| self.sites.voters.priority(id);
+        let place = |id: NodeId| (id == first, Reverse(priority(id)), id <= first, id);
         let is_up = |id: &NodeId| {
             let heard_at = self.election.voters_heard_at.get(id);
             heard_at.is_some_and(|at| self.now < *at + self.timing.health.silent_after)
         };
-        let ahead = self
-            .members
-            .current
-            .voters()
-            .filter(|id| place(*id) < place(self.config.id) && is_up(id))
-            .count();
-        self.election.stand_at = start + self.config.heartbeat * ahead as u32 / 2;
+        let (own, voters) = (self.config.id, self.members.current.voters());
+        let ahead = Vec::from_iter(voters.filter(|id| place(*id) < place(own) && is_up(id)));
+        // A request for a vote takes longer to come from another site.
+        let follows_better_site = ahead.iter().any(|id| priority(*id) > priority(own));
+        let turns = ahead.len() as u32 + TURNS_BETWEEN_SITES * u32::from(follows_better_site);
+        self.election.stand_at = start + self.config.heartbeat * turns / 2;
     }
 
     pub(super) fn poll_election(&mut self) {

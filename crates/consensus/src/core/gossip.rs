@@ -46,6 +46,7 @@ pub struct TopologyGossip {
 impl Core {
     /// Has this node listed in the topology.
     pub fn set_profile(&mut self, profile: Profile) {
+        self.sites.own = profile.placement.clone();
         self.gossip.profile = Some(profile);
     }
 

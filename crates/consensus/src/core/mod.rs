@@ -19,6 +19,7 @@ mod recovery;
 mod replicas;
 mod role;
 mod runs;
+mod sites;
 mod suspicion;
 mod transport;
 mod upstream;
@@ -44,6 +45,7 @@ use self::recovery::Recovery;
 use self::replicas::Feed;
 use self::role::RoleState;
 use self::runs::Settling;
+use self::sites::Sites;
 use self::suspicion::Suspicions;
 use self::upstream::Upstream;
 use crate::health::{Monitors, Serve, Symptom};
@@ -85,6 +87,7 @@ pub struct Core {
     /// When this voter next probes its links to the others.
     next_probe: Duration,
     cooldowns: Cooldowns,
+    sites: Sites,
     role: RoleState,
     /// The last term that this node has led since it started, and the entry that it inherited.
     last_led: Option<(Term, Position)>,
@@ -173,6 +176,7 @@ impl Core {
             monitors: Monitors::default(),
             next_probe: Duration::ZERO,
             cooldowns: Cooldowns::default(),
+            sites: Sites::default(),
             last_led: None,
             role: match config.replica {
                 true => RoleState::Replica(Box::default()),

@@ -32,7 +32,7 @@ impl Core {
         self.note_trickle_of_log(from);
     }
 
-    pub(super) fn handle_probe(&mut self, from: NodeId, probe: Probe) {
+    pub(super) fn handle_probe(&mut self, from: NodeId, mut probe: Probe) {
         // Followers send each other nothing else. A run that only this node knows to be displaced would
         // otherwise find out at the next election, when there may be too few voters for its survey.
         self.accept_run(from, RunId(probe.run));
@@ -51,6 +51,13 @@ impl Core {
         }
         if probe.is_served {
             self.monitors.reach.note_served_peer(from);
+        }
+        let placement = probe.placement.take().map(|it| *it).unwrap_or_default();
+        if self.members.current.is_voter(from) {
+            self.sites.voters.note(from, placement);
+        }
+        if let Some(follower) = self.follower_if_leading(from) {
+            follower.readiness.volunteers = probe.volunteers;
         }
         self.send(from, Body::Echo(probe));
     }
@@ -94,11 +101,15 @@ impl Core {
             unheard: links.take_unheard().map(|id| id.0).collect(),
             is_well_linked: !self.role.is_recovering() && links.are_prompt(),
             has_given_way: self.cooldowns.has_lately_stepped_down(self.now),
+            placement: Some(Box::new(self.sites.own.clone())),
+            volunteers: self.volunteers_to_lead(),
         };
         for voter in voters {
             self.send(voter, Body::Probe(probe.clone()));
         }
+        self.review_sites();
         if self.role.is_leader() {
+            self.review_readiness();
             self.give_way_if_unfit(self.leader_link_health());
         }
     }

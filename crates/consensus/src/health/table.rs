@@ -56,11 +56,13 @@ pub enum Symptom {
     LeaderSilent,
     /// Of the leader: it keeps answering late, while a majority answers this voter promptly.
     LeaderLate,
+    /// Leader: another voter is in a preferred site, and no backoff holds the job here.
+    Misplaced,
 }
 
 /// One row for each symptom, in the same order. Of two reasons to give way, the first is acted on.
 #[rustfmt::skip]
-pub(super) const TABLE: [Row; 25] = {
+pub(super) const TABLE: [Row; 26] = {
     use {Condition::*, Lead::*, LeaseHold::*, Serve::*, Symptom as S};
     [
         //  symptom               serve         lead                    membership  lease clock
@@ -89,6 +91,7 @@ pub(super) const TABLE: [Row; 25] = {
         row(S::LeaderGone,        Everything,   Replace(GONE),          Current,    Run),
         row(S::LeaderSilent,      Everything,   Replace(SILENT),        Current,    Run),
         row(S::LeaderLate,        Everything,   Replace(LATE),          Current,    Run),
+        row(S::Misplaced,         Everything,   Unfit(WORSE_SITE),      Current,    Run),
     ]
 };
 
@@ -118,6 +121,12 @@ const STUTTER: GiveWay = GiveWay {
     event: Event::Stuttered,
     reason: "this process is paused again and again, and another is not",
     ..LATE_LINKS
+};
+const WORSE_SITE: GiveWay = GiveWay {
+    method: Method::Transfer,
+    successor: Successor::InBetterSite,
+    event: Event::ReturnedToSite,
+    reason: "a voter in a preferred site is ready to lead",
 };
 
 const GONE: Replacement = Replacement {
@@ -235,6 +244,8 @@ pub enum Successor {
     AppliesFaster,
     /// Those that a majority answers promptly.
     WellLinked,
+    /// Those whose site is preferred to the leader's, and that have been healthy for a while.
+    InBetterSite,
 }
 
 /// What a member counts for in a change of membership.

@@ -22,5 +22,6 @@ mod reads;
 mod reboots;
 mod recovery;
 mod replicas;
+mod sites;
 mod spares;
 mod tiers;

@@ -142,6 +142,7 @@ impl Store {
         voters.retain(|id| *id != self.id);
         let after_us = voters.partition_point(|id| *id < self.id);
         voters.rotate_left(after_us);
+        voters.sort_by_cached_key(|id| !self.view.is_neighbour(*id));
         voters
     }
 

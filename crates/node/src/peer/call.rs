@@ -127,7 +127,10 @@ impl Blocking {
                 }
             },
         };
-        Ok(Self { socket, outstanding: 0 })
+        Ok(Self {
+            socket,
+            outstanding: 0,
+        })
     }
 
     fn send(&mut self, message: &impl prost::Message) -> io::Result<()> {
@@ -188,7 +191,8 @@ mod tests {
                 asked += 1;
                 while asked >= PIPELINE_DEPTH && answered < asked {
                     answered += 1;
-                    peer.send(&Response::from(Err(answered.to_string()))).unwrap();
+                    peer.send(&Response::from(Err(answered.to_string())))
+                        .unwrap();
                 }
             }
         });

@@ -47,6 +47,7 @@ type Row = (&'static str, &'static str, &'static str);
 const USED: &[(Group, &[Row])] = &[
     (Group::Node, &[
         ("name", "NAME", "This node's name in the cluster [default: default]"),
+        ("site", "NAME", "The datacenter or zone that this node runs in"),
         ("data-dir", "DIR", "Where the data is kept [default: NAME.tidewater]"),
         ("wal-dir", "DIR", "A separate folder for the log"),
         ("runtime-dir", "DIR", "A tmpfs for the note by which a restarted process proves its log [default: /dev/shm]"),
@@ -69,6 +70,7 @@ const USED: &[(Group, &[Row])] = &[
         // cannot be rolled back, and waiting is worse than that risk. See journal/bare-majority.md.
         ("trust-disk", SWITCH, "After a reboot, go on with a bare majority after three election timeouts. One faulty disk can then lose a write"),
         ("replica-of", "PEER_URLS", "Run as a non-voting replica fed by these nodes"),
+        ("leader-sites", "NAMES", "The sites that should have the leader, best first. Give every voter the same list"),
         ("heartbeat-interval", "MS", "Time between the leader's heartbeats [default: 100]"),
         ("election-timeout", "MS", "Silence after which a leader is replaced [default: 325 to 1000, by recent delays]"),
     ]),
@@ -239,6 +241,8 @@ impl Flag {
                 | "freeze-guard"
                 | "runtime-dir"
                 | "trust-disk"
+                | "site"
+                | "leader-sites"
         ) || self.name.starts_with("audit-")
     }
 }

@@ -12,6 +12,7 @@ mod node;
 mod security;
 mod setting;
 mod settings;
+mod sites;
 #[cfg(test)]
 mod tests;
 mod wildcards;

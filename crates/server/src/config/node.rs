@@ -100,8 +100,11 @@ pub fn read(
         "initial-cluster-state",
         &[("new", false), ("existing", true)],
     )?;
+    let (site, leader_sites) = super::sites::read(settings)?;
     let config = NodeConfig {
         name: name(settings).to_owned(),
+        site,
+        leader_sites,
         retention: retention(settings)?,
         data_dir,
         wal_dir: settings.path("wal-dir"),

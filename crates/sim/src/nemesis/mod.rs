@@ -13,6 +13,7 @@ mod late_boots;
 mod limits;
 mod losses;
 mod overload;
+mod sites;
 mod stranding;
 mod twins;
 mod two_rollbacks;

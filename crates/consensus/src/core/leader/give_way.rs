@@ -66,6 +66,7 @@ impl Core {
         };
         let to = to.ok_or(TransferError::NotAVoter)?;
         if to != self.config.id {
+            self.sites.declines_until = self.now + self.timing.site.decline_for;
             self.start_transfer(to);
         }
         Ok(())
@@ -83,16 +84,20 @@ impl Core {
             if is_allowed && let Some(successor) = self.successor(reason.successor) {
                 tracing::warn!(%successor, "giving way: {}", reason.reason);
                 self.count(reason.event);
+                if reason.successor == Successor::InBetterSite {
+                    self.sites.backoff.note_attempt(self.now, &self.timing.site);
+                }
                 return self.give_way(reason.method, successor);
             }
         }
     }
 
-    /// The fittest voter of this kind, and among equals the one with the longest log.
+    /// The fittest voter of this kind, and among equals the one in the best site, then with the longest log.
     pub(in crate::core) fn successor(&self, kind: Successor) -> Option<NodeId> {
         let fitness = |id: &NodeId| {
             (
                 self.follower_health(*id).is_fit_to_lead(),
+                self.priority_as_successor(*id),
                 self.acknowledged_by(*id),
             )
         };
@@ -101,6 +106,9 @@ impl Core {
             Successor::Any => heard.max_by_key(fitness),
             Successor::AppliesFaster => heard
                 .filter(|id| self.applies_faster(*id))
+                .max_by_key(fitness),
+            Successor::InBetterSite => heard
+                .filter(|id| self.is_ready_in_better_site(*id))
                 .max_by_key(fitness),
             Successor::WellLinked => {
                 (self.monitors.links.well_linked_peers(self.now)).max_by_key(fitness)

@@ -6,6 +6,7 @@
 
 mod entries;
 mod give_way;
+mod preferred_site;
 mod replication;
 mod roll_call;
 mod signals;
@@ -19,6 +20,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 
 pub use self::give_way::Cooldowns;
 use self::give_way::Transfer;
+use self::preferred_site::Readiness;
 use self::roll_call::RollCall;
 use self::spares::Spares;
 use super::Core;
@@ -70,6 +72,7 @@ pub struct Follower {
     pub stands_at: Option<(LogIndex, Duration)>,
     /// Its batches have lately not got through. Each new connection carries a few bytes.
     writes_blocked_until: Duration,
+    pub readiness: Readiness,
     /// The rest are as it last reported.
     pub headway: Option<Headway>,
     pub applied: LogIndex,

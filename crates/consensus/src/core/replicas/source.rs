@@ -267,8 +267,9 @@ impl Core {
         source.assigned_source = None;
         let mut untried = self.ranked_sources(source);
         untried.retain(|(_, id)| !source.tried.contains(id));
-        let best = untried.iter().map(|(rank, _)| *rank).min();
-        untried.retain(|(rank, _)| Some(*rank) == best);
+        let order = |&(rank, id): &(Rank, NodeId)| (rank, !self.is_neighbour(id));
+        let best = untried.iter().map(order).min();
+        untried.retain(|source| Some(order(source)) == best);
         match untried.choose(&mut self.rng) {
             Some(&(_, peer)) => source.link = Some(self.link_to(peer, false)),
             None => source.tried.clear(),

@@ -103,7 +103,7 @@ impl Loader {
         let damaged = loading.damaged_blocks();
         if let Some(stubs) = loading.load_next()? {
             self.is_gathering_damage =
- (damaged + 1..=self.extra_blocks).contains(&loading.damaged_blocks());
+                (damaged + 1..=self.extra_blocks).contains(&loading.damaged_blocks());
             store.settle(&stubs);
             self.can_wait = true;
             return Ok(true);

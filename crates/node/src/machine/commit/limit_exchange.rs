@@ -64,6 +64,8 @@ impl LimitExchange {
     pub fn after_poll(&mut self, store: &Store, core: &Core, now: Duration) {
         if !Arc::ptr_eq(&self.topology, core.topology()) {
             self.topology = core.topology().clone();
+            let neighbours = self.voters.iter().filter(|id| core.is_neighbour(**id));
+            store.view.set_neighbours(neighbours.copied().collect());
             let lapse = now + self.admission.config.timing().membership.quota_lapse;
             let leader = store.view.status().and_then(|status| status.leader);
             (self.bounds).learn(&self.topology, &store.membership(), leader, lapse);

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_consensus::{Membership, Status};
+use tidewater_wire::NodeId;
 
 use super::strangers::Strangers;
 
@@ -12,6 +13,8 @@ pub struct ClusterView {
     membership: Mutex<Membership>,
     status: Mutex<Option<Status>>,
     is_claimed: AtomicBool,
+    /// The other voters that are up in this node's site.
+    neighbours: Mutex<Vec<NodeId>>,
     strangers: Mutex<Strangers>,
 }
 
@@ -21,6 +24,7 @@ impl ClusterView {
             membership: Mutex::new(membership),
             status: Mutex::default(),
             is_claimed: AtomicBool::default(),
+            neighbours: Mutex::default(),
             strangers: Mutex::default(),
         }
     }
@@ -45,6 +49,14 @@ impl ClusterView {
 
     pub fn set_status(&self, status: Status) {
         *self.status.lock() = Some(status);
+    }
+
+    pub(crate) fn is_neighbour(&self, voter: NodeId) -> bool {
+        self.neighbours.lock().contains(&voter)
+    }
+
+    pub(crate) fn set_neighbours(&self, voters: Vec<NodeId>) {
+        *self.neighbours.lock() = voters;
     }
 
     /// Whether another cluster has dialled this node as one of its members.

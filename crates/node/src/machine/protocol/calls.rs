@@ -33,7 +33,10 @@ pub trait Call: Send {
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27, 35")]
+    #[prost(
+        oneof = "Question",
+        tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27, 35"
+    )]
     pub(crate) question: Option<Question>,
 }
 
