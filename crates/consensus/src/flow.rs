@@ -77,7 +77,9 @@ impl Pacer {
 
     /// When the next entry may be made, given how long entries now wait to be applied. Made sooner, it
     /// would only wait longer, and apply can share its work among threads only if entries are large.
-    pub fn next_round_for_apply(&self, lag: Duration) -> Duration {
+    /// While expiry is paced, apply is short of time without lagging, since the lease clock waits instead.
+    pub fn next_round_for_apply(&self, lag: Duration, is_expiry_paced: bool) -> Duration {
+        let lag = if is_expiry_paced { Duration::MAX } else { lag };
         self.started + LONGEST_GAP.min(lag / GAPS_PER_LAG)
     }
 
@@ -118,6 +120,14 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn entries_are_furthest_apart_while_expiry_is_paced() {
+        let (mut pacer, now) = (Pacer::default(), Duration::from_secs(1));
+        pacer.start_round(now, 1);
+        let next = [false, true].map(|paced| pacer.next_round_for_apply(Duration::ZERO, paced));
+        assert_eq!(next, [now, now + LONGEST_GAP]);
+    }
 
     #[test]
     fn only_the_round_that_is_hurried_starts_sooner() {

@@ -75,6 +75,11 @@ impl Loads {
         self.apply.record(now, time);
     }
 
+    /// Whether this node cannot end leases as fast as they come due.
+    pub fn is_expiry_paced(&self) -> bool {
+        self.apply.need(self.apply_lag) > 1.0
+    }
+
     /// Call it in each poll, before the loads are summed.
     pub fn observe(&mut self, now: Duration, apply_lag: Duration, is_current: bool) {
         self.apply_lag = apply_lag;

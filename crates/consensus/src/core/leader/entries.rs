@@ -24,7 +24,7 @@ impl Core {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
         let mut own_change = self.next_own_change();
-        let apply_lag = self.apply_lag();
+        let (apply_lag, is_paced) = (self.apply_lag(), self.loads.is_expiry_paced());
         let leading = self.lead();
         leading.uncommitted.release(committed);
         let stalled = health.needs(LeaseHold::Stop);
@@ -37,7 +37,7 @@ impl Core {
             leading
                 .pacer
                 .next_round(unfinished && !leading.pacer.allows_a_pair(now))
-                .max(leading.pacer.next_round_for_apply(apply_lag))
+                .max(leading.pacer.next_round_for_apply(apply_lag, is_paced))
         } else if self.needs_entry_to_settle() {
             now
         } else if self.delivery.needs_ticks && !stalled {
