@@ -287,16 +287,30 @@ async fn nobody_leads_while_a_key_without_a_lease_heads_the_queue() {
 }
 
 #[tokio::test]
-async fn register_refuses_a_value_that_the_resolver_would_skip_unless_it_is_raw() {
+async fn register_announces_a_value_that_is_no_address_and_warns_that_the_resolver_skips_it() {
+    const WARNING: &str = "DNS, HTTP, xDS and templates will not list this instance, because";
     let cluster = TestCluster::start(1).await;
-    for value in ["http://host:80", "10.0.0.256:80", "host:80000", ""] {
-        let mut register = cluster.tidewater(&["register", "api", value, "--id=1", "--dry-run"]);
-        assert!(fail(&mut register, 1).contains("--raw"));
+    let register = |value, flag| cluster.tidewater(&["register", "api", value, "--id=1", flag]);
+    for value in [
+        "http://host:80",
+        "10.0.0.256:80",
+        "host:80000",
+        "",
+        "host:80",
+    ] {
+        let output = register(value, "--dry-run").output().unwrap();
+        let has_warned = String::from_utf8_lossy(&output.stderr).contains(WARNING);
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(has_warned, value != "host:80");
     }
-    let register = cluster.tidewater(&["register", "api", "http://host:80", "--id=1", "--raw"]);
-    let instance = Background::start(register);
+    assert!(fail(&mut register("http://host:80", "--tag=v2"), 1).contains("not an address"));
+
+    let instance = Background::start(register("http://host:80", "--ttl=60"));
     assert_eq!(instance.line(), "registered\t/services/api/1");
     assert_eq!(cluster.run(&["discover", "api"]), "1\thttp://host:80\n");
+    let report = Background::start(register("http://host:80", "--json")).json();
+    assert_eq!(report["state"], "registered");
+    assert!(report["warning"].as_str().unwrap().starts_with(WARNING));
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::{ffi::OsString, num::NonZeroU32, path::PathBuf, time::Duration};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Deserializer, de::Error as _};
 use tidewater_client::discovery::{InstanceKeys, Record};
 
@@ -48,10 +48,6 @@ pub struct Definition {
     #[arg(long)]
     #[serde(skip, default = "always")]
     drainable: bool,
-    /// Announce ADDRESS as it is, even if it is no address. The resolver skips such a value
-    #[arg(long)]
-    #[serde(skip)]
-    raw: bool,
     /// Expect a 2xx status from this URL, or from this path on ADDRESS
     #[arg(long, value_name = "URL", help_heading = CHECKS)]
     check_http: Option<String>,
@@ -87,6 +83,8 @@ pub struct Instance {
     pub keys: InstanceKeys,
     /// `None` for a bare address.
     pub record: Option<Record>,
+    /// Why the resolver will skip the instance. `discover` and the libraries show any value.
+    pub warning: Option<String>,
     pub checks: Vec<Check>,
     pub check_timeout: Duration,
     pub thresholds: Thresholds,
@@ -118,22 +116,16 @@ impl Definition {
             || self.weight.is_some()
             || !self.tags.is_empty()
             || !checks.is_empty();
-        ensure!(
-            !(self.raw && has_record),
-            "--raw allows no site, weight, tag, check or --drainable"
-        );
-        if !self.raw && !has_record {
-            Record::parse(self.address.as_encoded_bytes()).map_err(|error| {
-                anyhow!(
-                    "{:?} is not an address: {error}. With --raw it is announced as it is, for \
-                     `discover` and the libraries, but not for the resolver",
-                    self.address
-                )
-            })?;
-        }
+        let invalid = Record::parse(self.address.as_encoded_bytes()).err();
         Ok(Instance {
             keys: InstanceKeys::checked(&self.service, &self.id())?,
             record: has_record.then(|| self.record()).transpose()?,
+            warning: invalid.map(|error| {
+                format!(
+                    "DNS, HTTP, xDS and templates will not list this instance, because its value \
+                     is not an address: {error}"
+                )
+            }),
             checks,
             check_timeout: self.check_timeout.unwrap_or(DEFAULT_TIMEOUT),
             thresholds: Thresholds {

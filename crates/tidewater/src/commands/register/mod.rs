@@ -76,6 +76,8 @@ struct Registrar {
     keepers: BTreeMap<Bytes, Keeper>,
     reports: mpsc::Receiver<(Bytes, Report)>,
     format: Format,
+    /// Why the resolver skips the instance. Each JSON report repeats it.
+    warning: Option<String>,
     has_command: bool,
     has_registered: bool,
 }
@@ -91,6 +93,11 @@ pub async fn run(args: RegisterArgs) -> anyhow::Result<ExitCode> {
         ],
     };
     ensure!(!instances.is_empty(), "the folder has no .toml file");
+    // A folder's instances have records, so only the single instance of a command line can warn.
+    let warning = instances[0].warning.clone();
+    if let Some(warning) = &warning {
+        eprintln!("warning: {warning}");
+    }
     if args.dry_run {
         return print_definitions(&instances, args.format);
     }
@@ -109,6 +116,7 @@ pub async fn run(args: RegisterArgs) -> anyhow::Result<ExitCode> {
         keepers: BTreeMap::new(),
         reports,
         format: args.format,
+        warning,
         has_command,
         has_registered: false,
     };
@@ -128,11 +136,13 @@ pub async fn run(args: RegisterArgs) -> anyhow::Result<ExitCode> {
 }
 
 fn print_definitions(instances: &[Instance], format: Format) -> anyhow::Result<ExitCode> {
-    for Instance { keys, record, .. } in instances {
-        format.print(
-            || format!("{}\t{}", escape(&keys.listing), json!(record)),
-            || with_bytes(json!({ "record": record }), "key", &keys.listing),
-        )?;
+    for instance in instances {
+        let (key, record) = (&instance.keys.listing, json!(instance.record));
+        let mut object = with_bytes(json!({ "record": record }), "key", key);
+        if let Some(warning) = &instance.warning {
+            object["warning"] = warning.as_str().into();
+        }
+        format.print(|| format!("{}\t{record}", escape(key)), || object)?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -285,6 +295,9 @@ impl Registrar {
             if !reason.is_empty() {
                 line = format!("{line}\t{}", escape(reason.as_bytes()));
                 object["reason"] = reason.into();
+            }
+            if let Some(warning) = &self.warning {
+                object["warning"] = warning.as_str().into();
             }
             if self.has_command {
                 // Standard output belongs to the command.
