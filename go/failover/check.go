@@ -99,7 +99,9 @@ func (n *node) check(ctx context.Context, othersProbed time.Time, patience time.
 
 func (n *node) endCalls(evenWrites bool) {
 	for c := range n.calls {
-		if evenWrites || !c.mayWrite {
+		if c.onSilence != nil {
+			c.onSilence()
+		} else if evenWrites || !c.mayWrite {
 			c.cancel(errSilent)
 		}
 	}

@@ -10,7 +10,7 @@
 // an answer. If it stays silent while another node answers, its calls end with gRPC's Unavailable,
 // just as if the connection had closed, and new calls avoid it.
 //
-// The package itself repeats no call. etcd's client resumes its watches and renewals, repeats its
+// The package itself repeats only lease renewals. etcd's client resumes its watches, repeats its
 // reads, and returns the error of a put, a delete or a transaction, which may have been applied. No
 // connection is opened or closed, so a false alarm costs no handshake.
 package failover
@@ -32,8 +32,9 @@ import (
 const (
 	// Every server answers probeMethod at once, if only to say that it has no such method. Tidewater
 	// would take Health/Check from a client that waits for admission as an offer to go elsewhere.
-	probeMethod = "/grpc.health.v1.Health/List"
-	rangeMethod = "/etcdserverpb.KV/Range"
+	probeMethod   = "/grpc.health.v1.Health/List"
+	rangeMethod   = "/etcdserverpb.KV/Range"
+	renewalMethod = "/etcdserverpb.Lease/LeaseKeepAlive"
 )
 
 // errSilent must not have either of the two texts after which etcd's client repeats a write.
@@ -74,18 +75,24 @@ func interceptStream(
 	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn,
 	method string, open grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	c := newCall(ctx, func(ctx context.Context) {
-		if probe, err := open(ctx, &grpc.StreamDesc{}, conn, probeMethod); err == nil && probe.SendMsg(&emptypb.Empty{}) == nil {
-			_ = probe.RecvMsg(&emptypb.Empty{})
+	openOne := func(ctx context.Context, onSilence func()) (grpc.ClientStream, error) {
+		c := newCall(ctx, func(ctx context.Context) {
+			if probe, err := open(ctx, &grpc.StreamDesc{}, conn, probeMethod); err == nil && probe.SendMsg(&emptypb.Empty{}) == nil {
+				_ = probe.RecvMsg(&emptypb.Empty{})
+			}
+		})
+		c.isStream, c.onSilence = true, onSilence
+		opened, err := open(c.ctx, desc, conn, method, options...)
+		if err != nil {
+			defer c.cancel(nil)
+			return nil, c.explain(err)
 		}
-	})
-	c.isStream = true
-	opened, err := open(c.ctx, desc, conn, method, options...)
-	if err != nil {
-		defer c.cancel(nil)
-		return nil, c.explain(err)
+		return &stream{opened, c}, nil
 	}
-	return &stream{opened, c}, nil
+	if method == renewalMethod {
+		return openRenewalStream(ctx, openOne)
+	}
+	return openOne(ctx, nil)
 }
 
 type callKey struct{}
@@ -97,6 +104,8 @@ type call struct {
 	// sendProbe makes one call that bypasses etcd's interceptor, which would log and repeat it.
 	sendProbe          func(context.Context)
 	isStream, mayWrite bool
+	// onSilence, if not nil, is called in place of ending the call, under the pool's lock.
+	onSilence func()
 	placement
 }
 

@@ -2,6 +2,7 @@ package module
 
 import (
 	"context"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -175,4 +177,82 @@ func TestDialOptionsKeepProbingForAWatchThatIsUnconfirmedAfterAnEvent(t *testing
 		time.Sleep(2 * time.Second)
 		return p.count("List") >= probes+4
 	})
+}
+
+// starvedNode answers only when a test lets it, except for probes while it is not stalled.
+type starvedNode struct {
+	address   string
+	isStalled atomic.Bool
+	streams   chan grpc.ServerStream
+}
+
+func (s *site) starvedNode() *starvedNode {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	n := &starvedNode{address: listener.Addr().String(), streams: make(chan grpc.ServerStream, 100)}
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		method, _ := grpc.MethodFromServerStream(stream)
+		isRenewal := method == pb.Lease_LeaseKeepAlive_FullMethodName
+		if isRenewal {
+			n.streams <- stream
+		}
+		if isRenewal || n.isStalled.Load() {
+			<-stream.Context().Done()
+		}
+		return nil
+	}))
+	go server.Serve(listener)
+	s.Cleanup(server.Stop)
+	return n
+}
+
+// hedgedRenewals renews leases 1 and 2 on a node that stalls, and waits until another node has both renewals.
+func (s *site) hedgedRenewals() (renewals pb.Lease_LeaseKeepAliveClient, first, hedge grpc.ServerStream) {
+	stalled, other := s.starvedNode(), s.starvedNode()
+	client := s.etcdClient(stalled.address, other.address)
+	renewals = must(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(s.ctx))
+	if client.addressOf("LeaseKeepAlive") == other.address {
+		stalled, other = other, stalled
+	}
+	stalled.isStalled.Store(true)
+	for _, lease := range []int64{1, 2} {
+		require.NoError(s, renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease}))
+	}
+	first, hedge = receive(s, stalled.streams), receive(s, other.streams)
+	s.expectRenewals(hedge, 1, 2)
+	return renewals, first, hedge
+}
+
+func (s *site) expectRenewals(stream grpc.ServerStream, leases ...int64) {
+	for _, lease := range leases {
+		var request pb.LeaseKeepAliveRequest
+		require.NoError(s, stream.RecvMsg(&request))
+		require.Equal(s, lease, request.ID)
+	}
+}
+
+func TestDialOptionsTakeEachRenewalsFirstAnswerFromEitherNode(t *testing.T) {
+	s := start(t, 1)
+	renewals, first, hedge := s.hedgedRenewals()
+	require.NoError(t, first.SendMsg(&pb.LeaseKeepAliveResponse{ID: 1, TTL: 8}))
+	require.EqualValues(t, 1, must(renewals.Recv()).ID)
+
+	require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 3}))
+	s.expectRenewals(hedge, 3)
+	for _, lease := range []int64{1, 2, 3} {
+		require.NoError(t, hedge.SendMsg(&pb.LeaseKeepAliveResponse{ID: lease, TTL: 8}))
+	}
+	require.EqualValues(t, 2, must(renewals.Recv()).ID)
+	require.EqualValues(t, 3, must(renewals.Recv()).ID)
+	receive(s, first.Context().Done())
+	require.NoError(t, renewals.Context().Err())
+}
+
+func TestDialOptionsHaveRenewalsReopenedIfTheirHedgeIsRejected(t *testing.T) {
+	s := start(t, 1)
+	renewals, first, hedge := s.hedgedRenewals()
+	// A message that cannot be encoded makes the server end the stream with the code Internal.
+	require.Error(t, hedge.SendMsg("not a reply"))
+	_, err := renewals.Recv()
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	receive(s, first.Context().Done())
 }
