@@ -254,7 +254,7 @@ func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() 
 		// proxy would take the other sessions off the nodes that answer them.
 		case <-late.C:
 			if s.run.Load().inDoubt() || !link.HasOvertaken(waitingSince) {
-				link.SeekOther(errLateRenewal)
+				link.SeekOther(errLateRenewal, done)
 			}
 			waitingSince = clock.Now()
 		}

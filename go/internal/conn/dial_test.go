@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+
+	"tidewater/internal/clock"
 )
 
 func TestEachAddressOfANameMustGreet(t *testing.T) {
@@ -206,4 +208,28 @@ func TestAGivenAddressDoesNotWaitForEverySilentLearntOne(t *testing.T) {
 	_, err := r.Link(ctx)
 	require.NoError(t, err)
 	require.Less(t, int(dials.Load()), len(learnt))
+}
+
+func TestANodeThatAnswersALateRenewalIsNotLeft(t *testing.T) {
+	other, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	defer server.Stop()
+	r := NewRouter(t.Context(), Options{Addresses: []string{other.Addr().String()}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	answered := make(chan struct{})
+	// The answer comes once the search has begun, and the other node greets only if the search goes on.
+	r.lookUp = func(ctx context.Context, address string) ([]string, error) {
+		close(answered)
+		if clock.Sleep(ctx, searchTimeout/3) {
+			go server.Serve(other)
+		}
+		return []string{address}, nil
+	}
+	late := newLink(r, "late:2379", "", nil)
+	for range 2 {
+		late.SeekOther(errSilent, answered)
+		require.Nil(t, r.heed(late, <-late.complaints))
+		require.True(t, late.Usable())
+	}
+	require.Equal(t, 1, r.moves.recent(), "a complaint that is already withdrawn starts no search")
 }

@@ -46,11 +46,13 @@ type complaint struct {
 	urgent bool
 	// isCutOff means that the client has not waited for an election, because the node says that none will help.
 	isCutOff bool
+	// withdrawn, if not nil, is closed once the node has served the client after all.
+	withdrawn <-chan struct{}
 }
 
-// SeekOther has the client move, if another node will have it.
-func (l *Link) SeekOther(cause error) {
-	wake.Offer(l.complaints, complaint{cause: cause, urgent: true})
+// SeekOther has the client move, if another node greets it before withdrawn is closed. That may be nil.
+func (l *Link) SeekOther(cause error, withdrawn <-chan struct{}) {
+	wake.Offer(l.complaints, complaint{cause: cause, urgent: true, withdrawn: withdrawn})
 }
 
 // CannotDoBetter reports whether err only advises a move, and the client knows no other node or has
@@ -174,9 +176,21 @@ func (r *Router) heed(link *Link, complaint complaint) *Link {
 	if !complaint.urgent && time.Since(r.moves.last) < r.moves.double(firstRest) {
 		return nil
 	}
+	select {
+	case <-complaint.withdrawn:
+		return nil
+	default:
+	}
 	r.moves.add()
 	ctx, cancel := context.WithTimeout(r.ctx, searchTimeout)
 	defer cancel()
+	go func() {
+		select {
+		case <-complaint.withdrawn:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	next := r.dialAny(ctx, &round{isStranded: complaint.urgent})
 	if next != nil {
 		link.leave(complaint.cause)

@@ -126,7 +126,7 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 		link.leave(f.err)
 	case refusing >= link.stayWithoutLeader():
 		r.refusedOn = nil
-		link.SeekOther(f.err)
+		link.SeekOther(f.err, nil)
 	case f.isCutOff && !link.wasCutOff.Swap(true):
 		wake.Offer(link.complaints, complaint{cause: f.err, urgent: true, isCutOff: true})
 	}
