@@ -91,6 +91,27 @@ fn settled_with_fixed_timeout() -> Cluster {
     cluster
 }
 
+/// Default timing, and a leader whose messages were once 150 ms late. It waits out a silence too.
+fn settled_after_a_short_stall() -> Cluster {
+    let mut cluster = settled(5);
+    cluster.delayed.extend((2..=5).map(|id| (1, id)));
+    cluster.run(250 * MS);
+    cluster.delayed.clear();
+    cluster.run(4 * SECOND);
+    cluster
+}
+
+/// Each way of waiting for a leader, and how many elections a first silence of 0.4 to 1 s may cause.
+/// Until such a silence ends, the followers have received just what they would from a leader that had
+/// lost power, and with no warning they must replace that one within 0.4 s.
+fn with_each_wait() -> [(Cluster, u64); 3] {
+    [
+        (settled_with_fixed_timeout(), 0),
+        (settled_after_a_short_stall(), 0),
+        (settled(5), 1),
+    ]
+}
+
 /// How often a node has stepped down for its late links, or given up on a late leader.
 fn times_given_way(cluster: &Cluster) -> u64 {
     let events = cluster.nodes.values().flat_map(|node| node.core.events());
@@ -120,17 +141,26 @@ fn a_leader_whose_link_alone_is_bad_gives_way_for_good() {
 fn a_busy_successor_takes_over_without_waiting_for_an_election_timeout() {
     let delay = 850 * MS;
     for (sync_time, bulk_delay) in [(30 * MS, Duration::ZERO), (Duration::ZERO, 30 * MS)] {
-        let (mut cluster, mut network) = (
-            settled_with_fixed_timeout(),
-            Network::new(Fault::Delay(delay), 0),
-        );
-        network.bulk_delay = bulk_delay;
-        (1..=5).for_each(|id| cluster.node(id).sync_time = sync_time);
-        while times_given_way(&cluster) == 0 && cluster.now < 10 * SECOND {
-            network.run(&mut cluster, MS, |_, from| from == 1);
+        for (mut cluster, _) in with_each_wait() {
+            let mut network = Network::new(Fault::Delay(delay), 0);
+            network.bulk_delay = bulk_delay;
+            (1..=5).for_each(|id| cluster.node(id).sync_time = sync_time);
+            let deadline = cluster.now + 6 * SECOND;
+            let is_followed = |cluster: &Cluster| {
+                (cluster.nodes.values()).all(|node| {
+                    !node
+                        .core
+                        .events()
+                        .contains_key(&Event::SilentLeaderReplaced)
+                })
+            };
+            while times_given_way(&cluster) == 0 && is_followed(&cluster) && cluster.now < deadline
+            {
+                network.run(&mut cluster, MS, |_, from| from == 1);
+            }
+            network.run(&mut cluster, delay + 400 * MS, |_, from| from == 1);
+            assert!(cluster.leader() > Some(1), "{sync_time:?}, {bulk_delay:?}");
         }
-        network.run(&mut cluster, delay + 400 * MS, |_, from| from == 1);
-        assert!(cluster.leader() > Some(1), "{sync_time:?}, {bulk_delay:?}");
     }
 }
 
@@ -155,11 +185,10 @@ fn nobody_gives_way_when_every_link_is_bad() {
 
 #[test]
 fn trouble_that_comes_with_the_job_moves_it_only_once_in_half_a_minute() {
-    // Without a fixed timeout, the silence with which the trouble begins moves the job once more.
-    for (mut cluster, moves) in [(settled_with_fixed_timeout(), 1), (settled(5), 2)] {
+    for (mut cluster, false_alarms) in with_each_wait() {
         let leads = |cluster: &Cluster, from| cluster.leader() == Some(from);
         Network::new(Fault::Delay(400 * MS), 0).run(&mut cluster, 30 * SECOND, leads);
-        assert_eq!(cluster.status(5).term.0, 1 + moves);
+        assert_eq!(cluster.status(5).term.0, 2 + false_alarms);
     }
 }
 
@@ -179,11 +208,14 @@ fn run_sending(cluster: &mut Cluster, sent: &mut u64, rate: u64, delay: Duration
 fn a_leader_whose_own_traffic_fills_its_link_stays() {
     for capacity in [12_500_000, 70_000_000, 1_250_000_000] {
         for share_before in [0.0, 0.5, 1.0] {
-            let (mut cluster, sent) = (settled_with_fixed_timeout(), &mut 0);
-            let before = (capacity as f64 * share_before) as u64;
-            run_sending(&mut cluster, sent, before, Duration::ZERO, 4 * SECOND);
-            run_sending(&mut cluster, sent, capacity, 400 * MS, 8 * SECOND);
-            assert_eq!(cluster.status(2).term.0, 1, "{before}, then {capacity}");
+            for (mut cluster, false_alarms) in with_each_wait() {
+                let sent = &mut 0;
+                let before = (capacity as f64 * share_before) as u64;
+                run_sending(&mut cluster, sent, before, Duration::ZERO, 4 * SECOND);
+                run_sending(&mut cluster, sent, capacity, 400 * MS, 8 * SECOND);
+                let term = cluster.status(2).term.0;
+                assert!(term <= 1 + false_alarms, "{before}, then {capacity}");
+            }
         }
     }
 }
@@ -210,21 +242,25 @@ fn a_leader_whose_queue_builds_up_quickly_is_not_taken_for_silent_or_late() {
 /// As in a storm on a crowded host, whose link carries less at some moments than at its best.
 #[test]
 fn a_busy_leader_whose_link_is_late_half_of_the_time_stays() {
-    let (mut cluster, sent) = (settled_with_fixed_timeout(), &mut 0);
-    run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 4 * SECOND);
-    for _ in 0..5 {
-        run_sending(&mut cluster, sent, 40_000_000, 500 * MS, 1200 * MS);
-        run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 800 * MS);
+    for (mut cluster, false_alarms) in with_each_wait() {
+        let sent = &mut 0;
+        run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 4 * SECOND);
+        for _ in 0..5 {
+            run_sending(&mut cluster, sent, 40_000_000, 500 * MS, 1200 * MS);
+            run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 800 * MS);
+        }
+        assert_eq!(cluster.status(2).term.0, 1 + false_alarms);
     }
-    assert_eq!(cluster.status(2).term.0, 1);
 }
 
 #[test]
 fn a_busy_leader_gives_way_if_its_link_is_late_with_less_than_it_has_carried() {
-    let (mut cluster, sent) = (settled_with_fixed_timeout(), &mut 0);
-    run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 4 * SECOND);
-    run_sending(&mut cluster, sent, 65_000_000, 850 * MS, 4 * SECOND);
-    assert!(cluster.leader() > Some(1) && cluster.status(2).term.0 == 2);
+    for (mut cluster, _) in with_each_wait() {
+        let sent = &mut 0;
+        run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 4 * SECOND);
+        run_sending(&mut cluster, sent, 65_000_000, 850 * MS, 4 * SECOND);
+        assert!(cluster.leader() > Some(1) && cluster.status(2).term.0 == 2);
+    }
 }
 
 #[test]
