@@ -21,8 +21,8 @@ use super::Rescue;
 use crate::proto;
 use crate::timing::LeaseClockTiming;
 
-/// A holder is taken to be alive while its lease has this fraction of its TTL left. Clients renew
-/// after a third or a half of the TTL.
+/// A holder is taken to be alive while its lease has this fraction of its TTL left. Most clients
+/// renew after a third or a half of the TTL.
 const LIVE_SHARE_DIVISOR: u32 = 3;
 /// A lease does not record the slack of its last renewal, which makes that look later than it was.
 const SLACK_ALLOWANCE: Duration = Duration::from_secs(2);
@@ -42,7 +42,22 @@ impl Trouble {
     /// holder was alive when the trouble began, and has not renewed since it ended.
     pub fn covers(&self, ends_in: Duration, ttl: Duration) -> bool {
         ends_in + self.began_ago >= ttl / LIVE_SHARE_DIVISOR
-            && ends_in + self.ended_ago <= ttl + SLACK_ALLOWANCE
+            && self.ended_after_renewal(ends_in, ttl)
+    }
+
+    /// The same where leases with this `ttl` have been `renewed_late_for` so long, so that a holder may be
+    /// alive however little is left. Lateness that began with the trouble is no habit, and does not count.
+    pub fn covers_late_renewer(
+        &self,
+        ends_in: Duration,
+        ttl: Duration,
+        renewed_late_for: Duration,
+    ) -> bool {
+        renewed_late_for >= self.began_ago && self.ended_after_renewal(ends_in, ttl)
+    }
+
+    fn ended_after_renewal(&self, ends_in: Duration, ttl: Duration) -> bool {
+        ends_in + self.ended_ago <= ttl + SLACK_ALLOWANCE
     }
 }
 
@@ -157,5 +172,21 @@ impl From<proto::Trouble> for Trouble {
             ended_ago: time(trouble.ended_ago_ms),
             owed: time(trouble.owed_ms),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn renewals_that_the_trouble_made_late_earn_abandoned_leases_no_grace() {
+        let seconds = Duration::from_secs;
+        let trouble = Trouble {
+            began_ago: seconds(2),
+            ..Trouble::default()
+        };
+        let covers = |late_for| trouble.covers_late_renewer(Duration::ZERO, seconds(8), late_for);
+        assert!(covers(seconds(3)) && !covers(seconds(1)));
     }
 }

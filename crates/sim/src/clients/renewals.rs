@@ -1,5 +1,7 @@
 //! The front end's part in renewals, and what each acknowledgement promises.
 
+use std::time::Duration;
+
 use tidewater_flow::{
     freshness::AckDeadline,
     repeats::{Handling, doubled},
@@ -31,6 +33,24 @@ impl World {
             ..Proposal::default()
         };
         self.write_in_round(machine, proposal, intent, round);
+    }
+
+    /// Grants a lease that no session keeps alive.
+    pub fn grant_a_lease(&mut self, machine: usize) -> LeaseId {
+        let lease = LeaseId(self.next_grant().id);
+        self.abandon_a_lease(machine);
+        lease
+    }
+
+    /// Renews such a lease once, and returns the renewal's slack.
+    pub fn renew_once(&mut self, machine: usize, lease: LeaseId) -> Duration {
+        let proposal = Proposal {
+            renewals: vec![lease],
+            ..Proposal::default()
+        };
+        let round = self.begin_round(machine);
+        self.write_in_round(machine, proposal, Intent::Other, round);
+        round.slack
     }
 
     /// Answers a renewal that was left out of `round`, which the node has applied.

@@ -140,6 +140,26 @@ impl World {
         self.demand("P7: an abandoned lease did not expire", |world| {
             world.oracle.leases() == 0
         });
+        self.check_a_late_renewer_gets_grace();
+    }
+
+    /// A holder renews 100 ms before its TTL is over, and the leader dies as its second renewal is due.
+    fn check_a_late_renewer_gets_grace(&mut self) {
+        self.run_for_heartbeats(CALM_HEARTBEATS);
+        let leader = self.leader().expect("P8: a calm cluster has no leader");
+        let (follower, clock) = (usize::from(leader == 0), &self.machines[leader].clock);
+        let interval = clock.time_of(clock.read(self.now) + TTL - 100 * MS) - self.now;
+        let lease = self.grant_a_lease(follower);
+        self.run_until(self.now + interval);
+        let lease_ends = self.now + TTL + self.renew_once(follower, lease);
+        self.run_until(self.now + interval);
+        self.crash(leader, false, TTL * 2);
+
+        self.run_until(lease_ends + self.settings.heartbeat * 10);
+        assert_eq!(self.oracle.leases(), 1, "P8: a late renewer got no grace");
+        self.demand("P7: an abandoned lease did not expire", |world| {
+            world.oracle.leases() == 0
+        });
     }
 
     fn run_for_heartbeats(&mut self, heartbeats: u32) {

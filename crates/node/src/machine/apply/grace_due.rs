@@ -33,7 +33,11 @@ impl GraceDue {
             .filter(|(_, age)| *age < LOOK_INTERVAL)
             .unwrap_or_else(|| {
                 let mut ending = state.leases_ending_within(LOOK_AHEAD);
-                let owed = ending.find(|&(ends_in, ttl)| trouble.covers(ends_in, ttl));
+                let owed = ending.find(|&(ends_in, ttl)| {
+                    trouble.covers(ends_in, ttl)
+                        || (state.renewed_late_for(ttl))
+                            .is_some_and(|time| trouble.covers_late_renewer(ends_in, ttl, time))
+                });
                 let ends_in = owed.map_or(LOOK_AHEAD, |(ends_in, _)| ends_in);
                 (
                     ends_in.saturating_sub(Duration::from_millis(1)),
