@@ -44,8 +44,25 @@ with the leader killed, 0.54 s with it silent, and 0.21 s with two followers sil
 
 ## What gives less
 
-A holder that renews after more than two thirds of its TTL gets no grace if the fault comes in that last third. And one node that keeps stalling, or lags while it
+The stop can come up to 15 s after the fault, and then delays leases that the fault never touched. A recorded check, which expects a lease to be at most 2 s late
+if its last renewal came over 2 s after any fault, found one of 3 s alive after 7.2 s. It had been renewed 2.1 s after a partition healed. Its slack is not known.
+
+The first holder with its TTL to renew after more than two thirds of it gets no grace before that renewal (grace-1). And one node that keeps stalling, or lags while it
 sends its clients away, earns 2 s at a time and not 3.
+
+## Holders that always renew late
+
+The first rule took any lease with under a third left for abandoned. But etcd's C++ client renews a second before the end. Of 32 holders that did so with a TTL of 8 s,
+a leader paused for 2.2 s lost 3, a follower paused for 1.9 s lost 3, and a leader with a late link lost 5. `d0e4c37` lost none. With mixed TTLs it did not show,
+since the shortest lease stops the one clock for all.
+
+| Option | Verdict |
+|---|---|
+| Mark each lease that was renewed late | Not built. A lease's record would grow, and no first renewal would be covered |
+| Give grace to every lease that was never renewed | Not built. One key that is only meant to expire would delay every leadership after a fault |
+| Note late renewals by TTL, outside the hashed state | Kept. It costs a comparison for each renewal. One late renewer brings back the old lag for its TTL |
+
+Lateness counts only if it began before the trouble. Otherwise the first client that moved slowly would stop the clock for the last of the dead fleet.
 
 ## Wrong guesses
 

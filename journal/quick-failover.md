@@ -32,7 +32,10 @@ The floor is 325 ms beyond the usual gap. A path that gets 300 ms longer in one 
 A shorter heartbeat would not lower it. The price is that a stall of that length with no warning now causes one election. Its victim is then heard
 again, which counts as lateness, so the next leader gets the whole second. An operator who sets `--election-timeout` keeps the fixed wait.
 
-Three stories of a full link began with an instant silence of 400 ms or more. They now run with a fixed timeout, and a new one fills the queue in two steps.
+Three stories of a full link began with an instant silence of 400 ms or more. Until it ends, the followers have received exactly what they would from a leader
+that had lost power, so no rule that replaces that one within 0.4 s can pass them. Nor can the leader's earlier traffic excuse it: some cases have none, and a leader is
+also at its busiest at the peak of a blip. They now require no election with a fixed timeout, none with the defaults after one stall of 150 ms, and at most one otherwise.
+A new story fills the queue in two steps. Real links of 20 and 100 Mbit/s, with 3 s and 1 s of buffer, took sudden bursts of 16 MB with no election.
 
 ## Distance
 
