@@ -376,6 +376,12 @@ impl Node {
         self.shared.consensus.topology.lock().clone()
     }
 
+    /// The last known site of each member that has named one. It may be down by now.
+    pub fn member_sites(&self) -> Vec<pb::MemberSite> {
+        let sites = self.shared.store.view.member_sites().into_iter();
+        (sites.map(|(NodeId(member), site)| pb::MemberSite { member, site })).collect()
+    }
+
     /// Says how many streams of renewals the front end serves, for the topology.
     pub fn report_sessions(&self, sessions: u32) {
         self.shared.front_end.sessions.store(sessions, Relaxed);

@@ -1,5 +1,7 @@
 //! `status`: every node at a glance, or the queue of one lock.
 
+mod sites;
+
 use std::{collections::HashSet, process::ExitCode, time::Duration};
 
 use futures_util::future::join_all;
@@ -15,6 +17,7 @@ use tidewater_client::{
     },
 };
 
+use self::sites::Sites;
 use super::nodes;
 use crate::{
     connect::ConnectArgs,
@@ -26,6 +29,9 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// With less room than the largest request takes by default, some writes are refused.
 const LARGEST_WRITE_BYTES: i64 = 3 << 19;
+
+/// Where the table has each node's site, if any names one: after its name.
+const SITE_COLUMN: usize = 2;
 
 const ANOTHER_CLUSTER: Status = Status::constant(
     Code::Unavailable,
@@ -113,19 +119,25 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     {
         gaps.push(format!("{NOBODY_LOGS_IN}, {LOST_MAJORITY_CURE}"));
     }
-    for gap in &gaps {
-        eprintln!("warning: {gap}");
-    }
     let statuses = answers
         .iter()
         .filter_map(|(_, status)| status.as_ref().ok());
+    let voters = seated.iter().filter(|member| !member.is_learner);
+    let sites = Sites::new(statuses.clone(), &Vec::from_iter(voters.map(|it| it.id)));
+    for warning in gaps.iter().chain(&sites.warnings) {
+        eprintln!("warning: {warning}");
+    }
     let furthest = statuses.map(|status| status.raft_applied_index).max();
 
     let mut rows = vec![Node::HEADINGS.map(String::from).to_vec()];
+    let mut site_cells = vec!["SITE".to_owned()];
     let mut printer = args.format.printer();
     let mut healthy = gaps.is_empty();
     for ((endpoint, answer), member) in answers.into_iter().zip(whose) {
-        let object = match answer {
+        let id = (answer.as_ref().ok().map(id_of)).or(member.as_ref().map(|it| it.id));
+        let (site_name, site) = id.and_then(|id| sites.of(id)).unzip();
+        site_cells.push(site_name.map_or("-".into(), |name| escape(name.as_bytes())));
+        let mut object = match answer {
             Ok(status) => {
                 let node = Node::new(&endpoint, status, furthest.unwrap_or_default());
                 healthy &= node.problems.is_empty();
@@ -157,11 +169,19 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
             }
         };
         if args.format.json {
+            object["site"] = json!(site_name);
+            object["site_lag"] = json!(site.and_then(|it| it.lag));
+            object["site_loss_stops_cluster"] = json!(site.and_then(|it| it.loss_stops_cluster));
             printer.record(String::new, || object)?;
         }
     }
     if !args.format.json {
-        printer.record(|| table(&rows), Default::default)?;
+        let mut below = String::new();
+        if !sites.is_empty() {
+            (rows.iter_mut().zip(site_cells)).for_each(|(row, cell)| row.insert(SITE_COLUMN, cell));
+            below = format!("\n\n{}", sites.table());
+        }
+        printer.record(|| table(&rows) + &below, Default::default)?;
     }
     printer.flush()?;
     Ok(if healthy {

@@ -65,6 +65,7 @@ impl LimitExchange {
         if !Arc::ptr_eq(&self.topology, core.topology()) {
             self.topology = core.topology().clone();
             let neighbours = self.voters.iter().filter(|id| core.is_neighbour(**id));
+            store.view.learn_sites(&self.topology);
             store.view.set_neighbours(neighbours.copied().collect());
             let lapse = now + self.admission.config.timing().membership.quota_lapse;
             let leader = store.view.status().and_then(|status| status.leader);

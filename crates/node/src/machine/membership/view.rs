@@ -1,9 +1,12 @@
 //! The membership and the Raft status, as consensus and apply last published them.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_consensus::{Membership, Status};
+use tidewater_consensus::{Listing, Membership, Status};
 use tidewater_wire::NodeId;
 
 use super::strangers::Strangers;
@@ -15,6 +18,8 @@ pub struct ClusterView {
     is_claimed: AtomicBool,
     /// The other voters that are up in this node's site.
     neighbours: Mutex<Vec<NodeId>>,
+    /// By member id. A member that is down keeps its entry.
+    member_sites: Mutex<BTreeMap<NodeId, String>>,
     strangers: Mutex<Strangers>,
 }
 
@@ -25,6 +30,7 @@ impl ClusterView {
             status: Mutex::default(),
             is_claimed: AtomicBool::default(),
             neighbours: Mutex::default(),
+            member_sites: Mutex::default(),
             strangers: Mutex::default(),
         }
     }
@@ -57,6 +63,19 @@ impl ClusterView {
 
     pub(crate) fn set_neighbours(&self, voters: Vec<NodeId>) {
         *self.neighbours.lock() = voters;
+    }
+
+    pub(crate) fn member_sites(&self) -> BTreeMap<NodeId, String> {
+        self.member_sites.lock().clone()
+    }
+
+    pub(crate) fn learn_sites(&self, topology: &[Listing]) {
+        let mut sites = self.member_sites.lock();
+        let members = topology.iter().filter(|listing| !listing.is_replica);
+        sites.extend(members.map(|it| (NodeId(it.profile.member), it.site().to_owned())));
+        self.with_membership(|membership| {
+            sites.retain(|member, site| !site.is_empty() && membership.has_member(*member));
+        });
     }
 
     /// Whether another cluster has dialled this node as one of its members.
