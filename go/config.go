@@ -25,6 +25,8 @@ const (
 type Config struct {
 	// Endpoints are members or replicas, as host:port or as URLs. The client picks one at random.
 	Endpoints []string
+	// RemoteEndpoints are nodes in other sites. The client uses them only while the Endpoints fail.
+	RemoteEndpoints []string
 	// FixedEndpoints keeps the client from falling back on other nodes that the cluster names.
 	FixedEndpoints bool
 
@@ -47,13 +49,16 @@ type Config struct {
 func (c Config) options() (options conn.Options, err error) {
 	options = conn.Options{Fixed: c.FixedEndpoints, Log: cmp.Or(c.Logger, slog.Default()).With("component", "tidewater")}
 	schemes := map[string]bool{"https": c.TLS != nil || c.CAFile+c.CertFile+c.KeyFile != ""}
-	for _, endpoint := range c.Endpoints {
+	for i, endpoint := range slices.Concat(c.Endpoints, c.RemoteEndpoints) {
 		address, scheme, err := conn.ParseEndpoint(endpoint)
 		if err != nil {
 			return options, err
 		}
 		if schemes[scheme] = true; !slices.Contains(options.Addresses, address) {
 			options.Addresses = append(options.Addresses, address)
+			if i >= len(c.Endpoints) {
+				options.Remote = append(options.Remote, address)
+			}
 		}
 	}
 	switch {

@@ -103,20 +103,25 @@ impl Config {
     }
 }
 
+pub(crate) fn check_schemes(endpoints: &[Endpoint], transport: &Options) -> Result<()> {
+    // Ignoring certificates would send in the clear what the caller meant to protect.
+    let has_tls = transport.tls.is_some();
+    if let Some(odd) = endpoints.iter().find(|e| e.is_tls() != has_tls) {
+        let have = if has_tls { "are" } else { "are no" };
+        return Err(Error::Invalid(format!(
+            "the endpoint {odd} does not fit: there {have} TLS settings"
+        )));
+    }
+    Ok(())
+}
+
 impl Client {
     /// Checks the settings. It does not connect yet.
     pub fn new(config: Config) -> Result<Self> {
         if config.endpoints.is_empty() {
             return Err(Error::Invalid("no endpoints were given".into()));
         }
-        // Ignoring certificates would send in the clear what the caller meant to protect.
-        let has_tls = config.transport.tls.is_some();
-        if let Some(odd) = config.endpoints.iter().find(|e| e.is_tls() != has_tls) {
-            let have = if has_tls { "are" } else { "are no" };
-            return Err(Error::Invalid(format!(
-                "the endpoint {odd} does not fit: there {have} TLS settings"
-            )));
-        }
+        check_schemes(&config.endpoints, &config.transport)?;
         let router = Router::new(config.endpoints, config.transport, config.credentials);
         Ok(Self {
             router: Arc::new(router),

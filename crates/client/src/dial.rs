@@ -2,7 +2,7 @@
 //!
 //! Each client shuffles the endpoints for itself, which spreads a fleet evenly. A node that has
 //! asked the client to stay away is passed over until then, and the others are not. Nodes that
-//! were learned from the cluster come after those that were given.
+//! were learned from the cluster come after those that were given, and so do [remote](crate::sites) ones.
 //!
 //! A client with a session to renew does dial a node that has asked it to stay away, as a last
 //! resort. Nodes let renewals pass, and staying away would cost the session.
@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tidewater_dial::{KNOCK_AFTER, KNOCK_PATIENCE, KnockBudget, Race, find_stand_in, knock};
 use tidewater_wire::{Code, Method, Status, pb};
 use tokio::{
@@ -59,6 +59,8 @@ const PATIENCE_RESETS_AFTER: Duration = Duration::from_secs(30);
 const CROWDS_LAST: Duration = Duration::from_secs(60);
 /// For this long after a failed dial, a node is no reason to leave another.
 const FAILURES_LAST: Duration = Duration::from_secs(10);
+/// A client that has lately left or failed to reach this many local nodes takes their site for down.
+const FAILURES_PER_SITE: usize = 2;
 /// A client that has left a slow node stays on the next for this long, if that is slow too.
 const VAIN_SEARCH_LASTS: Duration = Duration::from_secs(10);
 /// A client with a session stays away from all nodes for no longer than this.
@@ -119,18 +121,17 @@ struct Node {
     failed: Option<Instant>,
     /// The cluster that named it, unless it was given.
     learned_from: Option<u64>,
+    /// It was given as a node of another site.
+    is_remote: bool,
+    /// When the client last moved away from it.
+    left: Option<Instant>,
 }
 
 impl Dialler {
     pub fn new(mut endpoints: Vec<Endpoint>, options: Options) -> Self {
         endpoints.shuffle(&mut rand::rng());
         let not_before = Instant::now();
-        let nodes = endpoints.into_iter().map(|endpoint| Node {
-            endpoint,
-            not_before,
-            failed: None,
-            learned_from: None,
-        });
+        let nodes = endpoints.into_iter().map(Node::new);
         let state = State {
             nodes: nodes.collect(),
             in_use: None,
@@ -164,6 +165,58 @@ impl Dialler {
         given.map(|node| node.endpoint.clone()).collect()
     }
 
+    /// An endpoint that is known already stays as it is.
+    pub fn add_remote(&self, mut endpoints: Vec<Endpoint>) {
+        endpoints.shuffle(&mut rand::rng());
+        let nodes = &mut self.state().nodes;
+        for endpoint in endpoints {
+            if nodes.iter().all(|node| node.endpoint != endpoint) {
+                nodes.insert(
+                    0,
+                    Node {
+                        is_remote: true,
+                        ..Node::new(endpoint)
+                    },
+                );
+            }
+        }
+    }
+
+    /// Whether the client has remote endpoints, and this is not a local one.
+    pub fn is_in_other_site(&self, endpoint: &Endpoint) -> bool {
+        let state = self.state();
+        let mut local = state.nodes.iter().filter(|node| node.is_local());
+        state.has_remote_nodes() && local.all(|node| node.endpoint != *endpoint)
+    }
+
+    /// Connects to one local endpoint, if that is serving.
+    pub async fn dial_local(&self) -> Option<(Connection, Peer)> {
+        let endpoint = {
+            let state = self.state();
+            let local = (state.nodes.iter()).filter(|node| node.is_local() && node.is_promising());
+            local.choose(&mut rand::rng())?.endpoint.clone()
+        };
+        let generation = self.generation.clone();
+        connect(&endpoint, &self.options, generation, self.race())
+            .await
+            .ok()
+    }
+
+    /// Has the next [`Self::dial`] return what [`Self::dial_local`] found.
+    pub fn move_to(&self, connection: Connection, peer: Peer) {
+        self.state().settle_on(connection.endpoint().clone(), peer);
+        self.keep_spare(connection);
+    }
+
+    /// Only the first two are knocked on. A whole site may be silent, so the second is in another.
+    fn in_order_of_knocks(&self, endpoints: &VecDeque<Endpoint>) -> Vec<Endpoint> {
+        let mut order = Vec::from(endpoints.clone());
+        if let Some(index @ 2..) = order.iter().position(|it| self.is_in_other_site(it)) {
+            order.swap(1, index);
+        }
+        order
+    }
+
     /// Replaces the endpoints that were learned before.
     pub fn learn(&self, cluster: u64, endpoints: &[Endpoint]) {
         let nodes = &mut self.state().nodes;
@@ -173,10 +226,9 @@ impl Dialler {
         nodes.extend(endpoints.iter().map(|endpoint| {
             let known = former.iter().find(|node| node.endpoint == *endpoint);
             Node {
-                endpoint: endpoint.clone(),
                 not_before: known.map_or_else(Instant::now, |node| node.not_before),
-                failed: None,
                 learned_from: Some(cluster),
+                ..Node::new(endpoint.clone())
             }
         }));
     }
@@ -241,7 +293,7 @@ impl Dialler {
 
     /// Returns another endpoint if that answers a knock while `peer` does not. Otherwise it never returns.
     pub async fn stand_in_for(&self, peer: Peer) -> Endpoint {
-        let others = self.candidates().await;
+        let others = self.in_order_of_knocks(&self.candidates().await);
         let growth = self.state().patience().div_duration_f64(FIRST_PATIENCE);
         let patience = KNOCK_PATIENCE.mul_f64(growth) + 2 * peer.round_trip;
         let knocks = others.iter().map(|other| self.knock(other)).collect();
@@ -368,6 +420,15 @@ impl Dialler {
         let may_dial = |node: &&Node| has_session || node.not_before <= now;
         let mut due: Vec<_> = state.nodes.iter().filter(may_dial).collect();
         let is_in_use = |node: &Node| Some(&node.endpoint) == state.in_use.as_ref();
+        if state.has_remote_nodes() {
+            let is_suspect = |node: &Node| is_in_use(node) || node.has_lately_failed();
+            let suspects = (state.nodes.iter()).filter(|node| node.is_local() && is_suspect(node));
+            let is_site_down = suspects.count() >= FAILURES_PER_SITE;
+            due.sort_by_key(|node| {
+                let is_doubtful = is_suspect(node) || (is_site_down && node.is_local());
+                (node.learned_from.is_some(), is_doubtful, node.is_remote)
+            });
+        }
         due.sort_by_key(|node| (node.not_before > now, is_in_use(node)));
         due.into_iter().map(|node| node.endpoint.clone()).collect()
     }
@@ -427,10 +488,12 @@ impl Dialler {
                 // A node that has just come up is not frozen, and has a whole fleet at its door.
                 let suspect = dialled.filter(|_| !self.state().are_ports_closed)?;
                 sleep(KNOCK_AFTER).await;
-                let others = untried.iter().map(|other| self.knock(other)).collect();
+                let order = self.in_order_of_knocks(&untried);
+                let others = order.iter().map(|other| self.knock(other)).collect();
                 let suspect = self.knock(&suspect);
                 let search = find_stand_in(&self.knocks, KNOCK_PATIENCE, suspect, others);
-                Some(Box::pin(search).await)
+                let found = &order[Box::pin(search).await];
+                untried.iter().position(|other| other == found)
             };
             let outcome = tokio::select! {
                 biased;
@@ -477,6 +540,25 @@ impl Dialler {
 }
 
 impl Node {
+    fn new(endpoint: Endpoint) -> Self {
+        Self {
+            endpoint,
+            not_before: Instant::now(),
+            failed: None,
+            learned_from: None,
+            is_remote: false,
+            left: None,
+        }
+    }
+
+    fn is_local(&self) -> bool {
+        !self.is_remote && self.learned_from.is_none()
+    }
+
+    fn has_lately_failed(&self) -> bool {
+        (self.failed.max(self.left)).is_some_and(|at| at.elapsed() < FAILURES_LAST)
+    }
+
     fn is_promising(&self) -> bool {
         self.not_before <= Instant::now()
             && self.failed.is_none_or(|at| at.elapsed() >= FAILURES_LAST)
@@ -484,6 +566,10 @@ impl Node {
 }
 
 impl State {
+    fn has_remote_nodes(&self) -> bool {
+        self.nodes.iter().any(|node| node.is_remote)
+    }
+
     fn patience(&self) -> Duration {
         match self.patience {
             (patience, grew) if grew.elapsed() < PATIENCE_RESETS_AFTER => patience,
@@ -501,6 +587,10 @@ impl State {
     /// The next dial starts with the given endpoint that follows this one.
     fn settle_on(&mut self, endpoint: Endpoint, peer: Peer) {
         self.note_dial(&endpoint, None);
+        let mut nodes = self.nodes.iter_mut();
+        if let Some(former) = nodes.find(|node| Some(&node.endpoint) == self.in_use.as_ref()) {
+            former.left = Some(Instant::now());
+        }
         let given = self
             .nodes
             .partition_point(|node| node.learned_from.is_none());
@@ -583,6 +673,35 @@ mod tests {
         assert!(!dialler.try_leaving(&slow).await);
         tokio::time::advance(VAIN_SEARCH_LASTS).await;
         assert!(dialler.try_leaving(&slow).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn remote_endpoints_come_first_only_while_two_local_ones_have_failed() {
+        let endpoint = |host| format!("127.0.0.{host}:1").parse::<Endpoint>().unwrap();
+        let dialler = Dialler::new((1..=4).map(endpoint).collect(), Options::default());
+        dialler.add_remote(vec![endpoint(4), endpoint(5)]);
+        let peer = Peer {
+            address: ([127, 0, 0, 1], 1).into(),
+            round_trip: Duration::ZERO,
+        };
+        let turn = async || {
+            dialler
+                .candidates()
+                .await
+                .iter()
+                .position(|it| *it == endpoint(5))
+        };
+        assert_eq!(turn().await, Some(4));
+        assert_eq!(
+            dialler.in_order_of_knocks(&dialler.candidates().await)[1],
+            endpoint(5)
+        );
+        dialler.state().settle_on(endpoint(1), peer);
+        assert_eq!(turn().await, Some(3));
+        dialler.state().settle_on(endpoint(2), peer);
+        assert_eq!(turn().await, Some(0));
+        tokio::time::advance(FAILURES_LAST).await;
+        assert_eq!(turn().await, Some(3));
     }
 
     #[tokio::test]

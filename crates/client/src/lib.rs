@@ -67,6 +67,7 @@ mod route;
 mod serializable;
 mod service;
 mod session;
+mod sites;
 mod strays;
 mod task;
 mod tenure;

@@ -27,6 +27,7 @@ use crate::{
     link::{Link, LinkId},
     login::Login,
     retry::{Failure, OVERLOAD_PATIENCE, hint_of},
+    sites::return_to_own_site,
     strays::StraysByLease,
     transport::{Connection, Endpoint, Metadata, Options},
 };
@@ -229,6 +230,12 @@ impl Router {
         })?;
         let link = Link::new(id, connection, self.dialler.clone());
         self.shared().link = Some(link.clone());
+        if self.dialler.is_in_other_site(link.connection().endpoint()) {
+            tokio::spawn(return_to_own_site(
+                Arc::downgrade(&link),
+                self.dialler.clone(),
+            ));
+        }
         let (router, ended) = (Arc::downgrade(self), link.ended());
         tokio::spawn(async move {
             let cause = ended.await;

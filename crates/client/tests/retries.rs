@@ -160,6 +160,35 @@ fn doubtful_answers() -> [Answer; 5] {
 }
 
 #[tokio::test]
+async fn a_client_leaves_its_silent_site_and_later_returns() {
+    let (mut config, script) = nodes(2, []).await;
+    let remote = config.endpoints.split_off(1);
+    // The jump in time below must not pass for a dead connection.
+    config.transport.keepalive = None;
+    let client = Client::new(config).unwrap();
+    client.add_remote_endpoints(remote).unwrap();
+    let node_in_use = async || {
+        client.get("a").await.unwrap();
+        calls(&script).last().unwrap().0
+    };
+    assert_eq!(node_in_use().await, 0);
+    script.lock().unwrap().frozen = Some(0);
+    assert_eq!(node_in_use().await, 1);
+    script.lock().unwrap().frozen = None;
+    for _ in 0..10 {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(45)).await;
+        tokio::time::resume();
+        for _ in 0..100 {
+            if node_in_use().await == 0 {
+                return;
+            }
+        }
+    }
+    panic!("the client stayed in the other site");
+}
+
+#[tokio::test]
 async fn a_write_of_unknown_outcome_is_sent_once() {
     let others = [
         Answer::Silence,

@@ -115,15 +115,16 @@ impl Listing {
         is_crowded
     }
 
-    /// This node's sessions beside those of its kind, since a fleet is given replicas or members.
+    /// This node's sessions beside those of its kind and site, since a fleet is given nearby replicas or members.
     /// `None` while it should not rebalance.
     pub fn standing(&self, topology: &[Self]) -> Option<Standing> {
         let has_share = |it: &Self| it.is_fit() && !it.is_badly_linked;
         if !has_share(self) || (self.is_replica && Self::is_crowded(topology)) {
             return None;
         }
-        let alike =
-            (topology.iter()).filter(|it| has_share(it) && it.is_replica == self.is_replica);
+        let alike = (topology.iter()).filter(|it| {
+            has_share(it) && it.is_replica == self.is_replica && it.site() == self.site()
+        });
         Some(Standing {
             sessions: self.sessions,
             all_sessions: alike.clone().map(|it| u64::from(it.sessions)).sum(),
@@ -182,6 +183,14 @@ mod tests {
     fn a_voter_that_sends_its_sessions_away_has_no_share_to_be_sent_back() {
         let mut topology = serving(&[1000, 1000, 0], false);
         topology[2].is_badly_linked = true;
+        let own = topology[0].standing(&topology).unwrap();
+        assert_eq!((own.all_sessions, own.nodes), (2000, 2));
+    }
+
+    #[test]
+    fn sessions_are_not_rebalanced_between_sites() {
+        let mut topology = serving(&[1000, 1000, 0], false);
+        topology[2].profile.placement.site = "far".into();
         let own = topology[0].standing(&topology).unwrap();
         assert_eq!((own.all_sessions, own.nodes), (2000, 2));
     }

@@ -25,6 +25,14 @@ pub struct ConnectArgs {
         value_name = "URLS"
     )]
     endpoints: Vec<Endpoint>,
+    /// Client URLs in other sites, used only while those of --endpoints fail
+    #[arg(
+        long,
+        env = "TIDEWATER_REMOTE_ENDPOINTS",
+        value_delimiter = ',',
+        value_name = "URLS"
+    )]
+    remote_endpoints: Vec<Endpoint>,
     /// Use TLS, and trust the authorities in this PEM file
     #[arg(long, env = "TIDEWATER_CACERT", value_name = "FILE")]
     cacert: Option<PathBuf>,
@@ -66,11 +74,19 @@ pub struct ConnectArgs {
 
 impl ConnectArgs {
     pub fn client(&self) -> anyhow::Result<Client> {
-        self.client_at(self.endpoints.clone())
+        self.client_with(self.endpoints.clone(), self.remote_endpoints.clone())
     }
 
     /// A client with the same certificates and login, for other endpoints.
     pub fn client_at(&self, endpoints: Vec<Endpoint>) -> anyhow::Result<Client> {
+        self.client_with(endpoints, Vec::new())
+    }
+
+    fn client_with(
+        &self,
+        endpoints: Vec<Endpoint>,
+        remote: Vec<Endpoint>,
+    ) -> anyhow::Result<Client> {
         let files = TlsFiles {
             ca: self.cacert.clone(),
             identity: self.cert.clone().zip(self.tls_key.clone()),
@@ -84,6 +100,7 @@ impl ConnectArgs {
             credentials: self.credentials()?,
             timeout: self.timeout,
         })?;
+        client.add_remote_endpoints(remote.into_iter().map(|it| self.secured(it)).collect())?;
         if let Some((user, file)) = self.user.as_ref().zip(self.password_file.as_ref()) {
             client.set_password_file(user, file)?;
         }
@@ -91,7 +108,15 @@ impl ConnectArgs {
     }
 
     pub fn endpoints(&self) -> Vec<Endpoint> {
-        let given = self.endpoints.iter().cloned();
+        let given = self
+            .endpoints
+            .iter()
+            .chain(
+                self.remote_endpoints
+                    .iter()
+                    .filter(|it| !self.endpoints.contains(it)),
+            )
+            .cloned();
         given.map(|endpoint| self.secured(endpoint)).collect()
     }
 
@@ -121,8 +146,14 @@ impl ConnectArgs {
 
     /// The variables with which a `tidewater` that we start reaches the same cluster, as the same user.
     pub fn variables(&self) -> io::Result<Vec<(&'static str, OsString)>> {
-        let endpoints: Vec<_> = self.endpoints.iter().map(Endpoint::to_string).collect();
-        let mut variables = vec![("TIDEWATER_ENDPOINTS", endpoints.join(",").into())];
+        let list = |all: &[Endpoint]| Vec::from_iter(all.iter().map(Endpoint::to_string)).join(",");
+        let mut variables = vec![("TIDEWATER_ENDPOINTS", list(&self.endpoints).into())];
+        if !self.remote_endpoints.is_empty() {
+            variables.push((
+                "TIDEWATER_REMOTE_ENDPOINTS",
+                list(&self.remote_endpoints).into(),
+            ));
+        }
         for (name, file) in [
             ("TIDEWATER_CACERT", &self.cacert),
             ("TIDEWATER_CERT", &self.cert),
@@ -143,7 +174,9 @@ impl ConnectArgs {
     }
 
     fn uses_tls(&self) -> bool {
-        self.cacert.is_some() || self.cert.is_some() || self.endpoints.iter().any(Endpoint::is_tls)
+        self.cacert.is_some()
+            || self.cert.is_some()
+            || (self.endpoints.iter().chain(&self.remote_endpoints)).any(Endpoint::is_tls)
     }
 
     fn credentials(&self) -> anyhow::Result<Option<Credentials>> {

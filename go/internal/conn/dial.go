@@ -135,7 +135,7 @@ func (r *Router) dialAny(ctx context.Context, round *round) *Link {
 			start(address)
 			// A node that has just come up is not frozen, and has a whole fleet at its door.
 			if earlierStandIn, standIn = standIn, nil; !r.wasDown[address] {
-				standIn = r.knocks.findStandIn(ctx, knockAfter, knockPatience, address, untried, r.knock)
+				standIn = r.knocks.findStandIn(ctx, knockAfter, knockPatience, address, r.nodes.inOrderOfKnocks(untried), r.knock)
 			}
 			if last, ok := r.nodes.lastGiven(); ok && round.isStranded && learntAreSilent && slices.Contains(untried, last) {
 				room++

@@ -87,6 +87,7 @@ func (m *moves) add() { m.count, m.last = m.recent()+1, time.Now() }
 
 // tend returns once the client has left the link, with its successor if it has one.
 func (r *Router) tend(link *Link) (next *Link) {
+	returnDue := r.nextReturn(link)
 	for link.Usable() {
 		silence, probeInterval := link.silence()
 		if silence >= probeInterval {
@@ -103,6 +104,8 @@ func (r *Router) tend(link *Link) (next *Link) {
 		case <-link.Left():
 		case complaint := <-link.complaints:
 			next = r.heed(link, complaint)
+		case <-returnDue:
+			next, returnDue = r.returnToOwnSite(link), r.nextReturn(link)
 		}
 	}
 	if r.ctx.Err() == nil {
@@ -161,7 +164,7 @@ func (r *Router) findStandInFor(ctx context.Context, link *Link, probed clock.Mo
 	// A knock on a name goes to the host after the one in use, so a name with siblings can stand in for itself.
 	others = slices.DeleteFunc(others, func(address string) bool { return address == link.address && !link.hasSiblings })
 	patience := r.moves.double(knockPatience)
-	return r.knocks.findStandIn(ctx, patience+link.roundTrip, patience+2*link.roundTrip, link.host, others, func(ctx context.Context, address string) bool {
+	return r.knocks.findStandIn(ctx, patience+link.roundTrip, patience+2*link.roundTrip, link.host, r.nodes.inOrderOfKnocks(others), func(ctx context.Context, address string) bool {
 		if address == link.host {
 			return link.heardSince(probed) || knockOn(ctx, link.host)
 		}

@@ -17,6 +17,8 @@ const vainSearchLasts = 10 * time.Second
 // an operator who lists replicas alone means to keep the fleet off the voters.
 type nodes struct {
 	given []string
+	// remote are those of the given addresses that are in other sites.
+	remote []string
 
 	mu                sync.Mutex
 	replicas, members []string
@@ -31,8 +33,8 @@ type nodes struct {
 	notBefore map[string]time.Time
 }
 
-func newNodes(given []string) *nodes {
-	return &nodes{given: given, demoted: map[string]time.Time{}, notBefore: map[string]time.Time{}}
+func newNodes(given []string, remote ...string) *nodes {
+	return &nodes{given: given, remote: remote, demoted: map[string]time.Time{}, notBefore: map[string]time.Time{}}
 }
 
 // inOrder returns the nodes to dial, and apart from them those that have asked to be left alone.
@@ -40,7 +42,7 @@ func (n *nodes) inOrder() (welcoming, avoided []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	replicas := n.ordered(n.replicas)
-	all := slices.Concat(n.ordered(n.given), replicas[:min(len(replicas), replicasPerRound)], n.ordered(n.members))
+	all := slices.Concat(n.bySite(n.ordered(n.given)), replicas[:min(len(replicas), replicasPerRound)], n.ordered(n.members))
 	if at := slices.Index(all, n.last); at >= 0 {
 		all = append(slices.Delete(all, at, at+1), n.last)
 	}

@@ -31,6 +31,8 @@ var errNoAnswer = errors.New("no node has answered")
 type Options struct {
 	// Addresses have the form host:port.
 	Addresses []string
+	// Remote are those of the Addresses that are in other sites.
+	Remote []string
 	// Fixed keeps the router from learning of other nodes.
 	Fixed bool
 	// TLS is asked at each dial. Nil means plain text.
@@ -49,6 +51,8 @@ type Router struct {
 	lookUp   func(ctx context.Context, address string) (hosts []string, err error)
 	sessions sessions
 	knocks   knockBudget
+	// returnInterval is shorter in tests.
+	returnInterval time.Duration
 	// generation is shared by all links, so that the next one knows what the last one saw.
 	generation newestGeneration
 	// hasLoggedIn tells a password that has been changed from one that was never right.
@@ -75,8 +79,9 @@ type Router struct {
 
 // NewRouter does not connect.
 func NewRouter(ctx context.Context, options Options) *Router {
-	r := &Router{Options: options, ctx: ctx, nodes: newNodes(options.Addresses), Unreachable: wake.NewOutcome(), wasDown: map[string]bool{}}
+	r := &Router{Options: options, ctx: ctx, nodes: newNodes(options.Addresses, options.Remote...), Unreachable: wake.NewOutcome(), wasDown: map[string]bool{}}
 	r.lookUp, r.sessions.untilDoubt = lookUp, map[*func() time.Duration]bool{}
+	r.returnInterval = returnInterval
 	r.start = sync.OnceFunc(func() {
 		go r.run()
 		if !r.Fixed {

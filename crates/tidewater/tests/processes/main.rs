@@ -36,6 +36,7 @@ mod serve;
 mod service;
 mod shortcuts;
 mod signals;
+mod sites;
 mod status;
 mod support;
 mod surroundings;
