@@ -1,6 +1,9 @@
 use std::time::Duration;
 
+use tidewater_consensus::{Event, Grounds};
+
 use crate::cluster::*;
+use crate::members::{add, change};
 
 #[test]
 fn a_read_covers_every_write_before_it() {
@@ -145,4 +148,40 @@ fn a_follower_that_reaches_only_the_leader_reads_through_it() {
     cluster.separate(&[2], &[3, 4, 5]);
     let times = read_often(&mut cluster, 2);
     assert!(times[199] <= 14 * MS && times[190] <= 6 * MS, "{times:?}");
+}
+
+/// A clone's survey leaves out learners. So only the learner's witnesses know that their leader has one.
+#[test]
+fn a_learner_confirms_nothing_with_a_leader_that_its_clone_has_displaced() {
+    let mut cluster = Cluster::new(5);
+    change(&mut cluster, 1, add(6, true)).unwrap();
+    cluster.start(6);
+    cluster.within(3 * SECOND, Cluster::all_serve);
+    cluster.separate(&[6], &[4, 5]);
+    read_often(&mut cluster, 6);
+
+    // Only one process of an incarnation can be on this network, so the original is paused meanwhile.
+    let original = (cluster.nodes.remove(&1).unwrap(), cluster.disks[&1].clone());
+    cluster.paused.insert(6);
+    cluster.separate(&[6], &[1]);
+    cluster.reboot(1);
+    cluster.within(SECOND, |it| it.saw(1, Event::Passed(Grounds::Everyone)));
+    cluster.separate(&[2, 3], &[1, 4, 5]);
+    cluster.within(5 * SECOND, |it| it.leader().is_some());
+    cluster.write(4, "a");
+    let written = cluster.core(4).committed();
+
+    cluster.nodes.insert(1, original.0);
+    cluster.disks.insert(1, original.1);
+    cluster.paused.clear();
+    cluster.in_flight.clear();
+    cluster.cut.retain(|link| ![(1, 6), (6, 1)].contains(link));
+    cluster.separate(&[1], &[4, 5]);
+    let ticket = cluster.core(6).read();
+    for _ in 0..3000 {
+        cluster.core(6).read();
+        cluster.run(MS);
+    }
+    let (confirmed, index) = cluster.node(6).confirmed;
+    assert!(confirmed < ticket || index >= written, "a stale read");
 }

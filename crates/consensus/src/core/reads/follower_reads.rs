@@ -12,6 +12,10 @@
 //! The rounds that carry the node's own probe still go through the leader. They also ask all other
 //! followers, and the quickest become the witnesses. If an answer is late, rounds go through the leader
 //! until it comes or the next probe picks other witnesses. Builds before format 4 do not answer.
+//!
+//! A witness vouches for the term, and not for the leader's run. That is enough for a voter: a clone of
+//! the leader passes its survey only once most voters have left the term, or all know of it. No survey
+//! waits for a learner, so a learner's reads go through the leader.
 
 use std::time::Duration;
 
@@ -180,6 +184,7 @@ impl Core {
     fn may_confirm_as_follower(&self) -> bool {
         let members = &self.members.current;
         members.format >= 4
+            && members.is_voter(self.config.id)
             && self.may_take_part()
             && !self.divergence.is_disputed()
             && self.upstream_peer().is_some_and(|id| members.is_voter(id))
@@ -189,11 +194,9 @@ impl Core {
         (check.term, check.members) == (self.term().0, self.members.current.version)
     }
 
-    /// How many voters make a majority together with the leader and, unless it is a learner, this node.
+    /// How many voters make a majority together with the leader and this node.
     fn witnesses_needed(&self) -> usize {
-        let members = &self.members.current;
-        let counted = 1 + usize::from(members.is_voter(self.config.id));
-        members.majority().saturating_sub(counted)
+        self.members.current.majority().saturating_sub(2)
     }
 
     fn witness_timeout(&self) -> Duration {
