@@ -42,9 +42,8 @@ struct Renewals {
     /// When the present series of repeats began, and when its latest came.
     first_at: Duration,
     latest_at: Duration,
-    /// When the slack runs out, of the renewals that were proposed and of those that were applied.
+    /// When the slack of the renewals that were proposed runs out.
     proposed_until: Duration,
-    applied_until: Duration,
 }
 
 /// How a round deals with one lease.
@@ -87,7 +86,6 @@ impl<L: Eq + Hash> Repeats<L> {
             first_at: now,
             latest_at: now,
             proposed_until: Duration::ZERO,
-            applied_until: Duration::ZERO,
         });
         if now > std::mem::replace(&mut renewals.latest_at, now) + REPEAT_GAP {
             renewals.first_at = now;
@@ -104,18 +102,13 @@ impl<L: Eq + Hash> Repeats<L> {
         handling
     }
 
-    /// Call it when `round` has been applied, and has renewed `lease`.
-    pub fn note_renewed(&mut self, lease: &L, round: AckDeadline) {
-        if let Some(renewals) = self.leases.get_mut(lease) {
-            renewals.applied_until = renewals.applied_until.max(round.proposed + round.slack);
-        }
-    }
-
-    /// Judges a lease that has `left` on the lease clock, in a state read after `round` was applied.
-    /// Returns until when its renewal may be acknowledged, or `None` if it must be logged after all.
+    /// Judges a lease by its deadline in a state read after `round` was applied. That deadline is `left`
+    /// after the lease clock of the round's own entry. Returns until when the renewal may be
+    /// acknowledged, or `None` if it must be logged after all.
     ///
-    /// The round's entry moved the lease clock to when it was proposed, or later, and that clock runs
-    /// no faster than time. So the lease lasts for `left` from any moment before the round began.
+    /// The entry moved the lease clock to when it was proposed, or later, and that clock runs no faster
+    /// than time. So the lease lasts for `left` from when the round began. No earlier renewal proves
+    /// more, since the lease may have been revoked and its id granted again.
     pub fn look_up(
         &mut self,
         lease: &L,
@@ -128,10 +121,8 @@ impl<L: Eq + Hash> Repeats<L> {
             self.leases.remove(lease);
             return None;
         }
-        // A busy shard reads the state long after the round's entry, so `spare` can be much too low.
-        let applied_until = (self.leases.get(lease)).map_or(Duration::ZERO, |it| it.applied_until);
         Some(AckDeadline {
-            slack: spare.max(applied_until.saturating_sub(round.proposed)),
+            slack: spare,
             ..round
         })
     }
@@ -192,7 +183,6 @@ mod tests {
         let mut repeats = Repeats::default();
         let (first, repeat) = (round(0, 1000), round(500, 1000));
         assert_eq!(repeats.plan(1, first, 1000 * MS), Handling::Log);
-        repeats.note_renewed(&1, first);
         assert_eq!(repeats.plan(1, repeat, 1000 * MS), Handling::LookUp);
         // The machine was paused for 2 s, and its clock missed that.
         assert!(repeats.look_up(&1, repeat, TTL, TTL - 500 * MS).is_none());
@@ -200,15 +190,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_renewal_that_was_applied_keeps_a_look_up_fresh() {
+    fn a_look_up_is_fresh_only_while_the_deadline_leaves_a_ttl() {
         let mut repeats = Repeats::default();
         let (first, repeat, left) = (round(0, 1000), round(500, 1000), TTL + 200 * MS);
         repeats.plan(1, first, 1000 * MS);
         let answer = repeats.look_up(&1, repeat, TTL, left).unwrap();
         assert!(answer.is_fresh(700 * MS) && !answer.is_fresh(701 * MS));
-        repeats.note_renewed(&1, first);
-        let answer = repeats.look_up(&1, repeat, TTL, left).unwrap();
-        assert!(answer.is_fresh(2000 * MS) && !answer.is_fresh(2001 * MS));
     }
 
     #[test]

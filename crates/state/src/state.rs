@@ -285,10 +285,16 @@ impl State {
         self.leases.get(id).map(|lease| lease.ttl)
     }
 
+    /// The time on the lease clock at which a lease that exists ends.
+    pub fn lease_deadline(&self, id: LeaseId) -> Option<std::time::Duration> {
+        Some(std::time::Duration::from_millis(
+            self.leases.get(id)?.deadline_ms,
+        ))
+    }
+
     /// How far the lease clock must move to end a lease that exists.
     pub fn lease_left(&self, id: LeaseId) -> Option<std::time::Duration> {
-        let left_ms = (self.leases.get(id)?.deadline_ms).saturating_sub(self.leases.clock_ms);
-        Some(std::time::Duration::from_millis(left_ms))
+        Some(self.lease_deadline(id)?.saturating_sub(self.lease_clock()))
     }
 
     /// Renewing a lease, revoking it or adding a key to it takes write access to all its keys. One

@@ -87,7 +87,6 @@ impl World {
                 };
             }
             Intent::Renew(session, lease) if applied.ttls[0] > 0 => {
-                self.process(machine).repeats.note_renewed(&lease, round);
                 self.acknowledge(machine, session, lease, round);
                 self.clients.sessions[session].renewing = false;
             }

@@ -246,14 +246,13 @@ impl World {
         );
         let mut note_logged = |round: AckDeadline| {
             client.slack_ends = client.slack_ends.max(round.proposed + round.slack);
-            node.repeats.note_renewed(&connection.client, round);
             Some(round)
         };
         let deadline = match handling {
             Handling::Log => note_logged(round),
             Handling::LogWithDoubleSlack => note_logged(doubled(round)),
             Handling::LookUp => {
-                let left = (client.slack_ends + TTL).saturating_sub(self.now - node.lag.apply);
+                let left = (client.slack_ends + TTL).saturating_sub(round.proposed);
                 node.repeats.look_up(&connection.client, round, TTL, left)
             }
         };

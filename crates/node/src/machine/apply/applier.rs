@@ -46,6 +46,8 @@ pub struct Applied {
     pub replies: Vec<Result<Reply, Status>>,
     /// The store's revision after the last of them.
     pub revision: Revision,
+    /// The lease clock at the proposal's entry.
+    pub lease_clock: Duration,
 }
 
 /// The answer to one of this node's own batches.
@@ -320,6 +322,7 @@ impl Writer<'_> {
             }
         }
         applied.revision = self.state.revision();
+        applied.lease_clock = self.state.lease_clock();
         applied
     }
 

@@ -23,6 +23,7 @@ pub fn planted_renewal(
             ttls: ttls.collect(),
             replies: Vec::new(),
             revision: state.revision(),
+            lease_clock: state.lease_clock(),
         }
     })
 }

@@ -38,15 +38,16 @@ impl Rounds {
         if logged.is_empty() && logged_longer.is_empty() {
             logged.push(NO_LEASE);
         }
-        let (mut outcomes, longer) = tokio::try_join!(
+        let ((mut outcomes, clock), (longer, longer_clock)) = tokio::try_join!(
             self.log_renewals(logged, window),
             self.log_renewals(logged_longer, doubled(window)),
         )?;
         outcomes.extend(longer);
         let logged = outcomes.len();
         if !looked_up.is_empty() {
+            let clock = clock.max(longer_clock);
             let look_up_all = |state: &State| {
-                let look_up = |lease| (lease, self.look_up(state, lease, window));
+                let look_up = |lease| (lease, self.look_up(state, lease, window, clock));
                 outcomes.extend(looked_up.into_iter().map(look_up));
             };
             self.node.read(look_up_all).await;
@@ -61,35 +62,42 @@ impl Rounds {
         }))
     }
 
+    /// Also returns the lease clock at their entry, or zero if there are none.
     async fn log_renewals(
         &self,
         leases: Vec<LeaseId>,
         window: AckDeadline,
-    ) -> Result<Vec<(LeaseId, Renewed)>, Status> {
+    ) -> Result<(Vec<(LeaseId, Renewed)>, Duration), Status> {
         if leases.is_empty() {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), Duration::ZERO));
         }
         let proposal = Proposal {
             renewals: leases.clone(),
             slack: window.slack,
             ..Proposal::default()
         };
-        let ttls = self.node.write(proposal).await?.ttls;
-        let mut repeats = self.repeats.borrow_mut();
-        let outcomes = leases.into_iter().zip(ttls).map(|(lease, value)| {
-            if value > 0 {
-                repeats.note_renewed(&lease, window);
-            }
-            (lease, Some(Fresh { value, window }))
-        });
-        Ok(outcomes.collect())
+        let applied = self.node.write(proposal).await?;
+        let outcomes = (applied.ttls.into_iter()).map(|value| Some(Fresh { value, window }));
+        Ok((
+            leases.into_iter().zip(outcomes).collect(),
+            applied.lease_clock,
+        ))
     }
 
     /// Answers a renewal that the round of `window` left out, from a state that has that round.
-    fn look_up(&self, state: &State, lease: LeaseId, window: AckDeadline) -> Renewed {
-        let Some((value, left)) = state.lease_ttl(lease).zip(state.lease_left(lease)) else {
+    /// `clock` is the lease clock at the round's entry.
+    fn look_up(
+        &self,
+        state: &State,
+        lease: LeaseId,
+        window: AckDeadline,
+        clock: Duration,
+    ) -> Renewed {
+        let Some((value, deadline)) = state.lease_ttl(lease).zip(state.lease_deadline(lease))
+        else {
             return Some(Fresh { value: 0, window });
         };
+        let left = deadline.saturating_sub(clock);
         let ttl = Duration::from_secs(value.unsigned_abs());
         let window = (self.repeats.borrow_mut()).look_up(&lease, window, ttl, left)?;
         Some(Fresh { value, window })
