@@ -53,7 +53,7 @@ pub struct Oracle {
     seen: Revision,
     live: BTreeSet<LeaseId>,
     /// Until when each lease has been promised, with when that was asked for, and when it expired.
-    promised: BTreeMap<LeaseId, (Duration, Duration)>,
+    promised: BTreeMap<LeaseId, Vec<(Duration, Duration)>>,
     expired: BTreeMap<LeaseId, Duration>,
     clock_jumps: Vec<Duration>,
 }
@@ -307,17 +307,17 @@ impl Oracle {
 
     pub fn note_promise(&mut self, lease: LeaseId, sent: Duration, until: Duration) {
         let promised = self.promised.entry(lease).or_default();
-        // The answer to a repeated renewal may only restate the promise of an earlier one.
-        if until > promised.0 {
-            *promised = (until, sent);
-        }
+        // A promise that was asked for later is excused fewer jumps, so it counts even if it is shorter.
+        promised.retain(|&(other_until, other_sent)| other_until > until || other_sent > sent);
+        promised.push((until, sent));
         self.check_lease(lease);
     }
 
     fn check_lease(&self, lease: LeaseId) {
-        if let (Some(&(promised, sent)), Some(expired)) =
-            (self.promised.get(&lease), self.expired.get(&lease))
-        {
+        let Some(expired) = self.expired.get(&lease) else {
+            return;
+        };
+        for &(promised, sent) in self.promised.get(&lease).into_iter().flatten() {
             let jumps = self
                 .clock_jumps
                 .iter()
