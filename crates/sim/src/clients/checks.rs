@@ -91,7 +91,9 @@ impl World {
                 self.clients.sessions[session].renewing = false;
             }
             Intent::Renew(session, lease) => self.lose_session(session, lease),
-            Intent::LookUp(session, lease) => self.look_up(machine, session, lease, round),
+            Intent::LookUp(session, lease) => {
+                self.look_up(machine, session, lease, round, applied.lease_clock)
+            }
             Intent::Fenced(token) if succeeded => {
                 self.count("client: fenced write accepted");
                 let holder = self.holder_at(at).map(|record| record.create_revision());

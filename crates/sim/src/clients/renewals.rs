@@ -53,19 +53,24 @@ impl World {
         round.slack
     }
 
-    /// Answers a renewal that was left out of `round`, which the node has applied.
+    /// Answers a renewal that was left out of `round`, which the node has applied. `clock` is the
+    /// lease clock at the round's entry.
     pub(super) fn look_up(
         &mut self,
         machine: usize,
         session: usize,
         lease: LeaseId,
         round: AckDeadline,
+        clock: Duration,
     ) {
         let process = self.process(machine);
-        let Some(left) = process.store.state().lease_left(lease) else {
+        let Some(ends_at) = process.store.state().lease_deadline(lease) else {
             return self.lose_session(session, lease);
         };
-        match process.repeats.look_up(&lease, round, TTL, left) {
+        match process
+            .repeats
+            .look_up(&lease, round, TTL, ends_at.saturating_sub(clock))
+        {
             Some(deadline) => {
                 self.count("client: a repeated renewal was not logged");
                 self.acknowledge(machine, session, lease, deadline);
