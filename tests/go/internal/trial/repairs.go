@@ -30,8 +30,8 @@ func (r *repairs) unprovoked(nodes []*cluster.Node) error {
 		if err != nil {
 			return err
 		}
-		for line := range bytes.Lines(log[r.read[node]:]) {
-			if bytes.Contains(line, []byte(repairNotice)) && !slices.Contains(r.provoked, node) {
+		for _, line := range lossesIn(log[r.read[node]:]) {
+			if !slices.Contains(r.provoked, node) {
 				errs = append(errs, fmt.Errorf("P1: %v lost data although nothing damaged its files: %s", node, bytes.TrimSpace(line)))
 			}
 		}
@@ -39,4 +39,23 @@ func (r *repairs) unprovoked(nodes []*cluster.Node) error {
 	}
 	r.provoked = nil
 	return errors.Join(errs...)
+}
+
+// lossesIn returns the lines that tell of a repair. It leaves out that of a missing log if the last
+// process died while creating that log, before anything could be in it.
+func lossesIn(log []byte) (losses [][]byte) {
+	isCreatingLog := false
+	for line := range bytes.Lines(log) {
+		says := func(text string) bool { return bytes.Contains(line, []byte(text)) }
+		switch {
+		case says("so it is a new incarnation"):
+			isCreatingLog = true
+		case says(`"message":"starting"`), isCreatingLog && says(`"loss":"the log is missing"`):
+		case says(repairNotice):
+			losses = append(losses, line)
+		case says(`"message"`):
+			isCreatingLog = false
+		}
+	}
+	return losses
 }
