@@ -28,6 +28,14 @@ The price is that such a lease, if its client then dies, lasts up to 2.5 s longe
 
 The simulator's front end uses the same code, and also looks up one renewal in eight against the plan, as a wrong clock would. At first it did so only for sessions that went on renewing, and a planted look-up that ignored the deadline passed 100 seeds. It now fails 16 of them.
 
+### A look-up that trusted an earlier renewal
+
+At first a look-up counted what was left from the state's present clock, which is too little on a busy shard. So it also stayed fresh for as long as an earlier renewal's slack.
+That slack is gone if the lease is revoked and its id granted again. With rounds of 400 ms on one replica and 130 ms on another, such a lease ended 80 to 140 ms short of a TTL after the reply, in 8 runs of 8.
+The simulator missed it because it never grants an id twice. A look-up now counts from the lease clock of its round's own entry, and needs no earlier renewal. The model's figures below are from before that change.
+
+The simulator checked only a lease's longest promise, and excused it every clock jump since that was asked for. A repeat's own promise was therefore checked too leniently. It now checks each promise.
+
 ## Each change in the model
 
 The model now runs the shipped lease clock, table of health and verdicts on slow replicas. It still compares a node's lag with the 3 s limit by a line of its own. Seed 1, with renewals at the cost that the model was fitted with.
