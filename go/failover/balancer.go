@@ -26,7 +26,7 @@ type builder struct{}
 func (builder) Name() string { return policyName }
 
 func (builder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	p := &pool{ClientConn: conn, created: time.Now(), turn: rand.Uint64()}
+	p := &pool{ClientConn: conn, created: time.Now(), turn: rand.Uint64(), streamTurn: rand.Uint64()}
 	return policy{balancer.Get(roundrobin.Name).Build(p, options), p}
 }
 
@@ -48,7 +48,9 @@ type pool struct {
 	// mu also guards the nodes and their calls' placements.
 	mu    sync.Mutex
 	nodes []*node
-	turn  uint64
+	// Streams take their own turns. etcd's client logs in before each stream, so with a shared turn every
+	// stream would go to the node after the one that served the login, even if that node refuses them all.
+	turn, streamTurn uint64
 	// streamNode gets new streams. With watches beside the renewals, each renewal tests the watches' node for free.
 	streamNode *node
 	// nextHeard, if not nil, is closed when any node is next heard.
@@ -121,9 +123,13 @@ func (p *pool) choose(forStream bool) *node {
 	if forStream && hasStreamNode && p.streamNode.streams < maxStreamsTogether {
 		return p.streamNode
 	}
+	turn := &p.turn
+	if forStream {
+		turn = &p.streamTurn
+	}
 	for {
-		p.turn++
-		if n := p.nodes[p.turn%uint64(len(p.nodes))]; n.standingAt(now) == best {
+		*turn++
+		if n := p.nodes[*turn%uint64(len(p.nodes))]; n.standingAt(now) == best {
 			if forStream && !hasStreamNode {
 				p.streamNode = n
 			}
@@ -135,6 +141,6 @@ func (p *pool) choose(forStream bool) *node {
 // sendStreamsElsewhere has the next stream go to the node after n, if it would have gone to n.
 func (p *pool) sendStreamsElsewhere(n *node) {
 	if p.streamNode == n {
-		p.streamNode, p.turn = nil, uint64(slices.Index(p.nodes, n))
+		p.streamNode, p.streamTurn = nil, uint64(slices.Index(p.nodes, n))
 	}
 }

@@ -179,6 +179,26 @@ func TestDialOptionsKeepProbingForAWatchThatIsUnconfirmedAfterAnEvent(t *testing
 	})
 }
 
+// etcd's client logs in before each stream, and repeats that until it reaches a node that serves.
+func TestDialOptionsTryStreamsOnEveryNodeWhateverCallsComeBetween(t *testing.T) {
+	s := start(t, 1)
+	serving, other := s.proxy(forward), s.proxy(forward)
+	client := s.etcdClient(serving.address, other.address)
+	callUntilServedBy := func(p *proxy) {
+		for before := p.count("Range"); p.count("Range") == before; {
+			must(client.Get(s.ctx, "key"))
+		}
+	}
+	callUntilServedBy(other)
+	s.until("a stream opens on the node that served the call before it", func() bool {
+		callUntilServedBy(serving)
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		must(pb.NewWatchClient(client.ActiveConnection()).Watch(ctx))
+		return client.addressOf("Watch") == serving.address
+	})
+}
+
 // starvedNode answers only when a test lets it, except for probes while it is not stalled.
 type starvedNode struct {
 	address   string
