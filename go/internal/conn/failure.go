@@ -102,7 +102,7 @@ func classify(err error, trailer metadata.MD) *failure {
 		}
 		// Such a node says so with a hint, which is not about its load.
 		if isSame(rpctypes.ErrGRPCNoLeader) {
-			f.isCutOff, f.hint = f.hint > 0, 0
+			f.isCutOff, f.hint = len(trailer.Get(hintTrailer)) > 0, 0
 		}
 	case slices.ContainsFunc(expiredLogins, isSame):
 		f.kind = loginExpired

@@ -125,7 +125,7 @@ func TestAClientLeavesTwoCutOffNodesAtOnceButNotAThird(t *testing.T) {
 	}
 	require.Empty(t, refuse(nil).complaints, "an election is waited out")
 	for moves := range maxHastyMoves + 1 {
-		link := refuse(metadata.Pairs(hintTrailer, "1000"))
+		link := refuse(metadata.Pairs(hintTrailer, "0"))
 		require.Len(t, link.complaints, 1)
 		require.Equal(t, moves < maxHastyMoves, r.heed(link, <-link.complaints) != nil)
 	}

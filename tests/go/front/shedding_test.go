@@ -64,7 +64,7 @@ func TestCutOffNodeSendsClientsAwayAndDeniesNoProposedWrite(t *testing.T) {
 	var trailer metadata.MD
 	_, err = pb.NewLeaseClient(r.connect(node)).LeaseGrant(clientv3.WithRequireLeader(r.ctx), &pb.LeaseGrantRequest{TTL: 60}, grpc.Trailer(&trailer))
 	require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
-	require.Equal(t, []string{"1000"}, trailer.Get(hintTrailer), "nothing tells this from an election")
+	require.Equal(t, []string{"0"}, trailer.Get(hintTrailer), "nothing tells this from an election")
 	// Go's client would not survive reopening this one, so it lasts until the node stops serving.
 	_, err = needsLeader.Recv()
 	require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
@@ -74,6 +74,23 @@ func TestCutOffNodeSendsClientsAwayAndDeniesNoProposedWrite(t *testing.T) {
 	client := r.client(node)
 	r.put(client, "healed", "")
 	require.Zero(t, r.count(client, "refused"))
+}
+
+// etcd's Go client logs in before it reopens a stream, and only a refusal takes that to another node.
+func TestCutOffNodeRefusesALoginAndDoesNotTimeItOut(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	_, followers := r.roles()
+	auth := pb.NewAuthClient(r.connect(followers[0]))
+	login := &pb.AuthenticateRequest{Name: "app", Password: "password"}
+	_, err := auth.Authenticate(r.ctx, login)
+	require.ErrorIs(t, err, rpctypes.ErrGRPCAuthNotEnabled)
+
+	r.Isolate(followers[0])
+	// The first is in flight when the node finds out that it is cut off, and the second comes later.
+	for range 2 {
+		_, err = auth.Authenticate(r.ctx, login)
+		require.ErrorContains(t, err, refusedText)
+	}
 }
 
 func TestElectionEndsNoStreamAndRefusesNoCall(t *testing.T) {

@@ -96,6 +96,7 @@ async fn serve<O: Borrow<Outbound>>(
         Some(()) = OptionFuture::from(call.deadline.map(sleep_until)) => Err(OVERDUE),
     };
     call.end_claim();
+    let outcome = outcome.map_err(|status| never_timing_out_a_login(call.method, status));
     audit_trail::end_call(&call, outcome.as_ref().err());
     let status = match outcome {
         Ok(()) => Status::OK,
@@ -116,6 +117,15 @@ async fn serve<O: Borrow<Outbound>>(
     calls.handled(call.method, status.code, started.elapsed());
 }
 
+/// etcd's Go client logs in before it reopens a watch, and ends the watch for good if that times out.
+/// A login changes nothing, so it is refused instead, which that client repeats on its next node.
+fn never_timing_out_a_login(method: Method, status: Status) -> Status {
+    match method == Method::Authenticate && status.is(&errors::TIMED_OUT) {
+        true => errors::REFUSED,
+        false => status,
+    }
+}
+
 /// The retry hint for a call that failed without effect, if its client had better try another node now.
 fn hint_to_move(call: &Call, status: &Status) -> Option<Duration> {
     let is_refusal = status.is(&errors::REFUSED) && !status.is_limited;
@@ -124,7 +134,8 @@ fn hint_to_move(call: &Call, status: &Status) -> Option<Duration> {
     }
     let hint = call.connection.hint_to_move()?;
     call.shard().load().refusals.add(is_refusal.into());
-    Some(hint)
+    // Released clients take any longer hint for overload, and would then stay past a session's end.
+    Some(if is_refusal { hint } else { Duration::ZERO })
 }
 
 /// Whether a node in trouble turns the call away. An operator's calls are meant for the node that gets them.
@@ -142,6 +153,7 @@ fn suits_any_node(method: Method) -> bool {
             | Watch
             | Lock
             | Campaign
+            | Authenticate
     )
 }
 
