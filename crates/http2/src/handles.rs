@@ -35,6 +35,11 @@ impl<B: Buf> Connection<B> {
         Self(Rc::new(RefCell::new(Session::new(limits))))
     }
 
+    /// The session's own memory, so that a caller can prefetch it.
+    pub fn memory(&self) -> &impl Sized {
+        &*self.0
+    }
+
     /// Gives the head of every gRPC response one more short field. Call it before any input.
     pub fn add_to_grpc_heads(&self, field: (HeaderName, HeaderValue)) {
         self.0.borrow_mut().add_to_grpc_heads(field);

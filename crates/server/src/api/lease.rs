@@ -115,6 +115,7 @@ pub(super) async fn keep_alive(
     let memory = &call.connection.memory;
     let mut held = memory.hold(Use::Renewals, 0);
     let mut answered_at = Instant::now();
+    let mut read_at = answered_at;
     while reading || !pending.is_empty() {
         let waiting = !pending.is_empty();
         held.resize(pending.len() * PENDING_BYTES);
@@ -172,6 +173,8 @@ pub(super) async fn keep_alive(
                     if !waiting && answered_at.elapsed() < PERIODIC_AFTER {
                         call.shard().rounds.hurry_renewals();
                     }
+                    let previous = std::mem::replace(&mut read_at, Instant::now());
+                    call.connection.expect_next_renewal(read_at, read_at - previous);
                     call.connection.usage.count(|it| it.calls += 1);
                     unanswered.push_back(LeaseId(request.id));
                     pending.push_back(renew(call, LeaseId(request.id)));

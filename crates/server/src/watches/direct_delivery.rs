@@ -6,7 +6,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use bytes::{Bytes, BytesMut};
-use tidewater_state::Auth;
+use tidewater_state::{Auth, prefetch::prefetch};
 use tidewater_watch::{Output, StreamId};
 use tidewater_wire::Revision;
 
@@ -79,6 +79,18 @@ impl Outlet {
 impl Fill for Outlet {
     fn in_one_write(&self, fill: &dyn Fn()) {
         self.connection.write_now(fill);
+    }
+
+    fn prefetch(&self, depth: usize) {
+        match depth {
+            0 => prefetch(self),
+            1 => {
+                prefetch(&*self.connection);
+                prefetch(&*self.outbound);
+            }
+            2 => self.connection.prefetch_link(),
+            _ => self.connection.prefetch_session(),
+        }
     }
 
     fn try_fill(&self) -> bool {

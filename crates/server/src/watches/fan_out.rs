@@ -10,7 +10,7 @@ use std::{
 };
 
 use tidewater_node::WAKE_ALL_INTERVAL;
-use tidewater_watch::Lane;
+use tidewater_watch::{Hub, Lane};
 use tokio::{task::yield_now, time::timeout};
 
 use super::direct_delivery::rules_version;
@@ -43,14 +43,22 @@ impl Shard {
         }
         let now = LazyCell::new(Instant::now);
         while hub.due_count(Lane::Key) > 0 {
+            prefetch_due(&hub, Lane::Key);
             hub.take_due(Lane::Key)
                 .inspect(|reader| reader.hold_briefly(&self.scheduling, *now));
         }
         while hub.due_count(Lane::FanOut) > 0 {
+            prefetch_due(&hub, Lane::FanOut);
             hub.take_due(Lane::FanOut)
                 .inspect(|reader| reader.hold(&self.scheduling, *now));
         }
     }
+}
+
+/// Holding a stream follows two pointers. Each is asked for a few streams before it is needed.
+fn prefetch_due(hub: &Hub<Reader>, lane: Lane) {
+    hub.peek_due(lane, 8).inspect(|it| it.prefetch());
+    hub.peek_due(lane, 4).inspect(|it| it.prefetch_batch());
 }
 
 pub(crate) async fn follow_changes(shard: Rc<Shard>) {

@@ -108,6 +108,12 @@ impl<T> Hub<T> {
         stream.due.take().map(|_| &stream.owner)
     }
 
+    /// The owner of the stream that has `ahead` places before it in `lane`.
+    pub fn peek_due(&self, lane: Lane, ahead: usize) -> Option<&T> {
+        let id = self.due[lane as usize].get(ahead)?;
+        Some(&self.streams.get(id.0)?.owner)
+    }
+
     /// Queues the group's waiting watches, which have missed nothing up to `current_through`.
     fn mark(&mut self, id: GroupId, current_through: Revision) {
         let group = &mut self.groups[id];

@@ -11,14 +11,16 @@ use std::{
     pin::{Pin, pin},
     rc::Rc,
     task::{Context, Poll, Waker, ready},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
 use tidewater_flow::memory::{Account, Held, Use};
+use tidewater_state::prefetch::{prefetch, prefetch_at};
 use tokio::{io::AsyncWrite, task::unconstrained};
 
 use super::{Connection, send_backlog::Chunk, socket::Socket};
+use crate::front::rounds::renewal_coalescing::Mute;
 
 pub(crate) type Http2 = tidewater_http2::Connection<Chunk>;
 
@@ -73,6 +75,41 @@ impl Connection {
             link.driver.wake_by_ref();
         }
         filled
+    }
+
+    /// Notes a renewal that was read at `read_at`, `interval` after the one before it on its stream.
+    pub fn expect_next_renewal(&self, read_at: Instant, interval: Duration) {
+        let link = self.link.borrow().clone();
+        (self.shard.rounds.coalescer).expect_next(link, read_at, interval);
+    }
+
+    /// Asks for the memory that a delivery reaches through one pointer of this connection.
+    pub fn prefetch_link(&self) {
+        prefetch_at(self.link.borrow().as_ptr(), size_of::<Link>());
+        prefetch(&*self.backlogs.streams);
+        prefetch(&*self.memory);
+    }
+
+    /// Asks for the memory that a delivery reaches through the link.
+    pub fn prefetch_session(&self) {
+        if let Some(link) = self.link.borrow().upgrade() {
+            prefetch(link.http2.memory());
+            link.socket.borrow().prefetch();
+        }
+    }
+}
+
+impl Mute for Link {
+    fn mute(&self) -> bool {
+        self.socket.borrow_mut().mute()
+    }
+
+    fn is_silent(&self) -> bool {
+        self.socket.borrow().is_silent()
+    }
+
+    fn unmute(&self) {
+        self.socket.borrow_mut().unmute();
     }
 }
 

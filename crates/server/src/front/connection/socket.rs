@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    os::fd::AsRawFd,
     pin::Pin,
     rc::Rc,
     task::{Context, Poll, ready},
@@ -13,6 +14,7 @@ use futures_util::{
     FutureExt,
     future::{LocalBoxFuture, MaybeDone, maybe_done},
 };
+use tidewater_state::prefetch::prefetch;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
@@ -25,6 +27,10 @@ use crate::front::scheduling::work_line::Place;
 
 /// Nothing announces a hang-up that comes behind unread bytes.
 const HANG_UP_CHECK: Duration = Duration::from_millis(50);
+/// The most that a lease renewal takes in its HTTP/2 frame. Every unary call is longer.
+const RENEWAL_BYTES: i32 = 25;
+/// What a TLS 1.3 record adds to its contents.
+const TLS_RECORD_BYTES: i32 = 22;
 
 /// A plain or TLS stream.
 pub(crate) trait Io: AsyncRead + AsyncWrite + Unpin {
@@ -100,6 +106,25 @@ fn poll_send(
     }
 }
 
+/// Makes the kernel report `tcp` as readable only once it holds this many `bytes`, or has ended.
+#[allow(unsafe_code, reason = "no library wraps this option")]
+fn set_low_water_mark(tcp: &TcpStream, bytes: libc::c_int) {
+    let (value, len) = ((&raw const bytes).cast(), size_of_val(&bytes) as _);
+    // SAFETY: the kernel only reads `len` bytes at `value`, which outlives the call.
+    let failed = unsafe {
+        libc::setsockopt(
+            tcp.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_RCVLOWAT,
+            value,
+            len,
+        ) != 0
+    };
+    if failed {
+        tracing::debug!(error = %io::Error::last_os_error(), "cannot set SO_RCVLOWAT");
+    }
+}
+
 /// A client's stream, read only while its connection is within its share of the node.
 pub(crate) struct Socket {
     io: Box<dyn Io>,
@@ -110,6 +135,8 @@ pub(crate) struct Socket {
     leaving: Option<MaybeDone<LocalBoxFuture<'static, io::Result<()>>>>,
     /// Only for HTTP/1: when to look again for a hang-up.
     hang_up_check: Option<Pin<Box<Sleep>>>,
+    /// A lone renewal does not wake the shard. See `rounds::renewal_coalescing`.
+    is_muted: bool,
     connection: Rc<Connection>,
 }
 
@@ -121,8 +148,34 @@ impl Socket {
             place: Place::default(),
             leaving: None,
             hang_up_check: None,
+            is_muted: false,
             connection,
         }
+    }
+
+    /// Returns false, and does nothing, if the client has been heard since its connection's last check.
+    pub(super) fn mute(&mut self) -> bool {
+        let mutes = !self.is_muted && self.connection.silence.get() > 0;
+        if mutes {
+            let record_bytes = TLS_RECORD_BYTES * i32::from(self.connection.is_tls);
+            set_low_water_mark(self.io.tcp(), RENEWAL_BYTES + record_bytes + 1);
+            self.is_muted = true;
+        }
+        mutes
+    }
+
+    pub(super) fn is_silent(&self) -> bool {
+        self.is_muted && self.io.unread() == 0
+    }
+
+    pub(super) fn unmute(&mut self) {
+        if std::mem::take(&mut self.is_muted) {
+            set_low_water_mark(self.io.tcp(), 1);
+        }
+    }
+
+    pub(super) fn prefetch(&self) {
+        prefetch(&*self.io);
     }
 
     pub(super) fn is_host_dead(&self) -> bool {
@@ -227,6 +280,7 @@ impl Socket {
             return self.poll_read_in_turn(cx, buf);
         }
         outcome?;
+        self.unmute();
         self.connection.read_in_turn.set(read_in_turn + read);
         self.connection.heard();
         let shard = &self.connection.shard;

@@ -78,13 +78,16 @@ impl<I, O: 'static> Batcher<I, O> {
             let slot = timeout(slow_spacing, Arc::clone(&slots).acquire_owned()).await;
             launch(self.waiting.take(), &round, || drop(slot));
             let rest = rest_of_period(date + started.elapsed(), self.limits.spacing);
-            let _ = timeout(rest, self.hurried.notified()).await;
+            if timeout(rest, self.hurried.notified()).await.is_err() {
+                // Sockets that have just become readable are read first, so their requests join this round.
+                tokio::task::yield_now().await;
+            }
         }
     }
 }
 
 /// The time from `now` until the next multiple of `period`.
-fn rest_of_period(now: Duration, period: Duration) -> Duration {
+pub(super) fn rest_of_period(now: Duration, period: Duration) -> Duration {
     let passed = now.as_nanos().checked_rem(period.as_nanos());
     period - Duration::from_nanos(passed.unwrap_or(0) as u64)
 }

@@ -4,10 +4,16 @@
 
 pub(crate) mod batcher;
 pub(crate) mod read_index;
+pub(crate) mod renewal_coalescing;
 mod renewals;
 pub(crate) mod write_queue;
 
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 
 use tidewater_flow::{
     fair_queue::Flow,
@@ -21,8 +27,9 @@ use tidewater_wire::{LeaseId, Status, errors};
 use tokio::{sync::oneshot, task::spawn_local};
 
 use self::{
-    batcher::{Batcher, Limits},
+    batcher::{Batcher, Limits, rest_of_period},
     read_index::Confirmations,
+    renewal_coalescing::RenewalCoalescer,
     renewals::Renewed,
     write_queue::WriteQueue,
 };
@@ -40,6 +47,7 @@ pub(crate) struct Rounds {
     node: Node,
     writes: WriteQueue<(Command, Option<LateReply>), Fresh<Reply>>,
     renewals: Batcher<LeaseId, Renewed>,
+    pub coalescer: RenewalCoalescer,
     repeats: RefCell<Repeats<LeaseId>>,
     reads: Confirmations,
     slack: RefCell<Slack>,
@@ -64,16 +72,20 @@ impl Rounds {
         shard: usize,
         note_round: impl Fn(Duration, usize) + Clone + 'static,
     ) -> Rc<Self> {
+        let date = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let next_round = Instant::now() + rest_of_period(date, RENEWALS.spacing);
         let rounds = Rc::new(Self {
             node,
             writes: WriteQueue::new(credit, shard),
             renewals: Batcher::new(RENEWALS),
+            coalescer: RenewalCoalescer::new(next_round, RENEWALS.spacing),
             repeats: RefCell::default(),
             reads: Confirmations::default(),
             slack: RefCell::default(),
             currency: RefCell::default(),
         });
-        let [for_writes, for_renewals, for_reads] = [(); 3].map(|()| Rc::clone(&rounds));
+        let [for_writes, for_renewals, for_reads, for_sweeps] =
+            [(); 4].map(|()| Rc::clone(&rounds));
         spawn_local(async move {
             let round = |commands| Rc::clone(&for_writes).write_round(commands);
             for_writes.writes.run(&for_writes.node, round).await;
@@ -86,6 +98,7 @@ impl Rounds {
             let round = |reads| for_reads.node.confirm_for(reads);
             for_reads.reads.run(round).await;
         });
+        spawn_local(async move { for_sweeps.coalescer.run().await });
         rounds
     }
 
@@ -126,6 +139,7 @@ impl Rounds {
     /// For a renewal that its client is probably waiting for.
     pub fn hurry_renewals(&self) {
         self.renewals.hurry();
+        self.coalescer.note_hurried_round(Instant::now());
     }
 
     /// What this shard's writes have shown so far.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use tidewater_flow::Ticket;
+use tidewater_state::prefetch::prefetch;
 
 use super::{Batch, Due, Scheduling};
 use crate::front::scheduling;
@@ -35,6 +36,15 @@ pub(crate) struct Outbox {
 impl Reader {
     pub fn wake(&self) {
         self.due.notify.notify_one();
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&*self.due);
+        prefetch(&*self.outbox);
+    }
+
+    pub fn prefetch_batch(&self) {
+        prefetch(&**self.outbox.batch.borrow());
     }
 
     /// As [`Reader::hold`], for an event on a single key.

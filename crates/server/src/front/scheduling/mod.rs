@@ -15,6 +15,7 @@ use std::{
 use smallvec::SmallVec;
 use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn, starts::shedding::Trouble};
 use tidewater_node::Node;
+use tidewater_state::prefetch::prefetch;
 use tokio::{
     runtime::Handle,
     sync::Notify,
@@ -26,6 +27,8 @@ use self::work_line::WorkLine;
 
 /// Held deliveries come due one by one, and waking for each would cost as much as writing it.
 const WAKE_UPS_PER_HOLD: u32 = 40;
+/// The depths that [`Fill::prefetch`] takes.
+const PREFETCH_DEPTHS: usize = 4;
 
 type Flow = Scheduler<Rc<Progress>, Batch>;
 
@@ -74,6 +77,8 @@ pub(crate) struct Due {
 pub(crate) trait Fill {
     /// Runs `fill`, and makes one write of what it sent on this stream's connection.
     fn in_one_write(&self, fill: &dyn Fn());
+    /// Asks for the memory that filling reaches through `depth` pointers.
+    fn prefetch(&self, depth: usize);
     /// Sends what the stream is owed. False if anything is left for its handler.
     fn try_fill(&self) -> bool;
 }
@@ -102,6 +107,25 @@ pub(super) fn release(batch: &Batch) {
     match dues.iter().find_map(|due| due.outlet.borrow().clone()) {
         Some(outlet) => outlet.in_one_write(&fill),
         None => fill(),
+    }
+}
+
+/// A delivery follows a chain of pointers into memory that has long left the CPU's cache. Following
+/// the chains of a whole pass side by side lets their misses overlap.
+fn prefetch_deliveries(turns: &[Turn<Rc<Progress>, Batch>]) {
+    let batches = turns.iter().filter_map(|turn| match turn {
+        Turn::Deliver(batch) => Some(&**batch),
+        _ => None,
+    });
+    let for_first_streams = |ask: &dyn Fn(&Due)| {
+        for batch in batches.clone() {
+            batch.borrow().first().inspect(|due| ask(due));
+        }
+    };
+    batches.clone().for_each(prefetch);
+    for_first_streams(&|due| prefetch(due));
+    for depth in 0..PREFETCH_DEPTHS {
+        for_first_streams(&|due| due.outlet.borrow().iter().for_each(|it| it.prefetch(depth)));
     }
 }
 
@@ -152,6 +176,7 @@ impl Scheduling {
                     .tick(now, link, apply_lag, busy, |client| client.is_busy());
             }
             let rest_until = self.flow().pass(now, &mut turns);
+            prefetch_deliveries(&turns);
             for turn in turns.drain(..) {
                 match turn {
                     Turn::Deliver(batch) => release(&batch),
