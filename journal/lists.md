@@ -31,3 +31,37 @@ A burst of 26,000 on five nodes of 2 cores, one run each. The second row also ha
 | Kept lists | 4,700 | 6.5%, nearly half of it finding the range in the tree |
 
 The price is up to 96 MiB a node, and as much again in replaced records at worst.
+
+# A service of 5,000 that watches itself
+
+## The problem
+
+With values of 500 B, its list is 3 to 6 MB. The cache stopped at 2 MiB, after walking that far for every request, and a worker then gathered
+the records afresh. Below that size, each change copied the whole list. On two cores shared with the load, starts took 25 s and others' puts 2.3 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Raise the limits | Every request would copy megabytes under the state's lock. Not built. |
+| Blocks that replies keep alive | A slow reader would hold every replaced block, and a proxy would be refused at its 17th list. Not built. |
+| Blocks of up to 128 KiB, to which a reply has weak references | A change rebuilds one block. A reader that comes too late encodes that block's records, so memory counts as before. Built. |
+
+The cache is now one index with a lock for each list, since a sixteenth of it could not hold such a list.
+
+## Numbers
+
+`drill blip --instances 5000 --services 1 --value-size 500`, without LTO, one run each. The new build also has [cheaper deliveries](shard-cost.md).
+
+| Nodes | Build | Cores; the shards' | Ready p99 | Put p99 | Delivery p99 |
+|---|---|---|---|---|---|
+| Three of one core, on a quiet machine | Before | 2.46; 1.19 | 171 ms | 11 ms | 750 ms |
+| | After | 2.38; 1.12 | 79 ms | 8 ms | 494 ms |
+| One of one core, on a busy machine | Before, with the drill saturated at times | 0.85; 0.71 | 4,817 ms | 39 ms | 3,310 ms |
+| | After | 0.77; 0.64 | 140 ms | 7 ms | 440 ms |
+
+**The target of a third of the CPU was missed.** I had expected the list to be most of the cost, and it was under a fifth of a shard. Over half of what is left is the kernel,
+sending 10 GB of lists and 13 million events. A shard also spends what it saves on holding events less.
+
+At three times that rate of starts, on the one core, the old build lost 2,123 sessions in one run, and the new one none in another. In a repeat of the first, the drill spent a third of its
+CPU on fresh pages, so whether the node or the drill lost them is not known.
