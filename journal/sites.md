@@ -23,17 +23,19 @@ Three seconds of health do not stop a voter that is sound until it leads. Counti
 
 The first version kept the wait that a *successful* handover had set, so five calm minutes did not reset it. The story of the crashing voter found that.
 
+The simulator's first check for flapping passed with the backoff taken out. It connected the site for 55 heartbeats, and a return takes over 60. It now allows 90.
+
 ## Transfers
 
 | Transfer | For each round trip, before | Now |
 |---|---|---|
 | A snapshot | 1 MiB | 64 requests are outstanding. The sender is unchanged, and blocks on its socket, so they cost no memory. 41 s became 11.2 s, also from senders of `d0e4c37` |
-| History | 4 MiB | The same, with a new request for the next page, since only the sender knows where a page ends. It needs format 4. Not timed |
+| History | 4 MiB | The same, with a new request for the next page, since only the sender knows where a page ends. It needs format 4. For 400 MB, 26 s became 11.3 s, in one run each |
 | Damaged values | 64 KiB, or 256 keys | A request doubles while answers come, up to 64 blocks or 4 MiB, and starts again at one after a failure. Not timed |
-| A log that is copied with no leader | 1 MiB | Unchanged. Each piece is judged against the node's log at that moment, and the proof rests on that. The piece is usually a short tail |
+| A log that is copied with no leader | 1 MiB | Unchanged. Each piece is judged against the node's log at that moment, and the proof rests on that. |
 | Damaged log entries | 4 MiB | Unchanged |
 
-A neighbour gets only one request for a snapshot until the node has caught up. It holds its own log meanwhile, but the entries come from the leader, which may have trimmed them by then.
+A neighbour gets only one request for a snapshot until the node has caught up. It holds its own log meanwhile, but the entries come from the leader, which may have trimmed them by then. From a neighbour, the same 400 MB took 3.1 s.
 
 ## Clients
 

@@ -10,11 +10,12 @@ use crate::world::World;
 const SITES: [&str; 7] = ["a", "a", "b", "b", "c", "d", "d"];
 /// Longer than the longest backoff, and the transfer after it, on a clock that is a tenth slow.
 const RETURN_HEARTBEATS: u32 = 7200;
-/// How long a site that flaps is cut off, and then connected. The latter is ample for a return.
-const FLAP_HEARTBEATS: (u32, u32) = (15, 55);
+/// How long a site that flaps is cut off, and then connected. Its links take 32 heartbeats to look
+/// prompt again, and its voters 30 more to be ready, so only the backoff can prevent a return.
+const FLAP_HEARTBEATS: (u32, u32) = (15, 90);
 const FLAPS: usize = 8;
-/// Three departures from the site and two returns, after which the backoff outlasts two flaps. Then one more
-/// of each twice, and one election to spare. Without a backoff there are two elections for each flap.
+/// Five departures from the site, four returns, and one election to spare. Without a backoff there are two
+/// elections for each flap.
 const MAX_ELECTIONS_WHILE_FLAPPING: usize = 10;
 
 impl World {
@@ -58,6 +59,9 @@ impl World {
                 self.count("run: the second site took over");
             }
             self.run_until(heals_at + self.settings.heartbeat * up);
+            if self.leaders_site() == Some("a") {
+                self.count("run: the leader returned between two flaps");
+            }
         }
         let held = self.oracle.elections() - before;
         assert!(
