@@ -2,32 +2,48 @@
 # "resolver". Check changes with: promtool test rules fleet_alerts_test.yml
 # What to do when one fires: docs/fleet.md
 groups:
+  # The clients of a node that cannot be asked, as in a rolling upgrade, are silent although they may
+  # be well. So while there is such a node, a session counts as missing only once its lease expires.
   - name: tidewater-fleet
     rules:
       - alert: TidewaterFleetNotBack
         expr: >
-          sum without (state) (tidewater_fleet_instances{state="back"})
+          sum without (state) (
+            tidewater_fleet_instances{state="back"}
+            or tidewater_fleet_instances{state="silent"} and ignoring (state) tidewater_fleet_nodes_unanswered > 0
+          )
           / sum without (state) (tidewater_fleet_instances{state!="stopped"}) < 0.9
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the fleet's instances are back."
       - alert: TidewaterServiceEmpty
-        expr: sum without (state) (tidewater_fleet_service_instances{state="back"}) == 0
+        expr: >
+          sum without (state) (
+            tidewater_fleet_service_instances{state="back"}
+            or tidewater_fleet_service_instances{state="silent"} and ignoring (service, state) tidewater_fleet_nodes_unanswered > 0
+          ) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.service }} has no live, listed instance."
       - alert: TidewaterServiceShort
         expr: >
-          sum without (state) (tidewater_fleet_service_instances{state="back"} > 0)
-          / sum without (state) (tidewater_fleet_service_instances{state!="stopped"}) < 0.5
+          sum without (state) (
+            tidewater_fleet_service_instances{state="back"}
+            or tidewater_fleet_service_instances{state="silent"} and ignoring (service, state) tidewater_fleet_nodes_unanswered > 0
+          )
+          / sum without (state) (tidewater_fleet_service_instances{state!="stopped"}) > 0 < 0.5
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Under half of the instances of {{ $labels.service }} are back."
       - alert: TidewaterElectionLeaderless
-        expr: tidewater_fleet_election_leaderless == 1
+        expr: >
+          max without (state) (
+            tidewater_fleet_election_leaderless
+            unless (tidewater_fleet_election_leaderless{state="silent"} and ignoring (election, state) tidewater_fleet_nodes_unanswered > 0)
+          ) == 1
         for: 2m
         labels: {severity: critical}
         annotations:

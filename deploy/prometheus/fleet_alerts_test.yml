@@ -18,6 +18,29 @@ tests:
       - expr: count_over_time(ALERTS{alertstate="firing"}[20m])
         eval_time: 20m
         exp_samples: []
+  - name: clients of a node that cannot be asked, as in an upgrade, page nobody until they expire
+    interval: 1m
+    input_series:
+      - {series: tidewater_fleet_nodes_unanswered, values: 2x20 0x20}
+      - {series: 'tidewater_fleet_instances{state="back"}', values: 5x40}
+      - {series: 'tidewater_fleet_instances{state="silent"}', values: 95x40}
+      - {series: 'tidewater_fleet_service_instances{service="api", state="back"}', values: 5x40}
+      - {series: 'tidewater_fleet_service_instances{service="api", state="silent"}', values: 90x40}
+      - {series: 'tidewater_fleet_service_instances{service="fx", state="back"}', values: 0x40}
+      - {series: 'tidewater_fleet_service_instances{service="fx", state="silent"}', values: 5x40}
+      - {series: 'tidewater_fleet_service_instances{service="dead", state="back"}', values: 0x40}
+      - {series: 'tidewater_fleet_service_instances{service="dead", state="silent"}', values: 0x40}
+      - {series: 'tidewater_fleet_election_leaderless{election="e", state="silent"}', values: 1x40}
+      - {series: 'tidewater_fleet_election_leaderless{election="v", state="vacant"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, service, election) (ALERTS)
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TidewaterServiceEmpty", service="dead"}', value: 1}
+          - {labels: '{alertname="TidewaterElectionLeaderless", election="v"}', value: 1}
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{}', value: 6}]
   - name: each lasting trouble fires its own alert
     interval: 1m
     input_series:

@@ -106,6 +106,10 @@ test('the page plots a power cut and the recovery, and names stay text', async (
   register(MARKUP, 'b:1');
   elect();
   await shows('#verdict', 'All back');
+  const extra = register('api', 'a:9');
+  await once(createInterface(extra.stdout), 'line');
+  extra.kill();
+  await shows('#verdict', 'Back, with 1 stopped');
   await page.reload();
   await shows('#instances-plot .silent');
   assert.deepEqual(problems, []);

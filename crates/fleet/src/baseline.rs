@@ -14,7 +14,10 @@
 //! Known gap: an instance that is added within about a TTL before another dies passes for its
 //! replacement.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+};
 
 use crate::report::InstanceCounts;
 
@@ -34,6 +37,8 @@ pub struct Moment {
 pub struct Lifetime {
     pub arrived: Moment,
     pub fate: Fate,
+    /// The TTL of its lease in seconds, if a node knows it.
+    pub ttl: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +55,7 @@ pub enum Fate {
 #[derive(Clone, Copy)]
 pub struct Timing {
     pub now: u64,
+    /// The service's longest TTL, which is assumed where an instance's own is unknown.
     pub ttl: u64,
     /// How much longer than its TTL a dead instance's lease may last.
     pub expiry_delay: u64,
@@ -83,10 +89,16 @@ impl Lifetime {
         }
     }
 
-    fn can_be_replaced_by(&self, arrival: Moment, departed: Moment, timing: Timing) -> bool {
+    /// The store forgets an expired lease's TTL, so this instance is taken to have had its successor's.
+    fn can_be_replaced_by(
+        &self,
+        (arrival, ttl): (Moment, u64),
+        departed: Moment,
+        timing: Timing,
+    ) -> bool {
         let last_alive = match self.fate {
             Fate::Silent(Some(renewed)) => renewed,
-            _ => (departed.seconds).saturating_sub(timing.ttl + timing.expiry_delay),
+            _ => (departed.seconds).saturating_sub(ttl + timing.expiry_delay),
         };
         arrival > departed
             || arrival.seconds >= last_alive.max(self.arrived.seconds + TOGETHER_SECONDS)
@@ -96,21 +108,36 @@ impl Lifetime {
 pub fn count(mut lifetimes: Vec<Lifetime>, timing: Timing) -> InstanceCounts {
     let mut successors: Vec<_> = lifetimes
         .iter()
-        .map(|lifetime| (lifetime.succeeds_those_before(timing), lifetime.arrived))
+        .map(|it| {
+            (
+                it.succeeds_those_before(timing),
+                it.arrived,
+                it.ttl.unwrap_or(timing.ttl),
+            )
+        })
         .collect();
     successors.sort_unstable();
     // The latest departures are paired first, so that an earlier scale-down stays unpaired.
     lifetimes.sort_unstable_by_key(|it| Reverse((it.departed(timing.now), it.arrived)));
 
-    let (mut counts, mut arrivals) = (InstanceCounts::default(), BinaryHeap::new());
+    let mut counts = InstanceCounts::default();
+    // One heap for each power of two of TTL, since a longer TTL lets an earlier arrival qualify.
+    let mut arrivals = BTreeMap::<_, BinaryHeap<_>>::new();
     for lifetime in lifetimes {
         if let Some(departed) = lifetime.departed(timing.now) {
-            while let Some((_, arrived)) = successors.pop_if(|(before, _)| departed < *before) {
-                arrivals.push(arrived);
+            while let Some((_, arrived, ttl)) = successors.pop_if(|(before, ..)| departed < *before)
+            {
+                arrivals
+                    .entry(ttl.checked_ilog2())
+                    .or_default()
+                    .push((arrived, ttl));
             }
-            let latest = arrivals.peek();
-            if latest.is_some_and(|&it| lifetime.can_be_replaced_by(it, departed, timing)) {
-                arrivals.pop();
+            let qualifies = |arrival: &_| lifetime.can_be_replaced_by(*arrival, departed, timing);
+            let heaps = arrivals
+                .values_mut()
+                .filter(|heap| heap.peek().is_some_and(qualifies));
+            if let Some(latest) = heaps.max_by_key(|heap| heap.peek().copied()) {
+                latest.pop();
                 continue;
             }
         }

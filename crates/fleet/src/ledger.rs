@@ -20,6 +20,8 @@ const DEFAULT_TTL_SECONDS: u64 = 10;
 const EXPIRY_DELAY_SECONDS: u64 = 6;
 /// A low estimate of how fast an overloaded cluster ends a whole fleet's leases.
 const EXPIRIES_PER_SECOND: usize = 5_000;
+/// Instances that stopped this shortly before their service became empty were no scale-down.
+const SHUTDOWN_SECONDS: u64 = 300;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -32,8 +34,9 @@ pub struct Ledger {
 #[derive(Default)]
 struct Service {
     registered: BTreeMap<Vec<u8>, Instance>,
-    /// Oldest departure first. Each takes 40 bytes until [`Ledger::forget_before`] drops it.
+    /// Oldest departure first. Each takes 56 bytes until [`Ledger::forget_before`] drops it.
     departed: VecDeque<Lifetime>,
+    last_emptied: Moment,
 }
 
 struct Instance {
@@ -100,8 +103,13 @@ impl Ledger {
                     Change::Expired => Fate::Lost(self.moment),
                     _ => Fate::Stopped(self.moment),
                 },
+                ttl: None,
             });
             service.registered.remove(id);
+            if service.registered.is_empty() {
+                service.count_shutdown_as_loss(self.moment.seconds);
+                service.last_emptied = self.moment;
+            }
         }
     }
 
@@ -175,6 +183,20 @@ impl Ledger {
     }
 }
 
+impl Service {
+    /// A UPS stops a fleet cleanly, and `register -- COMMAND` deregisters a service that crashed.
+    fn count_shutdown_as_loss(&mut self, now: u64) {
+        for lifetime in self.departed.iter_mut().rev() {
+            let is_recent =
+                |at: &Moment| *at >= self.last_emptied && at.seconds + SHUTDOWN_SECONDS >= now;
+            let Some(departed) = lifetime.departed(now).filter(is_recent) else {
+                break;
+            };
+            lifetime.fate = Fate::Lost(departed);
+        }
+    }
+}
+
 impl Instance {
     fn lease(&self) -> Option<i64> {
         self.listing_lease.or(self.record_lease)
@@ -191,7 +213,9 @@ impl Instance {
             _ => Fate::Unlisted,
         };
         let arrived = self.arrived;
-        Lifetime { arrived, fate }
+        let heard = self.lease().and_then(|lease| liveness.get(lease));
+        let ttl = heard.map(|heard| heard.ttl_seconds);
+        Lifetime { arrived, fate, ttl }
     }
 }
 

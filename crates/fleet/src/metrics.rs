@@ -37,7 +37,8 @@ pub fn reply(report: Option<&Report>) -> Reply {
         "1 for each election that has no live leader",
     );
     for election in &report.leaderless {
-        page.sample(&[("election", &election.name)], 1);
+        let state = election.state.as_str();
+        page.sample(&[("election", &election.name), ("state", state)], 1);
     }
     page.gauge(
         "nodes_unanswered",

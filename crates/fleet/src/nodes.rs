@@ -22,6 +22,7 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A report waits only this long for a node that failed to answer for the one before.
 const WAIT_FOR_FAILED_NODE: Duration = Duration::from_millis(200);
 const ANOTHER_NODE: Status = Status::constant(Code::Unavailable, "another node answers at its URL");
+const TOO_OLD: &str = "its version is too old for this command";
 
 /// Makes a client for these endpoints, with the user's certificates and login.
 pub type Connect = Box<dyn Fn(Vec<Endpoint>) -> anyhow::Result<Client>>;
@@ -55,6 +56,8 @@ impl Nodes {
             && replies.iter().all(Result::is_err)
         {
             let context = "no node says which sessions it has heard from";
+            // This is no rejection of the user, so a watcher waits for the upgrade.
+            anyhow::ensure!(!is_too_old(error), "{context}: {TOO_OLD}");
             return Err(anyhow::Error::from(error.clone()).context(context));
         }
         let (mut liveness, mut unanswered) = (Liveness::default(), Vec::new());
@@ -65,9 +68,7 @@ impl Nodes {
             let reason = match reply {
                 Ok(reply) if reply.is_partial => "it has more sessions than it can track".into(),
                 Ok(_) => continue,
-                Err(Error::Rejected(status)) if status.code == Code::Unimplemented => {
-                    "its version is too old for this command".into()
-                }
+                Err(error) if is_too_old(&error) => TOO_OLD.into(),
                 Err(Error::Unavailable(status)) => status.message.into_owned(),
                 Err(error) => error.to_string(),
             };
@@ -134,6 +135,10 @@ impl Node {
         self.last_failure = outcome.as_ref().err().cloned();
         outcome
     }
+}
+
+fn is_too_old(error: &Error) -> bool {
+    matches!(error, Error::Rejected(status) if status.code == Code::Unimplemented)
 }
 
 async fn sessions_of(client: Client, id: u64) -> Result<SessionsResponse> {

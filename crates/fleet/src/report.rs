@@ -34,7 +34,7 @@ pub struct InstanceCounts {
     pub unlisted: u64,
     /// Still registered, but not heard from and not replaced.
     pub silent: u64,
-    /// Expired and not replaced.
+    /// Expired, or stopped with all the rest of its service, and not replaced.
     pub lost: u64,
     /// Deregistered and not replaced.
     pub stopped: u64,
@@ -82,9 +82,12 @@ pub struct Unanswered {
 }
 
 impl Report {
-    /// Whether every instance is back and every election has a live leader.
+    /// Whether every election has a live leader, and every instance is back but for those of a
+    /// deployment or scale-down. Those are the stopped ones, if they are at most half of a service.
     pub fn is_whole(&self) -> bool {
-        self.instances.back == self.instances.expected && self.leaderless.is_empty()
+        let mut counts = self.services.iter().map(|service| service.instances);
+        self.leaderless.is_empty()
+            && counts.all(|it| it.back + it.stopped == it.expected && it.stopped <= it.back)
     }
 
     /// How long after this report the next one is due.
@@ -118,6 +121,17 @@ impl AddAssign for InstanceCounts {
         self.silent += other.silent;
         self.lost += other.lost;
         self.stopped += other.stopped;
+    }
+}
+
+impl ElectionState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Led => "led",
+            Self::Silent => "silent",
+            Self::Vacant => "vacant",
+            Self::Blocked => "blocked",
+        }
     }
 }
 

@@ -153,6 +153,48 @@ fn a_scale_down_stays_one_through_a_blip_until_it_is_forgotten() {
 }
 
 #[test]
+fn a_slow_deployment_or_a_scale_down_leaves_the_fleet_whole_until_most_have_stopped() {
+    let mut story = Story::default();
+    story.at(100, Put, 1..5).at(200, Put, 5..9);
+    story
+        .at(500, Removed, 1..5)
+        .reads(5..9, "4 back, 4 stopped of 8");
+    assert!(story.report(5..9).is_whole());
+    assert!(!story.report(6..9).is_whole());
+    assert!(!story.at(600, Removed, 5..6).report(6..9).is_whole());
+}
+
+#[test]
+fn a_service_that_was_shut_down_cleanly_is_not_whole_until_all_of_it_is_back() {
+    let mut story = Story::default();
+    story.at(100, Put, 1..12).at(200, Removed, 11..12);
+    story.at(500, Removed, 1..6).at(560, Removed, 6..10);
+    story.at(570, Expired, 10..11).at(900, Put, 21..30);
+    story.reads(21..30, "9 back, 1 lost, 1 stopped of 11");
+    assert!(!story.report(21..30).is_whole());
+    assert!(story.at(901, Put, 30..31).report(21..31).is_whole());
+}
+
+#[test]
+fn one_long_ttl_does_not_let_an_earlier_scale_up_hide_a_loss() {
+    let mut story = Story::default();
+    story
+        .at(100, Put, 1..5)
+        .at(200, Put, 5..9)
+        .at(700, Expired, 1..5);
+    let mut liveness = Liveness::default();
+    for (lease, ttl) in [(5, 600), (6, 8), (7, 8), (8, 8)] {
+        liveness.add(&Session {
+            ttl,
+            ..session(lease, 0, false)
+        });
+    }
+    // Only the instance with the long TTL can have come while its predecessor's lease ran out.
+    let counts = story.ledger.report(&liveness, 700).instances;
+    assert_eq!((counts.back, counts.lost), (4, 3));
+}
+
+#[test]
 fn an_instance_that_fails_its_check_is_expected_but_not_back() {
     let mut story = Story::default();
     story.change(100, Put, "/instances/api/1", 1);

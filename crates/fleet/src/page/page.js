@@ -14,7 +14,7 @@ const STATES = {
     back: 'Listed, and heard from',
     unlisted: 'Starting, failing a check or drained',
     silent: 'Still registered, but not heard from',
-    lost: 'Expired, and not replaced',
+    lost: 'Expired, or stopped with its whole service, and not replaced',
     stopped: 'Deregistered, and not replaced',
   },
   elections: {
@@ -40,6 +40,11 @@ const byId = (id) => document.getElementById(id);
 const number = (count) => count.toLocaleString();
 /** @type {() => boolean} */
 const isStale = () => answer.stale || !isReachable;
+/**
+ * Up to half of a service may have stopped, as in a deployment or a scale-down.
+ * @type {(service: Record<string, number>) => boolean}
+ */
+const isShort = ({ back, stopped, expected }) => back + stopped < expected || stopped > back;
 
 /** @type {(tag: string, ...children: (Node | string)[]) => HTMLElement} */
 function element(tag, ...children) {
@@ -80,7 +85,8 @@ function verdict() {
   if (instances.expected + elections.expected === 0) return ['Nothing is registered', 'stopped'];
   if (services.some((service) => service.back === 0)) return ['Services are empty', 'lost'];
   if (leaderless.length > 0) return ['Leaders are missing', 'lost'];
-  if (instances.back < instances.expected) return ['Instances are missing', 'silent'];
+  if (services.some(isShort)) return ['Instances are missing', 'silent'];
+  if (instances.stopped > 0) return [`Back, with ${number(instances.stopped)} stopped`, 'back'];
   return ['All back', 'back'];
 }
 
@@ -109,7 +115,7 @@ function showFigure(id, count, expected, note) {
 function showFigures() {
   const { instances, elections, services } = answer.report;
   const empty = services.filter((service) => service.back === 0).length;
-  const short = services.filter((service) => service.back < service.expected).length - empty;
+  const short = services.filter(isShort).length - empty;
   const note = empty + short > 0 ? `${number(empty)} empty, ${number(short)} short` : '';
   showFigure('instances', instances.back, instances.expected, missing('instances', instances));
   showFigure('services', services.length - empty, services.length, note);
