@@ -2,7 +2,7 @@
 //!
 //! | A crash comes | The output | The next run |
 //! |---|---|---|
-//! | Before the rename | Is the old one | Renders, renames and reloads |
+//! | Before the rename | Is the old one | Deletes the hidden file, renders, renames and reloads |
 //! | Between the rename and the reload's success | Is the new one | Finds the marker file, and reloads |
 
 use std::{
@@ -14,9 +14,18 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use rustix::{
+    fs::{XattrFlags, fremovexattr, fsetxattr, getxattr},
+    io::Errno,
+};
 use tempfile::TempPath;
 
 use crate::{Rendered, Rendering, shell};
+
+const CANDIDATE_PREFIX: &str = ".tidewater-render-";
+const ACCESS_ACL: &str = "system.posix_acl_access";
+/// Linux's limit for an extended attribute.
+const MAX_ACL_BYTES: usize = 64 << 10;
 
 pub struct Installer {
     /// A shell command that must accept each new file, which it gets as `$1`.
@@ -81,6 +90,8 @@ impl Installer {
 /// A synced file with an output's new text. Dropping it deletes the file.
 struct Candidate {
     file: TempPath,
+    /// Shows other processes that the file is in use. It is read-only, so a check may run the file.
+    _lock: File,
     destination: PathBuf,
 }
 
@@ -91,10 +102,11 @@ impl Candidate {
         if fs::read(&destination).is_ok_and(|old| old == text.as_bytes()) {
             return Ok(None);
         }
+        remove_abandoned_candidates(folder_of(&destination));
         let old = fs::metadata(&destination).ok();
         // The name is hidden from a glob such as *.conf, but keeps the extension for the check.
         let mut file = tempfile::Builder::new()
-            .prefix(".")
+            .prefix(CANDIDATE_PREFIX)
             .suffix(&format!(
                 ".{}",
                 destination.file_name().unwrap_or_default().display()
@@ -105,15 +117,20 @@ impl Candidate {
                 0o666
             }))
             .tempfile_in(folder_of(&destination))?;
+        let lock = File::open(file.path())?;
+        lock.lock_shared()?;
         if let Some(old) = old {
             fchown(&file, Some(old.uid()), Some(old.gid()))
                 .context("cannot keep its owner and group")?;
+            copy_acl(&destination, file.as_file())
+                .context("cannot keep its access control list")?;
             file.as_file().set_permissions(old.permissions())?;
         }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         Ok(Some(Self {
             file: file.into_temp_path(),
+            _lock: lock,
             destination,
         }))
     }
@@ -132,10 +149,42 @@ impl Candidate {
     }
 }
 
+/// Deletes the files that killed processes left. One that cannot be deleted does no harm.
+fn remove_abandoned_candidates(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        if entry
+            .file_name()
+            .to_string_lossy()
+            .starts_with(CANDIDATE_PREFIX)
+            && entry.file_type().is_ok_and(|it| it.is_file())
+            && File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
+        {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+}
+
+/// With an access control list, a mode's group bits are the list's mask. The mode alone would give
+/// those rights to the file's group, and take them from the users that the list names.
+fn copy_acl(old: &Path, new: &File) -> rustix::io::Result<()> {
+    let mut acl = vec![0; MAX_ACL_BYTES];
+    match getxattr(old, ACCESS_ACL, &mut acl[..]) {
+        Ok(length) => fsetxattr(new, ACCESS_ACL, &acl[..length], XattrFlags::empty()),
+        // The new file may have inherited its folder's default list.
+        Err(Errno::NODATA | Errno::NOTSUP) => match fremovexattr(new, ACCESS_ACL) {
+            Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+            outcome => outcome,
+        },
+        Err(error) => Err(error),
+    }
+}
+
 /// The real path of a file that need not exist yet, so that a symbolic link to it stays one.
 pub(crate) fn resolve(file: &Path) -> anyhow::Result<PathBuf> {
     if file.exists() || file.is_symlink() {
-        let path = file.canonicalize()?;
+        let path = file
+            .canonicalize()
+            .context("its symbolic link cannot be followed")?;
         ensure!(path.is_file(), "it is not a regular file");
         return Ok(path);
     }

@@ -2,22 +2,24 @@
 //!
 //! That rule compares a list with the one before it. After a power cut this process has seen no
 //! earlier list, and would replace a good file with an empty one. So it first takes, from the
-//! store's history, the moment within the hold at which the most instances were listed.
+//! store's history, each service as it was when it had the most instances within the hold.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
+use futures_util::{StreamExt, stream};
 use tidewater_client::{
     ChangedKeys, Error, EventType, KeyRange, Result, Revision, WatchOptions,
-    discovery::{DRAINS, LISTINGS, RECORDS},
+    discovery::{DRAINS, LISTINGS, RECORDS, split_key},
     wire::{
         Code, Method, Status,
         operatorpb::{FindTimeRequest, FindTimeResponse},
     },
 };
-use tidewater_resolver::{Lists, ServiceLists};
+use tidewater_resolver::{Entries, Lists, ServiceLists};
 use tokio::time::timeout;
 
 use crate::snapshot::Snapshot;
@@ -25,6 +27,7 @@ use crate::snapshot::Snapshot;
 /// A request for progress is lost if its stream breaks.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const MAX_UNANSWERED_ASKS: usize = 40;
+const CONCURRENT_READS: usize = 8;
 const NO_HISTORY: Status =
     Status::constant(Code::Unavailable, "no node sent the recent history in time");
 
@@ -78,15 +81,14 @@ impl Services {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let mut lists = ServiceLists::new(&Lists::new(), self.hold, Instant::now());
-                if self.looks_back
-                    && let Some(peak) = recent_peak(snapshot, &suffix, self.hold).await?
-                {
-                    update(
-                        &mut lists,
-                        &mut Snapshot::new(&snapshot.client, Some(peak)),
-                        &suffix,
-                    )
-                    .await?;
+                if self.looks_back {
+                    let views = views_at_peaks(snapshot, &suffix, self.hold).await?;
+                    lists.update(
+                        views.each_ref(),
+                        ChangedKeys::Any,
+                        Instant::now(),
+                        Duration::ZERO,
+                    );
                 }
                 entry.insert(Tracked {
                     lists,
@@ -115,12 +117,42 @@ async fn update(lists: &mut ServiceLists, snapshot: &mut Snapshot, suffix: &str)
     Ok(())
 }
 
-/// The latest revision within `window` that had the most listings, if that is more than now.
-async fn recent_peak(
+/// The listings, records and drains of each service that has shrunk, as they were at its peak.
+async fn views_at_peaks(
     snapshot: &mut Snapshot,
     suffix: &str,
     window: Duration,
-) -> Result<Option<Revision>> {
+) -> Result<[Entries; 3]> {
+    let peaks = recent_peaks(snapshot, suffix, window).await?;
+    let shrunk = || peaks.iter().filter(|(_, peak)| peak.missing > 0);
+    let (mut views, client) = (<[Entries; 3]>::default(), &snapshot.client);
+    for (view, root) in views.iter_mut().zip([LISTINGS, RECORDS, DRAINS]) {
+        let reads = shrunk().map(|(name, peak)| async move {
+            let mut past = Snapshot::new(client, Some(peak.revision));
+            past.prefix(&format!("{root}{name}/")).await
+        });
+        let mut reads = stream::iter(reads).buffer_unordered(CONCURRENT_READS);
+        while let Some(entries) = reads.next().await {
+            view.extend(Arc::unwrap_or_clone(entries?));
+        }
+    }
+    Ok(views)
+}
+
+/// The latest revision at which a service had the most listings.
+#[derive(Default)]
+struct Peak {
+    revision: Revision,
+    /// How many fewer it has now.
+    missing: u64,
+}
+
+/// By service. One peak for all would let a service that grows hide another that has vanished.
+async fn recent_peaks(
+    snapshot: &mut Snapshot,
+    suffix: &str,
+    window: Duration,
+) -> Result<BTreeMap<String, Peak>> {
     let prefix = format!("{LISTINGS}{suffix}");
     snapshot.prefix(&prefix).await?;
     let (client, present) = (&snapshot.client, snapshot.revision.expect("a read sets it"));
@@ -141,7 +173,7 @@ async fn recent_peak(
     let mut watch = client
         .watch(KeyRange::prefix(prefix.into()), options)
         .await?;
-    let (mut below_peak, mut peak, mut unanswered) = (0_u64, None, 0);
+    let (mut peaks, mut unanswered) = (BTreeMap::<String, Peak>::new(), 0);
     while watch.through() < present {
         watch.ask_for_progress();
         let Ok(changes) = timeout(ASK_AGAIN_AFTER, watch.next()).await else {
@@ -156,15 +188,19 @@ async fn recent_peak(
             let Some(entry) = event.kv.as_ref().filter(|it| it.mod_revision <= present.0) else {
                 break;
             };
+            let name = split_key(&entry.key).and_then(|(name, _)| str::from_utf8(name).ok());
+            let Some(peak) = name.map(|name| peaks.entry(name.into()).or_default()) else {
+                continue;
+            };
             if event.r#type() == EventType::Delete {
-                if below_peak == 0 {
-                    peak = Some(Revision(entry.mod_revision).previous());
+                if peak.missing == 0 {
+                    peak.revision = Revision(entry.mod_revision).previous();
                 }
-                below_peak += 1;
+                peak.missing += 1;
             } else if entry.version == 1 {
-                below_peak = below_peak.saturating_sub(1);
+                peak.missing = peak.missing.saturating_sub(1);
             }
         }
     }
-    Ok(peak.filter(|_| below_peak > 0))
+    Ok(peaks)
 }

@@ -14,6 +14,8 @@ pub struct Snapshot {
     pub revision: Option<Revision>,
     /// The id of the cluster that was read, or zero before the first read.
     pub cluster: u64,
+    /// The key or prefix that was asked for last, for error messages.
+    pub last_asked: String,
     read: Vec<(KeyRange, Arc<Entries>)>,
 }
 
@@ -23,6 +25,7 @@ impl Snapshot {
             client: client.clone(),
             revision,
             cluster: 0,
+            last_asked: String::new(),
             read: Vec::new(),
         }
     }
@@ -32,10 +35,12 @@ impl Snapshot {
     }
 
     pub async fn key(&mut self, key: &str) -> Result<Arc<Entries>> {
+        key.clone_into(&mut self.last_asked);
         self.read(KeyRange::Key(key.to_owned().into())).await
     }
 
     pub async fn prefix(&mut self, prefix: &str) -> Result<Arc<Entries>> {
+        prefix.clone_into(&mut self.last_asked);
         self.read(KeyRange::prefix(prefix.to_owned().into())).await
     }
 

@@ -129,12 +129,15 @@ fn render_all(
     let mut texts = Vec::new();
     for Target { template, output } in targets {
         let text = environment.get_template(template)?.render(());
-        let text = text.map_err(|error| match store.lock().failure.take() {
-            Some(failure) => anyhow!(failure).context(format!(
-                "cannot read the store for {template}:{}",
-                error.line().unwrap_or(1)
-            )),
-            None => anyhow!("{error}"),
+        let text = text.map_err(|error| {
+            let mut store = store.lock();
+            let Some(failure) = store.failure.take() else {
+                return anyhow!("{error}");
+            };
+            let (asked, line) = (&store.snapshot.last_asked, error.line().unwrap_or(1));
+            anyhow!(failure).context(format!(
+                "cannot read {asked:?} from the store for {template}:{line}"
+            ))
         })?;
         texts.push(Rendered {
             output: output.clone(),

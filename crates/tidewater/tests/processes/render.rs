@@ -154,7 +154,7 @@ async fn haproxy_checks_the_documented_template_and_a_bad_value_replaces_nothing
     );
     let good = read(&cluster, "real.cfg");
     assert!(
-        good.ends_with("8080\n  server one 127.0.0.2:80 weight 1\n"),
+        good.ends_with("8080\n  server api1 127.0.0.2:80 weight 1 init-addr libc,none\n"),
         "{good}"
     );
     assert_eq!(
@@ -178,6 +178,13 @@ async fn haproxy_checks_the_documented_template_and_a_bad_value_replaces_nothing
     assert!(fail(&mut render(&cluster, &hung_check), 1).contains("--command-timeout"));
     assert_eq!((read(&cluster, "real.cfg"), files()), (good, files_before));
     assert_eq!(read(&cluster, "reloads"), "\n");
+
+    // No valid instance may make HAProxy refuse the file, which would freeze every other's changes.
+    cluster.run(&["del", "/config/edge/timeout"]);
+    let heavy = r#"{"address": "127.0.0.3", "port": 80, "weight": 1000}"#;
+    cluster.run(&["put", "/services/api/", heavy]);
+    cluster.run(&["put", "/services/api/[::1]:80", "[::1]:80"]);
+    succeed(&mut render(&cluster, &arguments));
 }
 
 #[test]
@@ -259,4 +266,75 @@ async fn a_power_cut_of_store_fleet_and_renderer_empties_no_list() {
     renderer.line();
     cluster.run(&["del", "/services/", "--prefix"]);
     becomes("!").await;
+}
+
+#[tokio::test]
+async fn a_vanished_service_is_held_after_a_restart_although_another_has_grown() {
+    let cluster = TestCluster::start(1).await;
+    let template =
+        "{% for name in services() %}{{ name }}={{ service(name) | length }} {% endfor %}";
+    write(&cluster, "in", template);
+    cluster.run(&["put", "/services/fx/1", "f:1"]);
+    succeed(&mut render(&cluster, &["in:out"]));
+    cluster.run(&["del", "/services/fx/1"]);
+    cluster.run(&["put", "/services/web/1", "w:1"]);
+    cluster.run(&["put", "/services/web/2", "w:2"]);
+    succeed(&mut render(&cluster, &["in:out"]));
+    assert_eq!(read(&cluster, "out"), "fx=1 web=2 ");
+}
+
+#[test]
+fn a_killed_runs_hidden_file_is_deleted_and_a_running_ones_is_not() {
+    let cluster = TestCluster::stopped(spec(1));
+    let files = || fs::read_dir(cluster.dir()).unwrap().count();
+    write(&cluster, "in", "new");
+    write(&cluster, "out", "old");
+    let files_before = files();
+    render(&cluster, &["in:out", "--check=kill -9 $PPID"])
+        .output()
+        .unwrap();
+    assert_eq!(
+        (read(&cluster, "out"), files()),
+        ("old".into(), files_before + 1)
+    );
+
+    let mut outer = render(&cluster, &["in:out", "--check=\"$INNER\" render in:out"]);
+    let program = outer.get_program().to_owned();
+    succeed(outer.env("INNER", program));
+    assert_eq!(
+        (read(&cluster, "out"), files()),
+        ("new".into(), files_before)
+    );
+}
+
+#[test]
+fn a_replaced_file_keeps_its_access_control_list_and_gains_none() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+
+    const ACCESS: &str = "system.posix_acl_access";
+    // Linux's encoding of user::rw-, user:0:r--, group::---, mask::r--, other::---.
+    let mut acl = vec![2, 0, 0, 0];
+    for (tag, rights, id) in [
+        (1, 6, 255),
+        (2, 4, 0),
+        (4, 0, 255),
+        (16, 4, 255),
+        (32, 0, 255),
+    ] {
+        acl.extend([tag, 0, rights, 0, id, id, id, id]);
+    }
+    let cluster = TestCluster::stopped(spec(1));
+    let set = |name, kind| setxattr(cluster.dir().join(name), kind, &acl, XattrFlags::empty());
+    let acl_of = |name| {
+        let mut bytes = [0; 64];
+        let length = getxattr(cluster.dir().join(name), ACCESS, &mut bytes).ok()?;
+        Some(bytes[..length].to_vec())
+    };
+    for name in ["in", "listed", "plain"] {
+        write(&cluster, name, name);
+    }
+    set("listed", ACCESS).unwrap();
+    set(".", "system.posix_acl_default").unwrap();
+    succeed(&mut render(&cluster, &["in:listed", "in:plain"]));
+    assert_eq!((acl_of("listed"), acl_of("plain")), (Some(acl), None));
 }
