@@ -5,7 +5,10 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -26,6 +29,7 @@ pub struct Directory {
     routes: [Routes; 2],
     max_age: Duration,
     changes: watch::Sender<()>,
+    names_version: AtomicU64,
 }
 
 #[derive(Default)]
@@ -93,6 +97,7 @@ impl Directory {
             routes,
             max_age,
             changes: watch::Sender::new(()),
+            names_version: AtomicU64::new(0),
         })
     }
 
@@ -116,9 +121,19 @@ impl Directory {
             (Err(old), Err(new)) => old == new,
             _ => false,
         };
-        if !is_same {
-            self.changes.send_replace(());
+        if is_same {
+            return;
         }
+        if !matches!((&*previous, &*section), (Ok(old), Ok(new)) if old.lists.keys().eq(new.lists.keys()))
+        {
+            self.names_version.fetch_add(1, Ordering::Release);
+        }
+        self.changes.send_replace(());
+    }
+
+    /// Changes whenever a name comes or goes. Read it before the names, so that no change is missed.
+    pub fn names_version(&self) -> u64 {
+        self.names_version.load(Ordering::Acquire)
     }
 
     /// Subscribe before a look-up, so that no later change is missed.

@@ -36,6 +36,8 @@ pub struct List {
     pub held_until: Option<Instant>,
     /// Filled in by DNS queries.
     pub dns_records: EncodedRecords,
+    /// The encoded xDS assignment without a filter, which every stream shares.
+    pub xds_assignment: OnceLock<Bytes>,
     version: OnceLock<u64>,
 }
 

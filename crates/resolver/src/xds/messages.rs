@@ -3,6 +3,7 @@
 //! The whole API has hundreds of files, and a crate generated from it would lengthen every build.
 //! `required` here means only that the resolver always sends the field.
 
+use bytes::Bytes;
 use prost::Message;
 
 #[derive(Message)]
@@ -49,8 +50,8 @@ pub struct DiscoveryResponse {
 pub struct Any {
     #[prost(string, tag = "1")]
     pub type_url: String,
-    #[prost(bytes, tag = "2")]
-    pub value: Vec<u8>,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub value: Bytes,
 }
 
 #[derive(Message)]

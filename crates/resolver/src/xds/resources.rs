@@ -112,12 +112,24 @@ pub fn cluster(name: &str) -> Any {
     pack(ResourceType::Cluster.url(), &cluster)
 }
 
+/// The endpoints in `list` that `target` admits.
+pub fn assignment(name: &str, target: &Target, list: &List) -> Any {
+    let encode = || endpoints(name, target, list).encode_to_vec().into();
+    Any {
+        type_url: ResourceType::Assignment.url().into(),
+        value: match name == target.name {
+            true => list.xds_assignment.get_or_init(encode).clone(),
+            false => encode(),
+        },
+    }
+}
+
 /// Clients reject a whole assignment for one host name, missing port or repeated address, so those
 /// instances are left out.
 ///
 /// gRPC's round robin weighs localities but not endpoints. Each site therefore has a locality for
 /// each weight, which weighs as much as its endpoints together.
-pub fn assignment(name: &str, target: &Target, list: &List) -> Any {
+fn endpoints(name: &str, target: &Target, list: &List) -> ClusterLoadAssignment {
     let (mut localities, mut seen) = (BTreeMap::<_, Vec<_>>::new(), HashSet::new());
     for record in list.serving().map(|instance| &instance.record) {
         if let Some((ip, port)) = record.ip().zip(record.port)
@@ -152,16 +164,15 @@ pub fn assignment(name: &str, target: &Target, list: &List) -> Any {
                 load_balancing_weight: UInt32Value { value },
             }
         });
-    let assignment = ClusterLoadAssignment {
+    ClusterLoadAssignment {
         cluster_name: name.into(),
         endpoints: endpoints.collect(),
-    };
-    pack(ResourceType::Assignment.url(), &assignment)
+    }
 }
 
 fn pack(type_url: &str, message: &impl Message) -> Any {
     Any {
         type_url: type_url.into(),
-        value: message.encode_to_vec(),
+        value: message.encode_to_vec().into(),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     future::poll_fn,
+    mem::take,
     sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
 };
@@ -19,7 +20,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{DiscoveryRequest, ResourceType, Subscriptions};
+use super::{DiscoveryRequest, ResourceType, Subscriptions, messages::DiscoveryResponse};
 use crate::{
     directory::Directory,
     listen::{CLIENT_TIMEOUT, Stream},
@@ -33,6 +34,9 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The directory gives no signal when a stale list is confirmed unchanged.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_LOGGED_BYTES: usize = 512;
+/// About 48 KiB of assignments with 50 endpoints each.
+const RESOURCES_PER_WRITE: usize = 32;
+const MAX_UNSENT_BYTES_PER_STREAM: usize = 64 << 10;
 
 const UNKNOWN_METHOD: Status = Status::constant(
     Code::Unimplemented,
@@ -45,6 +49,7 @@ pub async fn serve_connection(stream: Box<dyn Stream>, directory: Arc<Directory>
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(MAX_HEAD_BYTES)
+        .max_send_buffer_size(MAX_UNSENT_BYTES_PER_STREAM)
         .handshake(stream);
     let Ok(Ok(mut connection)) = timeout(CLIENT_TIMEOUT, handshake).await else {
         return;
@@ -119,9 +124,30 @@ async fn converse(
         }
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         for response in subscriptions.poll_responses(directory, Instant::now(), unix_time) {
-            let sent = timeout(CLIENT_TIMEOUT, send(responses, frame::encode(&response))).await;
+            let sent = timeout(CLIENT_TIMEOUT, send_response(responses, response)).await;
             sent.ok().flatten().ok_or(CLIENT_GONE)?;
             COUNTERS.xds_responses.increment();
+        }
+    }
+}
+
+/// Encodes a few resources at a time, so that a stream does not hold its own copy of every list.
+/// Protobuf reads messages that follow each other as one, with their repeated fields joined.
+async fn send_response(
+    stream: &mut SendStream<Bytes>,
+    mut response: DiscoveryResponse,
+) -> Option<()> {
+    let mut bytes = frame::prefix(response.encoded_len()).to_vec();
+    let mut resources = take(&mut response.resources).into_iter();
+    loop {
+        response
+            .resources
+            .extend(resources.by_ref().take(RESOURCES_PER_WRITE));
+        bytes.reserve(response.encoded_len());
+        take(&mut response).encode(&mut bytes).ok()?;
+        send(stream, take(&mut bytes).into()).await?;
+        if resources.len() == 0 {
+            return Some(());
         }
     }
 }
@@ -162,5 +188,46 @@ impl RejectionLog {
                 tracing::warn!(node = ?self.node, ?reason, "an xDS client rejected a response");
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decoders::{directory_with, xds_request};
+
+    #[tokio::test]
+    async fn a_response_that_is_written_in_parts_arrives_as_one_message() {
+        let (client, server) = tokio::io::duplex(1024);
+        let addresses = (1..5000).map(|port| format!("10.0.0.1:{port}"));
+        let directory = Arc::new(directory_with("s7", addresses, Instant::now()));
+        tokio::spawn(serve_connection(Box::new(server), Arc::clone(&directory)));
+        let (mut client, connection) = h2::client::handshake(client).await.unwrap();
+        tokio::spawn(connection);
+
+        let names: Vec<_> = (0..=3 * RESOURCES_PER_WRITE)
+            .map(|it| format!("s{it}"))
+            .collect();
+        let names: Vec<_> = names.iter().map(String::as_str).collect();
+        let request = xds_request(ResourceType::Assignment, &names);
+        let url = "http://test/envoy.service.endpoint.v3.EndpointDiscoveryService/StreamEndpoints";
+        let (reply, mut requests) = client
+            .send_request(Request::post(url).body(()).unwrap(), false)
+            .unwrap();
+        requests.send_data(frame::encode(&request), true).unwrap();
+        let (mut body, mut bytes) = (reply.await.unwrap().into_body(), Vec::new());
+        while let Some(Ok(chunk)) = body.data().await {
+            body.flow_control().release_capacity(chunk.len()).unwrap();
+            bytes.extend(chunk);
+        }
+
+        let (prefix, message) = bytes.split_at(frame::PREFIX_LEN);
+        assert_eq!(prefix, frame::prefix(message.len()));
+        let received = DiscoveryResponse::decode(message).unwrap();
+        let unix_time = Duration::from_millis(received.version_info.parse().unwrap());
+        let mut subscriptions = Subscriptions::default();
+        subscriptions.handle_request(request).unwrap();
+        let expected = subscriptions.poll_responses(&directory, Instant::now(), unix_time);
+        assert!(received.encode_to_vec() == expected[0].encode_to_vec());
     }
 }

@@ -18,7 +18,7 @@ use super::{
     messages::{Any, DiscoveryRequest, DiscoveryResponse},
     resources::{self, ResourceType, Target},
 };
-use crate::directory::{Directory, Selection, Unanswerable};
+use crate::directory::{Directory, Freshness, Selection, Unanswerable};
 
 const MAX_NAMES: usize = 10_000;
 const TOO_MANY_NAMES: Status = Status::constant(
@@ -42,6 +42,10 @@ struct Subscription {
     has_had_names: bool,
     /// The names in the last response of listeners or clusters. `None` while a response is owed.
     sent_names: Option<BTreeSet<String>>,
+    /// The directory's version of its names for which a wildcard's `sent_names` are up to date.
+    names_version: Option<u64>,
+    /// The version that the client had before the stream began, until a response replaces its set.
+    known_at_ms: u64,
     /// The latest version that the client has had, from any resolver.
     version_ms: u64,
 }
@@ -105,6 +109,8 @@ impl Subscriptions {
 impl Subscription {
     fn set_names(&mut self, mut names: BTreeSet<String>, known_at_ms: u64) {
         self.version_ms = self.version_ms.max(known_at_ms);
+        self.known_at_ms = self.known_at_ms.max(known_at_ms);
+        self.names_version = None;
         self.has_had_names |= !names.is_empty();
         self.is_wildcard = names.remove(WILDCARD) || !self.has_had_names;
         self.named.retain(|name, _| names.remove(name));
@@ -135,12 +141,8 @@ impl Subscription {
             let Ok(found) = directory.find(named.target.kind, &named.target.name, now) else {
                 continue;
             };
-            // A list that is not stale has each change within moments, whatever its confirmed age.
-            let stale_for = found.freshness.is_stale.then_some(found.freshness.age);
-            let current_at_ms = unix_time
-                .saturating_sub(stale_for.unwrap_or_default())
-                .as_millis() as u64;
-            let would_go_back = stale_for.is_some() && current_at_ms < named.known_at_ms;
+            let current_at_ms = current_at_ms(found.freshness, unix_time);
+            let would_go_back = found.freshness.is_stale && current_at_ms < named.known_at_ms;
             let version = found.list.version();
             if !would_go_back && named.sent.replace(version) != Some(version) {
                 self.version_ms = self.version_ms.max(current_at_ms);
@@ -158,6 +160,10 @@ impl Subscription {
         now: Instant,
         unix_time: Duration,
     ) -> Option<Vec<Any>> {
+        let names_version = directory.names_version();
+        if self.names_version == Some(names_version) {
+            return None;
+        }
         let is_followed = |Target { kind, name, .. }: &Target| {
             !matches!(
                 directory.find(*kind, name, now),
@@ -166,14 +172,20 @@ impl Subscription {
         };
         let followed = self.named.iter().filter(|(_, it)| is_followed(&it.target));
         let mut names: BTreeSet<_> = followed.map(|(name, _)| name.clone()).collect();
+        let mut version_ms = unix_time.as_millis() as u64;
         if self.is_wildcard && resource_type == ResourceType::Cluster {
-            let services = Selection::all(directory, now).ok()?.lists.into_keys();
-            names.extend(services.filter(|name| name != WILDCARD));
+            let Selection { lists, freshness } = Selection::all(directory, now).ok()?;
+            version_ms = current_at_ms(freshness, unix_time);
+            if freshness.is_stale && version_ms < self.known_at_ms {
+                return None;
+            }
+            names.extend(lists.into_keys().filter(|name| name != WILDCARD));
+            self.names_version = Some(names_version);
         }
         if self.sent_names.as_ref() == Some(&names) {
             return None;
         }
-        self.version_ms = unix_time.as_millis() as u64;
+        (self.version_ms, self.known_at_ms) = (version_ms, 0);
         let build = match resource_type {
             ResourceType::Listener => resources::listener,
             _ => resources::cluster,
@@ -186,4 +198,13 @@ impl Subscription {
                 .collect(),
         )
     }
+}
+
+/// The Unix time at which a list was known to be current. One that is not stale has each change
+/// within moments, whatever its confirmed age.
+fn current_at_ms(freshness: Freshness, unix_time: Duration) -> u64 {
+    let stale_for = freshness.is_stale.then_some(freshness.age);
+    unix_time
+        .saturating_sub(stale_for.unwrap_or_default())
+        .as_millis() as u64
 }

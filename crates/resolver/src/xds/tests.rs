@@ -132,3 +132,26 @@ fn a_client_that_connects_again_gets_no_stale_list_older_than_its_own() {
         assert_eq!(stream.receive(&fresh), "[api 10.0.0.2:80]");
     }
 }
+
+#[test]
+fn an_older_stale_copy_deletes_no_cluster_from_a_client_that_connects_again() {
+    for (known_seconds, from_stale) in [
+        (START_UNIX_SECONDS + 30, ""),
+        (START_UNIX_SECONDS - 30, "[old]"),
+    ] {
+        let mut stream = Stream::new();
+        let request = DiscoveryRequest {
+            version_info: (known_seconds * 1000).to_string(),
+            ..xds_request(Cluster, &[])
+        };
+        stream.subscriptions.handle_request(request).unwrap();
+        stream.elapsed = Duration::from_secs(60);
+        let directory = directory_with("old", ["10.0.0.1:80"], stream.start);
+        assert_eq!(stream.receive(&directory), from_stale);
+        for (service, sent) in [("new", "[new]"), ("new", ""), ("newer", "[newer]")] {
+            let fresh = directory_with(service, ["10.0.0.2:80"], stream.start + stream.elapsed);
+            directory.publish(0, (*fresh.sections().next().unwrap().1).clone());
+            assert_eq!(stream.receive(&directory), sent);
+        }
+    }
+}
