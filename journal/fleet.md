@@ -25,7 +25,7 @@ Pairing departures with arrivals went through three rules on paper. "Any arrival
 
 Clean stops count as missing, because `register -- COMMAND` deregisters a crashed service cleanly, and a UPS stops a fleet cleanly. They have a state of their own, so that a scale-down fires no alert about the share that is back.
 
-That was wrong both ways. One stopped instance of seven kept the exit code at 3 and the page amber for an hour, while a fleet that a UPS had stopped fired no alert once each service had one instance back. Now stops that leave a service empty within 5 minutes count as lost, and others leave the fleet whole unless they are most of a service. The price: a clean shutdown of half of each service passes for a scale-down.
+That was wrong both ways. One stopped instance of seven kept the exit code at 3 and the page amber for an hour, while a fleet that a UPS had stopped fired no alert once each service had one instance back. Now stops that leave a service empty within 5 minutes count as lost, unless most of its last instances expired. Other stops leave the fleet whole unless they are most of a service. The price: a clean shutdown of half of each service passes for a scale-down.
 
 Pairing first used a service's longest TTL. One instance with a TTL of 600 s then let a scale-up of four hide the loss of four others 500 s later. It now uses the TTL of each arrival.
 

@@ -185,14 +185,22 @@ impl Ledger {
 
 impl Service {
     /// A UPS stops a fleet cleanly, and `register -- COMMAND` deregisters a service that crashed.
+    /// If most of the last instances expired, it was a blip, and the stops before it a scale-down.
     fn count_shutdown_as_loss(&mut self, now: u64) {
-        for lifetime in self.departed.iter_mut().rev() {
-            let is_recent =
-                |at: &Moment| *at >= self.last_emptied && at.seconds + SHUTDOWN_SECONDS >= now;
-            let Some(departed) = lifetime.departed(now).filter(is_recent) else {
-                break;
-            };
-            lifetime.fate = Fate::Lost(departed);
+        let is_earlier =
+            |at: Moment| at <= self.last_emptied || at.seconds + SHUTDOWN_SECONDS < now;
+        let first = (self.departed).partition_point(|it| it.departed(now).is_some_and(is_earlier));
+        let recent = self.departed.range(first..);
+        let stops = recent
+            .clone()
+            .filter(|it| matches!(it.fate, Fate::Stopped(_)));
+        if stops.count() * 2 <= recent.len() {
+            return;
+        }
+        for lifetime in self.departed.range_mut(first..) {
+            if let Fate::Stopped(moment) = lifetime.fate {
+                lifetime.fate = Fate::Lost(moment);
+            }
         }
     }
 }

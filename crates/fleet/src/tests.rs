@@ -176,6 +176,14 @@ fn a_service_that_was_shut_down_cleanly_is_not_whole_until_all_of_it_is_back() {
 }
 
 #[test]
+fn a_scale_down_just_before_a_blip_is_no_shutdown() {
+    let mut story = Story::default();
+    story.at(100, Put, 1..11).at(490, Removed, 8..11);
+    story.at(506, Expired, 1..8).at(520, Put, 11..18);
+    story.reads(11..18, "7 back, 3 stopped of 10");
+}
+
+#[test]
 fn one_long_ttl_does_not_let_an_earlier_scale_up_hide_a_loss() {
     let mut story = Story::default();
     story
