@@ -105,7 +105,7 @@ impl Candidate {
         remove_abandoned_candidates(folder_of(&destination));
         let old = fs::metadata(&destination).ok();
         // The name is hidden from a glob such as *.conf, but keeps the extension for the check.
-        let mut file = tempfile::Builder::new()
+        let file = tempfile::Builder::new()
             .prefix(CANDIDATE_PREFIX)
             .suffix(&format!(
                 ".{}",
@@ -116,7 +116,9 @@ impl Candidate {
             } else {
                 0o666
             }))
-            .tempfile_in(folder_of(&destination))?;
+            .tempfile_in(folder_of(&destination))
+            // With the random name in it, the same failure would be logged anew at each try.
+            .map_err(|error| io::Error::from(error.kind()))?;
         let lock = File::open(file.path())?;
         lock.lock_shared()?;
         if let Some(old) = old {
@@ -126,7 +128,7 @@ impl Candidate {
                 .context("cannot keep its access control list")?;
             file.as_file().set_permissions(old.permissions())?;
         }
-        file.write_all(text.as_bytes())?;
+        file.as_file().write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         Ok(Some(Self {
             file: file.into_temp_path(),

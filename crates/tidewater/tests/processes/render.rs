@@ -207,6 +207,9 @@ fn a_reload_that_failed_or_was_cut_short_is_made_by_the_next_run() {
     }
     assert!(fail(&mut render(&cluster, &["in:./in"]), 1).contains("also a template"));
     assert!(fail(&mut render(&cluster, &["in:absent/"]), 1).contains("names no file"));
+    let too_long = format!("in:{}", "n".repeat(255));
+    let complaint = || fail(&mut render(&cluster, &[&too_long]), 1);
+    assert_eq!(complaint(), complaint(), "a watcher would warn at each try");
     write(&cluster, "in", "");
     assert!(fail(&mut render(&cluster, &["in:out"]), 1).contains("it is empty"));
 }
