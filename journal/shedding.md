@@ -34,6 +34,17 @@ Single runs on four cores of a busy machine. The build after also has the quicke
 
 The older module got worse. It rests 2 s between moves, by when the first node's hint of 1 s has run out, so it can go back there.
 A longer hint would keep a client with one endpoint waiting after the cluster is back.
+So `no leader` now carries a hint of 0, which that module ignores. It then took 7.0 s, and the newer one 0.56 s, in one run each on a
+debug build. The rest of its loss is probably the greetings' 0.2 s, and was not traced.
+
+## Logins
+
+etcd's Go client logs in before it opens any stream. A recorded run with passwords showed that a login waited 7 s on a cut-off node, and that
+its time-out ended the watch for good: 5 of 40 watches with two of five nodes cut off, and 1 of 40 before shedding. With logins refused, none of 110 ended.
+
+Sessions were still lost, 7 to 9 of 30, by clients with one good endpoint. The login stops at that one, so round robin gives the stream to the next.
+The dial options now give streams their own turn, and lost none in the same three cuts. For unchanged clients, a cut-off node could send GOAWAY and stop
+greeting while authentication is on. That was not tried: after a lost majority it would cost every client a handshake, and hide `no leader` from them.
 
 ## What failed
 

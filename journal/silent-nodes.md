@@ -55,6 +55,26 @@ So knocks got a budget. These runs have it, with two cores for the nodes and two
 Both modules can collapse there. The new one won each pair at 3,000, and lost more sessions in two of three at 4,000. That is too noisy to rank
 them, and does not rule out a loss. No burst was run at full size.
 
+## Starved nodes
+
+Those collapses were at least partly the generator's: when they were repeated, its lag reached 1 to 3 s, and its connects to loopback timed out. With the fleet on three
+cores, and two clusters side by side on one, neither module lost a session in a burst of 2,000. Within 42 s the old one readied 1,224 with 2,012 handshakes,
+and the new one 1,113 with 1,912. So knocks may cost a tenth of the starts there (one pair).
+
+A better control is one cluster that serves 60 sessions of each kind of client at once, over TLS, with a TTL of 8 s. For 20 s, every node was stopped again and
+again at random, with its guard, or every sync took 1.4 s. Sessions lost, as etcd's client without the options / with them:
+
+| Fault | The options end renewals | They hedge renewals |
+|---|---|---|
+| Stops of 0.3 to 1.5 s | 0 / 6; 1 / 1 | 2 / 1 |
+| Stops of 0.5 to 2.5 s | 8 / 24; 26 / 32 | 20 / 9; 46 / 41; 41 / 37 |
+| Slow syncs | 2 / 7; 6 / 9 | 14 / 8 |
+
+Each false verdict had discarded an answer that was about to come, and cost the client's pause of 0.5 s. So renewals are now hedged.
+
+Neither module lost a session in these runs. The new one made 96 to 141% of the old one's handshakes. Both went on searching after a late renewal had been
+answered. With that search withdrawn, the new one makes 74 to 99%. That is still two to four for each client, and the Rust client still leaves at once after a late renewal.
+
 ## Other cases
 
 | 200 instances; ready p99 | Before | After |
