@@ -91,7 +91,7 @@ pub fn restore(
     builder.begin_epoch(jump);
     builder.date_epoch(epoch);
     if options.keep_lease_ids {
-        sessions::recreate_leased_keys(&state, &mut builder, |id| id);
+        builder.recreate_leased_keys(&state, |id| id);
     } else {
         sessions::end_all(&state, &mut builder, lineage);
     }

@@ -79,11 +79,11 @@ pub enum Fatal {
     )]
     Foreign,
     #[error(
-        "this node's cluster has been superseded by cluster {0}, which was restored from it and was \
-         found at a member's address. Its data is kept, and may hold writes that the new cluster \
-         lacks: save them with `tidewater backup --from-data-dir`. To join the new cluster, run \
-         `tidewater member add` there, and start this node with empty folders. If that restore was \
-         a mistake, stop its nodes, and start this one with --ignore-successor {0}"
+        "this node's cluster has been superseded by cluster {0}, which a takeover or a restore made \
+         from it. Its data is kept, and may hold writes that the new cluster lacks: save them with \
+         `tidewater backup --from-data-dir`. To join the new cluster, run `tidewater member add` \
+         there, and start this node with empty folders. If the new cluster is a mistake, stop its \
+         nodes, and start this one with --ignore-successor {0}"
     )]
     Superseded(ClusterId),
     #[error(
@@ -98,6 +98,8 @@ pub enum Fatal {
          folders. To replace it, stop all of its nodes, empty the folders, and restore or import again"
     )]
     RestoredBeside(ClusterId),
+    #[error("this node is leaving its cluster, and restarts to take part in takeover {0}")]
+    PledgedToTakeover(ClusterId),
 }
 
 impl Fatal {

@@ -43,6 +43,7 @@ mod web;
 
 pub use config::ServeArgs;
 pub use run::serve;
+pub use tls::peer_tls_for;
 
 /// The parsers of outside input, for the fuzzer.
 #[doc(hidden)]

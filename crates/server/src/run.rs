@@ -4,8 +4,12 @@ use std::{
     env, fs,
     os::{
         linux::net::SocketAddrExt,
-        unix::net::{SocketAddr, UnixDatagram},
+        unix::{
+            net::{SocketAddr, UnixDatagram},
+            process::CommandExt,
+        },
     },
+    process::Command,
     sync::Arc,
 };
 
@@ -13,7 +17,7 @@ use anyhow::Context;
 use futures_util::future::join_all;
 use rustix::process::{Resource, getrlimit};
 use tidewater_host::{raise_descriptor_limit, reserve_descriptors};
-use tidewater_node::{Node, NodeConfig};
+use tidewater_node::{Fatal, Node, NodeConfig};
 use tokio::{
     net::TcpListener,
     signal::unix::{Signal, SignalKind, signal},
@@ -37,8 +41,23 @@ const MAX_EARLY_CLIENTS: u64 = 65_535;
 /// Runs a node until it is told to stop, or fails.
 pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
     let outcome = configure_and_run(&args);
+    let fatal = (outcome.as_ref().err()).and_then(|error| error.downcast_ref::<Arc<Fatal>>());
+    if let Some(Fatal::PledgedToTakeover(_)) = fatal.map(Arc::as_ref) {
+        logging::finish(false);
+        return restart_in_place();
+    }
     logging::finish(outcome.is_err());
     outcome
+}
+
+/// Runs the program again with the same arguments and process id, so no supervisor is needed.
+fn restart_in_place() -> anyhow::Result<()> {
+    let mut args = env::args_os();
+    let error = Command::new(env::current_exe()?)
+        .arg0(args.next().unwrap_or_default())
+        .args(args)
+        .exec();
+    Err(error).context("cannot restart for the takeover: start this node again")
 }
 
 fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {

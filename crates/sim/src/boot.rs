@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use strum::VariantArray;
 use tidewater_consensus::Role;
+use tidewater_node::machine::takeover::PledgedNode;
 use tidewater_node::machine::{
     Call, Description, Enrolment, Heard, LoadOutcome, LogRepair, Recovery, RepairProgress, Request,
     Response, StartStep, Startup, Step, Unloaded,
@@ -24,11 +25,13 @@ const LISTENING_TIME: Duration = Duration::from_millis(500);
 pub enum Lobby {
     Enrolling(Box<Enrolment>, Duration),
     Repairing(Arc<LogRepair>),
+    Pledged(Arc<PledgedNode>),
 }
 
 enum LobbyCall {
     Enrolling(Box<Description>),
     Repairing(Arc<LogRepair>),
+    Pledged(Arc<PledgedNode>),
 }
 
 impl Lobby {
@@ -36,6 +39,7 @@ impl Lobby {
         Box::new(match self {
             Self::Enrolling(enrolment, _) => LobbyCall::Enrolling(enrolment.description().into()),
             Self::Repairing(repair) => LobbyCall::Repairing(repair.clone()),
+            Self::Pledged(node) => LobbyCall::Pledged(node.clone()),
         })
     }
 }
@@ -45,6 +49,7 @@ impl Call for LobbyCall {
         Ok(match self {
             Self::Enrolling(description) => description.answer(request),
             Self::Repairing(repair) => repair.answer(request),
+            Self::Pledged(node) => node.answer(request),
         })
     }
 }
@@ -52,6 +57,13 @@ impl Call for LobbyCall {
 impl World {
     /// The power fails after `ambush` disk operations, not counting the first syncs.
     pub fn start(&mut self, index: usize, ambush: Option<u64>) -> Result<(), Fatal> {
+        if self.machines[index].startup.is_none() {
+            if !self.finish_pledge(index, ambush)? {
+                self.wake_within(index, Task::Start, 200 * MS);
+                return Ok(());
+            }
+            self.adopt_takeover(index)?;
+        }
         let machine = &mut self.machines[index];
         let mut startup = match machine.startup.take() {
             Some(startup) => startup,
@@ -93,7 +105,7 @@ impl World {
                     None => self.enrol(index, startup, enrolment, since)?,
                 }
             }
-            None => {}
+            Some(Lobby::Pledged(_)) | None => {}
         }
         while self.machines[index].lobby.is_none() {
             match startup.next_step(|| self.dice.number())? {

@@ -14,6 +14,7 @@
 //! | `scenario` | fixed layouts and kinds of fault, which make a rare path likely |
 //! | `space`, `member_checks` | the checks on quotas, on full disks and on changes of members |
 //! | `successor` | a cluster that was restored from this one, at some members' addresses |
+//! | `takeover` | the loss of the majority's site, and the successor that the survivors found |
 //! | `copies` | the check that no node destroys the only copy of a write |
 //! | `clients`, `watchers` | the load, and the checks on each answer |
 //! | `oracle` | the one true log and history, which every answer must agree with |
@@ -41,6 +42,7 @@ mod report;
 mod scenario;
 mod space;
 mod successor;
+mod takeover;
 mod volumes;
 mod vouching;
 mod watchers;

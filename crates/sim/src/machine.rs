@@ -350,6 +350,9 @@ impl World {
                 self.count("node: refused another cluster's folder");
             }
             Fatal::Superseded(SUCCESSOR) => self.count("node: stopped for a successor"),
+            Fatal::Superseded(_) if machine.stranger && self.oracle.predecessor.is_some() => {
+                self.count("node: stopped after a takeover");
+            }
             Fatal::RestoredBeside(_) if machine.stranger => {
                 self.count("node: refused a restore beside its cluster");
             }

@@ -28,6 +28,12 @@ pub const RESTORED_ENTRY: Position = Position {
 #[derive(Clone, Default)]
 pub struct Oracle {
     restored: Option<ClusterId>,
+    /// The oracle of the cluster that a takeover has replaced with this one.
+    pub predecessor: Option<Box<Self>>,
+    /// The revision that the cluster began with.
+    first_revision: Revision,
+    /// The revision after each entry.
+    revisions: BTreeMap<LogIndex, Revision>,
     retired: BTreeSet<NodeId>,
     /// Each entry, and the state's hash after it.
     log: Vec<(Committed, u64)>,
@@ -62,6 +68,18 @@ impl Oracle {
     /// Every restored folder may be lost before the founding, which then begins with nothing.
     pub fn expect_restore(&mut self, cluster: ClusterId) {
         self.restored = Some(cluster);
+    }
+
+    /// From now on it follows the cluster that a takeover founds.
+    pub fn begin_successor(&mut self) {
+        self.predecessor = Some(std::mem::take(self).into());
+    }
+
+    /// The revision after the last committed entry that the node has synced.
+    pub fn revision_synced_by(&self, node: NodeId) -> Revision {
+        let mut newest_first = self.revisions.iter().rev();
+        let synced = newest_first.find(|(index, _)| self.has_synced(node, **index));
+        synced.map_or(self.first_revision, |(_, revision)| *revision)
     }
 
     pub fn was_restored(&self) -> bool {
@@ -139,7 +157,8 @@ impl Oracle {
             self.earlier_membership = self.membership.clone();
             self.restored
                 .take_if(|cluster| *cluster != recovery.store.cluster);
-            if self.restored.is_some() {
+            self.first_revision = self.state.revision();
+            if self.restored.is_some() || self.predecessor.is_some() {
                 let Position { term, index } = RESTORED_ENTRY;
                 let data = Bytes::new();
                 let entry = Committed::decode(&Entry { term, index, data }).expect("it is empty");
@@ -187,6 +206,7 @@ impl Oracle {
             "P3: entry {index} was committed before a majority had synced it"
         );
         self.apply(entry, now);
+        self.revisions.insert(index, self.state.revision());
         self.log.push((entry.clone(), self.state.hash()));
     }
 
@@ -235,7 +255,7 @@ impl Oracle {
             let last = self
                 .changes
                 .last()
-                .map_or(Revision(1), |last| last.record.mod_revision());
+                .map_or(self.first_revision, |last| last.record.mod_revision());
             let revision = change.record.mod_revision();
             assert!(
                 revision == last || revision == last.next(),

@@ -54,6 +54,8 @@ pub enum Scenario {
     LostSite,
     /// A backup is restored on one member while the cluster serves.
     Rehearsal,
+    /// Most voters are lost under load, and operators take over while the survivors crash.
+    Takeover,
     /// Rebooted voters hear of entries that only an unelectable follower holds.
     StrandedFollowers,
     /// Voters die, fall silent, stutter, are cut off one way or move away, and writes must soon go on.
@@ -101,6 +103,7 @@ impl Scenario {
             Self::NarrowLinks => (3, 1, &[Narrow]),
             Self::ReplicaTiers => (3, 1, &[Kill]),
             Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),
+            Self::Takeover => (5, 1, &[Kill, Isolate, PowerLoss, Depose]),
             Self::GrayFailures => (5, 0, &[]),
             Self::Suspicions => (
                 5,

@@ -194,6 +194,8 @@ impl World {
                 true => "run: reckless, and the cluster goes on",
                 false => "run: reckless, and the cluster waits",
             });
+        } else if self.scenario == Scenario::Takeover {
+            self.take_over_from_a_lost_site();
         } else {
             self.demand_recovery();
         }

@@ -227,6 +227,18 @@ fn lost_site() {
 }
 
 #[test]
+fn takeover() {
+    let goals = [
+        "takeover: done",
+        "takeover: from replicas alone",
+        "takeover: history was kept",
+        "takeover: writes were lost",
+        "takeover: the power failed as folders were changed",
+    ];
+    assert_reaches(Scenario::Takeover, &goals);
+}
+
+#[test]
 fn rehearsal() {
     assert_reaches(Scenario::Rehearsal, &["run: a rehearsal was outlived"]);
 }

@@ -72,6 +72,19 @@ impl Builder {
         }
     }
 
+    /// Puts the keys, the revision and its dates back as they were in `earlier`, for a takeover.
+    ///
+    /// A state remembers the revisions that only one import, restore or takeover skipped. So history
+    /// from before an earlier jump is compacted, or a watch from inside that jump would be accepted.
+    pub fn rewind_keys(&mut self, earlier: &State) {
+        let state = &mut self.state;
+        state.keys = earlier.keys.clone().only_records();
+        state.revision = earlier.revision;
+        state.compacted = earlier.compacted.max(earlier.skipped.end);
+        state.chronicle = earlier.chronicle.clone();
+        state.chronicle.note_time(earlier.revision.next(), None);
+    }
+
     /// Raises the revision to at least `revision`.
     pub fn advance_to(&mut self, revision: Revision) {
         self.state.revision = self.state.revision.max(revision);

@@ -53,6 +53,7 @@ mod quota;
 mod range;
 mod record;
 mod reply;
+mod sessions;
 mod space;
 mod state;
 mod stubs;
@@ -84,6 +85,7 @@ pub use queue::{
 };
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
+pub use sessions::default_grant_hold;
 pub use state::{Effort, State};
 pub use sweep::Sweep;
 pub use tenants::{LimitList, TenantLimits};

@@ -26,8 +26,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 use commands::{
     Admin, access, backup, completions, dev, discover, drain, fleet, found, history, keys, kick,
-    limit, lock, locks, member, register, render, resolver, revoke, rotate_secret, status, top,
-    vouch, watch,
+    limit, lock, locks, member, register, render, resolver, revoke, rotate_secret, status,
+    takeover, top, vouch, watch,
 };
 
 #[global_allocator]
@@ -91,6 +91,8 @@ enum Command {
     Member(Admin<member::Member>),
     /// Let a node that waits after a reboot go on with a bare majority, on your word for its disk
     Vouch(vouch::VouchArgs),
+    /// Found a new cluster from the survivors of one that has lost its majority
+    Takeover(Box<takeover::TakeoverArgs>),
     /// Manage users
     User(Admin<access::User>),
     /// Manage roles and their permissions
@@ -141,6 +143,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Import(args) => block_on(found::import(args)),
         Command::Member(args) => block_on(member::run(args)),
         Command::Vouch(args) => vouch::run(args),
+        Command::Takeover(args) => takeover::run(&args),
         Command::User(args) => block_on(access::user(args)),
         Command::Role(args) => block_on(access::role(args)),
         Command::Auth(args) => block_on(access::auth(args)),

@@ -32,6 +32,7 @@ pub(crate) mod protocol;
 pub(crate) mod session;
 pub(crate) mod space;
 pub(crate) mod store;
+pub mod takeover;
 pub(crate) mod tuning;
 
 pub use apply::applied_state::AppliedState;

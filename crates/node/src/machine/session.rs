@@ -125,6 +125,7 @@ impl PeerSession {
                 Ok(Bytes::from_static(if is_over { &[] } else { &[1] }))
             }
             Question::Holdings(_) => Ok(Holdings::of(store).encode().into()),
+            Question::Takeover(_) => Err(UNKNOWN_QUESTION.into()),
             Question::Entries(wanted) => store.offer_entries(&wanted),
             Question::Values(wanted) => store.offer_values(wanted),
             Question::Withdraw(list) => {

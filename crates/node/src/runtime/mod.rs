@@ -39,9 +39,11 @@ mod shared;
 mod start;
 mod stop_signal;
 mod suspends;
+mod takeover;
 mod vouching;
 
 pub use change_listeners::{ChangeListener, WAKE_ALL_INTERVAL};
 pub use shared::{Answer, Input, Shared};
 pub use start::{Threads, start};
+pub use takeover::{TakeoverError, take_over};
 pub use vouching::{VouchError, vouch};

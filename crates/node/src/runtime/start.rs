@@ -23,13 +23,13 @@ use super::{
     notary,
     restart_note::{NoteFile, attachment_of},
     shared::Shared,
-    vouching,
+    takeover, vouching,
 };
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
     machine::{
         Checkpointer, Disks, Launched, LoadOutcome, PeerSession, Recovery, RunOptions, StartStep,
-        Startup, Tuning, Unloaded, disk::folders::LOG_FOLDER,
+        Startup, Tuning, Unloaded, disk::folders::LOG_FOLDER, takeover::config_after_takeover,
     },
     peer::{self, Caller, Connection, Credentials, Mesh, Poller, new_runtime},
 };
@@ -68,6 +68,9 @@ pub fn start(
 ) -> Result<(Arc<Shared>, Threads), StartError> {
     let locks = Arc::new([disks.data.lock()?, disks.log.lock()?]);
     let data = disks.data.clone();
+    let credentials = stranger_credentials(&config);
+    outside_runtime(|| takeover::finish_pledge(&disks, &config, &tuning, credentials))?;
+    let config = config_after_takeover(&disks, config)?;
     let mut startup = Startup::begin(disks, config.clone(), tuning)?;
     loop {
         let locks: FolderLock = Box::new(locks.clone());
@@ -75,6 +78,27 @@ pub fn start(
             return Ok(started);
         }
     }
+}
+
+/// The credentials of a node that has yet to learn who it is.
+fn stranger_credentials(config: &NodeConfig) -> Credentials {
+    Credentials {
+        url: config
+            .advertise_peer_urls
+            .first()
+            .cloned()
+            .unwrap_or_default(),
+        tls: config.peer_tls.clone(),
+        same_user_only: config.same_user_peers,
+        boot: rand::random(),
+        ..Credentials::default()
+    }
+}
+
+/// Runs `work` on a thread of its own, so that a caller inside a tokio runtime can start a node too.
+fn outside_runtime<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let joined = std::thread::scope(|scope| scope.spawn(work).join());
+    joined.expect("recovery does not panic")
 }
 
 /// Carries out the steps that come before consensus. It must not be called inside a tokio runtime.
@@ -103,21 +127,8 @@ fn start_once(
 ) -> Result<Option<(Arc<Shared>, Threads)>, StartError> {
     parse_urls(&config.advertise_peer_urls)?;
     let sources = parse_urls(&config.replica_of)?;
-    let stranger = Credentials {
-        url: config
-            .advertise_peer_urls
-            .first()
-            .cloned()
-            .unwrap_or_default(),
-        tls: config.peer_tls.clone(),
-        same_user_only: config.same_user_peers,
-        boot: rand::random(),
-        ..Credentials::default()
-    };
-    // On a thread of its own, so that a caller inside a tokio runtime can start a node too.
-    let recover = || recover(startup, &config, &stranger);
-    let recovered = std::thread::scope(|scope| scope.spawn(recover).join());
-    let (mut recovery, unloaded) = recovered.expect("recovery does not panic")?;
+    let stranger = stranger_credentials(&config);
+    let (mut recovery, unloaded) = outside_runtime(|| recover(startup, &config, &stranger))?;
     let store = recovery.store.clone();
 
     let caller = Caller::new(Credentials {
@@ -309,6 +320,12 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
     })?;
     spawn(shared, "canvass", Priority::Background, background::canvass)?;
     spawn(shared, "successor", Priority::Upkeep, watch_for_successor)?;
+    spawn(
+        shared,
+        "fence",
+        Priority::Upkeep,
+        takeover::fence_lost_members,
+    )?;
     spawn(shared, "audit", Priority::Background, move |shared| {
         background::audit(shared, &hashes)
     })?;
@@ -356,7 +373,11 @@ fn call_answerer(
         let answering = spawn(&shared, "peer-call", Priority::Background, move |shared| {
             let mut session = PeerSession::new(shared.store.clone());
             let answer = |request| {
-                let response = session.answer(request);
+                let (response, stop) = (shared.store.answer_takeover(&request, &shared.config))
+                    .unwrap_or_else(|| (session.answer(request), None));
+                if let Some(reason) = stop {
+                    shared.fail(reason);
+                }
                 let bytes = prost::Message::encoded_len(&response);
                 shared.metrics.all_sent_bytes.inc_by(bytes as u64);
                 response

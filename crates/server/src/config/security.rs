@@ -2,7 +2,9 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use super::{ConfigError, PeerUrls, Url, parse_duration, settings::Settings};
+use super::{
+    ConfigError, PeerUrls, ServeArgs, Url, environment, parse_duration, settings::Settings,
+};
 
 const MAX_TOKEN_TTL_SECONDS: u64 = 10 * 365 * 24 * 3600;
 
@@ -110,14 +112,7 @@ impl TlsConfig {
                 "peer URLs must be all http or all https, but {plain} is among https ones"
             )));
         }
-        let mut tls = Self::read(settings, &PEER, https)?;
-        if let Some(tls) = &mut tls {
-            tls.dial_identity = key_pair(settings, "peer-client-")?;
-            tls.checks_address = !settings.is_on("peer-skip-client-san-verification")?;
-            if tls.trusted_ca_file.is_none() && !settings.is_on("peer-auto-tls")? {
-                return Err(ConfigError::Conflict("--peer-cert-file needs --peer-trusted-ca-file, to check the other nodes against".into()));
-            }
-        }
+        let tls = Self::read_for_peers(settings, https)?;
         let authenticated = tls
             .as_ref()
             .is_some_and(|tls| tls.trusted_ca_file.is_some());
@@ -127,6 +122,26 @@ impl TlsConfig {
             }
             _ => Ok(tls),
         }
+    }
+
+    /// For a command that calls the peer port, and listens nowhere.
+    pub(crate) fn for_calling_peers(
+        args: &ServeArgs,
+        https: bool,
+    ) -> Result<Option<Self>, ConfigError> {
+        Self::read_for_peers(&Settings::gather(args, environment())?, https)
+    }
+
+    fn read_for_peers(settings: &Settings, https: bool) -> Result<Option<Self>, ConfigError> {
+        let mut tls = Self::read(settings, &PEER, https)?;
+        if let Some(tls) = &mut tls {
+            tls.dial_identity = key_pair(settings, "peer-client-")?;
+            tls.checks_address = !settings.is_on("peer-skip-client-san-verification")?;
+            if tls.trusted_ca_file.is_none() && !settings.is_on("peer-auto-tls")? {
+                return Err(ConfigError::Conflict("--peer-cert-file needs --peer-trusted-ca-file, to check the other nodes against".into()));
+            }
+        }
+        Ok(tls)
     }
 
     fn read(settings: &Settings, port: &Port, https: bool) -> Result<Option<Self>, ConfigError> {

@@ -28,7 +28,7 @@ use rustls::{
 };
 use tidewater_node::PeerTls;
 
-use crate::config::{Config, TlsConfig, TlsVersion, Url};
+use crate::config::{Config, ServeArgs, TlsConfig, TlsVersion, Url};
 use identity::OwnCertificate;
 pub(crate) use outlived::Expiry;
 pub(crate) use refusals::log_refusal;
@@ -73,9 +73,16 @@ pub fn client_verifier(config: &Config) -> Result<Option<Arc<Verifier>>, TlsErro
 
 /// What nodes accept and dial each other with.
 pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
-    let Some(tls) = &config.peer_tls else {
-        return Ok(None);
-    };
+    config.peer_tls.as_ref().map(peer_tls).transpose()
+}
+
+/// What a command dials these peer `urls` with, by the peer TLS flags among `args`.
+pub fn peer_tls_for(args: &ServeArgs, urls: &[Url]) -> anyhow::Result<Option<PeerTls>> {
+    let tls = TlsConfig::for_calling_peers(args, urls.iter().any(|url| url.tls))?;
+    Ok(tls.as_ref().map(peer_tls).transpose()?)
+}
+
+fn peer_tls(tls: &TlsConfig) -> Result<PeerTls, TlsError> {
     // Nobody checks the names on a self-signed peer certificate.
     let urls = &[];
     let provider = provider(tls)?;
@@ -96,7 +103,7 @@ pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
     let checks_address = tls.checks_address
         && tls.allowed_common_names.is_empty()
         && tls.allowed_hostnames.is_empty();
-    Ok(Some(PeerTls {
+    Ok(PeerTls {
         server: Arc::new(server_config(tls, urls, "peer-cert-file")?),
         client: Arc::new(client),
         admits: Arc::new(move |certificate, address| {
@@ -112,7 +119,7 @@ pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
             })
         }),
         still_trusts: Arc::new(move |chain| verifier.still_trusts(chain)),
-    }))
+    })
 }
 
 pub(crate) fn register_metrics(registry: &mut Registry) {

@@ -27,6 +27,7 @@ pub mod revoke;
 pub mod rotate_secret;
 mod staleness;
 pub mod status;
+pub mod takeover;
 pub mod top;
 pub mod vouch;
 pub mod watch;

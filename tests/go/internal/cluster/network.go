@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"net"
+	"os/exec"
 	"sync"
 	"time"
 )
@@ -32,7 +33,9 @@ type direction struct{ from, to *Node }
 // nothing of the protocol: it learns who dialled from which process holds the other end of the
 // socket. Client traffic does not pass through it.
 type network struct {
-	nodes func() []*Node
+	// guests maps the ids of processes other than nodes to the node whose machine each runs on.
+	guests map[int]*Node
+	nodes  func() []*Node
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -50,7 +53,7 @@ type circuit struct {
 }
 
 func newNetwork(nodes func() []*Node) *network {
-	n := &network{nodes: nodes, links: map[direction]Link{}, routes: map[*Node]*Node{}, circuits: map[*circuit]struct{}{}}
+	n := &network{guests: map[int]*Node{}, nodes: nodes, links: map[direction]Link{}, routes: map[*Node]*Node{}, circuits: map[*circuit]struct{}{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -187,7 +190,25 @@ func (n *network) owner(conn net.Conn) *Node {
 			return node
 		}
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for pid, host := range n.guests {
+		if holdsSocket(pid, inode) {
+			return host
+		}
+	}
 	return nil
+}
+
+// StartBeside starts a command on the host's machine: it reaches the peer ports that the host does.
+func (n *network) StartBeside(host *Node, command *exec.Cmd) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	err := command.Start()
+	if err == nil {
+		n.guests[command.Process.Pid] = host
+	}
+	return err
 }
 
 type chunk struct {

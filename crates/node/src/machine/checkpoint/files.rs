@@ -81,6 +81,11 @@ impl CheckpointStore {
         self.checkpoints.remove_set_aside()
     }
 
+    /// Removes every index, those set aside too, and leaves the runs.
+    pub fn remove_indexes(&self) -> Result<(), StorageError> {
+        self.keep_only(EVERY_INDEX)
+    }
+
     /// Hides the checkpoint, and keeps its files until a new one is in place.
     pub fn set_aside(&self) -> Result<(), StorageError> {
         self.deltas.set_aside()?;

@@ -72,7 +72,7 @@ impl NewestCheckpoint {
         self.summary().index
     }
 
-    pub(super) fn runs(&self) -> Runs {
+    pub fn runs(&self) -> Runs {
         self.0.lock().runs.clone()
     }
 

@@ -13,7 +13,7 @@ use crate::machine::{
     store::Store,
 };
 
-const FILE: &str = "withdrawals";
+pub(crate) const FILE: &str = "withdrawals";
 /// The most withdrawals that a node proposes at once.
 const MOST_PROPOSED: usize = 256;
 

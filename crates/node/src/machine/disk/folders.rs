@@ -16,7 +16,7 @@ pub(crate) const LOG_FOLDER: &str = "log";
 pub(crate) const CHECKPOINT_FOLDER: &str = "checkpoints";
 pub(crate) const HISTORY_FOLDER: &str = "history";
 pub(crate) const DELTA_FOLDER: &str = "deltas";
-const MOVES_FILE: &str = "log-moves";
+pub(crate) const MOVES_FILE: &str = "log-moves";
 /// Every build that can open a folder of this format counts the moves of its log.
 const FORMAT_THAT_COUNTS_MOVES: u8 = 3;
 

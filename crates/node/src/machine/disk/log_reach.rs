@@ -8,7 +8,7 @@ use tidewater_storage::{
 };
 use tidewater_wire::{LogIndex, NodeId, Term};
 
-const FILE: &str = "log-reach";
+pub(crate) const FILE: &str = "log-reach";
 
 /// What a log never goes back on.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use tidewater_storage::{StorageError, read_small_file, write_small_file};
 
 use crate::machine::store::Store;
 
-const DATES_FILE: &str = "dates";
+pub(crate) const DATES_FILE: &str = "dates";
 /// A restart loses the time since the dates were saved: this part of its run, within these bounds.
 const DATES_DIVISOR: u32 = 16;
 const DATES_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];

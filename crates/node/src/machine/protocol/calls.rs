@@ -8,6 +8,7 @@ use tidewater_storage::Gap;
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{description::Description, log_entries::Wanted, values::WantedValues};
+use crate::machine::takeover::TakeoverCall;
 
 pub(crate) const HISTORY_IS_LENT: &str = "it is sending its history to another node";
 pub(crate) const UNKNOWN_QUESTION: &str = "this version does not know that question";
@@ -35,7 +36,7 @@ pub trait Call: Send {
 pub struct Request {
     #[prost(
         oneof = "Question",
-        tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27, 35"
+        tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27, 35, 40"
     )]
     pub(crate) question: Option<Question>,
 }
@@ -77,6 +78,9 @@ pub(crate) enum Question {
     /// Answered with the next bytes of what damage has left of these revisions, or with nothing at their end.
     #[prost(message, tag = "27")]
     Remains(Span),
+    /// Answered by [`Store::answer_takeover`](crate::machine::Store::answer_takeover), or by a pledged node.
+    #[prost(message, tag = "40")]
+    Takeover(Box<TakeoverCall>),
     /// Answered with the next page of the span of history that was last asked for. From format 4 on.
     #[prost(message, tag = "35")]
     NextPage(()),

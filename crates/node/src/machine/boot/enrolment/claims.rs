@@ -14,7 +14,7 @@ use crate::{
 };
 
 impl Identity {
-    pub(super) fn is_foreign_to(&self, other: &Self) -> bool {
+    pub(crate) fn is_foreign_to(&self, other: &Self) -> bool {
         LogOwner::of(self, self.id).is_foreign_to(other)
     }
 

@@ -1,0 +1,399 @@
+//! The operator's side of a takeover. Each step reads the survivors' state, and does what is missing.
+
+use std::{collections::BTreeSet, io, time::Duration};
+
+use tidewater_state::{RevisionClock, default_grant_hold};
+use tidewater_wire::{ClusterId, NodeId, Revision};
+
+use super::record::{Action, Phase, Plan, Pledge, Record, Survivor, send};
+use crate::machine::{Call, Description, Identity, Stage, describe};
+
+/// Every survivor becomes a voter, and more voters than this only slow the cluster down.
+const MAX_SURVIVORS: usize = 9;
+/// How long the finding that the old majority is gone holds, before the members are asked again.
+const CHECK_LIFE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default)]
+pub struct TakeoverOptions {
+    /// One peer URL of each survivor.
+    pub survivors: Vec<String>,
+    /// How long the successor grants nothing. By default [`default_grant_hold`].
+    pub hold_grants: Option<Duration>,
+    /// New revisions are above this one, whatever the clock says.
+    pub min_revision: Option<Revision>,
+    /// An unfinished takeover to give up, on the operator's word that its founder is gone for good.
+    pub abandon: Option<ClusterId>,
+}
+
+#[derive(Debug)]
+pub enum TakeoverProgress {
+    /// Step again. It says what for.
+    Waiting(String),
+    /// The successor has a leader, and some survivors have yet to vote in it. Step again.
+    Joining(String),
+    /// Every listed survivor votes in the successor.
+    Done(Plan),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TakeoverRefusal {
+    #[error("--survivors must name 1 to {MAX_SURVIVORS} nodes, each of them once")]
+    SurvivorList,
+    #[error(
+        "{answering} of the {voters} voters of cluster {cluster} answer, so it has not lost its \
+         majority. `tidewater status` says what it waits for"
+    )]
+    MajorityAnswers {
+        cluster: ClusterId,
+        answering: usize,
+        voters: usize,
+    },
+    #[error("{0} has survived too, and may have a better log: add it to --survivors, or stop it")]
+    Unlisted(String),
+    #[error("cluster {1} has already replaced this one, and runs at {0}")]
+    Superseded(String, ClusterId),
+    #[error("{0} and {1} belong to different clusters")]
+    DifferentClusters(String, String),
+    #[error(
+        "the replica at {0} advertises the peer URL {1}, by which the others would dial it: name \
+         it so in --survivors, or restart it with the right --initial-advertise-peer-urls"
+    )]
+    OtherUrl(String, String),
+    #[error(
+        "takeover {0} has begun with the survivors {1}: run it again with those. If its founder is \
+         gone for good, or was never told to found, add --abandon {0}"
+    )]
+    OtherTakeover(ClusterId, String),
+    #[error("takeover {0} has founded its cluster, so it cannot be abandoned: run it again")]
+    AlreadyFounded(ClusterId),
+    #[error("no survivor has both a log and its checkpoint: restore a backup")]
+    NoData,
+    #[error(
+        "this machine's clock is behind revision {0}, so revisions could be reused: correct the \
+         clock, or give a --min-revision above any that clients have seen"
+    )]
+    ClockBehind(Revision),
+    #[error(
+        "the cluster has a lease of {0} s, and no lease or lock could be granted for that long. Set \
+         --hold-grants to the longest TTL under which your clients hold locks"
+    )]
+    LongLease(i64),
+}
+
+/// Calls each URL, all at once, and returns the connections in the same order.
+type Dial<'a> = &'a dyn Fn(&[String]) -> Vec<io::Result<Box<dyn Call>>>;
+
+pub struct Coordinator {
+    options: TakeoverOptions,
+    /// The plan that this run has pledged survivors to, or has found them pledged to.
+    adopted: Option<ClusterId>,
+    /// When the old majority was last found to be gone.
+    checked_at: Option<Duration>,
+}
+
+/// A survivor that has answered in this step.
+struct Contact {
+    url: String,
+    call: Box<dyn Call>,
+    survivor: Survivor,
+    description: Description,
+    record: Option<Record>,
+}
+
+impl Contact {
+    fn inspect(url: &str, call: io::Result<Box<dyn Call>>) -> io::Result<Self> {
+        let mut call = call?;
+        let report = send(&mut *call, None)?;
+        Ok(Self {
+            url: url.into(),
+            call,
+            survivor: report.survivor,
+            description: Description::decode(&report.description).map_err(io::Error::other)?,
+            record: report.record,
+        })
+    }
+
+    fn identity(&self) -> &Identity {
+        &self.description.identity
+    }
+
+    fn phase_in(&self, plan: ClusterId) -> Option<Phase> {
+        let record = self.record.as_ref()?;
+        (record.plan.successor() == plan).then(|| record.phase())
+    }
+
+    fn is_pledged(&self) -> bool {
+        (self.record.as_ref()).is_some_and(|it| it.phase() != Phase::Done)
+    }
+
+    fn is_led_in(&self, cluster: ClusterId) -> bool {
+        self.identity().cluster == cluster && self.description.stage == Stage::Led
+    }
+
+    fn is_voter(&self) -> bool {
+        (self.identity().membership).is_voter(self.description.incarnation)
+    }
+}
+
+impl Coordinator {
+    pub fn new(options: TakeoverOptions) -> Result<Self, TakeoverRefusal> {
+        if !(1..=MAX_SURVIVORS).contains(&options.survivors.len()) {
+            return Err(TakeoverRefusal::SurvivorList);
+        }
+        Ok(Self {
+            options,
+            adopted: None,
+            checked_at: None,
+        })
+    }
+
+    /// `now` counts from 1970, and `entropy` is a new random number.
+    pub fn step(
+        &mut self,
+        dial: Dial,
+        now: Duration,
+        entropy: u64,
+    ) -> Result<TakeoverProgress, TakeoverRefusal> {
+        let urls = &self.options.survivors;
+        let (mut contacts, mut silence) = (Vec::new(), None);
+        for (url, call) in urls.iter().zip(dial(urls)) {
+            match Contact::inspect(url, call) {
+                Ok(contact) => contacts.push(contact),
+                Err(error) => silence = Some(format!("{url}: {error}")),
+            }
+        }
+        if let Some(reason) = silence {
+            return Ok(self.wait(&contacts, reason));
+        }
+        // Every coordinator takes pledges in this order, so the first survivor picks among them.
+        contacts.sort_by_key(|it| it.survivor.id);
+        if !contacts.is_sorted_by(|a, b| a.survivor.id < b.survivor.id) {
+            return Err(TakeoverRefusal::SurvivorList);
+        }
+
+        let begun = self.find_begun(&contacts)?;
+        if let Some(plan) = begun
+            .clone()
+            .filter(|it| is_committed(&contacts, it.successor()))
+        {
+            self.adopted = Some(plan.successor());
+            let votes = |it: &Contact| it.is_led_in(plan.successor()) && it.is_voter();
+            return Ok(match contacts.iter().find(|it| !votes(it)) {
+                Some(late) => self.wait(&contacts, format!("{}: it has yet to vote", late.url)),
+                None => TakeoverProgress::Done(plan),
+            });
+        }
+
+        let old = common_cluster(&contacts)?;
+        if begun.is_none() || self.checked_at.is_none_or(|at| now >= at + CHECK_LIFE) {
+            check_majority_is_gone(dial, &contacts, &old)?;
+            self.checked_at = Some(now);
+        }
+        if let Some(led) = contacts.iter().find(|it| it.is_led_in(old.cluster)) {
+            return Ok(self.wait(&contacts, format!("{}: it still has a leader", led.url)));
+        }
+        let plan = begun.map_or_else(|| self.draw_plan(&contacts, &old, now, entropy), Ok)?;
+        self.adopted = Some(plan.successor());
+        let outcome = self.pledge_and_commit(&mut contacts, &plan);
+        let reason = outcome.err().unwrap_or("the founder is starting".into());
+        Ok(TakeoverProgress::Waiting(reason))
+    }
+
+    fn wait(&self, contacts: &[Contact], reason: String) -> TakeoverProgress {
+        match (self.adopted).is_some_and(|plan| contacts.iter().any(|it| it.is_led_in(plan))) {
+            true => TakeoverProgress::Joining(reason),
+            false => TakeoverProgress::Waiting(reason),
+        }
+    }
+
+    /// The plan that this run must finish, if the survivors have one.
+    fn find_begun(&self, contacts: &[Contact]) -> Result<Option<Plan>, TakeoverRefusal> {
+        let abandoned = self.options.abandon;
+        if let Some(plan) = abandoned.filter(|plan| is_committed(contacts, *plan)) {
+            return Err(TakeoverRefusal::AlreadyFounded(plan));
+        }
+        let records = contacts.iter().filter_map(|it| it.record.as_ref());
+        let mut plans = records.filter_map(|record| {
+            let plan = Some(record.plan.successor());
+            let is_current = record.phase() != Phase::Done
+                || plan == self.adopted
+                || is_as_founded(contacts, &record.plan);
+            (is_current && plan != abandoned).then_some(&record.plan)
+        });
+        let Some(plan) = plans.next() else {
+            return Ok(None);
+        };
+        let is_planned = |it: &Contact| plan.survivors.iter().any(|s| s.id == it.survivor.id);
+        let fits = contacts.iter().all(is_planned)
+            && (is_committed(contacts, plan.successor())
+                || contacts.iter().any(|it| it.survivor.id == plan.founder));
+        match (plans.find(|it| it.cluster != plan.cluster)).or((!fits).then_some(plan)) {
+            None => Ok(Some(plan.clone())),
+            Some(other) => Err(TakeoverRefusal::OtherTakeover(
+                other.successor(),
+                Vec::from_iter(other.peer_urls().cloned()).join(","),
+            )),
+        }
+    }
+
+    fn draw_plan(
+        &self,
+        contacts: &[Contact],
+        old: &Identity,
+        now: Duration,
+        entropy: u64,
+    ) -> Result<Plan, TakeoverRefusal> {
+        for Contact { url, survivor, .. } in contacts.iter().filter(|it| it.identity().replica) {
+            if !survivor.peer_urls.contains(url) {
+                let advertised = survivor.peer_urls.join(",");
+                return Err(TakeoverRefusal::OtherUrl(url.clone(), advertised));
+            }
+        }
+        let survivors = Vec::from_iter(contacts.iter().map(|it| it.survivor.clone()));
+        // Raft's order. A deposed leader's log may be longer, and still lack committed entries.
+        let founder = (survivors.iter().filter(|it| it.can_found))
+            .max_by_key(|it| (it.last_term, it.last_index, it.has_all_history))
+            .ok_or(TakeoverRefusal::NoData)?;
+        let most = |field: fn(&Survivor) -> i64| survivors.iter().map(field).fold(0, i64::max);
+
+        let reached = Revision(most(|it| it.revision));
+        let by_clock = RevisionClock::after(reached).revision_at(now);
+        let first_revision = (by_clock.0.saturating_add(most(|it| it.revision_lead)))
+            .max(self.options.min_revision.map_or(0, |it| it.0));
+        if first_revision <= reached.0 {
+            return Err(TakeoverRefusal::ClockBehind(reached));
+        }
+        let longest_ttl = most(|it| it.longest_ttl_seconds);
+        let hold = (self.options.hold_grants.or(default_grant_hold(longest_ttl)))
+            .ok_or(TakeoverRefusal::LongLease(longest_ttl))?;
+
+        let earlier_plans = Vec::from_iter(contacts.iter().flat_map(|it| &it.record));
+        // The successor must also supersede the cluster of an abandoned takeover.
+        let generation = (earlier_plans.iter().map(|it| it.plan.generation()))
+            .fold(old.generation(), |a, b| if b.supersedes(a) { b } else { a })
+            .successor(now.as_micros() as u64);
+        let earlier_urls =
+            (earlier_plans.iter()).flat_map(|it| it.plan.peer_urls().chain(&it.plan.lost_urls));
+        Ok(Plan {
+            cluster: entropy.max(1),
+            predecessor: old.cluster.0,
+            origin: generation.origin.0,
+            epoch_micros: generation.epoch_micros,
+            founder: founder.id,
+            first_revision,
+            hold_grants_millis: u64::try_from(hold.as_millis()).unwrap_or(u64::MAX),
+            lost_urls: unlisted(contacts, old, earlier_urls),
+            survivors,
+        })
+    }
+
+    /// The error says who did not go along, and the next step finds out why.
+    fn pledge_and_commit(&self, contacts: &mut [Contact], plan: &Plan) -> Result<(), String> {
+        let tell = |contact: &mut Contact, action| match send(&mut *contact.call, Some(action)) {
+            Ok(_) => Ok(()),
+            Err(error) => Err(format!("{}: {error}", contact.url)),
+        };
+        for contact in (contacts.iter_mut()).filter(|it| it.phase_in(plan.successor()).is_none()) {
+            let pledge = Pledge {
+                plan: plan.clone(),
+                replaces: self.options.abandon.map(|it| it.0),
+            };
+            tell(contact, Action::Pledge(pledge))?;
+        }
+        (contacts
+            .iter_mut()
+            .filter(|it| it.survivor.id == plan.founder))
+        .try_for_each(|founder| tell(founder, Action::Commit(plan.cluster)))
+    }
+}
+
+fn is_committed(contacts: &[Contact], plan: ClusterId) -> bool {
+    (contacts.iter().filter_map(|it| it.phase_in(plan))).any(|phase| phase != Phase::Pledged)
+}
+
+/// Whether the listed nodes are a majority of the cluster that `plan` founded, and that has gained no
+/// member since. The command is then being repeated.
+fn is_as_founded(contacts: &[Contact], plan: &Plan) -> bool {
+    common_cluster(contacts).is_ok_and(|cluster| {
+        let members = &cluster.membership;
+        let is_planned = |id: &NodeId| plan.survivors.iter().any(|it| it.id == id.0);
+        let votes = |it: &&Contact| members.is_voter(it.description.incarnation);
+        cluster.cluster == plan.successor()
+            && members.by_member().keys().all(is_planned)
+            && contacts.iter().filter(votes).count() >= members.majority()
+    })
+}
+
+/// The identity with the newest membership, if all survivors are of one cluster.
+fn common_cluster(contacts: &[Contact]) -> Result<Identity, TakeoverRefusal> {
+    let newest = (contacts.iter())
+        .max_by_key(|it| it.identity().membership.version)
+        .expect("there is a survivor");
+    match (contacts.iter()).find(|it| it.identity().is_foreign_to(newest.identity())) {
+        None => Ok(newest.identity().clone()),
+        Some(other) => Err(TakeoverRefusal::DifferentClusters(
+            newest.url.clone(),
+            other.url.clone(),
+        )),
+    }
+}
+
+/// The peer URLs of the members of `old`, and `more`, without those of the listed survivors.
+fn unlisted<'a>(
+    contacts: &[Contact],
+    old: &'a Identity,
+    more: impl Iterator<Item = &'a String>,
+) -> Vec<String> {
+    let is_listed = |url: &String| {
+        contacts
+            .iter()
+            .any(|it| it.survivor.peer_urls.contains(url))
+    };
+    let members = (old.membership.members.values()).flat_map(|seat| &seat.peer_urls);
+    let urls = BTreeSet::from_iter(members.chain(more).filter(|url| !is_listed(url)));
+    urls.into_iter().cloned().collect()
+}
+
+/// Asks every node that is not listed, and fails unless the listed ones are all that is left.
+fn check_majority_is_gone(
+    dial: Dial,
+    contacts: &[Contact],
+    old: &Identity,
+) -> Result<(), TakeoverRefusal> {
+    let pledges = (contacts.iter().filter(|it| it.is_pledged())).flat_map(|it| &it.record);
+    let planned = pledges.flat_map(|it| it.plan.peer_urls());
+    let urls = unlisted(contacts, old, planned);
+    let running = contacts.iter().filter(|it| !it.is_pledged());
+    let mut answering = BTreeSet::from_iter(running.map(|it| it.description.incarnation));
+    let mut left_out = None;
+    for (url, call) in urls.iter().zip(dial(&urls)) {
+        let Ok(mut call) = call else { continue };
+        let Ok(peer) = describe(&mut *call) else {
+            continue;
+        };
+        if peer.is_founded() && peer.identity.generation().supersedes(old.generation()) {
+            let successor = peer.identity.cluster;
+            return Err(TakeoverRefusal::Superseded(url.clone(), successor));
+        }
+        if peer.is_founded() && !old.is_foreign_to(&peer.identity) {
+            answering.insert(peer.incarnation);
+        }
+        let other = Contact::inspect(url, Ok(call)).ok();
+        let is_left_out = other.is_some_and(|other| {
+            !old.is_foreign_to(other.identity())
+                && contacts
+                    .iter()
+                    .all(|it| it.survivor.id != other.survivor.id)
+        });
+        left_out = left_out.or(is_left_out.then(|| url.clone()));
+    }
+    answering.retain(|id| old.membership.is_voter(*id));
+    if answering.len() >= old.membership.majority() {
+        return Err(TakeoverRefusal::MajorityAnswers {
+            cluster: old.cluster,
+            answering: answering.len(),
+            voters: old.membership.voters().count(),
+        });
+    }
+    left_out.map_or(Ok(()), |url| Err(TakeoverRefusal::Unlisted(url)))
+}

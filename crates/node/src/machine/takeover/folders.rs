@@ -1,0 +1,145 @@
+//! Exchanges the old cluster's files for the successor's. Each function can be repeated after a crash.
+
+use std::sync::Arc;
+
+use tidewater_consensus::{FORMAT, Member, Membership};
+use tidewater_storage::{Disk, Log, Position, StorageError};
+use tidewater_wire::{Ancestry, ClusterId, NodeId};
+
+use super::record::{Plan, Record};
+use crate::{
+    Fatal,
+    machine::{
+        Description, Disks, Identity, Tuning,
+        checkpoint::{files::CheckpointStore, image::FIRST_ENTRY},
+        commit::withdrawals,
+        disk::{
+            folders::{CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER, LOG_FOLDER, MOVES_FILE},
+            identity,
+            log_identity::{LogIdentity, LogOwner},
+            log_reach,
+        },
+        history::dates::DATES_FILE,
+    },
+};
+
+/// The folder, inside that of checkpoints, where the founder writes the successor's checkpoint.
+pub(super) const STAGING_FOLDER: &str = "takeover";
+
+/// The files at the top of the data folder that belong to one cluster.
+const CLUSTER_FILES: [&str; 5] = [
+    identity::FILE,
+    MOVES_FILE,
+    log_reach::FILE,
+    DATES_FILE,
+    withdrawals::FILE,
+];
+
+/// Removes the founder's old log and index. Its runs and its history become the successor's.
+pub(super) fn remove_replaced(disks: &Disks) -> Result<(), StorageError> {
+    CheckpointStore::open(&disks.data)?.remove_indexes()?;
+    disks.data.folder(DELTA_FOLDER)?.sync_folder()?;
+    disks.data.folder(CHECKPOINT_FOLDER)?.sync_folder()?;
+    disks.mark_log_closed()?;
+    remove_files(&disks.data, cluster_files(disks)?)
+}
+
+/// Puts the staged files in place, with a new log and an identity whose only voter is the founder.
+pub(super) fn install_staged(
+    disks: &Disks,
+    tuning: &Tuning,
+    record: &Record,
+    mut entropy: impl FnMut() -> u64,
+) -> Result<(), Fatal> {
+    let checkpoints = disks.data.folder(CHECKPOINT_FOLDER)?;
+    let staging = checkpoints.folder(STAGING_FOLDER)?;
+    for file in staging.list()? {
+        checkpoints.rename(&format!("{STAGING_FOLDER}/{file}"), &file)?;
+    }
+    checkpoints.sync_folder()?;
+    staging.sync_folder()?;
+
+    let (plan, incarnation) = (&record.plan, NodeId(entropy().max(1)));
+    let seats = plan.survivors.iter().map(|survivor| {
+        let (id, joins) = (NodeId(survivor.id), survivor.id != plan.founder);
+        let seat = Member {
+            id,
+            peer_urls: survivor.peer_urls.clone(),
+            learner: joins,
+            awaits_vote: joins,
+        };
+        (if joins { id } else { incarnation }, seat)
+    });
+    let identity = Identity {
+        cluster: plan.successor(),
+        id: NodeId(plan.founder),
+        name: record.own.name.clone(),
+        token: Description::decode(&record.description)?.identity.token,
+        membership: Membership {
+            lineage: entropy().max(1),
+            format: FORMAT,
+            ancestry: Some(Ancestry {
+                predecessor: ClusterId(plan.predecessor),
+                generation: plan.generation(),
+            }),
+            members: seats.collect(),
+            ..Membership::default()
+        },
+        ..Identity::default()
+    };
+
+    remove_files(&disks.log, disks.log.list()?)?;
+    let owner = LogOwner::of(&identity, incarnation);
+    LogIdentity::new(owner, &disks.log)?.save(&disks.log)?;
+    let mut log = Log::open(disks.log.clone(), tuning.log)?;
+    owner.write_to(&mut log)?;
+    log.reset(Position {
+        term: FIRST_ENTRY.term,
+        index: FIRST_ENTRY.index,
+    });
+    log.sync()?;
+    Ok(identity.save(&disks.data)?)
+}
+
+/// Moves a survivor's files into `superseded-ID`, which `backup --from-data-dir` can read. A log in a
+/// `--wal-dir` goes into a folder of that name there.
+pub(super) fn set_aside(disks: &Disks, plan: &Plan) -> Result<(), StorageError> {
+    let aside = format!("superseded-{}", ClusterId(plan.predecessor));
+    disks.mark_log_closed()?;
+    for name in [CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER, LOG_FOLDER] {
+        let source = disks.data.folder(name)?;
+        let target = disks.data.folder(&aside)?.folder(name)?;
+        source.sync_folder()?;
+        for file in source.list()? {
+            let path = format!("{name}/{file}");
+            disks.data.rename(&path, &format!("{aside}/{path}"))?;
+        }
+        [&target, &disks.data, &source]
+            .into_iter()
+            .try_for_each(|folder| folder.sync_folder())?;
+    }
+    for (source, files) in [
+        (&disks.log, disks.log.list()?),
+        (&disks.data, cluster_files(disks)?),
+    ] {
+        source.sync_folder()?;
+        for file in files {
+            let target = source.folder(&aside)?;
+            source.rename(&file, &format!("{aside}/{file}"))?;
+            target.sync_folder()?;
+        }
+        source.sync_folder()?;
+    }
+    Ok(())
+}
+
+fn cluster_files(disks: &Disks) -> Result<Vec<String>, StorageError> {
+    let mut files = disks.data.list()?;
+    files.retain(|file| CLUSTER_FILES.contains(&file.as_str()));
+    Ok(files)
+}
+
+pub(super) fn remove_files(folder: &Arc<dyn Disk>, files: Vec<String>) -> Result<(), StorageError> {
+    files.iter().try_for_each(|file| folder.remove(file))?;
+    folder.sync_folder()
+}

@@ -1,0 +1,33 @@
+//! Founds a successor from the survivors of a cluster that has lost its majority.
+//!
+//! A [`Coordinator`], which runs in `tidewater takeover`, leads a two-phase commit over the peer port.
+//! It stores nothing, so any run can finish what another began.
+//!
+//! 1. It inspects the survivors and draws up a [`Plan`]. The one with the best log is the *founder*.
+//! 2. Each survivor durably *pledges* itself to the plan, and leaves the old cluster. A survivor holds
+//!    one pledge, and all coordinators ask in the same order, so concurrent runs agree on one plan.
+//! 3. The coordinator commits the plan at the founder, which converts its folders in place and starts
+//!    as the successor's only voter.
+//! 4. The other survivors see the successor lead, set their old files aside, and join it.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `record` | The plan, and the file that holds a survivor's part in it |
+//! | `coordinator` | The operator's side |
+//! | `survivor` | A running node's answers, and a pledged node's steps |
+//! | `conversion` | Builds the successor's first checkpoint from the founder's log |
+//! | `folders` | Exchanges the old cluster's files for the successor's |
+//! | `fencing` | Stops the lost members when they return |
+
+mod conversion;
+mod coordinator;
+mod fencing;
+mod folders;
+mod record;
+mod survivor;
+
+pub use coordinator::{Coordinator, TakeoverOptions, TakeoverProgress, TakeoverRefusal};
+pub use fencing::Fence;
+pub(crate) use record::TakeoverCall;
+pub use record::{Plan, Survivor};
+pub use survivor::{PledgedNode, config_after_takeover};

@@ -1,0 +1,201 @@
+//! The messages of a takeover, and the file in which a survivor records its part.
+
+use std::{io, sync::Arc, time::Duration};
+
+use prost::Message;
+use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file};
+use tidewater_wire::{ClusterId, Generation};
+
+use crate::{
+    Fatal,
+    machine::protocol::calls::{Call, Question, ask},
+};
+
+const FILE: &str = "takeover";
+
+/// One survivor, and how far its log went when it was inspected.
+#[derive(Clone, PartialEq, Message)]
+pub struct Survivor {
+    /// Its member id, which it keeps in the successor.
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    #[prost(string, tag = "2")]
+    pub name: String,
+    #[prost(string, repeated, tag = "3")]
+    pub peer_urls: Vec<String>,
+    #[prost(uint64, tag = "4")]
+    pub last_term: u64,
+    #[prost(uint64, tag = "5")]
+    pub last_index: u64,
+    /// The last applied entry, which is known to be committed.
+    #[prost(uint64, tag = "6")]
+    pub applied_term: u64,
+    #[prost(uint64, tag = "7")]
+    pub applied_index: u64,
+    /// The revision after that entry.
+    #[prost(int64, tag = "8")]
+    pub revision: i64,
+    /// How many revisions an earlier `--min-revision` has put the cluster ahead of the revision clock.
+    #[prost(int64, tag = "9")]
+    pub revision_lead: i64,
+    #[prost(int64, tag = "10")]
+    pub longest_ttl_seconds: i64,
+    /// Whether it has the checkpoint that its log follows.
+    #[prost(bool, tag = "11")]
+    pub can_found: bool,
+    #[prost(bool, tag = "12")]
+    pub has_all_history: bool,
+}
+
+/// Everything that a takeover decides.
+#[derive(Clone, PartialEq, Message)]
+pub struct Plan {
+    /// The successor's cluster id, which also identifies the plan.
+    #[prost(fixed64, tag = "1")]
+    pub cluster: u64,
+    #[prost(fixed64, tag = "2")]
+    pub predecessor: u64,
+    /// See [`Generation`].
+    #[prost(fixed64, tag = "3")]
+    pub origin: u64,
+    #[prost(uint64, tag = "4")]
+    pub epoch_micros: u64,
+    /// The id of the survivor with the best log.
+    #[prost(fixed64, tag = "5")]
+    pub founder: u64,
+    /// The successor's members, the founder included.
+    #[prost(message, repeated, tag = "6")]
+    pub survivors: Vec<Survivor>,
+    /// The revision to which the successor jumps.
+    #[prost(int64, tag = "7")]
+    pub first_revision: i64,
+    #[prost(uint64, tag = "8")]
+    pub hold_grants_millis: u64,
+    /// The peer URLs of the members that this takeover, or an earlier one, left behind.
+    #[prost(string, repeated, tag = "9")]
+    pub lost_urls: Vec<String>,
+}
+
+impl Plan {
+    pub fn successor(&self) -> ClusterId {
+        ClusterId(self.cluster)
+    }
+
+    pub(super) fn generation(&self) -> Generation {
+        Generation {
+            epoch_micros: self.epoch_micros,
+            origin: ClusterId(self.origin),
+        }
+    }
+
+    /// When the takeover began, since 1970.
+    pub(super) fn epoch(&self) -> Duration {
+        Duration::from_micros(self.epoch_micros)
+    }
+
+    pub(super) fn peer_urls(&self) -> impl Iterator<Item = &String> {
+        self.survivors.iter().flat_map(|it| &it.peer_urls)
+    }
+}
+
+/// How far a survivor has come. The work that follows each phase can be repeated after a crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub(super) enum Phase {
+    /// It has left the old cluster, and its files are unchanged.
+    Pledged = 0,
+    /// The founder has been told to found the successor.
+    Committed = 1,
+    /// The founder has the successor's checkpoint in the staging folder.
+    Staged = 2,
+    /// The founder has removed the old cluster's files that these replace.
+    Cleared = 3,
+    /// Another survivor has seen the successor lead, and is setting its old files aside.
+    Joining = 4,
+    Done = 5,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Record {
+    #[prost(message, required, tag = "1")]
+    pub plan: Plan,
+    #[prost(enumeration = "Phase", tag = "2")]
+    pub phase: i32,
+    /// This survivor when it first pledged itself.
+    #[prost(message, required, tag = "3")]
+    pub own: Survivor,
+    /// Its encoded description at that time.
+    #[prost(bytes, tag = "4")]
+    pub description: Vec<u8>,
+    /// Where the founder's history segments ended when the plan was committed.
+    #[prost(int64, tag = "5")]
+    pub sealed_revision: i64,
+}
+
+impl Record {
+    pub fn load(data: &Arc<dyn Disk>) -> Result<Option<Self>, Fatal> {
+        let decode = |bytes: &[u8]| Self::decode(bytes).map_err(|it| Fatal::unreadable(FILE, it));
+        read_small_file(data, FILE)?
+            .as_deref()
+            .map(decode)
+            .transpose()
+    }
+
+    pub fn save(&self, data: &Arc<dyn Disk>) -> Result<(), StorageError> {
+        write_small_file(data, FILE, &self.encode_to_vec())
+    }
+
+    pub fn remove(data: &Arc<dyn Disk>) -> Result<(), StorageError> {
+        data.remove(FILE)?;
+        data.sync_folder()
+    }
+
+    pub fn is_founder(&self) -> bool {
+        self.plan.founder == self.own.id
+    }
+}
+
+/// A node's answer to every [`TakeoverCall`] that it accepts.
+#[derive(Clone, Message)]
+pub(super) struct Report {
+    #[prost(message, required, tag = "1")]
+    pub survivor: Survivor,
+    #[prost(bytes, tag = "2")]
+    pub description: Vec<u8>,
+    /// Of the last takeover in which it had a part.
+    #[prost(message, optional, tag = "3")]
+    pub record: Option<Record>,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct TakeoverCall {
+    /// `None` only asks for the report.
+    #[prost(oneof = "Action", tags = "1, 2, 3")]
+    pub(super) action: Option<Action>,
+}
+
+#[derive(Clone, prost::Oneof)]
+pub(super) enum Action {
+    #[prost(message, tag = "1")]
+    Pledge(Pledge),
+    /// Tells the founder to found the cluster with this id.
+    #[prost(fixed64, tag = "2")]
+    Commit(u64),
+    /// Tells a lost member that this plan's successor runs.
+    #[prost(message, tag = "3")]
+    Supersede(Plan),
+}
+
+#[derive(Clone, Message)]
+pub(super) struct Pledge {
+    #[prost(message, required, tag = "1")]
+    pub plan: Plan,
+    /// An earlier plan that the operator has abandoned.
+    #[prost(fixed64, optional, tag = "2")]
+    pub replaces: Option<u64>,
+}
+
+pub(super) fn send(call: &mut dyn Call, action: Option<Action>) -> io::Result<Report> {
+    let answer = ask(call, Question::Takeover(Box::new(TakeoverCall { action })))?;
+    Report::decode(answer).map_err(io::Error::other)
+}

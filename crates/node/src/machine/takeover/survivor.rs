@@ -1,0 +1,276 @@
+//! A survivor's side of a takeover: its answers while it runs, and its steps once it has pledged.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prost::Message;
+use tidewater_state::RevisionClock;
+
+use super::{
+    conversion, folders,
+    record::{Action, Phase, Plan, Record, Report, Survivor},
+};
+use crate::{
+    Fatal, NodeConfig, StartError,
+    machine::{
+        Description, Disks, Identity, Request, Response, Stage, Store, Tuning,
+        protocol::calls::Question,
+    },
+};
+
+/// A cluster's lead over the revision clock is constant, so it can be measured at any time since 1970.
+const ANY_TIME: Duration = Duration::from_secs(2_000_000_000);
+
+impl Store {
+    /// Answers a call that belongs to a takeover, and returns `None` for any other. The node must
+    /// stop if the answer comes with a reason.
+    pub fn answer_takeover(
+        &self,
+        request: &Request,
+        config: &NodeConfig,
+    ) -> Option<(Response, Option<Fatal>)> {
+        let Some(Question::Takeover(call)) = &request.question else {
+            return None;
+        };
+        let (survivor, description) = (self.as_survivor(config), self.description());
+        let outcome = match call.action.clone() {
+            None => Ok(None),
+            Some(Action::Pledge(pledge)) => {
+                self.pledge(pledge.plan, &survivor, &description).map(Some)
+            }
+            Some(Action::Commit(_)) => Err("it has yet to leave the old cluster".into()),
+            Some(Action::Supersede(plan)) => self.yield_to_takeover(&plan, config).map(Some),
+        };
+        let report = || {
+            let report = Report {
+                record: Record::load(&self.disks.data).map_err(|it| it.to_string())?,
+                description: description.encode(),
+                survivor,
+            };
+            Ok(report.encode_to_vec().into())
+        };
+        Some(match outcome {
+            Ok(stop) => (report().into(), stop),
+            Err(reason) => (Err(reason).into(), None),
+        })
+    }
+
+    fn as_survivor(&self, config: &NodeConfig) -> Survivor {
+        let (identity, image) = (self.identity(), self.capture());
+        let (applied, state, last) = (image.point.position, image.state, self.log.last());
+        // A snapshot is in place before the log is reset, so the log may not follow from the state.
+        let follows = self.log.term(applied.index) == Some(applied.term);
+        let can_found = self.log.base().index <= applied.index;
+        let (last_term, last_index) = match follows || !can_found {
+            true => (last.term, last.index),
+            false => (applied.term, applied.index),
+        };
+        let seat = identity.membership.incarnations(identity.id).next();
+        let seat = seat.filter(|_| identity.is_at_home(config));
+        let by_clock = RevisionClock::after(state.revision()).revision_at(ANY_TIME);
+        Survivor {
+            id: identity.id.0,
+            name: config.name.clone(),
+            peer_urls: (seat.map_or(&config.advertise_peer_urls, |it| &it.1.peer_urls)).clone(),
+            last_term: last_term.0,
+            last_index: last_index.0,
+            applied_term: applied.term.0,
+            applied_index: applied.index.0,
+            revision: state.revision().0,
+            revision_lead: (state.epoch_at(ANY_TIME)).map_or(0, |it| (it.0 - by_clock.0).max(0)),
+            longest_ttl_seconds: state.longest_ttl(),
+            can_found: can_found && last_index.0 > 0,
+            has_all_history: self.history.gaps().is_empty(),
+        }
+    }
+
+    fn pledge(
+        &self,
+        plan: Plan,
+        own: &Survivor,
+        description: &Description,
+    ) -> Result<Fatal, String> {
+        if plan.predecessor != self.cluster.0 || plan.survivors.iter().all(|it| it.id != own.id) {
+            return Err("the plan is for other nodes".into());
+        }
+        if description.stage == Stage::Led {
+            return Err("it still has a leader".into());
+        }
+        // This lock makes two coordinators take turns.
+        let _identity = self.saved_identity.lock();
+        let earlier = Record::load(&self.disks.data).map_err(|it| it.to_string())?;
+        if let Some(earlier) = earlier.filter(|it| it.phase() != Phase::Done) {
+            return Err(pledged_to(&earlier));
+        }
+        let record = Record {
+            plan,
+            phase: Phase::Pledged.into(),
+            own: own.clone(),
+            description: description.encode(),
+            sealed_revision: 0,
+        };
+        (record.save(&self.disks.data)).map_err(|it| it.to_string())?;
+        Ok(Fatal::PledgedToTakeover(record.plan.successor()))
+    }
+}
+
+fn pledged_to(record: &Record) -> String {
+    format!("it takes part in takeover {}", record.plan.successor())
+}
+
+/// A node that has left the old cluster, and whose folders are not yet the successor's.
+pub struct PledgedNode {
+    disks: Disks,
+    /// As it is on disk.
+    record: Mutex<Record>,
+}
+
+impl PledgedNode {
+    /// Returns `None` if the node has no part in an unfinished takeover. Call it before anything else
+    /// reads the folders, which the caller has locked.
+    pub fn open(disks: &Disks, config: &NodeConfig) -> Result<Option<Self>, Fatal> {
+        let record = Record::load(&disks.data)?;
+        let Some(record) = record.filter(|it| it.phase() != Phase::Done) else {
+            return Ok(None);
+        };
+        // The last process may have been killed between saving the record and syncing its name.
+        disks.data.sync_folder()?;
+        let is_withdrawn = config.ignore_successor == Some(record.plan.successor());
+        if is_withdrawn && record.phase() == Phase::Pledged {
+            Record::remove(&disks.data)?;
+            return Ok(None);
+        }
+        Ok(Some(Self {
+            disks: disks.clone(),
+            record: record.into(),
+        }))
+    }
+
+    pub fn answer(&self, request: Request) -> Response {
+        if let Some(Question::Takeover(call)) = request.question {
+            return self.act(call.action).into();
+        }
+        let between_clusters = Description {
+            stage: Stage::Searching,
+            has_data: true,
+            ..Description::default()
+        };
+        between_clusters.answer(request)
+    }
+
+    fn act(&self, action: Option<Action>) -> Result<Bytes, String> {
+        let mut saved = self.record.lock();
+        let mut record = saved.clone();
+        let (own_plan, is_open) = (record.plan.cluster, record.phase() == Phase::Pledged);
+        match action {
+            None => {}
+            Some(Action::Pledge(pledge)) if pledge.plan.cluster == own_plan => {}
+            Some(Action::Pledge(pledge)) if is_open && pledge.replaces == Some(own_plan) => {
+                record.plan = pledge.plan;
+            }
+            Some(Action::Commit(plan)) if plan == own_plan && !is_open => {}
+            Some(Action::Commit(plan)) if plan == own_plan && record.is_founder() => {
+                let sealed = conversion::sealed_revision(&self.disks);
+                record.sealed_revision = sealed.map_err(|it| it.to_string())?.0;
+                record.set_phase(Phase::Committed);
+            }
+            Some(_) => return Err(pledged_to(&record)),
+        }
+        if record != *saved {
+            (record.save(&self.disks.data)).map_err(|it| it.to_string())?;
+            *saved = record.clone();
+        }
+        let report = Report {
+            survivor: record.own.clone(),
+            description: record.description.clone(),
+            record: Some(record),
+        };
+        Ok(report.encode_to_vec().into())
+    }
+
+    /// Goes as far as it can. Returns what the node waits for, or `None` once it may start.
+    /// `describe` gives the answers that come from some URLs, and `entropy` draws a random number.
+    pub fn step(
+        &self,
+        tuning: &Tuning,
+        describe: impl Fn(&[String]) -> Vec<Description>,
+        mut entropy: impl FnMut() -> u64,
+    ) -> Result<Option<String>, StartError> {
+        loop {
+            let mut record = self.record.lock().clone();
+            let next = match record.phase() {
+                Phase::Pledged if has_successor_a_leader(&record, &describe) => Phase::Joining,
+                Phase::Pledged => {
+                    return Ok(Some(format!(
+                        "waiting for the takeover that founds cluster {0}. If it was interrupted, \
+                         run `tidewater takeover` again. If that cluster was never founded and the \
+                         old majority is back, start this node with --ignore-successor {0}",
+                        record.plan.successor()
+                    )));
+                }
+                Phase::Committed => {
+                    conversion::stage_successor(&self.disks, tuning, &record)?;
+                    Phase::Staged
+                }
+                Phase::Staged => {
+                    folders::remove_replaced(&self.disks)?;
+                    Phase::Cleared
+                }
+                Phase::Cleared => {
+                    folders::install_staged(&self.disks, tuning, &record, &mut entropy)?;
+                    Phase::Done
+                }
+                Phase::Joining => {
+                    folders::set_aside(&self.disks, &record.plan)?;
+                    Phase::Done
+                }
+                Phase::Done => return Ok(None),
+            };
+            let mut saved = self.record.lock();
+            // A coordinator may have replaced the pledge meanwhile.
+            if *saved == record {
+                record.set_phase(next);
+                record.save(&self.disks.data)?;
+                tracing::info!(cluster = %record.plan.successor(), phase = ?next, "taking over");
+                *saved = record;
+            }
+        }
+    }
+}
+
+fn has_successor_a_leader(
+    record: &Record,
+    describe: impl Fn(&[String]) -> Vec<Description>,
+) -> bool {
+    let others = (record.plan.peer_urls()).filter(|url| !record.own.peer_urls.contains(url));
+    let is_led = |peer: &Description| {
+        peer.stage == Stage::Led && peer.identity.cluster == record.plan.successor()
+    };
+    !record.is_founder()
+        && describe(&Vec::from_iter(others.cloned()))
+            .iter()
+            .any(is_led)
+}
+
+/// Makes a survivor a member of the successor, though its flags still describe the old cluster.
+pub fn config_after_takeover(disks: &Disks, config: NodeConfig) -> Result<NodeConfig, Fatal> {
+    let Some(record) = Record::load(&disks.data)? else {
+        return Ok(config);
+    };
+    let mut config = NodeConfig {
+        replica_of: Vec::new(),
+        initial_cluster: Vec::new(),
+        cluster_state_existing: true,
+        cluster_state_new: false,
+        ..config
+    };
+    if !matches!(Identity::load(&disks.data), Ok(Some(_))) {
+        // Replicas often share a name, so the ids stand in for the names.
+        let members = record.plan.survivors.into_iter();
+        config.initial_cluster = (members.map(|it| (it.id.to_string(), it.peer_urls))).collect();
+        // A chosen token would let the old cluster claim this node by dialling it.
+        config.cluster_token = NodeConfig::default().cluster_token;
+    }
+    Ok(config)
+}

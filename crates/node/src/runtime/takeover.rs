@@ -1,0 +1,139 @@
+//! The sockets and waits of a [takeover](crate::machine::takeover).
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use tidewater_wire::Url;
+
+use super::{discovery::listen, shared::Shared};
+use crate::{
+    Fatal, NodeConfig, PeerTls, StartError,
+    machine::{
+        Call, Disks, Tuning, describe,
+        takeover::{
+            Coordinator, Fence, Plan, PledgedNode, TakeoverOptions, TakeoverProgress,
+            TakeoverRefusal,
+        },
+    },
+    peer::{Caller, Credentials, Lobby},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a pledged node that is waiting says so.
+const REMINDER: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub enum TakeoverError {
+    #[error(transparent)]
+    Refused(#[from] TakeoverRefusal),
+    #[error("gave up waiting ({0}). It is safe to run the command again")]
+    TimedOut(String),
+}
+
+/// Runs a takeover to its end, and reports each step to `progress`. It waits up to `timeout` for the
+/// successor's leader, and as long again for the other survivors to vote.
+pub fn take_over(
+    options: TakeoverOptions,
+    tls: Option<PeerTls>,
+    timeout: Duration,
+    mut progress: impl FnMut(&TakeoverProgress),
+) -> Result<Plan, TakeoverError> {
+    let caller = Caller::new(Credentials {
+        tls,
+        ..Credentials::default()
+    });
+    let mut coordinator = Coordinator::new(options)?;
+    let (started, mut led_at) = (Instant::now(), None);
+    loop {
+        let step = coordinator.step(&|urls| dial_all(&caller, urls), now(), rand::random())?;
+        progress(&step);
+        let reason = match step {
+            TakeoverProgress::Done(plan) => return Ok(plan),
+            TakeoverProgress::Waiting(reason) => reason,
+            TakeoverProgress::Joining(reason) => {
+                led_at.get_or_insert_with(Instant::now);
+                reason
+            }
+        };
+        if led_at.unwrap_or(started).elapsed() >= timeout {
+            return Err(TakeoverError::TimedOut(reason));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Returns once the node has no part in an unfinished takeover. It must not be called inside a tokio
+/// runtime.
+pub(super) fn finish_pledge(
+    disks: &Disks,
+    config: &NodeConfig,
+    tuning: &Tuning,
+    credentials: Credentials,
+) -> Result<(), StartError> {
+    let Some(node) = PledgedNode::open(disks, config)?.map(Arc::new) else {
+        return Ok(());
+    };
+    let _lobby = Lobby::open(listen(config, &credentials)?, credentials.clone(), 0, {
+        let node = node.clone();
+        move |request| node.answer(request)
+    })?;
+    let caller = Caller::new(credentials);
+    let describe_all = |urls: &[String]| {
+        let calls = dial_all(&caller, urls).into_iter().flatten();
+        calls.flat_map(|mut call| describe(&mut *call)).collect()
+    };
+    let mut reminded_at = Instant::now();
+    while let Some(reason) = node.step(tuning, describe_all, rand::random)? {
+        if reminded_at.elapsed() >= REMINDER {
+            reminded_at = Instant::now();
+            tracing::warn!("{reason}");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+/// Keeps calling the members that a takeover left behind. Each has a thread, so that a dark machine
+/// does not delay the call to one that has returned.
+pub(super) fn fence_lost_members(shared: &Shared) -> Result<(), Fatal> {
+    let Some(fence) = Fence::load(&shared.store)? else {
+        return Ok(());
+    };
+    let caller = Caller::new(Credentials {
+        tls: shared.config.peer_tls.clone(),
+        same_user_only: shared.config.same_user_peers,
+        ..Credentials::default()
+    });
+    let keep_calling = |url: &String| {
+        while fence.covers(&shared.store, url, now()) && shared.pause(POLL_INTERVAL) {
+            if let Ok(mut call) = dial(&caller, url) {
+                fence.announce(&mut *call);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for url in fence.lost_urls() {
+            scope.spawn(|| keep_calling(url));
+        }
+    });
+    Ok(())
+}
+
+fn dial(caller: &Caller, url: &str) -> io::Result<Box<dyn Call>> {
+    caller.open_url(&url.parse::<Url>().map_err(io::Error::other)?, None)
+}
+
+fn dial_all(caller: &Caller, urls: &[String]) -> Vec<io::Result<Box<dyn Call>>> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(urls.iter().map(|url| scope.spawn(|| dial(caller, url))));
+        let joined = threads.into_iter().map(|thread| thread.join());
+        (joined.map(|call| call.expect("dialling does not panic"))).collect()
+    })
+}
+
+fn now() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
