@@ -46,6 +46,9 @@ with the leader killed, 0.54 s with it silent, and 0.21 s with two followers sil
 
 The stop can come up to 15 s after the fault, and then delays leases that the fault never touched. A recorded check, which expects a lease to be at most 2 s late
 if its last renewal came over 2 s after any fault, found one of 3 s alive after 7.2 s. It had been renewed 2.1 s after a partition healed. Its slack is not known.
+Three moves of the leadership show the same (grace-2): a lease of 3 s that was granted 2.2 s after the last lasted 5.9 s, against 3.2 s on `d0e4c37`. What is owed adds up
+across faults, and a lease counts as touched for 2 s after the trouble, since its slack is not recorded. A debt for each fault and a recorded slack would narrow that.
+Neither was built, and neither would end it, since one lease that needs the grace stops the clock for all.
 
 The first holder with its TTL to renew after more than two thirds of it gets no grace before that renewal (grace-1). And one node that keeps stalling, or lags while it
 sends its clients away, earns 2 s at a time and not 3.
