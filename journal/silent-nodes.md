@@ -4,7 +4,7 @@
 
 With a node frozen at the peak of a blip of 10,000, etcd's Go client lost 458 to 1,489 sessions. The Go module lost none, but had a
 ready p99 of 1.1 s, and 5.0 s with two frozen: a new client waited 0.9 s for the first and 3.6 s for the second.
-[The rules that resulted](../docs/client-failover.md) and [the figures](../docs/performance.md#a-silent-node-at-the-peak) are in the docs.
+[The rules that resulted](../docs/client-failover.md) and [the figures](../docs/performance.md#a-fault-at-the-peak) are in the docs.
 Options without figures below were reasoned, not built. Small runs had four cores of a crowded machine.
 
 ## Dial options
@@ -97,4 +97,4 @@ comes 2 s before the dead fleet's leases end, which hides most of that. A fault 
 With the options, p99 was 2.5 to 4.8 s when packets were dropped, and 0.2 to 0.4 s when nodes were frozen. The slow starts began 2 to 4 s after the fault,
 and the generator's lag rose from 10 ms to between 140 and 200. Only the `drop` runs leave loopback, so only there do the first fleet's ports stay in TIME_WAIT.
 Linux tries the 14,116 even ports first. In a test by itself, a connect took 50 µs up to that count and 3 ms after it, which for this fleet is ten cores. With a wider range it stayed at 60 µs.
-The full-size runs have not been repeated with that range.
+With that range, at `23c336a`, the same three runs had a p99 of 0.41, 0.07 and 0.18 s.
