@@ -101,9 +101,8 @@ pub const BADLY_LINKED: Status = Status::constant(
 );
 
 /// What the logs and `tidewater status` advise when a majority will not come back.
-pub const LOST_MAJORITY_CURE: &str = "stop any empty nodes, then stop the survivors, run \
-    `tidewater backup FILE --from-data-dir DIR` on each, and \
-    `tidewater restore` the one with the highest term (see \
+pub const LOST_MAJORITY_CURE: &str = "stop any empty nodes, and run \
+    `tidewater takeover --survivors PEER_URLS` (see \
     \"Recover from a lost majority\" in docs/operations.md)";
 
 /// [`REFUSED`], with a hint of when to come back.

@@ -43,9 +43,10 @@ func (s *site) takeoverCommand(survivors []*cluster.Node) *exec.Cmd {
 }
 
 // takeOver runs the command. Its error holds what the command printed.
-func (s *site) takeOver(survivors []*cluster.Node) (result takeoverResult, err error) {
+func (s *site) takeOver(survivors []*cluster.Node, flags ...string) (result takeoverResult, err error) {
 	var output, complaint bytes.Buffer
 	command := s.takeoverCommand(survivors)
+	command.Args = append(command.Args, flags...)
 	command.Stdout, command.Stderr = &output, &complaint
 	s.must(s.StartBeside(survivors[0], command))
 	if command.Wait() != nil {
@@ -291,4 +292,48 @@ func TestTakeoverCanBeInterruptedRepeatedAndFollowedByAnother(t *testing.T) {
 	_, err = s.replay(survivors[1], first.KeptRevision+1, second.FirstRevision)
 	require.ErrorIs(t, err, rpctypes.ErrCompacted)
 	s.refuseToStart("superseded by cluster "+second.Cluster, s.nodes[:4]...)
+}
+
+func TestTakeoverWhoseFounderIsLost(t *testing.T) {
+	// strand leaves one survivor pledged to a takeover whose founder has served, and died.
+	strand := func(s *site) (founder, pledged *cluster.Node, takeover string) {
+		s.write(s.nodes[0], "before", 10)
+		s.serve(s.nodes...)
+		founder, pledged = s.nodes[3], s.nodes[4]
+		s.Isolate(pledged)
+		s.write(s.nodes[0], "only on the founder", 1)
+		s.serve(founder)
+		cluster.Kill(s.nodes...)
+		s.ResetConnections(pledged)
+		s.Heal()
+		s.Partition(s.nodes[3:4], s.nodes[4:])
+		s.start(founder, pledged)
+		command := s.takeoverCommand(s.nodes[3:])
+		s.must(s.StartBeside(s.nodes[0], command))
+		takeover = s.clusterID(founder)
+		_ = command.Process.Kill()
+		_ = command.Wait()
+		founder.Kill()
+		return founder, pledged, takeover
+	}
+	t.Run("can be abandoned", func(t *testing.T) {
+		s := openSite(t, 5)
+		founder, pledged, takeover := strand(s)
+		_, err := s.takeOver(s.nodes[4:])
+		require.ErrorContains(t, err, "--abandon "+takeover)
+		result, err := s.takeOver(s.nodes[4:], "--abandon="+takeover)
+		s.must(err)
+		s.keys = s.keys[:10]
+		s.serve(pledged)
+		s.Heal()
+		s.refuseToStart("superseded by cluster "+result.Cluster, founder)
+	})
+	t.Run("can be withdrawn", func(t *testing.T) {
+		s := openSite(t, 5)
+		_, pledged, takeover := strand(s)
+		pledged.Kill()
+		pledged.SetFlag("--ignore-successor", takeover)
+		s.start(s.nodes[0], s.nodes[1], s.nodes[2], pledged)
+		s.serve(pledged)
+	})
 }

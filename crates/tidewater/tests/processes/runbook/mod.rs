@@ -3,10 +3,7 @@
 
 mod page;
 
-use std::{
-    fs,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
@@ -267,21 +264,8 @@ async fn a_lost_majority() {
     let is_stale = |read: &str| read.starts_with("teal") && read.contains("cut off");
     operator.step().run_until(true, is_stale).await;
 
-    cluster.kill_together(&[0, 1, 2]).unwrap();
-    operator
-        .set("data_dir", cluster.data_dir(0).display())
-        .step()
-        .run();
-    operator
-        .set("epoch", UNIX_EPOCH.elapsed().unwrap().as_secs() + 1)
-        .step();
-    for node in cluster.nodes() {
-        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
-        let serve = cluster.command(node);
-        let flags = Vec::from_iter(serve.get_args().skip(1).map(|it| it.to_str().unwrap()));
-        operator.set("serve_flags", flags.join(" ")).run();
-    }
-    cluster.start_all().await;
+    cluster.kill_together(&[1, 2]).unwrap();
+    operator.set("survivors", cluster.peer_url(0)).step().run();
     operator
         .step()
         .run_until(true, |said| said.contains("teal"))

@@ -1,0 +1,55 @@
+# Takeover
+
+**Problem.** Following the guide for a lost majority took ten commands on three machines, and dropped all history. A successor made of replicas was never found by the old site ([sites-1](bug-lost-site-returns.md)).
+
+Only the chosen options below were built. The others were weighed on paper.
+
+## Who founds
+
+| Option | Outcome |
+|---|---|
+| Automate `backup --from-data-dir` and `restore` | Every value is read, sent and written before anyone serves, and a backup has no history |
+| Every survivor fetches the best log's tail, and converts its own folder | All vote at once. But it needs a second path for a survivor that is too far behind, and equal results everywhere |
+| **The best survivor converts in place, and the others join empty** | Chosen. Only the index is written, and joining is the ordinary path. The price is one voter until a snapshot has been copied |
+
+The floor is two loads of the index and one write of it, so the time follows the number of keys.
+
+## Who may run it
+
+A request through the data folder, as `vouch` makes, reaches one machine. That node would then ask the others over the peer port, so a peer's credentials would be enough anyway. The command therefore calls the peer port itself.
+
+## Two operators, and interruptions
+
+The command keeps no state. A survivor durably holds one pledge, and pledges are taken in the order of member ids, so the first survivor picks between two plans and the loser adopts the winner's. Ballots would let a run replace a plan unasked, but nobody can know whether a silent founder has founded. That takes the operator's word, `--abandon`.
+
+A pledged node leaves consensus by running its program again. Its threads hold the folder locks, and some wait on dead peers, so a restart inside the process could hang.
+
+## The log's tail
+
+The first design applied the whole log and then jumped, as salvage and import do. That reuses revisions. A deposed leader's tail may make revisions 100 to 110, while the lost majority gave those to other writes. A watcher that saw the real 105 would resume without a word.
+
+Dropping the tail loses writes that were acknowledged just before the end. Applying it after the jump changes the outcome of transactions that compare revisions. So it is applied at its own revisions, and its changes are then moved past the jump. In 57 of 600 simulated runs, committed writes were saved in this way.
+
+A state remembers the skipped revisions of one jump. So a second takeover compacts through the first one's.
+
+## The old site
+
+A restore does not call the old members, since it may be a rehearsal. A takeover is the operator's statement that they are gone, so its survivors do, and stop even a cluster that serves. The price: a takeover rehearsed on copies of production's folders stops production, if it can ever reach its peer port.
+
+A site that returns is not held up for that call. With only replicas as survivors it can serve until the call arrives. Closing that needs members to remember their replicas' URLs.
+
+## The hold
+
+The survivors usually lag by milliseconds, so their longest known TTL would nearly always do. But the link may have failed long before the site did, and a longer lease may have been granted since. The default stays at 60 s or more, and the first leader comes no sooner than after a restore.
+
+## Figures
+
+One voter and two replicas on loopback, four cores of a busy machine, a release build without link-time optimization, a warm page cache. 2,000,000 keys of 1 KiB, with the last 200,000 puts in history. The voter was killed 3 s before the command, while a leader held a lease of 10 s. Afterwards every value was checked on both nodes, and 90,000 old events were read.
+
+| Seconds from the command's start | `--hold-grants 10s` | Default |
+|---|---|---|
+| The founder acknowledges a put | 1.54 | 1.56 |
+| The other survivor does, and votes | 8.47 | 8.46 |
+| The old leader's lock is granted again | 21.6 | 71.7 |
+
+**Tests.** `tests/go/faults/takeover_test.go`, the runbook's test, and the simulator's scenario `takeover`.
