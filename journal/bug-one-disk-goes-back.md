@@ -89,6 +89,8 @@ An outrun log also gave up its vote beside a majority that included a copy, and 
 - The data folder's note is compared as the log is opened. The start then goes back to enrolment, which waits and writes nothing. Leaving this to the survey was rejected: by then the note has been spoilt on purpose, so the right logs would be refused too. Comparing in the enrolment itself would read every log twice after a power cut.
 - A restart note is read later. So answers say whether the log is known to have lost entries, and a majority of such logs does not pass. That also covers two leftovers of format 1 or 2 that could not reach each other at first.
 
+**A slip.** At first only an undamaged log went back to enrolment, and one that had just been repaired stopped the node. Seeds 71021000 and 71030888 found that.
+
 **Tried and dropped.** A sole voter that falls short of its restart note waited too. Two tests showed what that costs: putting one node back to a snapshot is a reasonable thing to do, and it has nobody to wait for.
 
 **What is left.** After a power cut and without `--wal-dir`, nothing outside the log records writes since the last checkpoint.

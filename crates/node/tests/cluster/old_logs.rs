@@ -156,15 +156,19 @@ async fn an_outrun_log_keeps_its_vote_if_the_whole_majority_includes_a_copy() {
     assert_eq!(recover(&members[0], answers).unwrap().store.id, incarnation);
 }
 
-/// The enrolment with which a start goes on, once it has found that the log was rolled back in place.
-fn enrolment_after_rollback(member: &Member) -> Box<Enrolment> {
+fn enrolled_startup(member: &Member) -> Startup {
     let (config, tuning) = (member.config.clone(), member.tuning.clone());
     let mut startup = Startup::begin(disks(member), config, tuning).unwrap();
     let Step::Ready(enrolled) = open(member).step(&Heard::default(), 2).unwrap() else {
         panic!("an ordinary start asks nobody");
     };
     startup.handle_enrolled(*enrolled);
-    let StartStep::Enrol(enrolment) = startup.next_step(|| 3).unwrap() else {
+    startup
+}
+
+/// The enrolment with which a start goes on, once it has found that the log was rolled back in place.
+fn enrolment_after_rollback(member: &Member) -> Box<Enrolment> {
+    let StartStep::Enrol(enrolment) = enrolled_startup(member).next_step(|| 3).unwrap() else {
         panic!("the node did not ask its peers");
     };
     enrolment
@@ -209,6 +213,32 @@ async fn voters_whose_logs_were_overwritten_in_place_wait_and_go_on_with_the_rig
     cluster.start_all();
     cluster.node(0).confirm().await.unwrap();
     assert!(cluster.node(0).state().get(b"late").is_some());
+}
+
+#[tokio::test]
+async fn a_log_that_proves_rolled_back_once_it_is_repaired_asks_its_peers() {
+    let no_checkpoints = |member: &mut Member| member.tuning.checkpoint_work = u64::MAX / 4;
+    let mut cluster = Cluster::start_members(3, no_checkpoints).await;
+    let mut images = Vec::new();
+    for key in ["damaged", "after the damage", "rolled back"] {
+        put(cluster.node(0), key).await;
+        let disk = &cluster.members[0].disk;
+        eventually("the log has it", || find(disk, "log/", key).is_some()).await;
+        images.push(disk.image());
+    }
+    let member = &mut cluster.members[0];
+    member.stop().await;
+    roll_back_log(&member.disk, &images[1]);
+    let (path, at) = find(&member.disk, "log/", "damaged").unwrap();
+    member.disk.damage(&path, at, 1);
+
+    let mut startup = enrolled_startup(member);
+    let step = startup.next_step(|| 3);
+    assert!(matches!(step, Ok(StartStep::RepairLog(_))));
+    drop(step);
+    // The undamaged image is what a repair makes of that log.
+    roll_back_log(&member.disk, &images[1]);
+    assert!(matches!(startup.next_step(|| 4), Ok(StartStep::Enrol(_))));
 }
 
 /// A running sole voter, and a copy of its folder that lacks the key `late`.

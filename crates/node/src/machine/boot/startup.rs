@@ -83,21 +83,15 @@ impl Startup {
             Phase::Enrolled(enrolled) if enrolled.missed_log(&self.disks, &self.tuning)? => {
                 self.repair_log(&enrolled)
             }
-            Phase::Enrolled(enrolled) => match self.recover(&enrolled) {
+            Phase::Enrolled(enrolled) => match self.recover(&enrolled, entropy) {
                 Err(StartError::Fatal(Fatal::DamagedLog(_))) => {
                     let step = self.repair_log(&enrolled);
                     self.phase = Phase::LogRepaired(enrolled);
                     step
                 }
-                // The enrolment does not look for this itself, since it would read every log twice.
-                Err(StartError::Fatal(Fatal::RolledBackLog)) => {
-                    let mut enrolment = self.enrolment(entropy())?;
-                    enrolment.note_rollback();
-                    Ok(StartStep::Enrol(enrolment))
-                }
                 step => step,
             },
-            Phase::LogRepaired(enrolled) => self.recover(&enrolled),
+            Phase::LogRepaired(enrolled) => self.recover(&enrolled, entropy),
         }
     }
 
@@ -121,13 +115,24 @@ impl Startup {
         Ok(StartStep::RepairLog(repair.into()))
     }
 
-    fn recover(&self, enrolled: &Enrolled) -> Result<StartStep, StartError> {
+    fn recover(
+        &self,
+        enrolled: &Enrolled,
+        entropy: impl FnOnce() -> u64,
+    ) -> Result<StartStep, StartError> {
         let (disks, tuning) = (self.disks.clone(), self.tuning.clone());
         let options = OpenOptions {
             log_first: self.is_log_first,
             can_enrol_again: true,
         };
-        let (recovery, unloaded) = recovery::open(disks, tuning, enrolled.clone(), options)?;
-        Ok(StartStep::Run(recovery.into(), unloaded))
+        match recovery::open(disks, tuning, enrolled.clone(), options) {
+            // The enrolment does not look for this itself, since it would read every log twice.
+            Err(StartError::Fatal(Fatal::RolledBackLog)) => {
+                let mut enrolment = self.enrolment(entropy())?;
+                enrolment.note_rollback();
+                Ok(StartStep::Enrol(enrolment))
+            }
+            opened => opened.map(|(recovery, unloaded)| StartStep::Run(recovery.into(), unloaded)),
+        }
     }
 }
