@@ -48,10 +48,33 @@ The stop can come up to 15 s after the fault, and then delays leases that the fa
 if its last renewal came over 2 s after any fault, found one of 3 s alive after 7.2 s. It had been renewed 2.1 s after a partition healed. Its slack is not known.
 Three moves of the leadership show the same (grace-2): a lease of 3 s that was granted 2.2 s after the last lasted 5.9 s, against 3.2 s on `d0e4c37`. What is owed adds up
 across faults, and a lease counts as touched for 2 s after the trouble, since its slack is not recorded. A debt for each fault and a recorded slack would narrow that.
-Neither was built, and neither would end it, since one lease that needs the grace stops the clock for all.
+Neither is in the product, and neither would end it, since one lease that needs the grace stops the clock for all.
 
 The first holder with its TTL to renew after more than two thirds of it gets no grace before that renewal (grace-1). And one node that keeps stalling, or lags while it
 sends its clients away, earns 2 s at a time and not 3.
+
+## The lease of 3 s that was alive after 7.2 s
+
+The run's record and node logs were not kept, so this is inferred from the checker's summary and from a reconstruction. The check stands as failed.
+
+The last fault cut every voter off from every other at 148.9 s, and all served again at 155.2 s. The last try to renew the lease ended at 157.3 s. The checker allows
+the TTL and 2 s, or 11.75 s more if a fault ended within 2 s of the renewal. This renewal missed that window by 0.1 s.
+
+The reconstruction cuts five voters apart for 5.5 s while holders renew. Then, 2.1 s after all commit again, it grants, renews and abandons a lease of 3 s at each node.
+Each range is the five leases of one run. All eight runs shared four cores of an overloaded machine, which lengthens the slack.
+
+| Faults | `d0e4c37` | With deferred grace |
+|---|---|---|
+| That partition alone | 3.6 to 5.0 s; 4.3 to 5.6 s | 5.6 to 6.8 s; 5.7 to 7.8 s |
+| Two voters cut off for 6 s before it | 3.2 to 3.8 s; 3.3 to 4.1 s | 3.2 to 3.7 s; 5.9 to 6.2 s |
+
+- **One partition is enough.** In three of the four new runs, a long lease's time to live showed the clock lose about 2 to 4 s after the renewal. A debt is at most 3 s.
+- **The fourth second is probably slack,** which is twice a slow round: one round of 0.6 s gives 3 + 1.2 + 3 = 7.2 s. Leases on the same clock differed by up to 2.1 s
+  between nodes. A further election or a stall would also explain it, and the summary cannot tell these apart.
+- **No breach of the documented bound is shown, and none is ruled out.** Under one leader it is 1.25 times the TTL and slack, plus 3.05 s and a commit. That is 7.0 s
+  with the least slack, and 7.2 s with 0.32 s. Grace is paid from the same budget as other holds, so by the code it cannot pass that bound. The checker's rule is stricter.
+- **`d0e4c37` would probably not have done the same.** Its bound is the same, but it stops the clock during and just after the fault, before such a renewal.
+  It exceeded the checker's 5 s in one overloaded run of four, and never reached 6 s.
 
 ## Holders that always renew late
 
