@@ -76,6 +76,7 @@ fn sites() {
         &[
             "consensus: ReturnedToSite",
             "run: a site flapped, and the leader did not",
+            "run: the leader returned between two flaps",
             "run: the second site took over",
         ],
     );
