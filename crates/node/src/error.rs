@@ -100,6 +100,11 @@ pub enum Fatal {
     RestoredBeside(ClusterId),
     #[error("this node is leaving its cluster, and restarts to take part in takeover {0}")]
     PledgedToTakeover(ClusterId),
+    #[error(
+        "--ignore-successor cannot take this node back: it already belongs to cluster {0}, and \
+         would stop the old cluster if it started. To rejoin the old cluster, move its folders away"
+    )]
+    TakeoverIsCommitted(ClusterId),
 }
 
 impl Fatal {

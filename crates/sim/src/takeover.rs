@@ -68,6 +68,7 @@ impl World {
         let (survivors, lost) = self.lose_a_site();
         let logs = Vec::from_iter(survivors.iter().filter_map(|it| self.machines[*it].id));
         let plan = self.run_operators(&survivors);
+        self.check_that_it_cannot_withdraw(survivors[0], &plan);
         self.demand("P9: a survivor did not catch up", |world| {
             let revision = world.oracle.revision();
             (survivors.iter()).all(|it| world.machines[*it].is_whole_at(revision))
@@ -165,6 +166,21 @@ impl World {
         assert_eq!(plans[0], plans[1], "P9: two operators founded two clusters");
         self.heal();
         plans.remove(0)
+    }
+
+    /// A member of the successor must not start if its operator means it to rejoin the old cluster.
+    fn check_that_it_cannot_withdraw(&mut self, index: usize, plan: &Plan) {
+        let machine = &mut self.machines[index];
+        let mut config = machine.config.clone();
+        config.ignore_successor = Some(plan.successor());
+        let disks = machine.volumes.disks().expect("the disk is sound");
+        assert!(
+            matches!(
+                PledgedNode::open(&disks, &config),
+                Err(Fatal::TakeoverIsCommitted(_))
+            ),
+            "P9: a node started in the cluster that it was told to ignore"
+        );
     }
 
     fn strike_a_survivor(&mut self, index: usize) {

@@ -50,6 +50,11 @@ pub enum TakeoverRefusal {
     },
     #[error("{0} has survived too, and may have a better log: add it to --survivors, or stop it")]
     Unlisted(String),
+    #[error(
+        "{0} is running, but one end rejects the other ({1}), so its cluster may be serving: \
+         correct the peer certificates, or stop it"
+    )]
+    Rejected(String, String),
     #[error("cluster {1} has already replaced this one, and runs at {0}")]
     Superseded(String, ClusterId),
     #[error("{0} and {1} belong to different clusters")]
@@ -367,7 +372,19 @@ fn check_majority_is_gone(
     let mut answering = BTreeSet::from_iter(running.map(|it| it.description.incarnation));
     let mut left_out = None;
     for (url, call) in urls.iter().zip(dial(&urls)) {
-        let Ok(mut call) = call else { continue };
+        let mut call = match call {
+            Ok(call) => call,
+            // A failed TLS handshake or a refused greeting comes from a process that runs.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied
+                ) && error.raw_os_error().is_none() =>
+            {
+                return Err(TakeoverRefusal::Rejected(url.clone(), error.to_string()));
+            }
+            Err(_) => continue,
+        };
         let Ok(peer) = describe(&mut *call) else {
             continue;
         };
@@ -375,11 +392,17 @@ fn check_majority_is_gone(
             let successor = peer.identity.cluster;
             return Err(TakeoverRefusal::Superseded(url.clone(), successor));
         }
-        if peer.is_founded() && !old.is_foreign_to(&peer.identity) {
+        let is_of_old_cluster = peer.is_founded() && !old.is_foreign_to(&peer.identity);
+        if is_of_old_cluster {
             answering.insert(peer.incarnation);
         }
         let other = Contact::inspect(url, Ok(call)).ok();
-        let is_left_out = other.is_some_and(|other| {
+        // A node of an older release, or one that is starting, can only describe itself.
+        let is_unlisted = is_of_old_cluster
+            && contacts
+                .iter()
+                .all(|it| it.survivor.id != peer.identity.id.0);
+        let is_left_out = other.map_or(is_unlisted, |other| {
             !old.is_foreign_to(other.identity())
                 && contacts
                     .iter()

@@ -131,6 +131,12 @@ impl PledgedNode {
     /// reads the folders, which the caller has locked.
     pub fn open(disks: &Disks, config: &NodeConfig) -> Result<Option<Self>, Fatal> {
         let record = Record::load(&disks.data)?;
+        let committed = record.as_ref().filter(|it| it.phase() != Phase::Pledged);
+        if let Some(successor) = committed.map(|it| it.plan.successor())
+            && config.ignore_successor == Some(successor)
+        {
+            return Err(Fatal::TakeoverIsCommitted(successor));
+        }
         let Some(record) = record.filter(|it| it.phase() != Phase::Done) else {
             return Ok(None);
         };
