@@ -128,6 +128,10 @@ For the tie, a node that had passed a full survey could take the next count with
 
 Another 40,000, from 41,000,000 on, all passed at `b0ce957`.
 
+A later run at `b2a4c1b`, from 71,000,000 on, was stopped somewhere past its 58,000th seed, with five failures. Four were [one slip](bug-one-disk-goes-back.md#most-logs-overwritten-in-place-logs-1) in the start of a repaired log.
+Seed 71036783 is open. A restored cluster had one voter, whose learners had received nothing, and both of its folders were put back from an old copy. It committed its first entry twice.
+No client had been served. By the trace, that is the documented limit for a lone voter, and the simulator's limits should count voters, not members.
+
 ## Found by a test on real processes
 
 - **full-6, a regression.** A voter whose full log disk held a torn last frame exited at its start in 5 of 8 runs, against none of 8 on

@@ -53,3 +53,13 @@ One voter and two replicas on loopback, four cores of a busy machine, a release 
 | The old leader's lock is granted again | 21.6 | 71.7 |
 
 **Tests.** `tests/go/faults/takeover_test.go`, the runbook's test, and the simulator's scenario `takeover`.
+
+## What a test on real processes found
+
+| Case | Cause | Outcome |
+|---|---|---|
+| A replica that the voters had barred took over from a healthy cluster, and both accepted writes | A rejected handshake counted as a member that is gone | The command refuses |
+| A running `d0e4c37` member with the best log was left out, and a write was lost | Only members that answer the takeover's own call counted as unlisted | The command refuses |
+| `--ignore-successor` on a founder that had committed founded anyway | The flag was read only while the node was pledged | The node refuses to start. Without the flag it still stops the old cluster |
+
+The first two fixes were checked by hand, and have no test yet. The simulator checks the third.
