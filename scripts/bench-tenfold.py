@@ -5,45 +5,33 @@ Run it on every machine at once, with the same arguments but for --index. In the
 the machines are five voters, the replicas, one coordinator, and then the generators' machines.
 Their clocks must agree within about 0.1 s, and their network must be private: nothing authenticates.
 
-The coordinator writes the drill's report, and its exit code is the drill's. Each node writes its
-log, and a line of metrics every 2 s. Nodes stop and delete their data once the coordinator is done.
+The coordinator writes the drill's report, and its exit code is the drill's. Every machine writes
+its logs, and samples its CPU, threads, network, disk and metrics each second for tenfold-timeline.py.
+Nodes stop and delete their data once the coordinator is done.
 """
 
 import argparse
 import contextlib
-import json
+import http.client
 import shlex
 import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
+from machine_sampler import sampling
+
 VOTERS = 5
 CLIENT_PORT, PEER_PORT, DRILL_PORT, DONE_PORT = 2379, 2380, 7400, 7401
 FAULT_AT_S = 6
-SAMPLE_INTERVAL_S = 2
+DONE_POLL_INTERVAL_S = 2
 # Nodes stop this long after the blip, even if the coordinator has died.
 LONGEST_RUN_S = 240
-SAMPLED_METRICS = (
-    "etcd_server_is_leader",
-    "etcd_network_peer_sent_bytes_total",
-    "process_cpu_seconds_total",
-    "process_resident_memory_bytes",
-    "tidewater_apply_lag_seconds",
-    "tidewater_connections",
-    "tidewater_connections_waiting",
-    "tidewater_expiry_lag_seconds",
-    "tidewater_network_queue_seconds",
-    "tidewater_renewal_delay_seconds",
-    "tidewater_renewals_looked_up_total",
-    "tidewater_shard_busy_percent",
-    "tidewater_write_rate_limit_bytes",
-    "tidewater_write_window_bytes",
-)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -99,29 +87,20 @@ def fetch(host: str, path: str) -> str | None:
     try:
         with opener.open(url(host, CLIENT_PORT) + path, timeout=1) as response:
             return str(response.read().decode())
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return None
 
 
 def read_metrics(host: str) -> dict[str, float]:
-    """Returns the sampled metrics, each summed over its labels."""
-    sums: dict[str, float] = {}
+    """Returns a node's series, without histogram buckets and labelled series that are zero."""
+    metrics: dict[str, float] = {}
     for line in (fetch(host, "/metrics") or "").splitlines():
         series, _, value = line.rpartition(" ")
-        if (name := series.partition("{")[0]) in SAMPLED_METRICS:
-            sums[name] = sums.get(name, 0) + float(value)
-    return sums
-
-
-def read_thread_times(pid: int) -> dict[str, list[float]]:
-    """Returns the seconds that the live threads of each name have run, and waited for a core."""
-    times: dict[str, list[float]] = {}
-    for thread in Path(f"/proc/{pid}/task").iterdir():
-        with contextlib.suppress(OSError):
-            ran_ns, waited_ns, _ = map(int, (thread / "schedstat").read_text().split())
-            total = times.setdefault((thread / "comm").read_text().strip(), [0, 0])
-            total[:] = round(total[0] + ran_ns / 1e9, 2), round(total[1] + waited_ns / 1e9, 2)
-    return times
+        if not series or series.startswith("#") or "_bucket{" in series:
+            continue
+        if float(value) or "{" not in series:
+            metrics[series] = round(float(value), 4)
+    return metrics
 
 
 def is_coordinator_done(args: argparse.Namespace) -> bool:
@@ -147,33 +126,49 @@ def serve_command(args: argparse.Namespace, data: str) -> list[str]:
     return [*command, "--allow-unauthenticated", *args.serve_flags]
 
 
-def sleep_until(unix_time: float) -> None:
-    time.sleep(max(0, unix_time - time.time()))
+def samples_path(args: argparse.Namespace, role: str) -> Path:
+    return Path(args.out, f"{role}-{args.index}.jsonl.gz")
 
 
 def run_node(args: argparse.Namespace) -> int:
-    is_doomed = args.index >= VOTERS and args.index % 5 == 0
+    role = "voter" if args.index < VOTERS else "replica"
+    is_doomed = role == "replica" and args.index % 5 == 0
+    killed = threading.Event()
+
+    def read_metrics_and_note_leader() -> dict[str, float]:
+        nonlocal is_doomed
+        metrics = read_metrics(args.hosts[args.index])
+        # A sample from around the fault could already show the leader's successor.
+        if role == "voter" and metrics and time.time() < args.blip_at + FAULT_AT_S - 0.5:
+            is_doomed = metrics["etcd_server_is_leader"] == 1
+        return metrics
+
     with (
         tempfile.TemporaryDirectory(dir=args.data) as data,
         running(serve_command(args, data), args.out / f"n{args.index}.log") as node,
-        (args.out / f"n{args.index}.jsonl").open("w", buffering=1) as samples,
+        sampling(
+            samples_path(args, role),
+            args.blip_at,
+            [node.pid],
+            args.data,
+            read_metrics_and_note_leader,
+        ),
     ):
-        first = int(time.time() - args.blip_at) // SAMPLE_INTERVAL_S * SAMPLE_INTERVAL_S
-        for second in range(first, LONGEST_RUN_S, SAMPLE_INTERVAL_S):
-            sleep_until(args.blip_at + second)
-            # The last sample says who leads. A new one could already show the leader's successor.
-            if args.failover and is_doomed and second == FAULT_AT_S:
-                print("killed this node, as planned")
-                return 0
-            if node.poll() is not None:
+
+        def inject_fault() -> None:
+            if args.failover and is_doomed:
+                print(f"killing this {role} at {time.time() - args.blip_at:.2f} s, as planned")
+                killed.set()
+                node.kill()
+
+        fault = threading.Timer(args.blip_at + FAULT_AT_S - time.time(), inject_fault)
+        fault.daemon = True
+        fault.start()
+        while not killed.wait(DONE_POLL_INTERVAL_S):
+            if node.poll() is not None and not killed.is_set():
                 print(f"the node stopped by itself, with code {node.returncode}", file=sys.stderr)
                 return 1
-            metrics = read_metrics(args.hosts[args.index])
-            if args.index < VOTERS and metrics:
-                is_doomed = metrics["etcd_server_is_leader"] == 1
-            sample = {"second": second, **metrics, "threads": read_thread_times(node.pid)}
-            print(json.dumps(sample), file=samples)
-            if is_coordinator_done(args):
+            if is_coordinator_done(args) or time.time() > args.blip_at + LONGEST_RUN_S:
                 break
     return 0
 
@@ -198,11 +193,14 @@ def run_coordinator(args: argparse.Namespace) -> int:
         "--prefix=/tenfold/",
         "--keep-data",
     ]
-    with running(command, args.out / "report.txt") as drill:
+    with (
+        running(command, args.out / "report.txt") as drill,
+        sampling(samples_path(args, "coordinator"), args.blip_at, [drill.pid], args.data),
+    ):
         code = drill.wait()
     print((args.out / "report.txt").read_text())
     with socket.create_server((args.coordinator_host, DONE_PORT), backlog=len(args.hosts)):
-        time.sleep(3 * SAMPLE_INTERVAL_S)
+        time.sleep(3 * DONE_POLL_INTERVAL_S)
     return code
 
 
@@ -218,7 +216,9 @@ def run_generators(args: argparse.Namespace) -> int:
             )
             for part in range(first, first + args.generators)
         ]
-        codes = [generator.wait() for generator in generators]
+        pids = [generator.pid for generator in generators]
+        with sampling(samples_path(args, "generators"), args.blip_at, pids, args.data):
+            codes = [generator.wait() for generator in generators]
     return int(any(codes))
 
 

@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""Prints, for each role and second, what the machines of one bench-tenfold.py run were doing.
+
+A cell is the median and the maximum over the role's machines. "thread" is the share of a core that
+a machine's busiest thread used, and "waited" is the share for which that thread waited for a core.
+"""
+
+import argparse
+import contextlib
+import gzip
+import itertools
+import json
+import statistics
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import Any
+
+Sample = dict[str, Any]
+
+ROLES = ("voter", "replica", "coordinator", "generators")
+DEFAULT_METRICS = [
+    "tidewater_connections",
+    "tidewater_connections_waiting",
+    "tidewater_apply_lag_seconds",
+    "tidewater_expiry_lag_seconds",
+    "tidewater_network_queue_seconds",
+    "tidewater_renewal_delay_seconds",
+]
+
+
+def read_samples(path: Path) -> list[Sample]:
+    samples: list[Sample] = []
+    # The file of a run that was interrupted has no gzip trailer.
+    with gzip.open(path, "rt") as file, contextlib.suppress(EOFError):
+        samples.extend(map(json.loads, file))
+    return samples
+
+
+def measure(before: Sample, after: Sample, metrics: list[str]) -> tuple[dict[str, float], str]:
+    """Returns one machine's figures between two samples, and the name of its busiest thread."""
+    seconds: float = after["at_s"] - before["at_s"]
+
+    def rate(group: str, name: str) -> float:
+        return float(after[group][name] - before[group].get(name, after[group][name])) / seconds
+
+    threads = [
+        ((ran - earlier[0]) / seconds, (waited - earlier[1]) / seconds, name)
+        for name, (ran, waited) in after["threads"].items()
+        for earlier in [before["threads"].get(name, (0, 0))]
+    ]
+    ran, waited, busiest = max(threads, default=(0, 0, ""))
+    sent = max(rate("machine", name) for name in after["machine"] if name.endswith(".sent_bytes"))
+    figures = {
+        "cores": rate("machine", "busy_s"),
+        "steal": rate("machine", "steal_s"),
+        "thread": ran,
+        "waited": waited,
+        "sent_MB": sent / 1e6,
+        "retransmits": rate("machine", "RetransSegs"),
+        "disk_MB": rate("machine", "disk_written_bytes") / 1e6,
+    }
+    for name in metrics:
+        if name in after["metrics"]:
+            is_counter = name.partition("{")[0].endswith(("_total", "_sum", "_count"))
+            value = rate("metrics", name) if is_counter else after["metrics"][name]
+            figures[name.removeprefix("tidewater_").removesuffix("_seconds")] = value
+    return figures, busiest.partition("/")[0]
+
+
+def format_cell(values: list[float]) -> str:
+    if not values:
+        return "-"
+    pair = statistics.median(values), max(values)
+    return "/".join(f"{value:.{0 if value >= 10 or value == 0 else 2}f}" for value in pair)
+
+
+def print_role(role: str, args: argparse.Namespace) -> None:
+    columns: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
+    busiest: dict[int, Counter[str]] = defaultdict(Counter)
+    for path in (path for top in args.folders for path in top.rglob(f"{role}-*.jsonl.gz")):
+        for before, after in itertools.pairwise(read_samples(path)):
+            if (second := int(before["at_s"] // 1)) >= args.since:
+                figures, thread = measure(before, after, args.metrics)
+                busiest[second][thread] += 1
+                for name, value in figures.items():
+                    columns[name][second].append(value)
+    rows = [[role, "up", *columns, "busiest"]]
+    for second, names in sorted(busiest.items()):
+        cells = (format_cell(column[second]) for column in columns.values())
+        rows.append([f"{second} s", str(names.total()), *cells, names.most_common(1)[0][0]])
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    for row in rows:
+        print(*(cell.rjust(width) for cell, width in zip(row, widths, strict=True)))
+    print()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("folders", type=Path, nargs="+", help="copies of the machines' --out folders")
+    add("--since", type=int, default=-3, help="the first second to show, counted from the blip")
+    add("--metrics", nargs="+", default=DEFAULT_METRICS, help="series to show; counters as rates")
+    args = parser.parse_args()
+    if not any(any(folder.rglob("*.jsonl.gz")) for folder in args.folders):
+        parser.error("those folders hold no samples")
+    for role in ROLES:
+        print_role(role, args)
+
+
+if __name__ == "__main__":
+    main()
