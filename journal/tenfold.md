@@ -69,3 +69,18 @@ The last two are small, but there was no machine time to try them at this size, 
 
 Since then the feedback has been cut ([repeated-renewals.md](repeated-renewals.md)), and apply and history use several threads. One machine cannot hold the clients, so only separate ones can say:
 **do 400,000 real clients finish starting after a failover, without crowding between replicas?** `scripts/bench-tenfold.py` makes that run. It has been rehearsed with 1,000 and 3,000 instances on loopback addresses.
+
+The targets are a ready p99 of 0.5 s and a lag of 1 s when calm, and 2 s and 4 s with the leader and a fifth of the replicas killed. For a miss, the run must show which was full first:
+apply, the shards, the leader's link or disk, or the generators. The smallest cluster that can say has 988 cores:
+
+| Machines | Cores each | Why no fewer |
+|---|---|---|
+| 5 voters | 8 | Apply uses four threads only with eight cores |
+| 80 replicas | 8 | The same. Each holds 5,000 clients, and 6,250 after the fault, where the sizing rule for this network is 4,000 |
+| 1 coordinator | 8 | It sends 30,000 puts a second, and audits every change |
+| 100 for generators | 3 | With two cores their timers were 340 to 470 ms late |
+
+The script's first version could not have explained a miss. It sampled only nodes, every 2 s, so it would have hidden full generators' machines and steal, which misled the first runs above.
+It summed threads of one name, which hides a single full one. And it made the fault from its sampling loop, so a slow metrics page could delay a kill by seconds.
+Now every machine is sampled each second, and the fault has its own timer. In rehearsals with 600 instances and five replicas, calm and with the fault, every check passed,
+and the kills came at 6.00 and 6.02 s.
