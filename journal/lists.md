@@ -65,3 +65,22 @@ sending 10 GB of lists and 13 million events. A shard also spends what it saves 
 
 At three times that rate of starts, on the one core, the old build lost 2,123 sessions in one run, and the new one none in another. In a repeat of the first, the drill spent a third of its
 CPU on fresh pages, so whether the node or the drill lost them is not known.
+
+## The floor, and the release beside it
+
+A Python loop that only sends 2 GiB over loopback, to a reader on another core, cost its own core this much in two runs each:
+
+| Writes | Core-seconds for each GB |
+|---|---|
+| 128 KiB, in turn to 400 connections; to one | 0.20, 0.20; 0.35, 0.42 |
+| 8 KiB, in turn to 400 connections | 0.95, 0.73 |
+
+So this workload's 17 GB in 30 s need 0.11 to 0.24 of a core even in large writes. One node of one core, with the drill on three more of a busy machine, one run each:
+
+| Build | The node's cores | Ready p99 | Put p99 | The generator's timers at p99 |
+|---|---|---|---|---|
+| `d0e4c37` | 0.90 | 1.7 s | 21 ms | 13 ms late |
+| With blocks, without LTO | 0.81 | 3.5 s | 37 ms | 188 ms late: it was saturated |
+
+The latencies do not rank the builds, since the second run's generator was saturated. A third of the release's CPU is 0.30, which is above the floor but leaves little for anything else.
+Not tried: holding a widely watched range's events longer, so that they leave in large writes. That would cost event latency.

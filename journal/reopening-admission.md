@@ -51,3 +51,11 @@ were 118 kB in the first 5 s and 1.1 MB after 20 s, which is over 1 GB a second.
 
 The node's core and the clients' three were nearly full. The window had grown to 1,410, so it held nobody back. Half of the shard's time was in the kernel,
 and no function of the node's took over 7%. So this is the cost of the bytes, about 1 ms for each start, and nothing was changed for it. More cores or a shorter TTL avoid it.
+
+A later run of 25,000 starts in 25 s corrects that in two ways. Its p99 reached 18.6 s.
+
+- **The load driver was the first limit.** It used 114 core-seconds, which is 38 s of its three cores. No server could have kept it on schedule, so a fair test needs at least six cores for clients.
+- **The bytes are not most of the node's cost.** It used 35 core-seconds, and [bare writes](lists.md#the-floor-and-the-release-beside-it) of those 16 GB take 3 to 7. So there is room,
+  but it is spread out: the kernel took 53%, and the largest function, `Block::matches`, 7%. Nothing has been changed for it.
+
+Lists go on growing until the TTL has passed, to about 3 MB a start. Bare writes of that would take 0.6 to 1.3 cores, and 24 Gbit/s.
