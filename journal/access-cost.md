@@ -23,6 +23,25 @@ They are kept as [a patch](patches/access-cost.patch) and are not in the product
 
 The two profiles are of different phases, so they do not show a gain. In the second no function reaches 5%.
 
+## A profile at 1,000,000, without users
+
+`player --instances 1000000 --voters 1 --cores-per-voter 5`, at `5600fffe` without LTO and without the patch. Five cores give apply two threads. It is one run on a shared machine:
+the ready p99 was 4.6 s, the expiry was 23.3 s late, and every check passed. `perf` took 6,674 samples of the deciding thread, in 3 s from about 6.6 s after the blip.
+
+| Work | Share |
+|---|---|
+| Searching and routing in trees, with `memcmp` | 28% |
+| `memmove`, whose callers were not recorded | 1% |
+| Copying tree nodes that a snapshot shares | 6% |
+| Decoding, and counting references to the entry's bytes | 7% |
+| The allocator | 6% |
+
+The checkpoint thread used a whole core throughout the profile, and 20 s of CPU in the 32 s after the blip. Apply copies each tree node that it changes while a snapshot shares it.
+The roofline below has no row for that. Before a redesign, run the player once with checkpoints put off until the expiry ends, to see what they cost apply.
+As a product change, that would lengthen the replay after a power cut.
+
+Read such a profile with `perf report --sort comm,sym`. With `--comm apply --sort sym`, the helpers' samples of the same functions were counted too.
+
 ## The changes
 
 1. A put's key is compared with a role's bounds by its first 16 bytes, as a number. A lease's owner is looked up only if it is not the caller.
