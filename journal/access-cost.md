@@ -40,7 +40,7 @@ The checkpoint thread used a whole core throughout the profile, and 20 s of CPU 
 The roofline below has no row for that. Before a redesign, run the player once with checkpoints put off until the expiry ends, to see what they cost apply.
 As a product change, that would lengthen the replay after a power cut.
 
-Read such a profile with `perf report --sort comm,sym`. With `--comm apply --sort sym`, the helpers' samples of the same functions were counted too.
+Read such a profile with `perf report --sort comm,sym`. With `--comm apply --sort sym`, other threads' samples of the same functions were counted too.
 
 ## The changes
 
