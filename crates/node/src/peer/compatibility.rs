@@ -13,15 +13,15 @@ use std::{
 
 use tidewater_wire::NodeId;
 
-/// The newest format of build d0e4c37, which is the oldest build that a rolling upgrade may start from.
+/// The newest format of 0.3.0 (commit d0e4c37), the oldest version that can be upgraded node by node.
 const OLDEST_PEER_FORMAT: u32 = 3;
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Both ends log a refusal, so it says "one end" and not "this node".
-const TOO_OLD: &str = "one end runs a build older than d0e4c37 (format 3), which cannot share a \
+const TOO_OLD: &str = "one end runs a build older than 0.3.0 (format 3), which cannot share a \
      cluster with a build newer than that";
-const WAY_TO_UPGRADE: &str = "upgrade every member and replica to d0e4c37 first, or stop all nodes \
-     and start them all on the newer build. See docs/upgrading.md";
+const WAY_TO_UPGRADE: &str = "upgrade every member and replica to d0e4c37 first (version 0.3.0), \
+     or stop all nodes and start them all on the newer build. See docs/upgrading.md";
 
 /// Judges a peer at the handshake, by the newest format that it knows.
 pub(super) fn check_peer(peer_format: u32, cluster_format: u8) -> Result<(), String> {
@@ -34,7 +34,7 @@ pub(super) fn check_peer(peer_format: u32, cluster_format: u8) -> Result<(), Str
     }
 }
 
-/// Drops what a d0e4c37 peer sends while the cluster is in format 1.
+/// Drops what a 0.3.0 peer sends while the cluster is in format 1.
 ///
 /// That peer may also be linked to nodes of 0.1.0, which would stop at the entries that this build
 /// proposes. The handshake cannot tell: it does not name the cluster's format, and this node's own
@@ -59,7 +59,7 @@ impl Format1Filter {
             self.warned_at = Some(Instant::now());
             tracing::warn!(
                 %peer,
-                "ignoring a peer of build d0e4c37, because the cluster is still in format 1 and may \
+                "ignoring a peer of version 0.3.0, because the cluster is still in format 1 and may \
                  have nodes of 0.1.0: {WAY_TO_UPGRADE}"
             );
         }
