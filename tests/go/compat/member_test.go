@@ -393,7 +393,7 @@ func testJavaCertificates(t *testing.T, member program) {
 }
 
 func TestJavaMembers(t *testing.T) {
-	member := program{"java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "--class-path", recipesPath(), "Member"}
+	member := program{"java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "--class-path", javaClassPath(), "Member"}
 	testCandidates(t, member)
 	testViews(t, member)
 

@@ -211,11 +211,11 @@ func TestPythonRecipes(t *testing.T) {
 	testRecipes(t, program{python, "-B", "../../../recipes/python/service.py"}, program{python, "-B", "../../../recipes/python/report.py"})
 }
 
-func recipesPath() string {
-	return tool("recipes") + string(os.PathListSeparator) + tool("recipes/*")
+func javaClassPath() string {
+	return tool("java-client/classes") + string(os.PathListSeparator) + tool("java-client/lib/*")
 }
 
-func TestJavaRecipes(t *testing.T) {
-	path := recipesPath()
-	testRecipes(t, program{"java", "--class-path", path, "Service"}, program{"java", "--class-path", path, "Report"})
+func TestJavaExamples(t *testing.T) {
+	path := javaClassPath()
+	testRecipes(t, program{"java", "--class-path", path, "example.Service"}, program{"java", "--class-path", path, "example.Report"})
 }

@@ -45,5 +45,5 @@ func TestPythonNeverGoesBackFromASuccessor(t *testing.T) {
 }
 
 func TestJavaNeverGoesBackFromASuccessor(t *testing.T) {
-	testNeverGoesBack(t, program{"java", "--class-path", recipesPath(), "Service"})
+	testNeverGoesBack(t, program{"java", "--class-path", javaClassPath(), "example.Service"})
 }

@@ -1,0 +1,92 @@
+package tidewater;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import tidewater.internal.Lease;
+import tidewater.internal.Loop;
+import tidewater.internal.Ops;
+import tidewater.internal.Text;
+import tidewater.wire.TxnRequest;
+
+/**
+ * A lease that renews itself until it is lost or closed, and any number of locks that go with it.
+ *
+ * <p>Locks are granted in order of arrival. They are not re-entrant, and belong to no thread. Names
+ * must not nest: "a" also waits for the holders of "a/b".
+ */
+public final class Session implements AutoCloseable {
+  private final Client client;
+  private final Lease lease;
+
+  Session(Client client, Lease lease) {
+    this.client = client;
+    this.lease = lease;
+  }
+
+  /** Waits for a lock through any outage. An interrupt gives up the place in the queue. */
+  public Grant lock(String name) throws InterruptedException {
+    return campaign(name, "");
+  }
+
+  /** As {@link #lock}, with a value that those who follow the {@link Range#election} see. */
+  public Grant campaign(String name, String value) throws InterruptedException {
+    return Loop.await(
+        new Acquisition(client, lease, Text.key(name), Text.bytes(value)).untilGranted());
+  }
+
+  /** As {@link #lock}, with no thread waiting. Cancel the result to give up the place. */
+  public CompletableFuture<Grant> lockAsync(String name) {
+    var granted = new Acquisition(client, lease, Text.key(name), ByteString.EMPTY).untilGranted();
+    var result = new CompletableFuture<Grant>();
+    result.whenComplete((grant, failure) -> granted.cancel(false));
+    granted.whenCompleteAsync((grant, failure) -> {
+      if (failure != null) {
+        result.completeExceptionally(failure);
+      } else if (!result.complete(grant)) {
+        grant.close();
+      }
+    }, Loop.CALLBACKS);
+    return result;
+  }
+
+  /** Takes a lock if nobody holds it. It fails as UNAVAILABLE after {@link Config#timeout}. */
+  public Optional<Grant> tryLock(String name) throws InterruptedException {
+    return tryLock(name, Duration.ZERO);
+  }
+
+  /**
+   * As {@link #tryLock(String)}, but queues for so long. A free lock is taken however short that
+   * is.
+   */
+  public Optional<Grant> tryLock(String name, Duration wait) throws InterruptedException {
+    var acquisition = new Acquisition(client, lease, Text.key(name), ByteString.EMPTY);
+    return Optional.ofNullable(Loop.await(acquisition.within(TimeUnit.NANOSECONDS.convert(wait))));
+  }
+
+  /** Puts a key that is deleted when the session ends. Returns the revision of the write. */
+  public long put(String key, String value) throws InterruptedException {
+    var put = Ops.put(Text.key(key), Text.bytes(value), lease.id);
+    return client.txn(TxnRequest.newBuilder().addSuccess(put).build()).getHeader().getRevision();
+  }
+
+  public long leaseId() {
+    return lease.id;
+  }
+
+  /** Whether the session is lost or closed, for good. */
+  public boolean hasEnded() {
+    return lease.life.hasEnded();
+  }
+
+  /**
+   * Deletes the session's keys and passes its locks on, so stop the work first. In an outage it
+   * returns after a TTL, and the client keeps trying.
+   */
+  @Override
+  public void close() {
+    client.loop.cleanUp(lease.ttl, lease::revoke);
+  }
+}

@@ -1,0 +1,43 @@
+package tidewater.internal;
+
+/** One run of failed attempts: when to try again, and when to move. */
+final class Backoff {
+  private static final long FIRST_PAUSE = 25 * Time.MILLISECOND;
+  static final long LONGEST_PAUSE = 400 * Time.MILLISECOND;
+  private static final long PATIENCE_WITH_LOAD = Time.SECOND;
+  /** This outlasts an election, in which all nodes are alike. */
+  private static final long PATIENCE_WITH_NO_LEADER = 2 * Time.SECOND;
+
+  private final Router router;
+  private int failures;
+  private Link refusedOn;
+  private long refusedSince;
+
+  Backoff(Router router) {
+    this.router = router;
+  }
+
+  /** Acts on a failure that is not final, and returns the pause before the next attempt. */
+  long after(Failure failure, Link link, String token, Scope work) {
+    if (refusedOn != link) {
+      refusedOn = link;
+      refusedSince = System.nanoTime();
+    }
+    switch (failure.meaning()) {
+      case LOGIN_EXPIRED -> link.login.forget(token);
+      case NODE_FAILED -> router.leave(link, failure.toString());
+      case NO_LEADER -> complainAfter(PATIENCE_WITH_NO_LEADER, failure, work);
+      case OVERLOADED -> complainAfter(PATIENCE_WITH_LOAD, failure, work);
+      case TENANT_LIMITED, FINAL -> router.note(link, failure.toString());
+    }
+    long pause = Time.jitter(Time.doubled(FIRST_PAUSE, failures++, LONGEST_PAUSE));
+    return Math.max(pause, failure.hint());
+  }
+
+  private void complainAfter(long patience, Failure failure, Scope work) {
+    router.note(refusedOn, failure.toString());
+    if (Time.since(refusedSince) + failure.hint() >= patience) {
+      router.seekOther(refusedOn, failure.toString(), () -> !work.hasEnded());
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package tidewater.internal;
+
+import io.grpc.MethodDescriptor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import tidewater.TidewaterException;
+
+/**
+ * A request that is sent until it is answered, it is rejected, or its scope ends.
+ *
+ * <p>An attempt that is late is not repeated on its own link, since that would multiply the load.
+ * The client moves, repeats it there, and takes the first answer from either.
+ */
+public final class Call<Q, R> {
+  /** A reply, and when and where its request was sent. */
+  public record Answer<R>(R reply, long sentAt, Link link) {}
+
+  private final Router router;
+  private final Scope scope;
+  private final MethodDescriptor<Q, R> method;
+  private final Q request;
+  private final Backoff backoff;
+  private int lateAttempts;
+  private LongSupplier patience =
+      () -> Time.doubled(5 * Time.SECOND, lateAttempts, 600 * Time.SECOND);
+  private boolean mayRepeat = true;
+  /** The attempts that were sent, and neither answered nor refused. */
+  private int unanswered;
+  private Consumer<Answer<R>> onAnswer;
+  private Consumer<TidewaterException> onFailure;
+
+  public Call(Router router, Scope scope, MethodDescriptor<Q, R> method, Q request) {
+    this.router = router;
+    this.scope = scope.child();
+    this.method = method;
+    this.request = request;
+    backoff = new Backoff(router);
+  }
+
+  /** Sets how long an attempt may take on a node that still answers probes. */
+  public Call<Q, R> patience(LongSupplier patience) {
+    this.patience = patience;
+    return this;
+  }
+
+  /** Sends the request again only after a refusal, for a write that must not be applied twice. */
+  public Call<Q, R> atMostOnce() {
+    mayRepeat = false;
+    return this;
+  }
+
+  /** Whether a copy of the request, other than an answered one, may be applied now or later. */
+  public boolean hasLooseCopy() {
+    return unanswered > 0;
+  }
+
+  public void start(Consumer<Answer<R>> onAnswer, Consumer<TidewaterException> onFailure) {
+    this.onAnswer = onAnswer;
+    this.onFailure = onFailure;
+    attempt();
+  }
+
+  private void attempt() {
+    router.withLink(scope, link -> new Attempt(link).begin());
+  }
+
+  private final class Attempt {
+    private final Link link;
+    /** Lasts while this is the newest attempt. */
+    private final Scope turn = scope.child();
+    private String token = "";
+    private boolean isInFlight;
+
+    Attempt(Link link) {
+      this.link = link;
+    }
+
+    void begin() {
+      turn.onOutliving(link.use, () -> {
+        if (mayRepeat || !isInFlight) {
+          turn.end();
+          scope.after(0, Call.this::attempt);
+        }
+      });
+      turn.after(patience.getAsLong(), () -> {
+        lateAttempts++;
+        router.seekOther(link, "a call is unanswered", () -> !turn.hasEnded());
+      });
+      link.login.withToken(turn, this::send, this::failed);
+    }
+
+    private void send(String token) {
+      this.token = token;
+      isInFlight = true;
+      unanswered++;
+      long sentAt = System.nanoTime();
+      Consumer<R> answered = reply -> {
+        unanswered--;
+        scope.end();
+        onAnswer.accept(new Answer<>(reply, sentAt, link));
+      };
+      link.send(scope, method, request, token, answered, this::failed);
+    }
+
+    private void failed(Failure failure) {
+      if (isInFlight && !failure.mayBeApplied()) {
+        unanswered--;
+      }
+      if (failure.meaning() == Failure.Meaning.FINAL || failure.mayBeApplied() && !mayRepeat) {
+        scope.end();
+        onFailure.accept(failure.toException());
+      } else if (!turn.hasEnded()) {
+        turn.end();
+        var pause = scope.after(backoff.after(failure, link, token, scope), Call.this::attempt);
+        if (failure.meaning() == Failure.Meaning.OVERLOADED) {
+          // A hint binds only the node that gave it.
+          router.moved.once(pause, () -> router.withLink(pause, next -> {
+            if (!next.node.equals(link.node)) {
+              pause.end();
+              scope.after(Time.jitter(Backoff.LONGEST_PAUSE), Call.this::attempt);
+            }
+          }));
+        }
+      }
+    }
+  }
+}

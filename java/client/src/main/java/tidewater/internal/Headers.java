@@ -1,0 +1,42 @@
+package tidewater.internal;
+
+import io.grpc.Metadata;
+
+/**
+ * The metadata of a client's calls.
+ *
+ * <p>A restored cluster names its generation in each reply, as text that sorts by age. The client
+ * sends the greatest that it has seen, so the clusters that were superseded refuse its calls.
+ */
+final class Headers {
+  private static final Metadata.Key<String> GENERATION = key("tidewater-generation");
+  private static final Metadata.Key<String> REQUIRE_LEADER = key("hasleader");
+  private static final Metadata.Key<String> TOKEN = key("token");
+
+  private String generation = "";
+
+  static Metadata.Key<String> key(String name) {
+    return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+
+  /** The token is empty without a login. */
+  Metadata forCall(String token) {
+    var headers = new Metadata();
+    // A node that has no leader then refuses the call, where it would otherwise hold it.
+    headers.put(REQUIRE_LEADER, "true");
+    if (!generation.isEmpty()) {
+      headers.put(GENERATION, generation);
+    }
+    if (!token.isEmpty()) {
+      headers.put(TOKEN, token);
+    }
+    return headers;
+  }
+
+  void learnFrom(Metadata reply) {
+    var named = reply.get(GENERATION);
+    if (named != null && named.compareTo(generation) > 0) {
+      generation = named;
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package tidewater.internal;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tidewater.TidewaterException;
+import tidewater.TidewaterException.Kind;
+import tidewater.wire.KeyValue;
+import tidewater.wire.LeaseGrantRequest;
+import tidewater.wire.LeaseGrantResponse;
+import tidewater.wire.LeaseKeepAliveRequest;
+import tidewater.wire.LeaseKeepAliveResponse;
+import tidewater.wire.LeaseRevokeRequest;
+import tidewater.wire.RequestOp;
+
+/**
+ * A lease that renews itself. Doubt is not loss: leases do not age while the cluster has no leader,
+ * so this keeps trying, and is lost only when the cluster says so.
+ */
+public final class Lease {
+  private static final long LEAST_PATIENCE = 300 * Time.MILLISECOND;
+
+  public final long id;
+  public final long ttl;
+  /** Ends when the lease is lost or given up. */
+  public final Scope life;
+
+  /** A revision that the cluster had reached by the grant. */
+  final long grantedAt;
+  final Roll roll;
+  final Signal renewed = new Signal();
+
+  private final Router router;
+  private final CompletableFuture<Void> revoked = new CompletableFuture<>();
+  private boolean isRevoking;
+  private volatile Run run;
+  private long roundTrip;
+
+  private Lease(Router router, Feed feed, Call.Answer<LeaseGrantResponse> granted) {
+    this.router = router;
+    id = granted.reply().getID();
+    ttl = granted.reply().getTTL() * Time.SECOND;
+    life = router.loop.root.child();
+    grantedAt = granted.reply().getHeader().getRevision();
+    run =
+        new Run(ttl, granted.link(), granted.reply().getHeader().getClusterId(), granted.sentAt());
+    roll = new Roll(this, feed);
+    awaitRenewal();
+  }
+
+  /**
+   * The scope bounds only the wait. A grant whose reply is lost makes a lease that expires unused.
+   */
+  public static void grant(Router router, Feed feed, Scope scope, long ttlSeconds,
+      Consumer<Lease> onLease, Consumer<TidewaterException> onFailure) {
+    var request = LeaseGrantRequest.newBuilder().setTTL(ttlSeconds).build();
+    new Call<>(router, scope, Methods.GRANT, request)
+        .start(granted -> onLease.accept(new Lease(router, feed, granted)), onFailure);
+  }
+
+  /** May be called from any thread. */
+  public boolean isSafe() {
+    return !life.hasEnded() && run.untilDoubt() > 0;
+  }
+
+  public static TidewaterException lost() {
+    return new TidewaterException(Kind.SESSION_LOST, "the session has ended");
+  }
+
+  /** Keeps trying through an outage, or the locks would outlast it by a whole TTL. */
+  public CompletableFuture<Void> revoke() {
+    if (!life.hasEnded()) {
+      isRevoking = true;
+      life.end();
+      var request = LeaseRevokeRequest.newBuilder().setID(id).build();
+      new Call<>(router, router.loop.root, Methods.REVOKE, request)
+          .start(answer -> revoked.complete(null), failure -> revoked.complete(null));
+    } else if (!isRevoking) {
+      revoked.complete(null);
+    }
+    return revoked;
+  }
+
+  Run run() {
+    return run;
+  }
+
+  boolean owns(KeyValue kv) {
+    return kv.getLease() == id;
+  }
+
+  /** For operations that are safe to repeat, and name no other lease. */
+  Batch transact(Scope scope, List<RequestOp> ops, Consumer<List<Sighting>> onResults,
+      Consumer<TidewaterException> onFailure) {
+    var before = run;
+    Consumer<List<Batch.Result>> answered = results
+        -> onResults.accept(
+            results.stream().map(one -> new Sighting(one.response(), one.from(), before)).toList());
+    var batch = new Batch(router, scope, ops);
+    batch.start(answered, failure -> {
+      if (failure.kind() == Kind.SESSION_LOST) {
+        lose();
+      } else {
+        onFailure.accept(failure);
+      }
+    });
+    return batch;
+  }
+
+  /**
+   * Deletes a key if it is this lease's. No condition can stop an unanswered put from being applied
+   * later, so a key that may return is deleted whenever it turns up.
+   */
+  void remove(ByteString key, boolean mayReturn, Runnable onGone) {
+    var removal = life.child();
+    removal.onEnd(onGone);
+    delete(removal, key, mayReturn);
+  }
+
+  private void delete(Scope removal, ByteString key, boolean mayReturn) {
+    Consumer<List<Sighting>> deleted = results -> {
+      if (mayReturn) {
+        roll.keep(life, key, results.get(0), kv -> !owns(kv), () -> remove(key, true, () -> {}));
+      }
+      removal.end();
+    };
+    transact(removal, List.of(Ops.when(Ops.leasedTo(key, id), List.of(Ops.delete(key)))), deleted,
+        cause -> removal.retry("delete a key", cause, () -> delete(removal, key, mayReturn)));
+  }
+
+  private void awaitRenewal() {
+    var rest = life.after(Time.jitter(ttl / 4) - Time.since(run.renewedAt), this::renew);
+    rest.onOutliving(run.link.use, () -> {
+      rest.end();
+      life.after(0, this::renew);
+    });
+  }
+
+  private void renew() {
+    // Not even a rejection shows that the lease is gone. It recovers if the cause is put right.
+    new Call<>(router, life, Methods.RENEW, LeaseKeepAliveRequest.newBuilder().setID(id).build())
+        .patience(this::patience)
+        .start(this::count, cause -> life.retry("renew the session", cause, this::renew));
+  }
+
+  /** Shrinks as doubt comes near, unless the path is slow. */
+  private long patience() {
+    long left = run.untilDoubt();
+    long wanted = left > 0 ? Math.max(left / 3, roundTrip * 3 / 2) : ttl;
+    return Math.max(Math.min(wanted, ttl / 4), LEAST_PATIENCE);
+  }
+
+  private void count(Call.Answer<LeaseKeepAliveResponse> answer) {
+    if (answer.reply().getTTL() <= 0) {
+      lose();
+      return;
+    }
+    roundTrip = Time.since(answer.sentAt());
+    long cluster = answer.reply().getHeader().getClusterId();
+    if (answer.link() == run.link && cluster == run.cluster && run.untilDoubt() > 0) {
+      run.renewedAt = answer.sentAt();
+    } else {
+      run = new Run(ttl, answer.link(), cluster, answer.sentAt());
+      roll.call();
+    }
+    awaitRenewal();
+    renewed.fire();
+  }
+
+  private void lose() {
+    Loop.LOG.warning("the session " + Long.toHexString(id) + " is lost");
+    life.end();
+  }
+}

@@ -1,0 +1,192 @@
+package tidewater.internal;
+
+import com.google.protobuf.Empty;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+
+/** One connection to one node. It is never dialled again. */
+public final class Link {
+  /** How long a link that has been left stays open for late answers. */
+  private static final long LINGER = 30 * Time.SECOND;
+
+  /** Ends when the client leaves this link. */
+  final Scope use;
+
+  final Nodes.Node node;
+  final Login login;
+
+  private final Router router;
+  private final ManagedChannel channel;
+  private volatile long heardAt = System.nanoTime();
+  private final CallOptions options =
+      CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
+        @Override
+        public ClientStreamTracer newClientStreamTracer(
+            ClientStreamTracer.StreamInfo info, Metadata headers) {
+          return new Ear();
+        }
+      });
+  private int owedAnswers;
+  private Scope suspicion;
+
+  /** Hears the parts of a long reply, so that a slow path is not taken for a silent one. */
+  private final class Ear extends ClientStreamTracer {
+    @Override
+    public void inboundHeaders() {
+      heardAt = System.nanoTime();
+    }
+
+    @Override
+    public void inboundWireSize(long bytes) {
+      heardAt = System.nanoTime();
+    }
+
+    @Override
+    public void inboundTrailers(Metadata trailers) {
+      heardAt = System.nanoTime();
+    }
+  }
+
+  Link(Router router, Nodes.Node node) {
+    this.router = router;
+    this.node = node;
+    var builder = NettyChannelBuilder.forAddress(node.address())
+                      .overrideAuthority(node.endpoint().getAuthority())
+                      .executor(router.loop)
+                      .disableRetry()
+                      .maxInboundMessageSize(Integer.MAX_VALUE);
+    var tls = router.settings.tls();
+    channel = (tls == null ? builder.usePlaintext() : builder.sslContext(tls.context())).build();
+    var open = router.loop.root.child();
+    open.onEnd(channel::shutdownNow);
+    use = open.child();
+    use.onEnd(() -> {
+      channel.shutdown();
+      open.after(LINGER, open::end);
+    });
+    login = new Login(this, router.settings);
+  }
+
+  /** Calls back once the node has greeted, or the dial has failed. */
+  void dial(Runnable onGreeting, Consumer<String> onFailure) {
+    var state = use.hasEnded() ? ConnectivityState.SHUTDOWN : channel.getState(true);
+    switch (state) {
+      case READY -> {
+        channel.notifyWhenStateChanged(state, () -> router.leave(this, "the connection closed"));
+        onGreeting.run();
+      }
+      // Only a call is told why a dial failed.
+      case TRANSIENT_FAILURE -> probe(use, onFailure);
+      case IDLE, CONNECTING ->
+        channel.notifyWhenStateChanged(state, () -> dial(onGreeting, onFailure));
+      case SHUTDOWN -> {
+      }
+    }
+  }
+
+  /** Starts a stream that ends with the scope. A stream that the node ends counts as failed. */
+  <Q, R> ClientCall<Q, R> open(Scope scope, MethodDescriptor<Q, R> method, String token,
+      Consumer<R> onReply, Consumer<Failure> onEnd) {
+    var call = channel.newCall(method, options);
+    var stream = scope.child();
+    call.start(new ClientCall.Listener<>() {
+      @Override
+      public void onHeaders(Metadata headers) {
+        router.headers.learnFrom(headers);
+      }
+
+      @Override
+      public void onMessage(R reply) {
+        if (!stream.hasEnded()) {
+          onReply.accept(reply);
+          // As a step of its own, so that a busy stream lets the loop's timers run.
+          router.loop.execute(() -> call.request(1));
+        }
+      }
+
+      @Override
+      public void onClose(Status status, Metadata trailers) {
+        router.headers.learnFrom(trailers);
+        if (!stream.hasEnded()) {
+          stream.end();
+          var cause =
+              status.isOk() ? Status.UNAVAILABLE.withDescription("the stream ended") : status;
+          onEnd.accept(Failure.of(cause, trailers, router.settings.user() != null));
+        }
+      }
+    }, router.headers.forCall(token));
+    call.request(1);
+    stream.onEnd(() -> call.cancel("no longer needed", null));
+    return call;
+  }
+
+  /** Makes one attempt at a call. */
+  <Q, R> void send(Scope scope, MethodDescriptor<Q, R> method, Q request, String token,
+      Consumer<R> onReply, Consumer<Failure> onFailure) {
+    if (scope.hasEnded()) {
+      return;
+    }
+    var attempt = scope.child();
+    if (method != Methods.PROBE) {
+      expectAnswer(attempt);
+    }
+    // The reply is held until the stream has ended, since acting on it would reset the stream.
+    var replies = new ArrayList<R>(1);
+    var call = open(attempt, method, token, replies::add, failure -> {
+      attempt.end();
+      if (replies.isEmpty()) {
+        onFailure.accept(failure);
+      } else {
+        onReply.accept(replies.get(0));
+      }
+    });
+    call.sendMessage(request);
+    call.halfClose();
+  }
+
+  /**
+   * Until the scope ends, a node that sends nothing is probed, and left if another greets first.
+   */
+  private void expectAnswer(Scope owed) {
+    if (owedAnswers++ == 0) {
+      suspicion = use.child();
+      suspect(suspicion, System.nanoTime());
+    }
+    owed.onEnd(() -> {
+      if (--owedAnswers == 0) {
+        suspicion.end();
+      }
+    });
+  }
+
+  private void suspect(Scope scope, long since) {
+    scope.after(router.patienceWithSilence(), () -> {
+      if (heardAt - since > 0) {
+        suspect(scope, System.nanoTime());
+        return;
+      }
+      var silence = scope.after(router.patienceWithSilence(),
+          () -> router.seekOther(this, "the node is silent", () -> heardAt - since <= 0));
+      probe(scope, outcome -> {
+        silence.end();
+        suspect(scope, System.nanoTime());
+      });
+    });
+  }
+
+  private void probe(Scope scope, Consumer<String> onOutcome) {
+    send(scope, Methods.PROBE, Empty.getDefaultInstance(), "",
+        reply
+        -> onOutcome.accept("a dial failed"),
+        failure -> onOutcome.accept(failure.toString()));
+  }
+}

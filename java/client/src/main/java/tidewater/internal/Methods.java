@@ -1,0 +1,62 @@
+package tidewater.internal;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.protobuf.ProtoUtils;
+import tidewater.wire.AuthenticateRequest;
+import tidewater.wire.AuthenticateResponse;
+import tidewater.wire.LeaseGrantRequest;
+import tidewater.wire.LeaseGrantResponse;
+import tidewater.wire.LeaseKeepAliveRequest;
+import tidewater.wire.LeaseKeepAliveResponse;
+import tidewater.wire.LeaseRevokeRequest;
+import tidewater.wire.RangeRequest;
+import tidewater.wire.RangeResponse;
+import tidewater.wire.TxnRequest;
+import tidewater.wire.TxnResponse;
+import tidewater.wire.WatchRequest;
+import tidewater.wire.WatchResponse;
+
+/** The gRPC methods that the client calls. A reply whose content is not needed is read as empty. */
+public final class Methods {
+  public static final MethodDescriptor<RangeRequest, RangeResponse> RANGE =
+      unary("etcdserverpb.KV/Range", RangeRequest.getDefaultInstance(),
+          RangeResponse.getDefaultInstance());
+  public static final MethodDescriptor<TxnRequest, TxnResponse> TXN = unary(
+      "etcdserverpb.KV/Txn", TxnRequest.getDefaultInstance(), TxnResponse.getDefaultInstance());
+  public static final MethodDescriptor<LeaseGrantRequest, LeaseGrantResponse> GRANT =
+      unary("etcdserverpb.Lease/LeaseGrant", LeaseGrantRequest.getDefaultInstance(),
+          LeaseGrantResponse.getDefaultInstance());
+  /** A stream that carries one renewal is a unary call on the wire. */
+  public static final MethodDescriptor<LeaseKeepAliveRequest, LeaseKeepAliveResponse> RENEW =
+      unary("etcdserverpb.Lease/LeaseKeepAlive", LeaseKeepAliveRequest.getDefaultInstance(),
+          LeaseKeepAliveResponse.getDefaultInstance());
+  public static final MethodDescriptor<LeaseRevokeRequest, Empty> REVOKE =
+      unary("etcdserverpb.Lease/LeaseRevoke", LeaseRevokeRequest.getDefaultInstance(),
+          Empty.getDefaultInstance());
+  static final MethodDescriptor<AuthenticateRequest, AuthenticateResponse> LOG_IN =
+      unary("etcdserverpb.Auth/Authenticate", AuthenticateRequest.getDefaultInstance(),
+          AuthenticateResponse.getDefaultInstance());
+  static final MethodDescriptor<Empty, Empty> PROBE =
+      unary("grpc.health.v1.Health/Check", Empty.getDefaultInstance(), Empty.getDefaultInstance());
+  static final MethodDescriptor<WatchRequest, WatchResponse> WATCH =
+      method(MethodType.BIDI_STREAMING, "etcdserverpb.Watch/Watch",
+          WatchRequest.getDefaultInstance(), WatchResponse.getDefaultInstance());
+
+  private Methods() {}
+
+  private static <Q extends Message, R extends Message> MethodDescriptor<Q, R> unary(
+      String name, Q request, R reply) {
+    return method(MethodType.UNARY, name, request, reply);
+  }
+
+  private static <Q extends Message, R extends Message> MethodDescriptor<Q, R> method(
+      MethodType type, String name, Q request, R reply) {
+    return MethodDescriptor.newBuilder(ProtoUtils.marshaller(request), ProtoUtils.marshaller(reply))
+        .setType(type)
+        .setFullMethodName(name)
+        .build();
+  }
+}

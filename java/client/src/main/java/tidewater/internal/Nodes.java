@@ -1,0 +1,93 @@
+package tidewater.internal;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The nodes to dial, in a random order. Each address of a name counts as a node. */
+final class Nodes {
+  record Node(URI endpoint, InetSocketAddress address) {
+    @Override
+    public String toString() {
+      return address.getAddress().getHostAddress() + ":" + address.getPort();
+    }
+  }
+
+  private final Loop loop;
+  private final List<Node> line = new ArrayList<>();
+  /** The endpoints that have a name, and no look-up in progress. */
+  private final Set<URI> idleNames = new HashSet<>();
+
+  Nodes(Loop loop, List<URI> endpoints) {
+    this.loop = loop;
+    for (var endpoint : endpoints) {
+      if (endpoint.getHost().matches("[0-9.]+|\\[.*")) {
+        replace(endpoint, lookUp(endpoint));
+      } else {
+        idleNames.add(endpoint);
+      }
+    }
+  }
+
+  /** The node that was dialled longest ago, or null if no name has an address yet. */
+  Node next() {
+    List.copyOf(idleNames).forEach(this::refresh);
+    if (line.isEmpty()) {
+      return null;
+    }
+    var node = line.get(0);
+    putLast(node);
+    return node;
+  }
+
+  void putLast(Node node) {
+    if (line.remove(node)) {
+      line.add(node);
+    }
+  }
+
+  int size() {
+    return line.size();
+  }
+
+  private void refresh(URI endpoint) {
+    idleNames.remove(endpoint);
+    Loop.CALLBACKS.execute(() -> {
+      var found = lookUp(endpoint);
+      loop.execute(() -> {
+        replace(endpoint, found);
+        loop.root.after(Time.SECOND, () -> idleNames.add(endpoint));
+      });
+    });
+  }
+
+  /** A name that no longer resolves keeps its last addresses. */
+  private void replace(URI endpoint, List<Node> found) {
+    if (!found.isEmpty()) {
+      line.removeIf(node -> node.endpoint.equals(endpoint) && !found.contains(node));
+    }
+    for (var node : found) {
+      if (!line.contains(node)) {
+        line.add(ThreadLocalRandom.current().nextInt(line.size() + 1), node);
+      }
+    }
+  }
+
+  private static List<Node> lookUp(URI endpoint) {
+    try {
+      return Arrays.stream(InetAddress.getAllByName(endpoint.getHost()))
+          .map(address -> new Node(endpoint, new InetSocketAddress(address, endpoint.getPort())))
+          .toList();
+    } catch (UnknownHostException unknown) {
+      Loop.LOG.warning("cannot resolve " + unknown.getMessage());
+      return List.of();
+    }
+  }
+}

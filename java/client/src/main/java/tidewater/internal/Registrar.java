@@ -1,0 +1,143 @@
+package tidewater.internal;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tidewater.Registration;
+import tidewater.TidewaterException;
+import tidewater.wire.RequestOp;
+
+/** Keeps an instance's lease and keys, and takes another lease if one is lost. */
+public final class Registrar {
+  /** Completes when the keys have first been put, and fails if the cluster rejects the start. */
+  public final CompletableFuture<Void> announced = new CompletableFuture<>();
+
+  private final Router router;
+  private final Feed feed;
+  private final Scope scope;
+  private final long ttlSeconds;
+  private final Map<ByteString, ByteString> keys;
+  private final Map<ByteString, ByteString> elections;
+  private final Signal registered = new Signal();
+  /** The places in elections that the start took, by name, until they are taken over. */
+  private final Map<ByteString, Claim> entered = new HashMap<>();
+  private Lease lease;
+  /** Null until the lease's keys have been put. */
+  private volatile Term term;
+
+  public Registrar(Router router, Feed feed, Scope scope, long ttlSeconds,
+      Map<ByteString, ByteString> keys, Map<ByteString, ByteString> elections) {
+    this.router = router;
+    this.feed = feed;
+    this.scope = scope.child();
+    this.ttlSeconds = ttlSeconds;
+    this.keys = keys;
+    this.elections = elections;
+  }
+
+  /** The keys wait for the views, so that nobody is sent to an instance that knows nothing yet. */
+  public void start(CompletableFuture<Void> viewsListed) {
+    Consumer<Lease> granted = next -> {
+      lease = next;
+      var begun = new Term();
+      begun.lasting.onEnd(() -> {
+        term = null;
+        scope.after(0, () -> start(viewsListed));
+      });
+      viewsListed.thenRunAsync(begun::put, begun.lasting);
+    };
+    Lease.grant(router, feed, scope, ttlSeconds, granted,
+        cause -> rejected(scope, cause, () -> start(viewsListed)));
+  }
+
+  /** May be called from any thread. */
+  public Registration state() {
+    var current = term;
+    if (current == null) {
+      return Registration.UNLISTED;
+    }
+    var worst = current.listings.stream().map(Listing::state).max(Comparator.naturalOrder());
+    return worst.orElse(current.held.isSafe() ? Registration.LISTED : Registration.IN_DOUBT);
+  }
+
+  /** Calls back once there is a lease that is not known to be lost. */
+  public void withLease(Scope waiting, Consumer<Lease> onLease) {
+    if (term != null && !lease.life.hasEnded()) {
+      onLease.accept(lease);
+    } else {
+      registered.once(waiting, () -> withLease(waiting, onLease));
+    }
+  }
+
+  /** Hands over the place that the start took in an election, or null. */
+  public Claim takeEntered(ByteString election) {
+    return entered.remove(election);
+  }
+
+  /** Stops keeping the keys. Returns the last lease, which lives on, or null. */
+  public Lease stop() {
+    scope.end();
+    return lease;
+  }
+
+  /** Stops, and deletes the keys. */
+  public CompletableFuture<Void> deregister() {
+    stop();
+    var removals = new ArrayList<CompletableFuture<Void>>();
+    for (var key : keys.keySet()) {
+      var removed = new CompletableFuture<Void>();
+      lease.remove(key, true, () -> removed.complete(null));
+      removals.add(removed);
+    }
+    return CompletableFuture.allOf(removals.toArray(new CompletableFuture<?>[0]));
+  }
+
+  private void rejected(Scope work, TidewaterException cause, Runnable again) {
+    if (!announced.completeExceptionally(cause)) {
+      work.retry("register", cause, again);
+    }
+  }
+
+  /**
+   * The keys under one lease. The first term also enters the elections, in the same transaction.
+   */
+  private final class Term {
+    private final Lease held = lease;
+    private final Scope lasting = scope.child().endingWith(held.life);
+    private final List<Listing> listings = new ArrayList<>();
+    private final Map<ByteString, Claim> claims = new LinkedHashMap<>();
+    private final boolean isStart = !announced.isDone();
+    private Batch batch;
+
+    Term() {
+      keys.forEach((key, value) -> listings.add(new Listing(held, lasting, key, value)));
+      if (isStart) {
+        elections.forEach((name, value) -> claims.put(name, new Claim(held, name, value)));
+      }
+    }
+
+    void put() {
+      var ops = new ArrayList<RequestOp>();
+      listings.forEach(listing -> ops.add(listing.firstPut(isStart)));
+      claims.values().forEach(claim -> ops.add(claim.creation()));
+      batch =
+          held.transact(lasting, ops, this::begin, cause -> rejected(lasting, cause, this::put));
+    }
+
+    private void begin(List<Sighting> results) {
+      var next = results.iterator();
+      listings.forEach(listing -> listing.begin(next.next()));
+      claims.values().forEach(claim -> claim.created(next.next(), batch.hasLooseCopy()));
+      entered.putAll(claims);
+      term = this;
+      announced.complete(null);
+      registered.fire();
+    }
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * Connections, calls and watches. Not for programs: anything here may change.
+ *
+ * <p>Unless a method says otherwise, it runs on its client's {@link tidewater.internal.Loop}.
+ * Times are readings of {@link System#nanoTime}, and spans are in nanoseconds.
+ */
+package tidewater.internal;

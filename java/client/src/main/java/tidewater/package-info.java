@@ -1,0 +1,2 @@
+/** A client of Tidewater. Start with {@link tidewater.Client}. */
+package tidewater;

@@ -1,0 +1,96 @@
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Scanner;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.logging.Logger;
+import tidewater.Candidacy;
+import tidewater.Client;
+import tidewater.Config;
+import tidewater.Grant;
+import tidewater.Plan;
+import tidewater.Range;
+import tidewater.TidewaterException;
+import tidewater.View;
+
+/** Uses the Java client. tests/go/compat/member_test.go has its settings and its answers. */
+public class Member {
+  static final Map<String, String> SETTINGS = System.getenv();
+  static final Logger LOG = Logger.getLogger("tidewater");
+  static final AtomicInteger THROWN = new AtomicInteger();
+  static volatile Grant grant;
+
+  public static void main(String[] args) throws InterruptedException {
+    var client = connect(new Config(args[0]));
+    var names = new Scanner(SETTINGS.getOrDefault("VIEWS", "")).tokens().toList();
+    var views = new ArrayList<View>();
+    for (var name : names) {
+      views.add(client.view(Range.prefix(name)));
+    }
+    if (SETTINGS.containsKey("KEY")) {
+      join(client, SETTINGS.get("KEY"), SETTINGS.get("ELECTION"));
+    }
+    for (var questions = new Scanner(System.in); questions.hasNextLine(); questions.nextLine()) {
+      var last = grant;
+      long token = last != null && last.isHeld() ? last.token() : 0;
+      var shown = views.isEmpty() ? "0 0 0" : describe(views, names.get(0) + "x");
+      System.out.println(token + " " + THROWN + " " + shown);
+    }
+  }
+
+  static Client connect(Config config) throws InterruptedException {
+    if (SETTINGS.containsKey("PASSWORD")) {
+      config.login("root", SETTINGS.get("PASSWORD"));
+    }
+    var tls = SETTINGS.get("TLS");
+    if (tls == null) {
+      return new Client(config);
+    }
+    config.ca(Path.of(tls, "ca.pem"));
+    var client = new Client(config.certificate(Path.of(tls, "cert.pem"), Path.of(tls, "key.pem")));
+    var warned = new CountDownLatch(1);
+    LOG.setFilter(warning -> {
+      warned.countDown();
+      return true;
+    });
+    System.out.println("loaded");
+    if (SETTINGS.containsKey("AFTER_WARNING")) {
+      warned.await();
+    }
+    return client;
+  }
+
+  static String describe(List<View> views, String key) {
+    var first = views.get(0).snapshot();
+    int keys = views.stream().mapToInt(view -> view.snapshot().entries().size()).sum();
+    return keys + " " + first.value(key).orElse("0") + " " + first.age().toMillis();
+  }
+
+  static void join(Client client, String key, String election) throws InterruptedException {
+    var plan = new Plan(Duration.ofSeconds(8)).key(key, "member").key(key + "2", "member");
+    var instance = client.join(election == null ? plan : plan.election(election, ""));
+    if (election != null) {
+      var leader = new Thread(new FutureTask<>(() -> keepLeading(instance.candidacy(election))));
+      leader.setDaemon(true);
+      leader.start();
+    }
+  }
+
+  static Void keepLeading(Candidacy candidacy) throws InterruptedException {
+    while (true) {
+      try {
+        candidacy.lead(granted -> {
+          grant = granted;
+          granted.awaitEnd(Duration.ofDays(1));
+        });
+      } catch (TidewaterException failure) {
+        THROWN.incrementAndGet();
+        Thread.sleep(100);
+      }
+    }
+  }
+}
