@@ -21,8 +21,8 @@ use crate::{
     support::tidewater,
 };
 
-/// Names a build of `tests/go/cmd/believer`.
-pub const GO_SUBJECT: &str = "BELIEFS_GO_SUBJECT";
+/// Names a program like `tests/go/cmd/believer`.
+pub const SUBJECT: &str = "BELIEFS_SUBJECT";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -30,8 +30,8 @@ pub enum Kind {
     Library,
     /// The same through `join`: [`crate::subjects::joined_service`].
     Joined,
-    /// The same on the Go module: the program in [`GO_SUBJECT`].
-    Go,
+    /// The same in another language: the program in [`SUBJECT`].
+    Foreign,
     /// `tidewater elect` around a shell around [`crate::subjects::job`].
     Elect,
     Register,
@@ -41,7 +41,10 @@ pub enum Kind {
 
 impl Kind {
     pub fn is_contender(self) -> bool {
-        matches!(self, Self::Library | Self::Joined | Self::Go | Self::Elect)
+        matches!(
+            self,
+            Self::Library | Self::Joined | Self::Foreign | Self::Elect
+        )
     }
 }
 
@@ -106,7 +109,9 @@ impl Member {
     pub fn scopes(&self) -> Vec<Scope> {
         let own = Scope::Instance(self.name.clone());
         match self.kind {
-            Kind::Library | Kind::Joined | Kind::Go => vec![Scope::Leader, Scope::Instances, own],
+            Kind::Library | Kind::Joined | Kind::Foreign => {
+                vec![Scope::Leader, Scope::Instances, own]
+            }
             Kind::Elect => Vec::new(),
             Kind::Register => vec![own],
             Kind::Discover => vec![Scope::Instances],
@@ -183,8 +188,8 @@ fn spawn(kind: Kind, name: &str, relay: &Relay) -> Child {
             ]);
             command
         }
-        Kind::Go => {
-            let mut command = Command::new(env::var_os(GO_SUBJECT).unwrap());
+        Kind::Foreign => {
+            let mut command = Command::new(env::var_os(SUBJECT).unwrap());
             command.arg(name);
             command
         }

@@ -2,7 +2,7 @@
 //! outage and a restore, and checks what each holder and view believed against the truth.
 //!
 //! It has no test harness, because it also plays its own children. `BELIEFS_ROUNDS=20` repeats the
-//! faults. With `BELIEFS_GO_SUBJECT` set, they strike the Go module instead.
+//! faults. With `BELIEFS_SUBJECT` set, they strike that program instead.
 
 mod fleet;
 mod record;
@@ -28,7 +28,7 @@ use tidewater_client::{Client, KeyRange, Operation, Txn, wire::pb::response_op::
 use tokio::{runtime::Runtime, time::sleep};
 
 use crate::{
-    fleet::{GO_SUBJECT, Kind, Member},
+    fleet::{Kind, Member, SUBJECT},
     record::{Belief, Facts, LEADER, Record, TTL, Time, Truth, now},
     subjects::{ELECTION, SERVICE, STEP},
     support::{PATIENCE, TestCluster},
@@ -51,8 +51,8 @@ fn main() {
             .block_on(subjects::joined_service(name)),
         _ if args.contains(&"--list") => println!("{NAME}: test"),
         _ if filters.peek().is_none() || filters.any(|f| NAME.contains(f)) != is_skipping => {
-            let victims: &[Kind] = match env::var_os(GO_SUBJECT) {
-                Some(_) => &[Kind::Go],
+            let victims: &[Kind] = match env::var_os(SUBJECT) {
+                Some(_) => &[Kind::Foreign],
                 None => &[Kind::Library, Kind::Elect, Kind::Joined],
             };
             // Each trial needs one core.
@@ -95,7 +95,7 @@ async fn run(victim: Kind) {
         trial.cluster.start_all().await;
         let holder = trial.settle("a paused node and an outage").await;
 
-        if matches!(victim, Kind::Joined | Kind::Go) {
+        if matches!(victim, Kind::Joined | Kind::Foreign) {
             trial.compact_behind(holder).await;
             trial.settle("a compaction").await;
         }
