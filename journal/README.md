@@ -1,0 +1,341 @@
+# Journal
+
+Each entry records one design decision or one bug: the problem, the options that were tried, their measurements, and what failed.
+An entry describes the code at the time that it was written. The [documentation](../README.md#documentation) describes it today.
+
+To see why Tidewater is built as it is, start with [prior art](prior-art.md), [the baseline](baseline.md), [overload](overload.md) and [the cold start](cold-start.md).
+Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e4c37` is 0.3.0. [patches/](patches) keeps the code of some experiments.
+
+## Goals and full-size measurements
+
+- [What existing stores do, and what we do differently](prior-art.md)
+- [The baseline, and the runs behind the published figures](baseline.md)
+- [The full-size drill after the redesign](one-machine.md)
+- [Separate machines, and how far from ten times the fleet](separate-machines.md)
+- [400,000 instances, through a failover](tenfold.md)
+- [A blip with real Go clients](go-fleet.md)
+- [A blip with two voters cut off](two-cut-off.md)
+- [What the fixes cost](cost-of-the-fixes.md)
+- [Full-size runs of format 4](full-size-runs-of-format-4.md)
+- [The finds about memory, at ten times their load](ten-times-the-finds.md)
+
+## Consensus and failover
+
+- [raft-rs in one module](raft-module.md)
+- [Pacing rounds, and driving raft-rs](rounds.md)
+- [The path of a commit and of a read](commit-path.md)
+- [Replacing a leader before the election timeout](quick-failover.md)
+- [A leader with a bad link](bad-link.md)
+- [One model of health, and named durations](health-model.md)
+- [Helping unchanged clients off a frozen node](freeze-guard.md)
+- [Breaking up the node's shared state](node-structure.md)
+- [The node's threads and peer links](node-threads.md)
+- [Restarting every node in turn](rolling-restart.md)
+
+## Leases and locks
+
+- [Renewals: in the leader's memory, or in the log](renewals.md)
+- [Ending the collapse at 400,000](repeated-renewals.md)
+- [The lease clock under load](lease-clock-under-load.md)
+- [One idle lease](idle-lease.md)
+- [Grace only for the leases that need it](deferred-grace.md)
+- [The end of a large lease, and what else expiry could save](expiry.md)
+- [One record of which call owns a lock's key](key-owners.md)
+- [Taking a candidate out of the line](withdrawals.md)
+- [A lock's job](jobs.md)
+
+## Storage and starting
+
+- [The log: one frame per sync](log.md)
+- [Checkpoints: a base and a delta](checkpoints.md)
+- [Keys first, values later](cold-start.md)
+- [From exec to the first answer](starting.md)
+- [Where a power cut's seconds went](power-cut.md)
+- [A bound on replay](replay-bound.md)
+- [The tree of live keys](key-tree.md)
+- [Apply in a mass expiry](apply.md)
+- [Deciding in order, and changing the tree on several threads](parallel-apply.md)
+- [What a node spends on keeping its copy](keeping-a-copy.md)
+- [One budget for the disk](disk-budget.md)
+- [Full disks and large deletions](full-disks.md)
+- [A default quota that fits](default-quota.md)
+
+## History and watches
+
+- [History: key-indexed segments, not an LSM](history.md)
+- [Reading history costs what it delivers](history-reads.md)
+- [History's threads, larger chunks, and a larger expiry window](history-threads.md)
+- [History as part of a node's health](history-health.md)
+- [Times and causes of changes](times-and-causes.md)
+- [What a watch tells its client about its place](watch-positions.md)
+- [Fan-out, and what else stood between the blip and 50 ms](fan-out.md)
+- [What an instance costs a shard: deliveries and lists](deliveries.md)
+- [One large event and many watchers](large-events.md)
+- [Sharing encoded lists](lists.md)
+
+## Recovery and backups
+
+- [Who a node is](identity.md)
+- [Letting a node with an old or empty disk back in](old-disks.md)
+- [A bare majority never passes the survey by time](bare-majority.md)
+- [Repairing logs and checkpoints](repair.md)
+- [Recovery's loose ends](last-copies.md)
+- [Import and restore](import-and-restore.md)
+- [Takeover](takeover.md)
+
+## Overload
+
+- [One design for overload](overload.md)
+- [Admission](admission.md)
+- [A line before an idle shard](reopening-admission.md)
+- [Which overload mechanisms earn their place](ablation.md)
+- [Why a full link collapsed, and what stops it](collapse.md)
+- [What a node does when its network is full](full-network.md)
+- [Distance and jitter are not overload](longer-paths.md)
+- [Sending clients away from a node that cannot serve](shedding.md)
+- [Write credit](write-credit.md)
+- [One memory budget](memory.md)
+- [One greedy client and a bystander](bad-neighbours.md)
+- [Limits for tenants](tenants.md)
+
+## Replicas and sites
+
+- [How a replica chooses its source](replica-sources.md)
+- [An edge that runs itself](tiers.md)
+- [Sites, and a leader that returns](sites.md)
+- [Reads without a majority](stale-reads.md)
+
+## Serving clients
+
+- [HTTP/2 framing of our own](http2.md)
+- [An HPACK decoder of our own](hpack.md)
+- [What a call allocates](calls.md)
+- [A thousand clients that each wait for their answer](raw.md)
+- [A shard's cost, and the Go fleet's tail](shard-cost.md)
+- [The JSON gateway](gateway.md)
+- [WebSocket](websocket.md)
+- [Each feature through each interface](interfaces.md)
+
+## Security
+
+- [Where the defaults differ from etcd's, and why](safe-defaults.md)
+- [Mutual TLS in a restart](tls.md)
+- [Logins must not reopen the storm](logins.md)
+- [What authentication and limits cost the apply thread](access-cost.md)
+- [The audit stream](audit.md)
+
+## Client libraries
+
+- [The client: when to retry, when to move, and who holds a lock](client.md)
+- [The client: what it believes, and saying when it does not know](client-beliefs.md)
+- [`join` in the Rust client](rust-join.md)
+- [The Go module](go-module.md)
+- [Dialling through a slow resolver and past dead addresses](dialling.md)
+- [Clients that leave a silent node](silent-nodes.md)
+
+## Service discovery
+
+- [Instance records, health checks and drains](instance-records.md)
+- [A resolver for programs that link no client](resolver.md)
+- [xDS](xds.md)
+- [Templates](render.md)
+- [Counting the fleet against a baseline](fleet.md)
+
+## Operations and releases
+
+- [Following the guides as a new user](following-the-guides.md)
+- [A log that nobody reads](logging.md)
+- [Naming clients](naming-clients.md)
+- [A static binary: glibc or musl](static-binary.md)
+- [Format 3](format-3.md)
+- [Format 4](format-4.md)
+- [Rolling upgrades start from d0e4c37](oldest-peer.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [Simulating the rules of identity](simulating-identity.md)
+- [Two of the simulator's checks were wrong](simulator-checks.md)
+- [Six seeds in which a connected majority did not commit](simulator-stalls.md)
+- [How the black-box fault test judges a run](fault-test-design.md)
+- [The drill: checking 800,000 watches for less than it costs to serve them](drill.md)
+- [A cheap test of scale](player.md)
+- [Replicas in the storm model](storm-replicas.md)
+- [Taking chance out of the Rust tests](chance-in-rust-tests.md)
+- [CI as a graph of steps with their own cores](ci-lanes.md)
+
+## Bugs, by what found them
+
+- [Bugs found by the comparison with etcd, real clients and fuzzing](bugs-compatibility.md)
+- [Bugs found in consensus and by the simulator](bugs-consensus.md)
+- [Bugs found by the black-box fault test](bugs-fault-test.md)
+- [What an independent review found](bugs-review.md)
+- [Bugs found in storage](bugs-storage.md)
+
+## Bugs in commands, deployment and tests
+
+- [Commands that gave a pipeline the wrong thing](bug-commands-in-pipelines.md)
+- [The drill deleted other people's keys](bug-drill-deleted-keys.md)
+- [The drill's Go-like client raised false alarms in partitions](bug-drill-false-alarm.md)
+- [Nodes that could not work passed for healthy](bug-faults-that-nothing-reported.md)
+- [Two tests of a lagging watcher failed on a busy machine](bug-lagging-watcher-tests.md)
+- [A registration that nobody finds, and a leader that is no session](bug-names-that-mislead.md)
+- [The shipped pod could not be reached over IPv6](bug-pod-unreachable-over-ipv6.md)
+- [A node of `dev`, the drill or a test could find its port taken](bug-port-taken.md)
+- [A position file was resumed on another cluster](bug-position-of-another-cluster.md)
+- [Processes that outlived their lock or their revision](bug-processes-that-outlived-their-turn.md)
+- [The nginx file missed a service, and the HAProxy file lengthened an outage](bug-proxy-files-missed-a-service.md)
+- [A rollout deleted a third pod of five](bug-rollout-ended-the-majority.md)
+- [`status` passed dead members, and called a survivor unreachable](bug-status-passed-dead-members.md)
+- [The test of a storm failed by chance](bug-storm-test-clock.md)
+- [Two small faults in the commands are open](bug-two-small-faults-in-commands.md)
+
+## Bugs in client libraries
+
+- [Clients dialled the wrong nodes while their time ran out](bug-clients-dialled-the-wrong-nodes.md)
+- [A client with many sessions stopped its holders](bug-clients-with-many-sessions.md)
+- [The C++ client gave up its watch behind a proxy that renames it](bug-cpp-client-behind-a-proxy.md)
+- [In the Go module, renewals vouched for a key whose watch was silent](bug-go-silent-watch-vouched-for.md)
+- [A Go instance was stuck for good, or lost its session beside healthy nodes](bug-go-stuck-or-lost.md)
+- [The Go module's views skipped changes, or its watches stalled](bug-go-views-skip-or-stall.md)
+- [The Go module repeated writes, or claimed more than it knew](bug-go-wrong-answers.md)
+- [One ordinary fault stopped holders, or cost their sessions, beside healthy nodes](bug-holders-stopped-beside-healthy-nodes.md)
+- [Holders that knew only a slow node lost their locks by leaving it](bug-holders-went-round-one-slow-node.md)
+- [A Rust instance deleted its own key every 4 s](bug-instance-deleted-its-own-key.md)
+- [The Java recipe kept its first certificates, and gave up a late answer](bug-java-recipe-kept-its-certificates.md)
+- [A Java or Python holder worked on beside its successor](bug-recipes-deposed-holder.md)
+- [The Java and Python recipes gave up on a healthy cluster](bug-recipes-gave-up.md)
+- [An old Java or Python instance removed a newer one's keys](bug-recipes-newer-instance.md)
+- [A Java or Python view was stale, while `silence()` said that it was current](bug-recipes-stale-view.md)
+- [One renewal was repeated for ever](bug-renewal-repeated-for-ever.md)
+- [The Rust client lost sessions and jobs beside healthy nodes](bug-rust-client-lost-beside-healthy-nodes.md)
+- [Locks, registrations and views of the Rust client that were stuck for good](bug-rust-client-stuck-for-good.md)
+- [Renewals vouched for a key whose watch was silent](bug-silent-watch-vouched-for.md)
+- [A write was applied twice behind HAProxy](bug-write-repeated-behind-haproxy.md)
+
+## Bugs in security
+
+- [The audit stream could be drowned, or blamed the wrong user](bug-audit-records.md)
+- [Certificates and tokens that passed outside their dates](bug-certificates-and-tokens-outlived.md)
+- [Company certificates worked with etcd and not here](bug-company-certificates.md)
+- [One user could end or keep out another's sessions](bug-leases-of-other-users.md)
+- [The client port's metrics named tenants without a login](bug-metrics-named-tenants.md)
+- [A revoked certificate, or one that a client had signed, was let in](bug-revocations.md)
+- [Rights were checked once, or against a copy that was behind](bug-stale-rights.md)
+- [A put by etcd's `Mutex` was missing from the audit stream](bug-takeover-not-audited.md)
+- [A node that woke from a pause took a token that had ended](bug-token-outlives-a-pause.md)
+
+## Bugs in backup, restore and import
+
+- [An import let two clients hold a lock without end](bug-import-kept-lost-holders.md)
+- [A lost site came back as a second cluster](bug-lost-site-returns.md)
+- [A 0.1.0 replica's folder could not be backed up](bug-old-replica-never-saved.md)
+- [Two holders after a restore, and falling tokens after a second import](bug-restore-and-import-tokens.md)
+- [A backup passed `verify` and could not be restored; a restore dropped flags in silence](bug-restore-refusals.md)
+- [Revisions of 16 digits made Lua's watches skip changes](bug-revisions-too-long-for-lua.md)
+- [A log that was not the node's newest was replayed](bug-salvage-takes-the-wrong-log.md)
+- [A time before a restore had "no changes"](bug-time-before-a-restore.md)
+
+## Bugs in leases and locks
+
+- [A JSON Lock call whose client had hung up took the lock](bug-abandoned-json-lock.md)
+- [etcd's Go `Campaign` told a lapsed candidate that it had won](bug-lapsed-candidate.md)
+- [A lock or a lease was granted after the lease had ended](bug-late-grants.md)
+- [An Unlock that landed late ended the next tenure](bug-late-unlock.md)
+- [An ended lease came back](bug-lease-came-back.md)
+- [The guard against a waiter from a lost history had two holes](bug-lost-waiter-guard.md)
+- [One Lock or Campaign call undid another with the same lease](bug-repeated-lock-calls.md)
+- [A stop or a removal left waiters' keys in line, and a late withdrawal gave two holders](bug-withdrawals-at-a-stop.md)
+
+## Bugs in identity and old disks
+
+- [A block-level clone gave two majorities](bug-clones.md)
+- [Members that were founded again kept the cluster's id](bug-cluster-founded-again-kept-its-id.md)
+- [A start took what it found for durable](bug-copies-not-synced.md)
+- [A member refused to restart over its first start's flags](bug-first-start-flags.md)
+- [First starts that were refused](bug-first-starts-that-etcd-accepts.md)
+- [Flags and folders that disagree](bug-flags-against-folders.md)
+- [A cluster was founded again beside a damaged stamp](bug-founding-beside-a-damaged-stamp.md)
+- [Settings that founded a cluster by accident](bug-founding-by-default.md)
+- [A voter of three took itself for the only one](bug-identity-file-lags.md)
+- [A learner's stale read beside a cloned leader](bug-learner-read-beside-a-clone.md)
+- [A log that was renewed on a bare mount point is renewed once more](bug-new-incarnation-after-a-late-volume.md)
+- [One of a node's two disks went back in time](bug-one-disk-goes-back.md)
+- [One of two voters is wiped, and both wait](bug-one-of-two-wiped.md)
+- [A node that was its own majority asked nobody](bug-own-majority.md)
+- [A restart during a short cut was logged as a clone](bug-restart-taken-for-a-clone.md)
+- [Slips founded the wrong cluster, and `status` passed it](bug-slips-that-found-a-cluster.md)
+- [A member never got its snapshot from a leader that it did not know](bug-snapshot-from-a-stranger.md)
+- [One stale copy kept its vote](bug-stale-copies.md)
+- [Stale restart notes, and other gaps in the new survey](bug-stale-restart-notes.md)
+- [A node that was stopped just after it became ready](bug-stop-just-after-ready.md)
+- [A sound voter stopped as foreign](bug-stopped-among-strangers.md)
+- [A wiped founder that nobody reached served an empty store](bug-wiped-founder-founded-again.md)
+
+## Bugs in storage and history
+
+- ["Compacted" named a revision that was itself refused](bug-compacted-names-a-skipped-revision.md)
+- [Damage that two readers found at once was never repaired from remains](bug-damage-found-twice.md)
+- [A damaged log waited for a leader that needed its vote (K22, K42, open), and its repair lost writes](bug-damage-without-a-majority.md)
+- [A damaged value that no peer could be asked for](bug-damaged-values.md)
+- [History that a full disk dropped was never written again](bug-dropped-history.md)
+- [Damage to the end of the log passed for a torn write](bug-end-of-the-log.md)
+- [A read that failed once was taken for lost bytes](bug-failed-reads.md)
+- [A file system that reports no size counted as full](bug-file-system-without-size.md)
+- [Faults in the first fixes for full disks](bug-full-disk-regressions.md)
+- [History was given up although it could have been kept](bug-history-that-could-be-kept.md)
+- [A disk that the store had filled left no way out](bug-no-way-out-of-a-full-disk.md)
+- [One node's disk or clock decided for history](bug-one-disk-decides-for-history.md)
+- [One full voter stopped every node's puts](bug-outgrown-voter.md)
+- [A smaller node ran out of memory under another's quota](bug-quota-of-another-node.md)
+- [A node was ready before it had its history](bug-ready-without-history.md)
+- [Two commands named a revision that could not be used](bug-revisions-that-cannot-be-used.md)
+- [A full disk refused a transaction that would have freed it](bug-transaction-on-a-full-disk.md)
+
+## Bugs in consensus and replicas
+
+- [A bad link kept clients waiting long after its leader had given way](bug-bad-link-stalls.md)
+- [A change of members was acted on before the voters had saved it](bug-change-counted-before-it-was-saved.md)
+- [A replica nine hops down was ready and could not write](bug-deep-replica.md)
+- [A restarted voter took its floor from a node that could not be elected](bug-floor-that-nobody-reaches.md)
+- [A follower flooded a slow link with copies of its own writes](bug-forwarded-writes-sent-many-times.md)
+- [A node that answered heartbeats counted as one that works](bug-leader-that-answers-but-cannot-work.md)
+- [A peer, and the scrub, read a vast deletion in one piece](bug-long-revision-for-peers.md)
+- [A long list on a busy node never finished](bug-lost-wake-up.md)
+- [Updates of members' URLs that were sent at once all passed the guard](bug-moves-at-once.md)
+- [A follower whose large packets were lost kept coming back](bug-mute-that-lapsed.md)
+- [A leader gave way because its log began a new segment](bug-new-segment-deposed-the-leader.md)
+- [No snapshot came from a peer that could not be dialled](bug-peer-that-cannot-be-dialled.md)
+- [Replicas kept slow sources, hid slow links, and made overload worse](bug-replicas-misjudged.md)
+- [Replicas that were all behind sent their clients to each other](bug-replicas-shed-together.md)
+- [`kick`, `top` and `locks` left out a silent replica](bug-silent-replica-left-out.md)
+- [Slow syncs on every voter split the vote, and kept dead leases for a minute](bug-slow-disks-everywhere.md)
+- [Resident memory doubled on a snapshot](bug-snapshot-doubles-memory.md)
+- [A watch waits for history that only a silent member may hold](bug-watch-waits-for-a-silent-member.md)
+
+## Bugs in serving clients
+
+- [A stale read's age left out a suspend](bug-age-left-out-a-suspend.md)
+- [A deadline inside a long reply came back as Internal](bug-deadline-inside-a-reply.md)
+- [Errors and exit codes that denied an applied write](bug-errors-that-denied-a-write.md)
+- [Real clients waited behind handshakes and passwords](bug-floods-of-handshakes-and-logins.md)
+- [A frozen client lost its streams after 20 s](bug-frozen-client-lost-its-streams.md)
+- [The gateway rounded large numbers, and took a field twice](bug-json-rounded-numbers.md)
+- [The quota and limits refused what fitted, and rules kept what they should have dropped](bug-limits-refused-what-fitted.md)
+- [A large revision or reply was built for each reader, outside the budget](bug-long-replies-and-revisions.md)
+- [Thousands of long messages kept a shard from its renewals](bug-long-sends-crowd-out-renewals.md)
+- [Checking a long transaction took deletions times puts](bug-long-transaction-check.md)
+- [Limits that were loosened after a failure](bug-loosened-limits.md)
+- [The memory limit was read once](bug-memory-limit-read-once.md)
+- [Sessions that moved were passed over in the line of handshakes](bug-moving-sessions-passed-over.md)
+- [`kick` and `top` could fail just after a start](bug-question-before-shard.md)
+- [A quiet watch could not resume](bug-quiet-watch-cannot-resume.md)
+- [A write whose reply was too long was called "not applied"](bug-reply-too-long-denied-its-write.md)
+- [Unread streams silenced their neighbours, and slow clients passed for stopped ones](bug-slow-and-unread-streams.md)
+- [A starting node left a slow probe unanswered](bug-slow-probe.md)
+- [Slow watchers of large revisions starved a fast one](bug-slow-watchers-took-all-the-room.md)
+- [Connections and waiting calls that nothing bounded](bug-unbounded-connections-and-calls.md)
+- [Renewals, watches and backups that nothing bounded](bug-uncounted-client-state.md)
+- [One vast command holds up every other write](bug-vast-command-holds-apply.md)
+- [A stale read over WebSocket looked current](bug-websocket-stale-read.md)
+- [Work was weighed by a request's bytes, not by its effect](bug-work-by-effect.md)
