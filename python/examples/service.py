@@ -9,9 +9,7 @@ import sys
 from contextlib import suppress
 from threading import Event
 
-from locks import Candidacy, Grant
-from session import join
-from store import Stopped, Store
+from tidewater import Client, Grant, Stopped, Tls
 
 instance, database, endpoints, ca, cert, key = sys.argv[1:]
 stop = Event()
@@ -32,17 +30,19 @@ def work(grant: Grant) -> None:
     while grant.is_held() and not stop.is_set():
         with db:
             if db.execute(FENCE, [grant.token]).rowcount == 1:
-                peers = len(views["/services/ledger/"])
+                peers = len(session.views["/services/ledger/"].snapshot().kvs)
                 db.execute("INSERT INTO ledger VALUES (?, ?)", [grant.token, peers])
         stop.wait(0.2)
     print("not leading", flush=True)
 
 
-store = Store(endpoints.split(","), ca, (cert, key))
-with suppress(Stopped):
-    session, views = join(
-        store, stop, 8, {f"/services/ledger/{instance}": ""}, ["/services/ledger/"]
+with Client(endpoints, tls=Tls(ca, cert, key)) as client, suppress(Stopped):
+    session = client.join(
+        ttl=8,
+        keys={f"/services/ledger/{instance}": ""},
+        follow=["/services/ledger/"],
+        elections={"elections/ledger": instance},
+        stop=stop,
     )
-    with session:
-        Candidacy(session, "elections/ledger", instance).lead(work, stop)
+    session.lead("elections/ledger", work, stop=stop)
 print("stopped")

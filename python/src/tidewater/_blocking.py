@@ -1,0 +1,297 @@
+"""The blocking classes. Each wraps its namesake for asyncio, and any thread may use it."""
+
+import asyncio
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from threading import Event
+from typing import Self
+
+from . import aio
+from ._client import STALE_AFTER, TTL
+from ._keys import TIMEOUT, Fence
+from ._loop import Loop
+from ._registrar import Registration
+from ._store import Password
+from ._tls import Tls
+from ._views import Snapshot
+from .errors import Closed, Stopped
+
+
+class Grant:
+    """One unbroken hold on a lock or a leadership. Once it has ended, it never comes back."""
+
+    def __init__(self, loop: Loop, inner: aio.Grant) -> None:
+        self._loop, self._inner = loop, inner
+        self.token: int = inner.token
+        self.fence: Fence = inner.fence
+
+    def is_held(self) -> bool:
+        """Ask before each step of work. It reads the clock, so it is right just after a pause."""
+        return self._inner.is_held()
+
+    def wait_ended(self, timeout: float | None = None, *, stop: Event | None = None) -> bool:
+        """Waits for the grant to end, and tells whether it has."""
+        with suppress(TimeoutError, Stopped, Closed):
+            self._loop.run(lambda: asyncio.wait_for(self._inner.wait_ended(), timeout), stop)
+        return not self.is_held()
+
+    def put(self, key: str, value: str, *, timeout: float | None = TIMEOUT) -> int:
+        """Puts a key if the lock is still held when the write commits, or raises Fenced."""
+        return self._loop.run(lambda: self._inner.put(key, value, timeout=timeout))
+
+    def delete(self, key: str, *, timeout: float | None = TIMEOUT) -> int:
+        """Deletes a key if the lock is still held when the write commits, or raises Fenced."""
+        return self._loop.run(lambda: self._inner.delete(key, timeout=timeout))
+
+    def proclaim(self, value: str, *, timeout: float | None = TIMEOUT) -> int:
+        """Changes the value that those who follow the election see."""
+        return self._loop.run(lambda: self._inner.proclaim(value, timeout=timeout))
+
+    def release(self) -> None:
+        """Passes the lock on. In an outage it returns after a TTL, and goes on in the background."""
+        with suppress(Closed):
+            self._loop.run(self._inner.release)
+
+
+class View:
+    """One key or prefix, kept current in the background."""
+
+    def __init__(self, loop: Loop, inner: aio.View) -> None:
+        self._loop, self._inner = loop, inner
+
+    def snapshot(self) -> Snapshot:
+        """Returns the latest state without waiting, even in an outage."""
+        return self._inner.snapshot()
+
+    def on_change(self, callback: Callable[[Snapshot], object]) -> Callable[[], None]:
+        """Calls back now, after changes, and when the view turns stale or fresh.
+
+        A client's callbacks run one at a time, and a slow one skips to the latest state. The
+        returned function stops the calls.
+        """
+
+        async def deliver(snapshot: Snapshot) -> None:
+            await asyncio.wrap_future(self._loop.callbacks.submit(callback, snapshot))
+
+        def cancel() -> None:
+            with suppress(Closed):
+                self._loop.call(cancel_inner)
+
+        cancel_inner = self._loop.call(lambda: self._inner.on_change(deliver))
+        return cancel
+
+
+class Views:
+    """Views that begin at one revision and share a watch. Index it by name."""
+
+    def __init__(self, loop: Loop, inner: aio.Views) -> None:
+        self._loop, self._inner = loop, inner
+
+    def __getitem__(self, name: str) -> View:
+        return View(self._loop, self._inner[name])
+
+    def close(self) -> None:
+        """Stops following. The views keep their contents, and turn stale."""
+        with suppress(Closed):
+            self._loop.run(self._inner.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+async def _release(grant: aio.Grant | None) -> None:
+    if grant:
+        await grant.release()
+
+
+class Session:
+    """A service's presence in the store. It replaces a lease that is lost, until it is closed."""
+
+    def __init__(self, loop: Loop, inner: aio.Session) -> None:
+        self._loop, self._inner = loop, inner
+        self.views = Views(loop, inner.views)
+
+    def registration(self) -> Registration:
+        """Returns the state of the session's keys."""
+        return self._inner.registration()
+
+    def acquire(
+        self,
+        name: str,
+        value: str | None = None,
+        *,
+        timeout: float | None = None,
+        stop: Event | None = None,
+    ) -> Grant:
+        """Waits for a lock, in order of arrival and through any outage. Release the grant."""
+        grant = self._loop.run(
+            lambda: self._inner.acquire(name, value, timeout=timeout), stop, _release
+        )
+        return Grant(self._loop, grant)
+
+    def try_acquire(
+        self, name: str, value: str | None = None, *, timeout: float | None = TIMEOUT
+    ) -> Grant | None:
+        """Takes a lock unless somebody holds it. `timeout` limits the wait for the store."""
+        grant = self._loop.run(
+            lambda: self._inner.try_acquire(name, value, timeout=timeout), undo=_release
+        )
+        return Grant(self._loop, grant) if grant else None
+
+    @contextmanager
+    def lock(
+        self, name: str, *, timeout: float | None = None, stop: Event | None = None
+    ) -> Iterator[Grant]:
+        """Is `acquire` for a block."""
+        grant = self.acquire(name, timeout=timeout, stop=stop)
+        try:
+            yield grant
+        finally:
+            grant.release()
+
+    @contextmanager
+    def try_lock(self, name: str, *, timeout: float | None = TIMEOUT) -> Iterator[Grant | None]:
+        """Is `try_acquire` for a block, which gets None if somebody holds the lock."""
+        grant = self.try_acquire(name, timeout=timeout)
+        try:
+            yield grant
+        finally:
+            if grant:
+                grant.release()
+
+    def lead(
+        self,
+        name: str,
+        work: Callable[[Grant], object],
+        value: str | None = None,
+        *,
+        stop: Event | None = None,
+    ) -> None:
+        """Calls `work` on this thread each time that the session wins.
+
+        `work` must return once the grant ends or `stop` is set. `lead` resigns and returns if
+        `work` returns while it leads, if `stop` is set, or if the session is closed.
+        """
+        loop, inner = self._loop, self._inner
+        candidacy = loop.call(lambda: inner._stand(name, value))
+
+        def next_tenure() -> aio.Grant | None:
+            with suppress(Stopped, Closed):
+                grant = loop.run(candidacy.win, stop)
+                return None if stop and stop.is_set() else grant
+            return None
+
+        try:
+            while grant := next_tenure():
+                with grant._excusing_its_end():
+                    work(Grant(loop, grant))
+                if grant._ends_leading():
+                    with suppress(Stopped, Closed):
+                        loop.run(candidacy.resign, stop)
+                    return
+        finally:
+            with suppress(Closed):
+                loop.call(lambda: inner._stand_down(candidacy))
+
+    def deregister(self, *, timeout: float | None = TIMEOUT) -> None:
+        """Deletes the keys, so that no new work is sent here. Views and locks go on."""
+        self._loop.run(lambda: self._inner.deregister(timeout=timeout))
+
+    def close(self) -> None:
+        """Ends the work of each `lead`, and then removes the keys and passes every lock on."""
+        with suppress(Closed):
+            self._loop.run(self._inner.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Client:
+    """A cluster's client. It connects at its first call, and does its work on one thread.
+
+    `endpoints` is a list, or one text with commas. A `password` that is a function is called at
+    each login. A view is stale if it was last known to be current `stale_after` seconds ago.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        *,
+        tls: Tls | None = None,
+        user: str | None = None,
+        password: Password | None = None,
+        stale_after: float = STALE_AFTER,
+    ) -> None:
+        self._inner = aio.Client(
+            endpoints, tls=tls, user=user, password=password, stale_after=stale_after
+        )
+        self._loop = Loop()
+
+    def join(
+        self,
+        *,
+        ttl: int = TTL,
+        keys: Mapping[str, str] | None = None,
+        follow: Sequence[str] = (),
+        elections: Mapping[str, str] | None = None,
+        timeout: float | None = None,
+        stop: Event | None = None,
+    ) -> Session:
+        """Opens a session with its keys, its views and its places in elections, in two round trips.
+
+        `elections` has the value that observers see for each name. Call `lead` for each, or the
+        session may hold a leadership and do nothing with it.
+        """
+        session = self._loop.run(
+            lambda: self._inner.join(
+                ttl=ttl, keys=keys, follow=follow, elections=elections, timeout=timeout
+            ),
+            stop,
+            aio.Session.close,
+        )
+        return Session(self._loop, session)
+
+    def follow(
+        self, names: Sequence[str], *, timeout: float | None = None, stop: Event | None = None
+    ) -> Views:
+        """Keeps views without a session. A name that ends in a slash is a prefix."""
+        views = self._loop.run(
+            lambda: self._inner.follow(names, timeout=timeout), stop, aio.Views.close
+        )
+        return Views(self._loop, views)
+
+    def get(self, key: str, *, timeout: float | None = TIMEOUT) -> str | None:
+        """Returns a key's latest value, or None if it is absent."""
+        return self._loop.run(lambda: self._inner.get(key, timeout=timeout))
+
+    def put(
+        self, key: str, value: str, *, fence: Fence | None = None, timeout: float | None = TIMEOUT
+    ) -> int:
+        """Puts a key that has no lease, and returns the revision."""
+        return self._loop.run(lambda: self._inner.put(key, value, fence=fence, timeout=timeout))
+
+    def delete(
+        self, key: str, *, fence: Fence | None = None, timeout: float | None = TIMEOUT
+    ) -> int:
+        """Deletes a key if it is there, and returns the store's revision."""
+        return self._loop.run(lambda: self._inner.delete(key, fence=fence, timeout=timeout))
+
+    def close(self) -> None:
+        """Closes the client's sessions, views and connections, and ends its thread."""
+        try:
+            with suppress(Closed):
+                self._loop.run(self._inner.close)
+        finally:
+            self._loop.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,129 @@
+"""A place in the queue behind a lock or an election.
+
+Each contender puts a leased key under "<name>/". The oldest key holds the name, and the revision
+that created it is the fencing token. Tidewater's other clients and etcd's Go client do the same.
+"""
+
+import asyncio
+import itertools
+
+from ._roll import Roll, Sighting
+from ._store import Answer, Call
+from ._waiting import log, now, pause
+from ._wire import (
+    NOT_FOUND,
+    Json,
+    KeyValue,
+    Origin,
+    created_at,
+    delete_op,
+    get_op,
+    if_op,
+    key_in,
+    keys_in,
+    leased_by,
+    put_op,
+    range_of,
+)
+from .errors import Fenced, PlainKey, Rejected
+
+# Seconds for which the reply that created a key may stand in for a new read of the queue.
+FRESH_FOR = 1
+
+_numbers = itertools.count()
+
+
+class Claim:
+    def __init__(self, roll: Roll, name: str, value: str) -> None:
+        self.lease, self._roll = roll.lease, roll
+        self._queue, self._value = f"{name}/", value
+        # No other claim has this key, so two tasks of one session queue like strangers.
+        self._key = f"{name}/{self.lease.id:x}-{next(_numbers)}"
+        self._token = 0
+        self._call = Call()
+        self._creating: asyncio.Task[None] | None = None
+        self._first_look: tuple[list[KeyValue], Origin] | None = None
+
+    def creation(self) -> Json:
+        """Creates the key once, however often it is sent, and reads the key ahead of it."""
+        put = put_op(self._key, self._value, self.lease.id)
+        return if_op([created_at(self._key, 0)], [put, self._read_last_two()], [get_op(self._key)])
+
+    def note_creation(self, answer: Answer, call: Call) -> None:
+        response, origin = answer
+        found = keys_in(response)
+        self._call, self._token = call, found[0].create_revision
+        if response["response_txn"].get("succeeded"):
+            self._first_look = found, origin
+
+    async def take_turn(self, may_wait: bool) -> Sighting | None:
+        """Returns the claim's key once it is first. Raises Fenced if that key is gone."""
+        if not self._token:
+            # If it were not heard out, each cancellation would leave a key that may yet turn up.
+            self._creating = self.lease.tasks.start(self._create())
+            await asyncio.wait([self._creating])
+            self._creating.result()
+        while True:
+            found, origin = await self._look()
+            ahead = next((kv for kv in found if kv.key != self._key), None)
+            if not ahead:
+                if (own := Sighting(self.lease, found[0], origin)).is_certain():
+                    return own
+            elif ahead.create_revision == self._token:
+                raise Fenced(f"{ahead.key} has the same token, so no fence could tell them apart")
+            elif not ahead.lease:
+                raise PlainKey(f"{ahead.key} has no lease, and blocks the queue until deleted")
+            elif may_wait:
+                await self._roll.until_outdated([Sighting(self.lease, ahead, origin)], True)
+            else:
+                return None
+
+    async def withdraw(self, deleted: asyncio.Future[None]) -> None:
+        """Deletes the key, and again whenever a late copy of its creation brings it back."""
+        self._call.is_abandoned = True
+        if self._creating:
+            await asyncio.wait([self._creating])
+        if self._token or self._call.unanswered:
+            await self._insist(delete_op(self._key))
+        deleted.set_result(None)
+        while self._call.unanswered:
+            await asyncio.sleep(self.lease.ttl / 2)
+            if key_in(await self._insist(get_op(self._key))):
+                await self._insist(delete_op(self._key))
+
+    async def _insist(self, operation: Json) -> Json:
+        while True:
+            try:
+                [(response, _)] = await self.lease.store.transact([operation])
+                return response
+            except Rejected as error:
+                log.warning("cannot give up %s: %s", self._key, error)
+                await pause(4)
+
+    async def _create(self) -> None:
+        try:
+            [answer] = await self.lease.store.transact([self.creation()], self._call)
+        except Rejected as error:
+            if error.code == NOT_FOUND:
+                self.lease.end()
+            raise
+        self.note_creation(answer, self._call)
+
+    async def _look(self) -> tuple[list[KeyValue], Origin]:
+        """Learns in one step who is ahead, and that the claim's own key is still there."""
+        await self.lease.settle()
+        first, self._first_look = self._first_look, None
+        if first and now() < first[1].sent + FRESH_FOR:
+            return first
+        is_there = [created_at(self._key, self._token), leased_by(self._key, self.lease.id)]
+        look = if_op(is_there, [self._read_last_two()])
+        [(response, origin)] = await self.lease.store.transact([look])
+        if not response["response_txn"].get("succeeded"):
+            raise Fenced(f"{self._key} is gone")
+        return keys_in(response), origin
+
+    def _read_last_two(self) -> Json:
+        """Reads the queue up to the claim's key, or to its end while the token is still 0."""
+        newest = {"sort_target": "CREATE", "sort_order": "DESCEND", "limit": 2}
+        up_to = {"max_create_revision": self._token}
+        return {"request_range": range_of(self._queue) | newest | up_to}

@@ -1,0 +1,110 @@
+"""The client, for asyncio."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from typing import Self
+from weakref import WeakSet
+
+from . import _keys
+from ._keys import TIMEOUT, Fence
+from ._nodes import Nodes
+from ._registrar import Registrar
+from ._session import Session
+from ._store import Password, Store
+from ._tls import Tls
+from ._views import Views
+from ._waiting import Tasks
+
+# The defaults, in seconds.
+TTL, STALE_AFTER = 10, 15.0
+
+
+class Client:
+    """A cluster's client. It connects at its first call, and belongs to that event loop.
+
+    `endpoints` is a list, or one text with commas. A `password` that is a function is called at
+    each login. A view is stale if it was last known to be current `stale_after` seconds ago.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        *,
+        tls: Tls | None = None,
+        user: str | None = None,
+        password: Password | None = None,
+        stale_after: float = STALE_AFTER,
+    ) -> None:
+        if not stale_after >= 1:
+            raise ValueError(f"stale_after must be at least 1 s, not {stale_after!r}")
+        self._store, self._stale_after = Store(Nodes(endpoints, tls), user, password), stale_after
+        self._sessions: set[Session] = set()
+        self._views: WeakSet[Views] = WeakSet()
+        self._tasks = Tasks()
+
+    async def join(
+        self,
+        *,
+        ttl: int = TTL,
+        keys: Mapping[str, str] | None = None,
+        follow: Sequence[str] = (),
+        elections: Mapping[str, str] | None = None,
+        timeout: float | None = None,
+    ) -> Session:
+        """Opens a session with its keys, its views and its places in elections, in two round trips.
+
+        `elections` has the value that observers see for each name. Call `lead` for each, or the
+        session may hold a leadership and do nothing with it.
+        """
+        registrar = Registrar(self._store, ttl, keys or {}, elections or {})
+        views = Views(self._store, follow, self._stale_after)
+        listing = self._tasks.start(views._start())
+        try:
+            async with self._store.limit(timeout):
+                await registrar.start(listing)
+        except BaseException:
+            listing.cancel()
+            await views.close()
+            if lease := registrar.end_lease():
+                self._tasks.start(lease.revoke())
+            raise
+        return Session(registrar, views, self._sessions)
+
+    async def follow(self, names: Sequence[str], *, timeout: float | None = None) -> Views:
+        """Keeps views without a session. A name that ends in a slash is a prefix."""
+        views = Views(self._store, names, self._stale_after)
+        self._views.add(views)
+        async with self._store.limit(timeout):
+            await views._start()
+        return views
+
+    async def get(self, key: str, *, timeout: float | None = TIMEOUT) -> str | None:
+        """Returns a key's latest value, or None if it is absent."""
+        return await _keys.get(self._store, key, timeout)
+
+    async def put(
+        self, key: str, value: str, *, fence: Fence | None = None, timeout: float | None = TIMEOUT
+    ) -> int:
+        """Puts a key that has no lease, and returns the revision."""
+        return await _keys.write(self._store, _keys.put(key, value), fence, timeout)
+
+    async def delete(
+        self, key: str, *, fence: Fence | None = None, timeout: float | None = TIMEOUT
+    ) -> int:
+        """Deletes a key if it is there, and returns the store's revision."""
+        return await _keys.write(self._store, _keys.delete(key), fence, timeout)
+
+    async def close(self) -> None:
+        """Closes the client's sessions, views and connections."""
+        try:
+            await asyncio.gather(*(each.close() for each in [*self._sessions]))
+        finally:
+            for views in self._views:
+                await views.close()
+            self._store.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()

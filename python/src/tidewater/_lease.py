@@ -1,0 +1,90 @@
+"""A lease that is kept alive."""
+
+import asyncio
+from contextlib import suppress
+from typing import Self
+
+from ._store import Answer, Call, Store
+from ._waiting import Signal, Tasks, log, now
+from ._wire import Origin
+from .errors import TidewaterError
+
+
+class Lease:
+    def __init__(self, store: Store, lease_id: int, ttl: int, granted: Origin) -> None:
+        self.store, self.id, self.ttl, self.granted = store, lease_id, ttl, granted
+        self.has_ended = False
+        # These are cancelled when the lease ends.
+        self.tasks = Tasks()
+        # Counted from the send, since an answer may be delayed by any amount.
+        self._renewed_at = granted.sent
+        self._round_trip = 0.0
+        self._changed = Signal()
+        self.tasks.repeat("renew the session", self._renew)
+        self.tasks.repeat("renew the session", self._rescue)
+
+    @classmethod
+    async def grant(cls, store: Store, ttl: int) -> Self:
+        # A grant whose answer is lost leaves an empty lease, which expires.
+        reply, origin = await store.call("lease/grant", {"TTL": ttl})
+        return cls(store, int(reply["ID"]), int(reply["TTL"]), origin)
+
+    def time_left(self) -> float:
+        """Returns the seconds until only a fifth of the TTL is left, in which work must stop."""
+        return self._renewed_at + self.ttl * 0.8 - now()
+
+    def is_safe(self) -> bool:
+        return self.time_left() > 0 and not self.has_ended
+
+    async def settle(self) -> None:
+        """Waits out a doubt, until the lease is renewed or has ended."""
+        while not (self.is_safe() or self.has_ended):
+            await self._changed.wait()
+
+    def end(self) -> None:
+        self.has_ended = True
+        self.tasks.cancel()
+        self._changed.notify()
+
+    async def revoke(self) -> None:
+        """Gives up after a TTL, and leaves the lease to expire."""
+        self.end()
+        with suppress(TidewaterError):
+            async with self.store.limit(self.ttl):
+                await self.store.call("lease/revoke", {"ID": self.id}, Call(2, is_urgent=True))
+
+    async def _renew(self) -> None:
+        while (wait := self._renewed_at + self.ttl / 4 - now()) > 0:
+            # The event loop's clock does not count a suspend.
+            await asyncio.sleep(min(wait, 1))
+        # The short timeout leaves time for two silent nodes, unless the link is slow.
+        timeout = min(max(self.ttl / 8, self._round_trip * 1.5), self.ttl * 0.4)
+        call = Call(timeout, self.ttl, is_urgent=True)
+        answer = await self.store.call("lease/keepalive", {"ID": self.id}, call)
+        self._round_trip = now() - answer[1].sent
+        self._note_renewal(answer)
+
+    async def _rescue(self) -> None:
+        """Renews beside an attempt that is late, ever sooner as the work is about to stop.
+
+        That one may have lost its packets, or a proxy may have sent it to a paused node.
+        """
+        left, threshold = self.time_left(), self.ttl * 0.3
+        if 0 < left <= threshold:
+            self.tasks.start(self._renew_once())
+            await asyncio.sleep(max(left * 0.4, 0.1))
+        else:
+            await asyncio.sleep(left - threshold if left > threshold else self.ttl / 10)
+
+    async def _renew_once(self) -> None:
+        request, call = {"ID": self.id}, Call(is_urgent=True)
+        self._note_renewal(await self.store.attempt("lease/keepalive", request, call, self.ttl / 2))
+
+    def _note_renewal(self, answer: Answer) -> None:
+        reply, origin = answer
+        if int(reply.get("TTL", 0)) > 0 and origin.cluster == self.granted.cluster:
+            self._renewed_at = max(self._renewed_at, origin.sent)
+            self._changed.notify()
+        else:
+            log.warning("the session's lease %x is lost", self.id)
+            self.end()

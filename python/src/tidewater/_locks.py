@@ -1,0 +1,141 @@
+"""Grants, and the candidacies that win them."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from . import _keys
+from ._claim import Claim
+from ._keys import TIMEOUT, Fence
+from ._registrar import Registrar
+from ._roll import Roll, Sighting
+from ._waiting import log, pause
+from ._wire import EXHAUSTED, NOT_FOUND, Json, check_name, encode, put_op
+from .errors import Fenced, OutcomeUnknown, Rejected, TimedOut
+
+
+class Grant:
+    """One unbroken hold on a lock or a leadership. Once it has ended, it never comes back."""
+
+    def __init__(self, candidacy: "Candidacy", roll: Roll, key: Sighting) -> None:
+        # Rises from holder to holder. Send it with every write to another system.
+        self.token = key.kv.create_revision
+        self.fence = Fence(key.kv.key, self.token)
+        self._candidacy, self._key = candidacy, key
+        self._has_ended = self._is_released = False
+        self._following = roll.lease.tasks.start(roll.until_outdated([key]))
+
+    def is_held(self) -> bool:
+        """Ask before each step of work. It reads the clock, so it is right just after a pause."""
+        if not self._key.is_certain():
+            self._has_ended = True
+        return not self._has_ended
+
+    async def wait_ended(self) -> None:
+        """Returns once the grant has ended."""
+        while self.is_held():
+            # The event loop's clock does not count a suspend.
+            await asyncio.wait([self._following], timeout=min(self._key.time_left(), 1))
+
+    async def put(self, key: str, value: str, *, timeout: float | None = TIMEOUT) -> int:
+        """Puts a key if the lock is still held when the write commits, or raises Fenced."""
+        return await self._write(_keys.put(key, value), timeout)
+
+    async def delete(self, key: str, *, timeout: float | None = TIMEOUT) -> int:
+        """Deletes a key if the lock is still held when the write commits, or raises Fenced."""
+        return await self._write(_keys.delete(key), timeout)
+
+    async def proclaim(self, value: str, *, timeout: float | None = TIMEOUT) -> int:
+        """Changes the value that those who follow the election see."""
+        return await self._write(put_op(self.fence.key, value, self._key.lease.id), timeout)
+
+    async def release(self) -> None:
+        """Passes the lock on. Call it after a doubt too.
+
+        In an outage it returns after a TTL, and the release goes on in the background.
+        """
+        self._is_released = True
+        # A later tenure of the same candidacy is not this grant's to end.
+        if self._candidacy.grant is self:
+            await self._candidacy.resign()
+
+    def _ends_leading(self) -> bool:
+        """Tells whether a leader's work has returned by choice, and not for losing the grant."""
+        return self._is_released or self.is_held()
+
+    @contextmanager
+    def _excusing_its_end(self) -> Iterator[None]:
+        """Lets a leader's work end with a failed call, if the grant has ended too."""
+        try:
+            yield
+        except (Fenced, OutcomeUnknown, TimedOut):
+            if self.is_held():
+                raise
+
+    async def _write(self, operation: Json, timeout: float | None) -> int:
+        try:
+            return await _keys.write(self._key.lease.store, operation, self.fence, timeout)
+        except Fenced:
+            self._end()
+            raise
+
+    def _end(self) -> None:
+        self._has_ended = True
+        self._following.cancel()
+
+
+class Candidacy:
+    """Stands for a name, and queues again whenever its key or its lease is lost."""
+
+    def __init__(self, registrar: Registrar, name: str, value: str | None) -> None:
+        check_name(name)
+        self._registrar, self._name = registrar, name
+        planned = registrar.elections.get(name)
+        self._value = planned or "" if value is None else value
+        encode(self._value)
+        if planned not in (None, self._value):
+            raise ValueError(f"the session has joined {name!r} with the value {planned!r}")
+        self._claim = registrar.entered.pop(name, None)
+        self.grant: Grant | None = None
+
+    async def win(self, may_wait: bool = True) -> Grant | None:
+        """Returns the next grant: with the same token if the last one was only in doubt."""
+        self.end_grant()
+        while True:
+            roll = await self._registrar.current_roll()
+            if not self._claim or self._claim.lease is not roll.lease:
+                self._claim = Claim(roll, self._name, self._value)
+            turn = roll.lease.tasks.start(self._claim.take_turn(may_wait))
+            try:
+                await asyncio.wait([turn, self._registrar.closing], return_when="FIRST_COMPLETED")
+                if roll.lease.has_ended or self._registrar.closing.done():
+                    continue
+                key = turn.result()
+                self.grant = key and Grant(self, roll, key)
+                return self.grant
+            except Fenced:
+                self.withdraw()
+            except Rejected as error:
+                if not may_wait or error.code not in (EXHAUSTED, NOT_FOUND):
+                    raise
+                log.warning("cannot yet stand for %s: %s", self._name, error)
+                await pause(1)
+            finally:
+                turn.cancel()
+
+    def end_grant(self) -> None:
+        if self.grant:
+            self.grant._end()
+
+    def withdraw(self) -> list[asyncio.Future[None]]:
+        """Begins to give up the place. That is over when any of the returned futures is done."""
+        self.end_grant()
+        claim, self._claim = self._claim, None
+        if not claim:
+            return []
+        deleted = asyncio.get_running_loop().create_future()
+        return [deleted, claim.lease.tasks.start(claim.withdraw(deleted))]
+
+    async def resign(self) -> None:
+        if ends := self.withdraw():
+            await asyncio.wait(ends, timeout=self._registrar.ttl, return_when="FIRST_COMPLETED")

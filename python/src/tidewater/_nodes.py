@@ -1,0 +1,183 @@
+"""Which node the client uses, and when it moves to another."""
+
+import asyncio
+import ipaddress
+import random
+import socket
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from urllib.parse import urlsplit
+
+from ._http import Connection
+from ._tls import Tls
+from ._waiting import Interruptible, Tasks, log, now
+
+# Seconds that a node may owe an answer before the client knocks on it, and then on others.
+SUSPECT_AFTER, KNOCK_WAIT = 0.2, 0.05
+# Seconds for which a search for another node counts. One begins only while at most one counts.
+SEARCH_COUNTS = 10
+# Seconds for which an idle connection is used again. A proxy may close an older one under a write.
+LONGEST_IDLE = 20
+MOST_IDLE_CONNECTIONS = 8
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    host: str
+    port: int
+    authority: str
+    tls: Tls | None
+
+
+def parse_endpoint(text: str, tls: Tls | None) -> Endpoint:
+    with suppress(ValueError):
+        url = urlsplit(text if "://" in text else f"{'https' if tls else 'http'}://{text}")
+        is_bare = url.path in ("", "/") and not url.query and "@" not in url.netloc
+        schemes = ("https",) if tls else ("http", "https")
+        if url.scheme in schemes and url.hostname and url.port and is_bare and " " not in text:
+            tls = tls or (Tls() if url.scheme == "https" else None)
+            return Endpoint(url.hostname, url.port, url.netloc.encode("idna").decode(), tls)
+    forms = "HOST:PORT or https://HOST:PORT with TLS" if tls else "HOST:PORT or http(s)://HOST:PORT"
+    raise ValueError(f"an endpoint must be {forms}, not {text!r}")
+
+
+@dataclass
+class Node:
+    endpoint: Endpoint
+    address: str
+    # Each idle connection, with the time of its last use.
+    idle: list[tuple[Connection, float]] = field(default_factory=list, compare=False)
+    # Dials and repeatable calls end if the node is silent. Watches end whenever it is left.
+    calls: Interruptible = field(default_factory=Interruptible, compare=False)
+    watches: Interruptible = field(default_factory=Interruptible, compare=False)
+
+    def __str__(self) -> str:
+        return f"{self.address} port {self.endpoint.port}"
+
+    async def connect(self) -> Connection:
+        while self.idle:
+            connection, used = self.idle.pop()
+            if connection.is_reusable() and now() < used + LONGEST_IDLE:
+                return connection
+            connection.close()
+        tls = self.endpoint.tls.context() if self.endpoint.tls else None
+        async with self.calls.block():
+            return await Connection.open(self.address, self.endpoint.port, self.endpoint.host, tls)
+
+    def close_idle(self) -> None:
+        while self.idle:
+            self.idle.pop()[0].close()
+
+    async def answers_knock(self) -> bool:
+        """A running server closes a half-closed connection at once. A kernel alone does not."""
+        with suppress(OSError):
+            async with asyncio.timeout(1):
+                reader, writer = await asyncio.open_connection(self.address, self.endpoint.port)
+                try:
+                    writer.write_eof()
+                    await reader.read(1)
+                    return True
+                finally:
+                    writer.transport.abort()
+        return False
+
+
+async def addresses_of(name: str) -> list[str]:
+    """Returns one address for each node that a name stands for, or else the name itself."""
+    with suppress(ValueError):
+        return [str(ipaddress.ip_address(name))]
+    with suppress(OSError):
+        async with asyncio.timeout(2):
+            loop = asyncio.get_running_loop()
+            found = await loop.getaddrinfo(name, None, type=socket.SOCK_STREAM)
+        addresses = sorted({(family, str(address[0])) for family, _, _, _, address in found})
+        # One address in each family is one node.
+        if len(addresses) > len(dict(addresses)):
+            return [address for _, address in addresses]
+    return [name]
+
+
+class Nodes:
+    def __init__(self, endpoints: str | Sequence[str], tls: Tls | None) -> None:
+        texts = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        self._endpoints = [parse_endpoint(text.strip(), tls) for text in dict.fromkeys(texts)]
+        if not self._endpoints:
+            raise ValueError("a client needs at least one endpoint")
+        # The first is in use, and the last is the one that was left most recently.
+        self._order: list[Node] = []
+        self._tasks = Tasks()
+        self._resolved_at = self._searches_count_until = 0.0
+        self._search: asyncio.Task[None] | None = None
+
+    async def current(self) -> Node:
+        if not self._order:
+            await self._resolve()
+        return self._order[0]
+
+    def give_back(self, node: Node, connection: Connection) -> None:
+        is_wanted = node is self._order[0] and not self._tasks.is_cancelled
+        if is_wanted and connection.is_reusable() and len(node.idle) < MOST_IDLE_CONNECTIONS:
+            node.idle.append((connection, now()))
+        else:
+            connection.close()
+
+    def leave(self, node: Node) -> None:
+        """Calls that fail on the same node move on by one between them."""
+        node.close_idle()
+        if node is self._order[0]:
+            self._order.append(self._order.pop(0))
+            if len(self._order) > 1:
+                node.watches.interrupt()
+            if now() > self._resolved_at + 1:
+                self._tasks.start(self._resolve())
+
+    def suspect(self, node: Node) -> None:
+        """Finds out whether a node that owes an answer is silent or only busy."""
+        is_searching = self._search and not self._search.done()
+        may_search = not is_searching and self._searches_count_until <= now() + SEARCH_COUNTS
+        if may_search and node is self._order[0] and len(self._order) > 1:
+            self._searches_count_until = max(self._searches_count_until, now()) + SEARCH_COUNTS
+            self._search = self._tasks.start(self._leave_if_silent(node))
+
+    def close(self) -> None:
+        self._tasks.cancel()
+        for node in self._order:
+            node.close_idle()
+            node.calls.interrupt()
+
+    async def _leave_if_silent(self, node: Node) -> None:
+        knock = self._tasks.start(node.answers_knock())
+
+        async def answers_within(seconds: float) -> bool:
+            await asyncio.wait([knock], timeout=seconds)
+            return knock.done() and knock.result()
+
+        async def offer(other: Node) -> None:
+            began = now()
+            if not await other.answers_knock():
+                return
+            is_silent = not await answers_within(KNOCK_WAIT + 2 * (now() - began))
+            if is_silent and node is self._order[0]:
+                log.warning("%s is silent, so the client moves to %s", node, other)
+                self.leave(node)
+                self._order.sort(key=lambda each: each is not other)
+                node.calls.interrupt()
+
+        if not await answers_within(KNOCK_WAIT):
+            await asyncio.gather(*map(offer, self._order[1:3]))
+
+    async def _resolve(self) -> None:
+        self._resolved_at = now()
+        found = await asyncio.gather(*(addresses_of(each.host) for each in self._endpoints))
+        nodes = [
+            Node(endpoint, address)
+            for endpoint, addresses in zip(self._endpoints, found)
+            for address in addresses
+        ]
+        random.shuffle(nodes)
+        for node in self._order:
+            if node not in nodes:
+                node.close_idle()
+        known = [node for node in self._order if node in nodes]
+        self._order = known + [node for node in nodes if node not in known]

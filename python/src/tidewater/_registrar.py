@@ -1,0 +1,168 @@
+"""Keeps a session's lease and keys: replaces a lease that is lost, and a key that is deleted."""
+
+import asyncio
+from collections.abc import Mapping
+from enum import Enum
+
+from ._claim import Claim
+from ._lease import Lease
+from ._roll import Roll, Sighting
+from ._store import Answer, Call, Store
+from ._waiting import Signal, Tasks, log
+from ._wire import (
+    NOT_FOUND,
+    Json,
+    check_name,
+    delete_op,
+    encode,
+    get_op,
+    if_op,
+    keys_in,
+    leased_by,
+    put_op,
+)
+from .errors import Closed, Rejected
+
+
+class Registration(Enum):
+    """The state of a session's keys."""
+
+    # Every key is there.
+    LISTED = "listed"
+    # The session has not been renewed in time, or its keys could not be read for two TTLs.
+    IN_DOUBT = "in doubt"
+    # A key or the lease is gone. Unless it has left, the session is registering again.
+    UNLISTED = "unlisted"
+    # Another process has put one of the keys. The session takes it back when that one leaves.
+    REPLACED = "replaced"
+
+
+class Registrar:
+    def __init__(
+        self, store: Store, ttl: int, keys: Mapping[str, str], elections: Mapping[str, str]
+    ) -> None:
+        if not isinstance(ttl, int) or ttl < 2:
+            raise ValueError(f"a TTL is a whole number of seconds from 2, not {ttl!r}")
+        for name, value in [*keys.items(), *elections.items()]:
+            check_name(name)
+            encode(value)
+            if queue := next((each for each in elections if name.startswith(f"{each}/")), None):
+                raise ValueError(f"{name!r} would stand in the queue of the election {queue!r}")
+        self.store, self.ttl, self.elections = store, ttl, dict(elections)
+        # The places that the start took, until candidacies take them over.
+        self.entered: dict[str, Claim] = {}
+        self.closing: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._keys = dict(keys)
+        self._roll: Roll | None = None
+        self._sightings: list[Sighting] = []
+        self._keeping: asyncio.Task[None] | None = None
+        self._has_deregistered = False
+        self._tasks, self._changed = Tasks(), Signal()
+
+    async def start(self, views_listed: asyncio.Task[None]) -> None:
+        """Opens the session, and then puts the keys and enters the elections in one step."""
+        while True:
+            self._roll = roll = Roll(await Lease.grant(self.store, self.ttl))
+            # Nobody is to be sent to an instance that knows nothing yet.
+            await views_listed
+            claims = {name: Claim(roll, name, value) for name, value in self.elections.items()}
+            # The keys of an earlier run are taken over, but no late copy undoes a later run's put.
+            puts = [self._put(roll.lease, key, roll.lease.granted.revision) for key in self._keys]
+            creations, call = [claim.creation() for claim in claims.values()], Call()
+            try:
+                answers = await self.store.transact(puts + creations, call)
+                break
+            except Rejected as error:
+                if error.code != NOT_FOUND:
+                    raise
+                roll.lease.end()
+        self._note(roll.lease, answers[: len(puts)])
+        for claim, answer in zip(claims.values(), answers[len(puts) :]):
+            claim.note_creation(answer, call)
+        self.entered = claims
+        self._tasks.repeat("open a new session", self._keep_lease)
+
+    async def current_roll(self) -> Roll:
+        """Waits until the session has a lease that is not known to be lost."""
+        while not self.closing.done():
+            if self._roll and not self._roll.lease.has_ended:
+                return self._roll
+            await self._changed.wait()
+        raise Closed("the session is closed")
+
+    def registration(self) -> Registration:
+        roll, sightings = self._roll, self._sightings
+        if not roll or roll.lease.has_ended or self._has_deregistered:
+            return Registration.UNLISTED
+        if any(each.is_outdated or each.lease is not roll.lease for each in sightings):
+            return Registration.UNLISTED
+        if any(each.kv.lease != roll.lease.id for each in sightings):
+            return Registration.REPLACED
+        is_certain = roll.lease.is_safe() and all(each.is_certain() for each in sightings)
+        return Registration.LISTED if is_certain else Registration.IN_DOUBT
+
+    async def deregister(self) -> None:
+        self._has_deregistered = True
+        if self._keeping:
+            self._keeping.cancel()
+        lease = (await self.current_roll()).lease
+        await self.store.transact(
+            [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
+        )
+
+    def begin_closing(self) -> None:
+        """Hands out no more leases. The present one is still renewed."""
+        if not self.closing.done():
+            self.closing.set_result(None)
+        self._tasks.cancel()
+        self._changed.notify()
+
+    def end_lease(self) -> Lease | None:
+        """Stops the renewals, and returns the lease that is left to revoke."""
+        self.begin_closing()
+        if not self._roll or self._roll.lease.has_ended:
+            return None
+        self._roll.lease.end()
+        return self._roll.lease
+
+    async def _keep_lease(self) -> None:
+        if not self._roll or self._roll.lease.has_ended:
+            self._roll = Roll(await Lease.grant(self.store, self.ttl))
+            self._changed.notify()
+        roll = self._roll
+        self._keeping = roll.lease.tasks.repeat("register again", lambda: self._keep_keys(roll))
+        await asyncio.wait([self._keeping])
+
+    async def _keep_keys(self, roll: Roll) -> None:
+        lease = roll.lease
+        if self._has_deregistered:
+            await asyncio.Event().wait()
+        is_new = any(each.lease is not lease for each in self._sightings)
+        if not is_new and not any(each.is_outdated for each in self._sightings):
+            await roll.until_outdated(self._sightings)
+        # Another process's key is left alone, or two with one id would fight without end.
+        puts = [self._put(lease, key, 0, takes_same_value=is_new) for key in self._keys]
+        try:
+            self._note(lease, await self.store.transact(puts))
+        except Rejected as error:
+            if error.code != NOT_FOUND:
+                raise
+            lease.end()
+
+    def _put(self, lease: Lease, key: str, revision: int, takes_same_value: bool = False) -> Json:
+        """Puts a key unless it was written after `revision`, and reads it either way.
+
+        A restore leaves the session's keys under a lease that nobody renews. So a new lease also
+        takes a key that has its value, which changes nothing for those who follow it.
+        """
+        put, otherwise = [put_op(key, self._keys[key], lease.id), get_op(key)], get_op(key)
+        if takes_same_value:
+            is_same = {"key": encode(key), "target": "VALUE", "value": encode(self._keys[key])}
+            otherwise = if_op([is_same], put, [otherwise])
+        older = {"target": "MOD", "result": "LESS", "mod_revision": revision + 1}
+        return if_op([{"key": encode(key)} | older], put, [otherwise])
+
+    def _note(self, lease: Lease, answers: list[Answer]) -> None:
+        self._sightings = [Sighting(lease, keys_in(each)[0], origin) for each, origin in answers]
+        if theirs := [each.kv.key for each in self._sightings if each.kv.lease != lease.id]:
+            log.warning("another instance has %s", theirs)

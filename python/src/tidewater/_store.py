@@ -1,0 +1,238 @@
+"""Calls and watches, with logins and the rules for what may be repeated."""
+
+import asyncio
+import json
+import random
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, nullcontext
+from dataclasses import dataclass
+
+from ._failures import EXPIRED_LOGINS, Failure, parse_reply
+from ._http import BROKEN, Connection
+from ._nodes import MOST_IDLE_CONNECTIONS, SUSPECT_AFTER, Node, Nodes
+from ._waiting import log, now, pause
+from ._wire import Json, Origin
+from .errors import Closed, OutcomeUnknown, Rejected, TimedOut
+
+Password = str | Callable[[], str]
+Answer = tuple[Json, Origin]
+
+# The header in which a restored cluster names its generation, as text that sorts by age.
+GENERATION = "tidewater-generation"
+# Seconds that an attempt gets at first, and at most after several have timed out.
+USUAL_TIMEOUT, LONGEST_TIMEOUT = 5.0, 30.0
+# A transaction may have 128 operations, of which some are left for those that are nested.
+MOST_OPERATIONS = 120
+
+
+@dataclass
+class Call:
+    """How one request is sent, and what has become of its attempts."""
+
+    timeout: float = USUAL_TIMEOUT
+    longest_timeout: float = LONGEST_TIMEOUT
+    is_repeatable: bool = True
+    # An urgent call does not wait in line behind the client's other calls.
+    is_urgent: bool = False
+    # The caller sets this to have the attempt in flight heard out, and no other made.
+    is_abandoned: bool = False
+    # The number of attempts that were sent and not answered. Each may yet be applied.
+    unanswered: int = 0
+
+
+class WatchCancelled(Failure):
+    """The store will not bring the changes, as after a compaction. Read the keys again."""
+
+
+class Store:
+    def __init__(self, nodes: Nodes, user: str | None, password: Password | None) -> None:
+        if (user is None) != (password is None):
+            raise ValueError("a login needs both a user and a password")
+        self._nodes, self._user, self._password = nodes, user, password
+        # None before a login, and empty if the cluster asks for none.
+        self._token: str | None = None
+        self._logging_in = asyncio.Lock()
+        # Each call in flight takes a connection.
+        self._room = asyncio.Semaphore(MOST_IDLE_CONNECTIONS)
+        self._generation = self._last_problem = ""
+        self._is_closed = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._nodes.close()
+
+    @asynccontextmanager
+    async def limit(self, timeout: float | None) -> AsyncIterator[None]:
+        """Ends its block with TimedOut, which names the client's latest trouble."""
+        try:
+            async with asyncio.timeout(timeout):
+                yield
+        except TimeoutError:
+            cause = self._last_problem and f"; the last failure was {self._last_problem}"
+            raise TimedOut(f"gave up after {timeout} s{cause}") from None
+
+    async def call(self, path: str, request: Json, call: Call | None = None) -> Answer:
+        """Repeats a call until it is answered or rejected."""
+        call = call or Call()
+        began, patience, longest_pause = now(), call.timeout, 0.025
+        while True:
+            tried = now()
+            try:
+                return await self.attempt(path, request, call, patience, tried < began + 1)
+            except Failure as failure:
+                if call.unanswered and not call.is_repeatable:
+                    raise OutcomeUnknown(f"the write may be applied: {failure}") from None
+                hint = failure.hint
+            # The link may be slow, so each timeout in a row makes the next longer.
+            longer = min(patience * 1.5, call.longest_timeout) if now() >= tried + patience else 0
+            patience = max(call.timeout, longer)
+            await asyncio.sleep(hint - random.random())
+            await pause(longest_pause)
+            # A call with a short timeout is in a hurry, for a while.
+            is_hurried = now() < began + 5 * call.timeout
+            longest_pause = min(2 * longest_pause, 0.5, call.timeout / 4 if is_hurried else 0.5)
+
+    async def transact(self, operations: list[Json], call: Call | None = None) -> list[Answer]:
+        """Answers each operation, in as few transactions as will hold them."""
+        answers: list[Answer] = []
+        for first in range(0, len(operations), MOST_OPERATIONS):
+            request = {"success": operations[first : first + MOST_OPERATIONS]}
+            reply, origin = await self.call("kv/txn", request, call)
+            answers += [(response, origin) for response in reply["responses"]]
+        return answers
+
+    async def attempt(
+        self, path: str, request: Json, call: Call, timeout: float, stays_if_busy: bool = True
+    ) -> Answer:
+        """Sends a request once, and leaves the node if it is at fault."""
+        async with nullcontext() if call.is_urgent else self._room:
+            if call.is_abandoned:
+                raise Closed("the call was abandoned")
+            node = await self._node()
+            try:
+                async with self._login(node, timeout) as token:
+                    answer = await self._exchange(node, path, request, token, call, timeout)
+            except Failure as failure:
+                self._note(path, node, failure)
+                if not (failure.is_everywhere or failure.hint and stays_if_busy):
+                    self._nodes.leave(node)
+                raise
+        self._last_problem = ""
+        return answer
+
+    async def watch(self, watches: list[Json], cluster: str, take: Callable[[Json], None]) -> None:
+        """Passes on the responses of one stream until it raises Failure. It may also fall silent.
+
+        The watches get ids from 1. A response with the id -1 says that all have reached the
+        revision in its header.
+        """
+        asks = [{"create_request": each | {"watch_id": n}} for n, each in enumerate(watches, 1)]
+        body = "\n".join(map(json.dumps, [*asks, {"progress_request": {}}]))
+        node, connection = await self._node(), None
+        try:
+            async with self._login(node, USUAL_TIMEOUT) as token, node.watches.block():
+                connection = await node.connect()
+                status, headers = await self._post(node, connection, "watch", body, token)
+                while True:
+                    response = parse_reply(status, headers, await connection.read_line())
+                    if response.get("canceled"):
+                        raise Rejected(0, response.get("cancel_reason", "history is compacted"))
+                    if response["header"].get("cluster_id") != cluster:
+                        raise Rejected(0, "another cluster has the endpoints")
+                    take(response)
+        except Rejected as error:
+            self._note("watch", node, error)
+            raise WatchCancelled(error.message) from None
+        except (Failure, *BROKEN) as error:
+            self._note("watch", node, error)
+            raise Failure(str(error)) from None
+        finally:
+            if connection:
+                connection.close()
+
+    async def _node(self) -> Node:
+        if self._is_closed:
+            raise Closed("the client is closed")
+        return await self._nodes.current()
+
+    def _note(self, path: str, node: Node, error: Exception) -> None:
+        self._last_problem = f"{path} on {node}: {str(error) or 'no answer'}"
+        log.warning("%s", self._last_problem)
+
+    @asynccontextmanager
+    async def _login(self, node: Node, timeout: float) -> AsyncIterator[str]:
+        """Gives its block a token, and forgets that token if the block finds it expired."""
+        if self._user is None:
+            yield ""
+            return
+        async with self._logging_in:
+            if self._token is None:
+                if node is not await self._node():
+                    raise Failure("the login failed there", is_refusal=True)
+                # The node spends a slow hash on the password.
+                self._token = await self._log_in(node, max(timeout, 2))
+            token = self._token
+        try:
+            yield token
+        except Rejected as error:
+            if not error.message.endswith(EXPIRED_LOGINS):
+                raise
+            if self._token == token:
+                self._token = None
+            raise Failure(error.message, is_refusal=True, is_everywhere=True) from None
+
+    async def _log_in(self, node: Node, timeout: float) -> str:
+        password = self._password() if callable(self._password) else self._password
+        request = {"name": self._user, "password": password}
+        try:
+            reply, _ = await self._exchange(node, "auth/authenticate", request, "", Call(), timeout)
+        except Rejected as error:
+            if error.message == "etcdserver: authentication is not enabled":
+                return ""
+            raise
+        return str(reply["token"])
+
+    async def _exchange(
+        self, node: Node, path: str, request: Json, token: str, call: Call, timeout: float
+    ) -> Answer:
+        body, connection = json.dumps(request), None
+        suspicion = asyncio.get_running_loop().call_later(SUSPECT_AFTER, self._nodes.suspect, node)
+        try:
+            async with asyncio.timeout(timeout):
+                connection = await node.connect()
+                sent = now()
+                call.unanswered += 1
+                # The answer to a write that cannot be repeated is worth the whole wait.
+                async with node.calls.block() if call.is_repeatable else nullcontext():
+                    status, headers = await self._post(node, connection, path, body, token)
+                    reply = parse_reply(status, headers, await connection.read_body())
+        except BROKEN as error:
+            raise Failure(str(error) or "no answer") from None
+        except (Failure, Rejected) as error:
+            if isinstance(error, Rejected) or error.is_refusal:
+                call.unanswered -= 1
+            raise
+        finally:
+            suspicion.cancel()
+            if connection:
+                self._nodes.give_back(node, connection)
+        call.unanswered -= 1
+        header = reply["header"]
+        return reply, Origin(header.get("cluster_id", ""), int(header.get("revision", 0)), sent)
+
+    async def _post(
+        self, node: Node, connection: Connection, path: str, body: str, token: str
+    ) -> tuple[int, dict[str, str]]:
+        fields = {
+            "host": node.endpoint.authority,
+            "content-type": "application/json",
+            # A node that has no leader then refuses the call, where it would otherwise hold it.
+            "grpc-metadata-hasleader": "true",
+            "authorization": token,
+            # A cluster that the newest generation has superseded then refuses the call.
+            GENERATION: self._generation,
+        }
+        given = {name: value for name, value in fields.items() if value}
+        status, headers = await connection.post(f"/v3/{path}", given, body.encode())
+        self._generation = max(self._generation, headers.get(GENERATION, ""))
+        return status, headers

@@ -1,0 +1,54 @@
+"""Uses the Python package. tests/go/compat/member_test.go has its settings and its answers."""
+
+import os
+import socket
+import sys
+import time
+from pathlib import Path
+from threading import Thread
+
+from tidewater import Client, Grant, Session, TidewaterError
+
+if hosts := os.environ.get("HOSTS"):
+    known = [line.split() for line in Path(hosts).read_text().splitlines()]
+    look_up = socket.getaddrinfo
+    socket.getaddrinfo = lambda host, *args, **kwargs: [  # type: ignore[assignment, unused-ignore]
+        found
+        for address in [address for address, name in known if name == host] or [host]
+        for found in look_up(address, *args, **kwargs)
+    ]
+
+client = Client(sys.argv[1])
+names = os.environ.get("VIEWS", "").split()
+views = client.follow(names)
+grant: Grant | None = None
+thrown = 0
+
+
+def work(granted: Grant) -> None:
+    global grant
+    grant = granted
+    granted.wait_ended()
+
+
+def lead(session: Session, election: str) -> None:
+    global thrown
+    while True:
+        try:
+            session.lead(election, work)
+        except TidewaterError:
+            thrown += 1
+            time.sleep(0.02)
+
+
+if key := os.environ.get("KEY"):
+    session = client.join(ttl=8, keys={key: "member", f"{key}2": "member"})
+    if election := os.environ.get("ELECTION"):
+        Thread(target=lead, args=[session, election], daemon=True).start()
+for question in sys.stdin:
+    snapshots = [views[name].snapshot() for name in names]
+    silence = int(max((each.age for each in snapshots), default=0) * 1000)
+    keys = sum(len(each.kvs) for each in snapshots)
+    x = snapshots[0].kvs.get(f"{names[0]}x") if names else None
+    token = grant.token if grant and grant.is_held() else 0
+    print(token, thrown, keys, x.value if x else 0, silence, flush=True)
