@@ -10,6 +10,35 @@ from ._registrar import Registration
 from ._tls import Tls
 from ._views import Snapshot
 from ._wire import KeyValue
-from .errors import Closed, Fenced, OutcomeUnknown, PlainKey, Rejected, Stopped, TidewaterError, TimedOut
+from .errors import (
+    Closed,
+    Fenced,
+    OutcomeUnknown,
+    PlainKey,
+    Rejected,
+    Stopped,
+    TidewaterError,
+    TimedOut,
+)
 
-__all__ = ["Client", "Closed", "Fence", "Fenced", "Grant", "KeyValue", "OutcomeUnknown", "PlainKey", "Registration", "Rejected", "Session", "Snapshot", "Stopped", "TidewaterError", "TimedOut", "Tls", "View", "Views", "aio"]
+__all__ = [
+    "Client",
+    "Closed",
+    "Fence",
+    "Fenced",
+    "Grant",
+    "KeyValue",
+    "OutcomeUnknown",
+    "PlainKey",
+    "Registration",
+    "Rejected",
+    "Session",
+    "Snapshot",
+    "Stopped",
+    "TidewaterError",
+    "TimedOut",
+    "Tls",
+    "View",
+    "Views",
+    "aio",
+]

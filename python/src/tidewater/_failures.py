@@ -54,7 +54,9 @@ def parse_reply(status: int, headers: dict[str, str], body: bytes) -> Json:
         hint = headers.get("retry-after", "")
         is_about_load = hint.isdecimal() and len(hint) < 10 and not text.endswith("no leader")
         seconds = min(int(hint), LONGEST_HINT) if is_about_load else 0
-        raise Failure(text, is_refusal=True, hint=seconds, is_everywhere="tidewater-limited" in headers)
+        raise Failure(
+            text, is_refusal=True, hint=seconds, is_everywhere="tidewater-limited" in headers
+        )
     # A code that gRPC does not have is a proxy's.
     if code in UNCERTAIN_CODES or not 0 < code <= 16:
         raise Failure(text)

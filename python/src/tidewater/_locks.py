@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Any
 
 from . import _keys
 from ._claim import Claim
@@ -106,12 +107,13 @@ class Candidacy:
             if not self._claim or self._claim.lease is not roll.lease:
                 self._claim = Claim(roll, self._name, self._value)
             turn = roll.lease.tasks.start(self._claim.take_turn(may_wait))
+            ends: list[asyncio.Future[Any]] = [turn, self._registrar.closing]
             try:
-                await asyncio.wait([turn, self._registrar.closing], return_when="FIRST_COMPLETED")
+                await asyncio.wait(ends, return_when="FIRST_COMPLETED")
                 if roll.lease.has_ended or self._registrar.closing.done():
                     continue
                 key = turn.result()
-                self.grant = key and Grant(self, roll, key)
+                self.grant = Grant(self, roll, key) if key else None
                 return self.grant
             except Fenced:
                 self.withdraw()

@@ -1,7 +1,6 @@
 """The keys that a lease's owner relies on or waits behind, on one watch and in one read."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 

@@ -1,6 +1,7 @@
 """Local copies of keys and prefixes."""
 
 import asyncio
+import logging
 import random
 import threading
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
@@ -11,8 +12,10 @@ from typing import Self
 
 from ._failures import Failure
 from ._store import Call, Store, WatchCancelled
-from ._waiting import Signal, Tasks, log, now, pause
+from ._waiting import Signal, Tasks, now, pause
 from ._wire import Json, KeyValue, Origin, check_name, encode, key_value, keys_in, range_of
+
+log = logging.getLogger("tidewater")
 
 # All ranges are listed in one transaction, which may have this many operations.
 MOST_VIEWS = 128

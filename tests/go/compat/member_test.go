@@ -329,13 +329,13 @@ func testViews(t *testing.T, member program) {
 }
 
 func TestPythonMembers(t *testing.T) {
-	python := program{"env", "PYTHONPATH=../../../recipes/python", tool("python/bin/python"), "-B"}
-	member := append(slices.Clone(python), "../../compat/recipes/member.py")
+	python := program{tool("python/bin/python"), "-B"}
+	member := append(slices.Clone(python), "../../compat/python/member.py")
 	testCandidates(t, member)
 	testViews(t, member)
 	t.Run("deposal stays", func(t *testing.T) {
 		r := &rig{t: t, ctx: t.Context()}
-		r.output(r.command(python[0], append(python[1:], "../../compat/recipes/deposal.py")...))
+		r.output(r.command(python[0], append(python[1:], "../../compat/python/deposal.py")...))
 	})
 }
 

@@ -208,7 +208,7 @@ const takeLock = "import sqlite3, sys; sqlite3.connect(sys.argv[1], timeout=0.2)
 
 func TestPythonRecipes(t *testing.T) {
 	python := tool("python/bin/python")
-	testRecipes(t, program{python, "-B", "../../../recipes/python/service.py"}, program{python, "-B", "../../../recipes/python/report.py"})
+	testRecipes(t, program{python, "-B", "../../../python/examples/service.py"}, program{python, "-B", "../../../python/examples/report.py"})
 }
 
 func javaClassPath() string {

@@ -41,7 +41,7 @@ func testNeverGoesBack(t *testing.T, service program) {
 }
 
 func TestPythonNeverGoesBackFromASuccessor(t *testing.T) {
-	testNeverGoesBack(t, program{tool("python/bin/python"), "-B", "../../../recipes/python/service.py"})
+	testNeverGoesBack(t, program{tool("python/bin/python"), "-B", "../../../python/examples/service.py"})
 }
 
 func TestJavaNeverGoesBackFromASuccessor(t *testing.T) {
