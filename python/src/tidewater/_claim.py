@@ -51,6 +51,7 @@ class Claim:
 
     def note_creation(self, answer: Answer, call: Call) -> None:
         response, origin = answer
+        self.lease.check_cluster(origin)
         found = keys_in(response)
         self._call, self._token = call, found[0].create_revision
         if response["response_txn"].get("succeeded"):
@@ -118,6 +119,7 @@ class Claim:
         is_there = [created_at(self._key, self._token), leased_by(self._key, self.lease.id)]
         look = if_op(is_there, [self._read_last_two()])
         [(response, origin)] = await self.lease.store.transact([look])
+        self.lease.check_cluster(origin)
         if not response["response_txn"].get("succeeded"):
             raise Fenced(f"{self._key} is gone")
         return keys_in(response), origin

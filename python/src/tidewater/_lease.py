@@ -41,6 +41,11 @@ class Lease:
         while not (self.is_safe() or self.has_ended):
             await self._changed.wait()
 
+    def check_cluster(self, origin: Origin) -> None:
+        """Ends the lease if a reply is from another cluster than its own, as after a restore."""
+        if origin.cluster != self.granted.cluster:
+            self.end()
+
     def end(self) -> None:
         self.has_ended = True
         self.tasks.cancel()
@@ -82,7 +87,8 @@ class Lease:
 
     def _note_renewal(self, answer: Answer) -> None:
         reply, origin = answer
-        if int(reply.get("TTL", 0)) > 0 and origin.cluster == self.granted.cluster:
+        self.check_cluster(origin)
+        if int(reply.get("TTL", 0)) > 0:
             self._renewed_at = max(self._renewed_at, origin.sent)
             self._changed.notify()
         else:

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from ._failures import Failure
 from ._lease import Lease
 from ._store import Call
-from ._waiting import Signal, now, pause
+from ._waiting import Backoff, Signal, now
 from ._wire import Json, KeyValue, Origin, encode, get_op, key_in, key_value
 from .errors import Rejected
 
@@ -50,7 +50,7 @@ class Roll:
         self._sightings: set[Sighting] = set()
         self._watched: set[Sighting] = set()
         self._stream: asyncio.Task[None] | None = None
-        self._needs_watch = asyncio.Event()
+        self._needs_watch, self._backoff = asyncio.Event(), Backoff()
         lease.tasks.repeat("read the session's keys", self._read_when_due)
         lease.tasks.repeat("watch the session's keys", self._watch_when_needed)
 
@@ -88,8 +88,7 @@ class Roll:
                 sightings[0].outdate()
             return
         for sighting, (response, origin) in zip(sightings, answers):
-            if origin.cluster != self.lease.granted.cluster:
-                self.lease.end()
+            self.lease.check_cluster(origin)
             sighting.compare(key_in(response))
             sighting.origin = origin
 
@@ -119,6 +118,6 @@ class Roll:
         ]
         with suppress(Failure):
             await self.lease.store.watch(watches, self.lease.granted.cluster, take)
-        await pause()
+        await self._backoff.pause()
         # The read leaves a node that is down, and gets past a compaction.
         await self._read(list(self._sightings))

@@ -12,7 +12,7 @@ from typing import Self
 
 from ._failures import Failure
 from ._store import Call, Store, WatchCancelled
-from ._waiting import Signal, Tasks, now, pause
+from ._waiting import Backoff, Signal, Tasks, now
 from ._wire import Json, KeyValue, Origin, check_name, encode, key_value, keys_in, range_of
 
 log = logging.getLogger("tidewater")
@@ -131,6 +131,7 @@ class Views:
         self._goal_set_at = 0.0
         self._is_goal_reached = self._must_list = False
         self._stream: asyncio.Task[None] | None = None
+        self._backoff = Backoff()
 
     def __getitem__(self, name: str) -> View:
         if name not in self._views:
@@ -188,14 +189,12 @@ class Views:
             range_of(name) | {"start_revision": view._revision + 1}
             for name, view in self._views.items()
         ]
-        began = now()
         with suppress(Failure):
             try:
                 await self._store.watch(watches, self._goal.cluster, self._take)
             except WatchCancelled:
                 self._must_list = True
-        if now() < began + 0.5:
-            await pause()
+        await self._backoff.pause()
 
     def _end_stream(self) -> None:
         if self._stream:

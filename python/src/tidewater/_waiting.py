@@ -24,6 +24,18 @@ async def pause(longest: float = 0.5) -> None:
     await asyncio.sleep(random.uniform(longest / 5, longest))
 
 
+class Backoff:
+    """Pauses that grow, up to 4 s, for as long as each follows soon after the last."""
+
+    def __init__(self) -> None:
+        self._longest, self._ended_at = 0.25, now()
+
+    async def pause(self) -> None:
+        self._longest = min(2 * self._longest, 4) if now() < self._ended_at + 1 else 0.25
+        await pause(self._longest)
+        self._ended_at = now()
+
+
 class Signal:
     """Wakes those who wait for some state to change. They look at that state again."""
 
@@ -82,20 +94,18 @@ class Tasks:
         """Runs a step again and again. A failure is logged as "cannot `what`"."""
 
         async def run() -> None:
-            longest_pause = 0.5
+            backoff = Backoff()
             while True:
                 try:
                     await step()
-                    longest_pause = 0.5
                 except Closed:
                     return
                 except TidewaterError as error:
                     log.warning("cannot %s: %s", what, error)
-                    await pause(longest_pause)
-                    longest_pause = min(2 * longest_pause, 4)
+                    await backoff.pause()
                 except Exception:
                     log.exception("cannot %s", what)
-                    await pause()
+                    await backoff.pause()
 
         return self.start(run())
 
@@ -104,6 +114,10 @@ class Tasks:
         for task in self._running:
             if not (spares_caller and task is asyncio.current_task()):
                 task.cancel()
+
+    async def finish(self) -> None:
+        if self._running:
+            await asyncio.wait(self._running)
 
     def _forget(self, task: asyncio.Task[Any]) -> None:
         self._running.discard(task)

@@ -1,13 +1,15 @@
 """Uses the Python package. tests/go/compat/member_test.go has its settings and its answers."""
 
+import logging
 import os
 import socket
 import sys
 import time
+from logging.handlers import BufferingHandler
 from pathlib import Path
 from threading import Thread
 
-from tidewater import Client, Grant, Session, TidewaterError
+from tidewater import Client, Grant, Session, TidewaterError, Tls
 
 if hosts := os.environ.get("HOSTS"):
     known = [line.split() for line in Path(hosts).read_text().splitlines()]
@@ -18,7 +20,16 @@ if hosts := os.environ.get("HOSTS"):
         for found in look_up(address, *args, **kwargs)
     ]
 
-client = Client(sys.argv[1])
+tls = None
+if folder := os.environ.get("TLS"):
+    tls = Tls(f"{folder}/ca.pem", f"{folder}/cert.pem", f"{folder}/key.pem")
+    print("loaded", flush=True)
+    if os.environ.get("AFTER_WARNING"):
+        logging.getLogger("tidewater").addHandler(warnings := BufferingHandler(100))
+        while tls.context() and not warnings.buffer:
+            time.sleep(0.02)
+
+client = Client(sys.argv[1], tls=tls)
 names = os.environ.get("VIEWS", "").split()
 views = client.follow(names)
 grant: Grant | None = None
