@@ -97,7 +97,9 @@ class Client:
     async def close(self) -> None:
         """Closes the client's sessions, views and connections."""
         try:
-            await asyncio.gather(self._tasks.finish(), *(each.close() for each in [*self._sessions]))
+            await asyncio.gather(
+                self._tasks.finish(), *(each.close() for each in [*self._sessions])
+            )
         finally:
             for views in self._views:
                 await views.close()

@@ -2,10 +2,10 @@
 
 package compat
 
-// The members in tests/compat/recipes use the recipes, and answer each line with their state. They
+// The members in tests/compat use the Java and Python clients, and answer each line with their state. They
 // take endpoints, and these variables: VIEWS, prefixes to follow; KEY, to register with a TTL of 8 s;
-// ELECTION, to stand in; in Java PASSWORD, to log in as root, TLS, a folder of PEM files, and
-// AFTER_WARNING, to connect only once those have failed to load; and in Python HOSTS, a file of names.
+// ELECTION, to stand in; TLS, a folder of PEM files; AFTER_WARNING, to connect only once those have
+// failed to load; in Java PASSWORD, to log in as root; and in Python HOSTS, a file of names.
 
 import (
 	"context"
@@ -333,13 +333,14 @@ func TestPythonMembers(t *testing.T) {
 	member := append(slices.Clone(python), "../../compat/python/member.py")
 	testCandidates(t, member)
 	testViews(t, member)
+	testCertificates(t, member)
 	t.Run("deposal stays", func(t *testing.T) {
 		r := &rig{t: t, ctx: t.Context()}
 		r.output(r.command(python[0], append(python[1:], "../../compat/python/deposal.py")...))
 	})
 }
 
-func testJavaCertificates(t *testing.T, member program) {
+func testCertificates(t *testing.T, member program) {
 	// A folder maps each file's name to the files that it is joined from.
 	type folder map[string][]string
 	plain := func(files cluster.Credentials) folder {
@@ -397,7 +398,7 @@ func TestJavaMembers(t *testing.T) {
 	testCandidates(t, member)
 	testViews(t, member)
 
-	testJavaCertificates(t, member)
+	testCertificates(t, member)
 
 	t.Run("late renewal is heard out", func(t *testing.T) {
 		s := member.site(t)

@@ -2,7 +2,7 @@
 
 package compat
 
-// The services in recipes/ print "leading TOKEN" and "not leading", and write to a ledger in between.
+// The example services print "leading TOKEN" and "not leading", and write to a ledger in between.
 // They print "stopped" once they have left.
 
 import (
