@@ -229,9 +229,6 @@ pub struct ApplyTime {
     pub expiring: Duration,
     /// How far past them the leader may move the clock, if very many leases are about to end.
     pub runway: Option<Duration>,
-    /// How far past them it may move the clock before it gives the grace that it owes. `None` unless
-    /// the last of them named a [`Trouble`](crate::Trouble).
-    pub grace_due_in: Option<Duration>,
     /// Nothing waits for the clock in the next minute, so an idle leader may log it seldom.
     pub is_quiet: bool,
     /// The most leases that the state has lately held.

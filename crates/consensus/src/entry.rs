@@ -6,15 +6,13 @@ use bytes::Bytes;
 use prost::Message as _;
 use tidewater_wire::NodeId;
 
-use crate::{DecodeError, Entry, Membership, Position, Refusal, Seq, Trouble, proto};
+use crate::{DecodeError, Entry, Membership, Position, Refusal, Seq, proto};
 
 /// A committed entry. Advance the lease clock, apply the batches in order, then expire leases.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committed {
     pub position: Position,
     pub advance: Duration,
-    /// Named while the leader owes grace to some leases. It has no effect on the state.
-    pub trouble: Option<Trouble>,
     /// Since 1970 by the leader's wall clock, in whole seconds. Only for people to read.
     pub date: Option<Duration>,
     pub batches: Vec<Batch>,
@@ -80,7 +78,6 @@ impl Committed {
                 index: entry.index,
             },
             advance: Duration::from_millis(body.advance_ms),
-            trouble: body.trouble.map(Trouble::from),
             date: (body.date_s > 0).then(|| Duration::from_secs(body.date_s)),
             batches,
             nonce: body.nonce,

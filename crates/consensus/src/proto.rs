@@ -23,20 +23,6 @@ pub struct EntryBody {
     /// The leader's wall clock. Entries of format 1 have none.
     #[prost(uint64, tag = "6")]
     pub date_s: u64,
-    /// It changes no state, so builds before format 4 lose nothing by ignoring it.
-    #[prost(message, optional, tag = "7")]
-    pub trouble: Option<Trouble>,
-}
-
-/// See [`crate::Trouble`].
-#[derive(Clone, Copy, PartialEq, prost::Message)]
-pub struct Trouble {
-    #[prost(uint32, tag = "1")]
-    pub began_ago_ms: u32,
-    #[prost(uint32, tag = "2")]
-    pub ended_ago_ms: u32,
-    #[prost(uint32, tag = "3")]
-    pub owed_ms: u32,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -515,9 +501,6 @@ pub struct Load {
     /// How many write much, of the sender and the replicas behind it.
     #[prost(uint32, optional, tag = "22")]
     pub writers: Option<u32>,
-    /// `lagging` is set only for nodes whose clients are moving away, so the hold may be put off.
-    #[prost(bool, tag = "40")]
-    pub may_defer_hold: bool,
 }
 
 /// Whether the sender's own work moves.

@@ -130,10 +130,6 @@ pub struct LeaseClockTiming {
     pub grace: Duration,
     /// The time that they get if several nodes fall silent, and they may try each in turn: 3 s.
     pub long_grace: Duration,
-    /// How long a node may have been in trouble when the leader finds out: 0.3 s.
-    pub trouble_noticed_after: Duration,
-    /// Grace that no lease has needed this long after the trouble is no longer owed: 15 s.
-    pub grace_lapse: Duration,
     /// The budget from which all such holds come: 3 s.
     pub hold_budget: Duration,
     /// The part of the budget that pacing leaves, since a node may die during an expiry: 2 s.
@@ -266,8 +262,6 @@ impl Timing {
             lease_clock: LeaseClockTiming {
                 grace: patience,
                 long_grace: patience * 3,
-                trouble_noticed_after: silent_after,
-                grace_lapse: patience * 15,
                 hold_budget: patience * 3,
                 hold_reserve: patience * 2,
                 commit_stalled_after: patience / 2,

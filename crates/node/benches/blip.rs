@@ -313,7 +313,6 @@ impl<'a> Log<'a> {
         }
         self.position.index = self.position.index.next();
         let entry = Committed {
-            trouble: None,
             position: self.position,
             advance,
             batches,

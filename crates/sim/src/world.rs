@@ -256,7 +256,7 @@ impl World {
         }
         match self.scenario {
             Scenario::LostSite => return self.return_from_a_lost_site(),
-            Scenario::GrayFailures => self.check_only_a_live_lease_gets_grace(),
+            Scenario::GrayFailures => self.check_late_renewers_get_grace(),
             Scenario::Sites => return self.check_the_leader_settles_in_its_site(),
             Scenario::Rehearsal => return self.outlive_a_rehearsal(),
             _ => {}

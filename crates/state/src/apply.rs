@@ -65,12 +65,6 @@ impl State {
         (self.leases.ending_within(within)).map(move |(time, id)| (time, ttl_of(id)))
     }
 
-    /// For how long, by the lease clock, some leases with this `ttl` have been renewed near their end.
-    /// It may pace the clock, but no command may depend on it.
-    pub fn renewed_late_for(&self, ttl: Duration) -> Option<Duration> {
-        (self.leases.late_renewals).seen_for(ttl.as_secs(), self.leases.clock_ms)
-    }
-
     /// Returns the lease's TTL, or 0 if it is gone. Front ends check [`State::may_renew`] first.
     pub fn renew(&mut self, id: LeaseId, slack: Duration) -> i64 {
         self.leases.renew(id, slack).unwrap_or(0)

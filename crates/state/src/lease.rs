@@ -3,7 +3,6 @@
 //! The clock moves only when the log says so. Every node therefore expires the same leases at the
 //! same entry, and time in which the cluster could not take renewals does not count.
 
-mod late_renewals;
 mod wheel;
 
 use std::time::Duration;
@@ -11,10 +10,7 @@ use std::time::Duration;
 use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::{
-    late_renewals::LateRenewals,
-    wheel::{Item, Wheel},
-};
+use self::wheel::{Item, Wheel};
 use crate::{
     lease_map::LeaseMap,
     tenants::{Grantees, Owners},
@@ -36,7 +32,6 @@ pub(crate) struct Leases {
     digest: u64,
     pub owners: Owners,
     pub grantees: Grantees,
-    pub late_renewals: LateRenewals,
     pub clock_ms: u64,
     pub last_picked: LeaseId,
 }
@@ -56,7 +51,6 @@ impl Default for Leases {
             digest: 0,
             owners: Owners::default(),
             grantees: Grantees::default(),
-            late_renewals: LateRenewals::default(),
             clock_ms: 0,
             last_picked: LeaseId(FIRST_PICKED_ID),
         }
@@ -127,7 +121,6 @@ impl Leases {
         let (ttl, before) = (lease.ttl, lease.deadline_ms);
         let deadline_ms = deadline_ms(self.clock_ms, ttl, slack);
         if deadline_ms > before {
-            self.late_renewals.record(lease, self.clock_ms, deadline_ms);
             self.digest = self.digest.wrapping_sub(lease.digest(id));
             lease.deadline_ms = deadline_ms;
             self.digest = self.digest.wrapping_add(lease.digest(id));

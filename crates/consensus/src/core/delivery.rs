@@ -20,8 +20,6 @@ pub struct Delivery {
     pub applied: LogIndex,
     /// The state has something that waits for the lease clock, such as a lease.
     pub needs_ticks: bool,
-    /// The trouble for which the leader owed grace, as of the last delivered entry.
-    pub trouble: Option<crate::Trouble>,
     /// The commit index at start. Changes of membership up to it are known only once delivered.
     replay_through: LogIndex,
     unapplied: Window,
@@ -43,7 +41,6 @@ impl Delivery {
             delivered_at: VecDeque::new(),
             next_snapshot_request: Duration::ZERO,
             snapshot_requests: 0,
-            trouble: None,
         }
     }
 
@@ -200,10 +197,6 @@ impl Core {
 
     fn note_delivered(&mut self, entry: &Committed) {
         self.delivery.delivered = entry.position.index;
-        // A leader's first entry is made before it has a lease clock.
-        if entry.nonce == 0 {
-            self.delivery.trouble = entry.trouble;
-        }
         if self.upstream.pending.saw_term(entry.position.term) {
             self.count(Event::BatchesRetagged);
         }

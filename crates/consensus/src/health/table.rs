@@ -75,10 +75,10 @@ pub(super) const TABLE: [Row; 26] = {
         row(S::LogOutrun,         Everything,   Unfit(SLOW_LOG),        Current,    Run),
         row(S::ApplyStuck,        Everything,   Unfit(STUCK_APPLY),     Unreliable, Run),
         row(S::LongStall,         Everything,   Fit,                    Current,    Run),
-        row(S::LinksLate,         ShedSessions, Fit,                    Current,    Defer),
-        row(S::OutOfReach,        ShedStarts,   Fit,                    Current,    Defer),
-        row(S::Outdone,           ShedClients,  Fit,                    Current,    Defer),
-        row(S::Bypassed,          ShedClients,  Fit,                    Current,    Defer),
+        row(S::LinksLate,         ShedSessions, Fit,                    Current,    Run),
+        row(S::OutOfReach,        ShedStarts,   Fit,                    Current,    Run),
+        row(S::Outdone,           ShedClients,  Fit,                    Current,    Run),
+        row(S::Bypassed,          ShedClients,  Fit,                    Current,    Run),
         row(S::LinksLateInOffice, Everything,   Unfit(LATE_LINKS),      Current,    Run),
         row(S::MajorityBlocked,   Everything,   Unfit(BLOCKED_LINKS),   Current,    Run),
         row(S::WritesBlocked,     StaleReads,   Fit,                    Current,    Run),
@@ -87,7 +87,7 @@ pub(super) const TABLE: [Row; 26] = {
         row(S::SlowReplica,       ShedSessions, Fit,                    Current,    Ignore),
         row(S::CommitStalled,     Everything,   Fit,                    Current,    Stop),
         row(S::NoVoterServes,     Everything,   Fit,                    Current,    Stop),
-        row(S::Stuttering,        ShedSessions, Unfit(STUTTER),         Current,    Defer),
+        row(S::Stuttering,        ShedSessions, Unfit(STUTTER),         Current,    Run),
         row(S::LeaderGone,        Everything,   Replace(GONE),          Current,    Run),
         row(S::LeaderSilent,      Everything,   Replace(SILENT),        Current,    Run),
         row(S::LeaderLate,        Everything,   Replace(LATE),          Current,    Run),
@@ -273,8 +273,6 @@ pub enum LeaseHold {
     Run,
     /// Its sessions are sent elsewhere, so its `SlowDown` and `StopOnBudget` do not count.
     Ignore,
-    /// Its clients are moving away, so its `StopOnBudget` is put off until one of their leases needs it.
-    Defer,
     SlowDown,
     /// Stop the clock for as long as the hold budget lasts.
     StopOnBudget,

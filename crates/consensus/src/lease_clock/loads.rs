@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidewater_wire::NodeId;
 
 use super::apply_meter::ApplyMeter;
-use super::{Hold, Rescue, Stretch};
+use super::{Hold, Stretch};
 use crate::ApplyTime;
 use crate::health::{LeaseHold, Report};
 use crate::proto::{Census, Load};
@@ -136,12 +136,9 @@ impl Loads {
     pub fn sum(&mut self, now: Duration, own: Report) -> Load {
         self.below
             .retain(|_, report| now < report.at + self.silence + self.timing.long_grace);
-        let has_clients = now < self.has_clients_until;
-        let lags = own.needs(LeaseHold::StopOnBudget) && !own.needs(LeaseHold::Ignore);
-        let mut must_stop = lags && !own.needs(LeaseHold::Defer);
         let mut sum = Load {
-            has_clients,
-            lagging: must_stop || (lags && has_clients),
+            has_clients: now < self.has_clients_until,
+            lagging: own.needs(LeaseHold::StopOnBudget) && !own.needs(LeaseHold::Ignore),
             ..Load::default()
         };
         let mut census = Census::default();
@@ -155,14 +152,11 @@ impl Loads {
             census.silent = census.silent.saturating_add(is_missed.into());
             if now < *at + self.silence + self.timing.grace {
                 sum.has_clients |= load.has_clients;
-                let lags = load.lagging && now < *at + self.silence;
-                sum.lagging |= is_missed || lags;
-                must_stop |= lags && !load.may_defer_hold;
+                sum.lagging |= is_missed || load.lagging && now < *at + self.silence;
                 census.add(&load.census, is_missed);
             }
         }
         sum.lagging |= census.silent > 1;
-        sum.may_defer_hold = sum.lagging && !must_stop;
         if now < self.counted_elsewhere_until {
             census.abstain();
         }
@@ -192,19 +186,10 @@ impl Loads {
         let slowest = census.slowest().max(self.own_stretch(own));
         // That pace gives a lagging node's clients time enough, so the budget is kept for a death.
         let is_slow = most >= Stretch::of(LAGGING_STRETCH);
-        let rescue = if !sum.lagging || (is_slow && census.silent == 0) {
-            Rescue::None
-        } else if !sum.may_defer_hold {
-            Rescue::Now
-        } else if census.silent > 1 {
-            Rescue::Deferred(self.timing.long_grace)
-        } else {
-            Rescue::Deferred(self.timing.hold_reserve)
-        };
         Hold {
             pace: slowest.clamp(most, most.times(SPREAD)),
             is_free: most > Stretch::REAL_TIME,
-            rescue,
+            rescue: sum.lagging && (census.silent > 0 || !is_slow),
             keeps_runway: !own.needs(LeaseHold::StopIfMost),
         }
     }

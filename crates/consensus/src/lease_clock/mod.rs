@@ -8,15 +8,13 @@
 //! It is held back on purpose when renewals may be stuck, or when it ends leases faster than nodes
 //! can apply that. `loads` tells the leader what the nodes need. A few nodes in trouble may be sick,
 //! and their clients can move, so what is held for them comes out of a budget. When most are in
-//! trouble it is load, their clients have nowhere to go, and holding is free. `grace` puts off the hold
-//! for clients that move, so that leases whose holders died earlier end on time.
+//! trouble it is load, their clients have nowhere to go, and holding is free.
 //!
 //! Those reports come only after the first leases have ended, and by then a sudden expiry could have
 //! committed seconds of work. So the clock also stays within a runway of the leader's own apply.
 //! That is free too: a budget would be spent long before slow nodes were through.
 
 mod apply_meter;
-mod grace;
 mod loads;
 mod stretch;
 
@@ -24,8 +22,6 @@ use std::time::Duration;
 
 use tidewater_wire::planted::Bug;
 
-use self::grace::Grace;
-pub use self::grace::Trouble;
 pub use self::loads::Loads;
 use self::stretch::Stretch;
 use crate::ApplyTime;
@@ -46,9 +42,8 @@ const DRIFT_DIVISOR: u32 = 1000;
 /// The leader's side, for one term.
 pub struct LeaseClock {
     stamped_at: Duration,
-    grace: Grace,
-    /// See [`ApplyTime::grace_due_in`].
-    grace_due_in: Duration,
+    grace_ends: Duration,
+    grace: Duration,
     budget: Duration,
     max_budget: Duration,
     reserve: Duration,
@@ -66,18 +61,10 @@ pub struct Hold {
     pub pace: Stretch,
     /// Whether most nodes need a slower pace. If not, it lasts while the budget can spare it.
     pub is_free: bool,
-    pub rescue: Rescue,
+    /// Stop for clients that must move, while the budget lasts.
+    pub rescue: bool,
     /// False once the leader's own apply is so far behind that it may be stuck.
     pub keeps_runway: bool,
-}
-
-/// Whether to stop the clock for the clients of a few nodes, while the budget lasts.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Rescue {
-    None,
-    /// Stop once a lease needs it, for as long as this lasted and at most this long.
-    Deferred(Duration),
-    Now,
 }
 
 impl Hold {
@@ -85,18 +72,17 @@ impl Hold {
     pub const STALLED: Self = Self {
         pace: Stretch::STOPPED,
         is_free: true,
-        rescue: Rescue::None,
+        rescue: false,
         keeps_runway: false,
     };
 
     pub fn slows(self) -> bool {
-        self.rescue != Rescue::None || self.pace > Stretch::REAL_TIME
+        self.rescue || self.pace > Stretch::REAL_TIME
     }
 }
 
 impl LeaseClock {
-    /// `inherited` is the trouble for which the last leader still owed grace.
-    pub fn new(now: Duration, timing: &LeaseClockTiming, inherited: Option<Trouble>) -> Self {
+    pub fn new(now: Duration, timing: &LeaseClockTiming) -> Self {
         let max_budget = timing.hold_budget;
         let carry = if Bug::EarlyExpiry.is_planted() {
             max_budget * 2
@@ -105,8 +91,8 @@ impl LeaseClock {
         };
         Self {
             stamped_at: now,
-            grace: Grace::new(now, *timing, inherited),
-            grace_due_in: Duration::ZERO,
+            grace_ends: now,
+            grace: timing.grace,
             budget: max_budget,
             max_budget,
             reserve: timing.hold_reserve,
@@ -117,23 +103,15 @@ impl LeaseClock {
         }
     }
 
-    /// The last leader was given up `wait_skipped` before its timeout, and its clients must move.
+    /// Stops the clock while the last leader's clients move. They notice a silent leader no sooner
+    /// because its followers did, so they also get the `wait_skipped` of the election timeout.
     pub fn note_failover(&mut self, now: Duration, wait_skipped: Duration) {
-        self.grace.note_failover(now, wait_skipped);
-    }
-
-    /// What the entry that has just been stamped should name.
-    pub fn trouble(&self) -> Option<Trouble> {
-        self.grace.pending()
+        self.grace_ends = now + self.grace + wait_skipped;
     }
 
     pub fn note_applied(&mut self, time: ApplyTime) {
         self.ahead = self.ahead.saturating_sub(time.advance);
         (self.runway, self.is_quiet) = (time.runway, time.is_quiet);
-        self.grace_due_in = time.grace_due_in.unwrap_or_default();
-        if time.is_quiet {
-            self.grace.forget();
-        }
     }
 
     pub fn stamped_at(&self) -> Duration {
@@ -162,8 +140,7 @@ impl LeaseClock {
         if hold.is_free {
             passed = paced;
         }
-        self.grace.observe(now, passed, hold.rescue);
-        let held = if hold.rescue == Rescue::Now {
+        let held = if hold.rescue || now < self.grace_ends {
             passed.min(self.budget)
         } else {
             (passed - paced).min(self.budget.saturating_sub(self.reserve))
@@ -173,12 +150,7 @@ impl LeaseClock {
         if let Some(runway) = self.runway.filter(|_| hold.keeps_runway) {
             passed = passed.min(runway.saturating_sub(self.ahead));
         }
-        let until_due = self.grace_due_in.saturating_sub(self.ahead + self.carry);
-        let given = (self.grace).give(passed.saturating_sub(until_due).min(self.budget));
-        passed -= given;
-        let regained = passed / REFILL_DIVISOR;
-        self.budget = (self.budget - given + regained).min(self.max_budget);
-        self.grace.note_advance(passed, regained);
+        self.budget = (self.budget + passed / REFILL_DIVISOR).min(self.max_budget);
         self.carry += passed - passed / DRIFT_DIVISOR;
     }
 }

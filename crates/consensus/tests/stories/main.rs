@@ -7,7 +7,6 @@ mod downgrades;
 mod elections;
 mod expiry_bounds;
 mod failover;
-mod grace;
 mod grants;
 mod headway;
 mod incarnations;

@@ -152,7 +152,6 @@ impl Manual {
     pub fn entry(&self, ops: impl IntoIterator<Item = Op>) -> Committed {
         let Position { term, index } = self.store.capture().point.position;
         Committed {
-            trouble: None,
             position: Position {
                 term,
                 index: index.next(),

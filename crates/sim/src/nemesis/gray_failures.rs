@@ -118,7 +118,7 @@ impl World {
     }
 
     /// Every machine must be healed, and no lease alive.
-    pub fn check_only_a_live_lease_gets_grace(&mut self) {
+    pub fn check_late_renewers_get_grace(&mut self) {
         self.run_for_heartbeats(CALM_HEARTBEATS);
         let leader = self.leader().expect("P8: a calm cluster has no leader");
         let follower = usize::from(leader == 0);
@@ -126,7 +126,7 @@ impl World {
         // The lease ages by the leader's clock, which may be a tenth slow.
         let clock = &self.machines[leader].clock;
         let nearly_over_at = clock.time_of(clock.read(self.now) + life - 200 * MS);
-        tracing::info!(wait = ?(nearly_over_at - self.now), ?life, "a lease is abandoned");
+        tracing::info!(wait = ?(nearly_over_at - self.now), ?life, "a first renewal is late");
         self.run_until(nearly_over_at);
         let live_lease_ends = self.now + TTL + self.abandon_a_lease(follower);
         self.run_until(self.now + 100 * MS);
@@ -134,7 +134,11 @@ impl World {
 
         self.run_until(self.now + 300 * MS);
         self.run_for_heartbeats(KILLED_LEADER_HEARTBEATS);
-        assert_eq!(self.oracle.leases(), 1, "P7: an abandoned lease got grace");
+        assert_eq!(
+            self.oracle.leases(),
+            2,
+            "P8: a late first renewal got no grace"
+        );
         self.run_until(live_lease_ends + self.settings.heartbeat * 10);
         assert_eq!(self.oracle.leases(), 1, "P8: a live lease got no grace");
         self.demand("P7: an abandoned lease did not expire", |world| {

@@ -20,25 +20,6 @@ fn a_lease_lasts_its_ttl_and_slack_and_no_longer() {
 }
 
 #[test]
-fn late_renewals_are_remembered_by_ttl_until_the_last_runs_out() {
-    let mut store = Store::default();
-    let late_for = |store: &Store, ttl| store.state.renewed_late_for(Duration::from_secs(ttl));
-    store.grant(1, 8).unwrap();
-    for (wait_ms, late_for_s) in [
-        (4000, None),
-        (7000, Some(0)),
-        (7000, Some(7)),
-        (4000, Some(11)),
-        (4001, None),
-    ] {
-        store.pass(wait_ms);
-        assert_eq!(store.state.renew(LeaseId(1), Duration::ZERO), 8);
-        assert_eq!(late_for(&store, 8), late_for_s.map(Duration::from_secs));
-        assert_eq!(late_for(&store, 10), None);
-    }
-}
-
-#[test]
 fn a_renewal_with_less_slack_does_not_shorten_a_lease() {
     let mut store = Store::default();
     store.grant(1, 8).unwrap();

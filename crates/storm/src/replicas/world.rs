@@ -100,7 +100,7 @@ impl World {
             outcome: Outcome::default(),
             epoch,
             leader: 0,
-            lease_clock: LeaseClock::new(Duration::ZERO, &timing.lease_clock, None),
+            lease_clock: LeaseClock::new(Duration::ZERO, &timing.lease_clock),
             lease_time: Duration::ZERO,
             timing,
             timers: vec![Vec::new(); steps_in(LONGEST_RUN) + 1],
@@ -197,7 +197,7 @@ impl World {
     fn fail_over(&mut self) {
         self.leaderless_until = self.now + ELECTION;
         self.leader = 1;
-        self.lease_clock = LeaseClock::new(self.leaderless_until, &self.timing.lease_clock, None);
+        self.lease_clock = LeaseClock::new(self.leaderless_until, &self.timing.lease_clock);
         (self.lease_clock).note_failover(self.leaderless_until, Duration::ZERO);
         for node in (VOTERS..self.nodes.len()).step_by(5).chain([0]) {
             (self.nodes[node].is_dead, self.nodes[node].is_serving) = (true, false);

@@ -69,7 +69,6 @@ impl Core {
                 self.count(Event::LeaseClockHeld);
             }
             body.advance_ms = self.lead().lease_clock.stamp(now, hold);
-            body.trouble = self.lead().lease_clock.trouble().map(Into::into);
             body.date_s = self.date.as_secs();
             let data = body.encode_to_vec();
             let (index, bytes) = (self.last_index().next(), weight(&data));

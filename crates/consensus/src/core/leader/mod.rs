@@ -111,7 +111,12 @@ impl Core {
             );
             tracing::info!(%term, "elected leader");
             self.count(Event::Elected);
-            let lease_clock = self.inherit_lease_clock();
+            let mut lease_clock = LeaseClock::new(self.now, &self.timing.lease_clock);
+            // A leader that has not served since it started takes over after an outage rather than a
+            // failover. The clock has stood for all of that, so clients get no further grace.
+            if self.reads.current_at.is_some() {
+                lease_clock.note_failover(self.now, self.election.wait_skipped);
+            }
             self.hear_leader();
             self.cooldowns.note_elected();
             let inherited = self.raft.log().position(LogIndex(self.last_index().0 - 1));
@@ -135,18 +140,6 @@ impl Core {
                 roll_call: None,
             }));
         }
-    }
-
-    fn inherit_lease_clock(&self) -> LeaseClock {
-        let timing = &self.timing.lease_clock;
-        // A leader that has not served since it started takes over after an outage rather than a
-        // failover. The clock has stood for all of that, so clients get no further grace.
-        if self.reads.current_at.is_none() {
-            return LeaseClock::new(self.now, timing, None);
-        }
-        let mut clock = LeaseClock::new(self.now, timing, self.delivery.trouble);
-        clock.note_failover(self.now, self.election.wait_skipped);
-        clock
     }
 
     fn lead(&mut self) -> &mut Leading {

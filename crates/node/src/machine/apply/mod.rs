@@ -3,7 +3,6 @@
 pub(crate) mod applied_state;
 pub(crate) mod applier;
 pub(crate) mod audit;
-mod grace_due;
 pub(crate) mod notifier;
 pub(crate) mod planted;
 pub(crate) mod runway;

@@ -2,12 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_consensus::{ApplyTime, Committed, Trouble};
+use tidewater_consensus::{ApplyTime, Committed};
 use tidewater_wire::Status;
 
 use super::{
     applier::{Applied, Applier, Outcome},
-    grace_due::GraceDue,
     runway::Runway,
 };
 use crate::Fatal;
@@ -23,9 +22,6 @@ pub struct ApplyNotifier<W, R> {
     outcomes: Vec<Outcome>,
     time: ApplyTime,
     runway: Runway,
-    /// What the last applied entry named.
-    trouble: Option<Trouble>,
-    grace_due: GraceDue,
 }
 
 pub struct Answers<W, R> {
@@ -40,8 +36,6 @@ impl<W, R> ApplyNotifier<W, R> {
             runway: Runway::new(store.tuning.expiry_window),
             store,
             apply_wait,
-            trouble: None,
-            grace_due: GraceDue::default(),
             outcomes: Vec::new(),
             time: ApplyTime::default(),
         }
@@ -56,7 +50,6 @@ impl<W, R> ApplyNotifier<W, R> {
         await_history: impl Fn(),
     ) -> Result<(), Fatal> {
         self.time.advance += entry.advance;
-        self.trouble = entry.trouble;
         self.time.expiring += applier.apply(entry, &mut self.outcomes, clock, await_history)?;
         Ok(())
     }
@@ -85,8 +78,6 @@ impl<W, R> ApplyNotifier<W, R> {
             time.runway = self.runway.after(time.advance, &state);
             time.is_quiet = self.runway.is_quiet;
         }
-        let trouble = self.trouble.filter(|_| leads);
-        time.grace_due_in = self.grace_due.after(time.advance, trouble, &state);
         drop(state);
 
         let mut progress = self.apply_wait.progress.lock();
