@@ -129,8 +129,9 @@ For the tie, a node that had passed a full survey could take the next count with
 Another 40,000, from 41,000,000 on, all passed at `b0ce957`.
 
 A later run at `b2a4c1b`, from 71,000,000 on, was stopped somewhere past its 58,000th seed, with five failures. Four were [one slip](bug-one-disk-goes-back.md#most-logs-overwritten-in-place-logs-1) in the start of a repaired log.
-Seed 71036783 is open. A restored cluster had one voter, whose learners had received nothing, and both of its folders were put back from an old copy. It committed its first entry twice.
-No client had been served. By the trace, that is the documented limit for a lone voter, and the simulator's limits should count voters, not members.
+The fifth, seed 71036783, was the simulator's mistake. A restored cluster had one voter, whose learners had received nothing, and both of its folders were put back from an old copy. It committed its first entry twice.
+No client had been served. That is the documented limit for old copies on most voters. The simulator allowed it because it counted the four learners, which awaited their votes.
+A trace confirmed that there was one voter when the copy was put back. The simulator now also refuses any old log that would leave most of the present voters with one.
 
 ## Found by a test on real processes
 

@@ -88,3 +88,10 @@ fn seeds_with_old_disks_that_once_failed_pass() {
         assert!(report.failures.is_empty(), "{report}");
     }
 }
+
+/// It once put an old copy on the only voter of a restored cluster, whose other members awaited their votes.
+#[test]
+fn a_lone_voter_among_learners_gets_no_old_copy() {
+    let report = run_seeds(Scenario::Random, 71_036_783..71_036_784, 1);
+    assert!(report.failures.is_empty(), "{report}");
+}

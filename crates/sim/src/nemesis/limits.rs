@@ -5,6 +5,7 @@
 //! | Members that have lost data and not caught up | A minority | Any |
 //! | Of those, old copies that the node can notice | A minority | A minority, since copies that are a majority are trusted |
 //! | Of those, silent rollbacks | One | None |
+//! | Voters with either kind of old log | No majority | No majority |
 //! | Founders that look new | All but one | All but one, since nothing else tells it from a first start |
 
 use crate::machine::{Loss, Machine};
@@ -48,6 +49,7 @@ impl World {
         let fits = |counted| self.count_lost(counted, Some(index)) < self.tolerance();
         let within_limits = match (self.nemesis.reckless, loss) {
             _ if machine.is_replica() => true,
+            (_, Loss::Stale | Loss::Hidden) if self.would_make_most_voters_old(index) => false,
             (true, Loss::Known) => true,
             (true, Loss::Stale) => fits(Loss::Stale),
             (true, Loss::Hidden) => false,
@@ -55,6 +57,20 @@ impl World {
             (false, _) => fits(Loss::Known),
         };
         within_limits && !machine.retired && machine.aside.is_none() && machine.twin.is_none()
+    }
+
+    /// Whether most voters would have old logs if this machine got one. Members that await their votes
+    /// do not count, so a restored cluster of five can have a single voter.
+    fn would_make_most_voters_old(&self, index: usize) -> bool {
+        let membership = &self.oracle.membership;
+        let votes = |machine: &Machine| {
+            let voters = membership.members.values().filter(|seat| !seat.learner);
+            (voters.flat_map(|seat| &seat.peer_urls)).any(|url| url == machine.url())
+        };
+        let old_voters = self.members().filter(|(other, machine)| {
+            votes(machine) && (*other == index || machine.loss >= Some(Loss::Stale))
+        });
+        old_voters.count() >= membership.majority()
     }
 
     /// Whether its log may lose acknowledged writes with no sign of it. One member's may at a time.
