@@ -1,5 +1,7 @@
 # Grace only for the leases that need it
 
+This design was built and later [removed](bug-deferred-grace.md). "Now" and "kept" below describe the time when it was in the product.
+
 ## The problem
 
 After a failover the lease clock stopped for 1 s, and for 1 or 3 s when followers fell silent. That is time for live clients to move. But after a blip

@@ -124,6 +124,18 @@ func (s scene) roles() (*cluster.Node, []*cluster.Node) {
 	return leader, followers
 }
 
+// lead moves the leadership to the given node.
+func (s scene) lead(leader *cluster.Node) {
+	s.t.Helper()
+	s.await(trial.Patience, "the leadership to move", func() bool {
+		present, _ := s.roles()
+		if status, err := leader.Status(s.ctx); err == nil && present != leader {
+			_, _ = s.On(present).Etcd.MoveLeader(s.ctx, status.Header.MemberId) // The next look tells.
+		}
+		return present == leader
+	})
+}
+
 // deal plays rounds of the named faults, in order, as often as given.
 func (s scene) deal(times int, names ...string) {
 	s.t.Helper()

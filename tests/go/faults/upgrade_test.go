@@ -54,13 +54,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	// leadAndLeaveBehind writes more than the log keeps while the laggard is down.
 	leadAndLeaveBehind := func(leader, laggard *cluster.Node) {
 		s.Note("let %v lead, and leave %v behind", leader, laggard)
-		s.await(trial.Patience, "the leadership to move", func() bool {
-			present, _ := s.roles()
-			if status, err := leader.Status(s.ctx); err == nil && present != leader {
-				_, _ = s.On(present).Etcd.MoveLeader(s.ctx, status.Header.MemberId) // The next look tells.
-			}
-			return present == leader
-		})
+		s.lead(leader)
 		s.stop(laggard)
 		for range 600 {
 			s.fill([]*cluster.Node{leader}, 1, 1, 1)

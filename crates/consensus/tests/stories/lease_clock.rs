@@ -4,6 +4,7 @@ use tidewater_consensus::ApplyTime;
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
+use crate::pipes::{Pipe, Pipes};
 
 /// How far node 3's lease clock falls behind in `time`, while `each` runs every tenth of a second.
 fn lost_in(cluster: &mut Cluster, time: Duration, mut each: impl FnMut(&mut Cluster)) -> Duration {
@@ -32,6 +33,53 @@ fn a_failover_costs_the_election_and_a_second_of_grace() {
     cluster.stop(1);
     let lost = lost_in(&mut cluster, 5 * SECOND, |_| {});
     assert!((1900 * MS..2200 * MS).contains(&lost), "{lost:?}");
+}
+
+#[test]
+fn a_killed_leader_costs_its_grace_at_once_and_nothing_later() {
+    let mut cluster = settled();
+    cluster.stop(1);
+    cluster.run(2 * MS);
+    for id in 2..=5 {
+        cluster.core(id).handle_unreachable(NodeId(1));
+        cluster.core(id).handle_refused(NodeId(1));
+    }
+    let lost = lost_in(&mut cluster, 2 * SECOND, |_| {});
+    assert!(lost.abs_diff(1300 * MS) <= 150 * MS, "{lost:?}");
+    assert!(lost_in(&mut cluster, 20 * SECOND, |_| {}) < 100 * MS);
+}
+
+#[test]
+fn the_clients_of_a_leader_with_a_bad_link_get_grace() {
+    let mut cluster = settled();
+    cluster.run(4 * SECOND);
+    let mut pipes = Pipes::new(|from, _| Pipe::Late(850 * MS * u32::from(from == 1)));
+    let before = cluster.lease_clock(5);
+    for _ in 0..400 {
+        report(&mut cluster, &[1, 2, 3, 4, 5], 0, Duration::ZERO);
+        cluster.propose(1, "renewals");
+        pipes.run(&mut cluster, 25 * MS);
+    }
+    let lost = 10 * SECOND - (cluster.lease_clock(5) - before);
+    // The most that two leaders may hold in 10 s is 3 s each, and a quarter of the time that runs.
+    assert!((2250 * MS..6800 * MS).contains(&lost), "{lost:?}");
+}
+
+#[test]
+fn a_stuttering_voter_holds_it_only_within_the_budget() {
+    for stuttering in [1, 2] {
+        let mut cluster = settled();
+        let mut tenths = 0;
+        let mut stutter = |cluster: &mut Cluster| {
+            tenths += 1;
+            report(cluster, &[1, 2, 3, 4, 5], 0, Duration::ZERO);
+            cluster.paused.clear();
+            (cluster.paused).extend((tenths % 9 > 0).then_some(stuttering));
+        };
+        lost_in(&mut cluster, 3 * SECOND, &mut stutter);
+        let lost = lost_in(&mut cluster, 30 * SECOND, &mut stutter);
+        assert!(lost < BUDGET_IN_30_S, "node {stuttering}: {lost:?}");
+    }
 }
 
 #[test]

@@ -1,0 +1,54 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewater/tests/internal/cluster"
+	"tidewater/tests/internal/history"
+	"tidewater/tests/internal/trial"
+)
+
+// The tests here ask which leases get the grace that follows a change of leader.
+
+// etcd's C++ client renews a second before its lease ends, so it depends on the grace if its node
+// is paused just then.
+func TestLateFirstRenewalSurvivesAPausedLeader(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	leader, _ := s.roles()
+	grant := s.insist(func() history.Op { return s.On(leader).Grant(s.ctx, sessionTTL) })
+	time.Sleep(grant.Call + sessionTTL - time.Second - s.Load.Now())
+
+	s.Note("pause the leader, %v", leader)
+	leader.Pause()
+	time.Sleep(2200 * time.Millisecond)
+	leader.Resume()
+
+	var outcome history.Outcome
+	s.await(trial.Patience, "an answer to the renewal", func() bool {
+		outcome = s.On(leader).Renew(s.ctx, grant.Lease)
+		return outcome == history.OK || outcome == history.NoLease
+	})
+	require.Equal(t, history.OK, outcome, "the lease got no grace")
+}
+
+func TestEarlierChangesOfLeaderDoNotDelayANewLease(t *testing.T) {
+	t.Parallel()
+	const ttl, allowedDelay = 3 * time.Second, 2 * time.Second
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	leader, followers := s.roles()
+	// The lease clock is idle unless some lease ends within a minute.
+	s.insist(func() history.Op { return s.On(leader).Grant(s.ctx, 50*time.Second) })
+	for _, next := range []*cluster.Node{followers[0], followers[1], leader} {
+		s.lead(next)
+		time.Sleep(2200 * time.Millisecond) // Longer than a new leader's grace.
+	}
+
+	grant := s.insist(func() history.Op { return s.On(leader).Grant(s.ctx, ttl) })
+	s.await(ttl+allowedDelay, "the abandoned lease to go", func() bool {
+		return s.On(leader).Inspect(s.ctx, grant.Lease).Outcome == history.NoLease
+	})
+}
