@@ -49,6 +49,19 @@ fn a_killed_leader_costs_its_grace_at_once_and_nothing_later() {
     assert!(lost_in(&mut cluster, 20 * SECOND, |_| {}) < 100 * MS);
 }
 
+/// Such a lease has 0.7 s left if its renewal is a third of its TTL late.
+#[test]
+fn a_lease_with_the_shortest_ttl_gets_all_of_its_grace() {
+    for (silent, grace_ms) in [(&[1][..], 2000), (&[2], 1000), (&[2, 4], 3000)] {
+        let mut cluster = settled();
+        let serve = |cluster: &mut Cluster| report(cluster, &[1, 2, 3, 4, 5], 0, Duration::ZERO);
+        lost_in(&mut cluster, 4 * SECOND, serve);
+        silent.iter().for_each(|&id| cluster.stop(id));
+        let lost = lost_in(&mut cluster, (700 + grace_ms) * MS, serve);
+        assert!(lost.abs_diff(grace_ms * MS) <= 150 * MS, "{lost:?}");
+    }
+}
+
 #[test]
 fn the_clients_of_a_leader_with_a_bad_link_get_grace() {
     let mut cluster = settled();
