@@ -35,6 +35,7 @@ mod resources;
 mod run;
 mod server;
 mod serving;
+mod stop;
 mod summary;
 mod tenants;
 mod tls;

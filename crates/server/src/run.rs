@@ -32,6 +32,7 @@ use crate::{
     resources::memory_limit,
     server::Server,
     serving::Front,
+    stop::{StopDeadline, StopSignals},
     tls, web,
 };
 
@@ -84,10 +85,11 @@ fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    runtime.block_on(run(config))
+    let stop = runtime.block_on(async { StopSignals::listen() })?;
+    runtime.block_on(run(config, stop, StopDeadline::arm()?))
 }
 
-async fn run(config: Config) -> anyhow::Result<()> {
+async fn run(config: Config, mut stop: StopSignals, deadline: StopDeadline) -> anyhow::Result<()> {
     tokio::spawn(reopen_logs(signal(SignalKind::hangup())?));
     // Everything that can be wrong with the flags shows before the data folder is touched.
     let node_config = NodeConfig {
@@ -96,7 +98,6 @@ async fn run(config: Config) -> anyhow::Result<()> {
     };
     let mut ports = Ports::bind(&config)?;
     let guard = start_guard(&config, &ports);
-    let mut stop = StopSignals::listen()?;
 
     info!(version = env!("CARGO_PKG_VERSION"), name = node_config.name, data_dir = %node_config.data_dir.display(), "starting");
     // It may wait for its peers for ever, and is safe to cut short.
@@ -125,8 +126,12 @@ async fn run(config: Config) -> anyhow::Result<()> {
 
     let outcome = tokio::select! {
         () = stop.next() => Ok(()),
-        Err(error) = announce_ready(&server) => Err(error.into()),
+        Err(error) = announce_ready(&server) => {
+            deadline.start();
+            Err(error.into())
+        }
         fatal = node.failed() => {
+            deadline.start();
             // Calls in flight are told that the node has gone, not left to time out.
             front.drain().await;
             return Err(fatal.into());
@@ -275,26 +280,5 @@ impl Ports {
             outcome
         };
         tokio::join!(starting, join_all(clients), join_all(monitoring)).0
-    }
-}
-
-struct StopSignals {
-    terminate: Signal,
-    interrupt: Signal,
-}
-
-impl StopSignals {
-    fn listen() -> std::io::Result<Self> {
-        Ok(Self {
-            terminate: signal(SignalKind::terminate())?,
-            interrupt: signal(SignalKind::interrupt())?,
-        })
-    }
-
-    async fn next(&mut self) {
-        tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
-        }
     }
 }

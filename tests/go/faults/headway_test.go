@@ -38,6 +38,22 @@ func TestLeaderWhoseDataDiskHangsStopsNobody(t *testing.T) {
 	s.must(s.AwaitCommit(followers[1]))
 }
 
+func TestLeaderWhoseDiskHangsExitsOnSIGTERM(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3})
+	leader, followers := s.roles()
+	s.Load.Registers(pause)
+	s.Note("stall the disk of %v, and stop it", leader)
+	s.must(s.SetDisk(disk.State{Mode: disk.Stalled}, leader))
+	s.must(s.AwaitCommit(followers[0]))
+	ctx, cancel := context.WithTimeout(s.ctx, trial.Patience)
+	defer cancel()
+	s.must(leader.Stop(ctx))
+	s.must(s.SetDisk(disk.State{}, leader))
+	s.must(leader.Start())
+	s.must(s.AwaitCommit(leader))
+}
+
 func TestLeaderWhoseLinkLosesLargePacketsStopsNobody(t *testing.T) {
 	t.Parallel()
 	narrow := cluster.Link{LargestPacket: 1400}
