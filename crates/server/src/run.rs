@@ -15,7 +15,6 @@ use std::{
 
 use anyhow::Context;
 use futures_util::future::join_all;
-use rustix::process::{Resource, getrlimit};
 use tidewater_host::{raise_descriptor_limit, reserve_descriptors};
 use tidewater_node::{Fatal, Node, NodeConfig};
 use tokio::{
@@ -29,7 +28,10 @@ use crate::{
     guard::Guard,
     listener::Listener,
     logging, metrics,
-    resources::memory_limit,
+    resources::{
+        connection_limit::{check_descriptor_limit, descriptors_for_clients},
+        memory_limit,
+    },
     server::Server,
     serving::Front,
     stop::{StopDeadline, StopSignals},
@@ -78,10 +80,10 @@ fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
             "{url} has only passwords to protect it: this node will stop on reaching its cluster unless authentication is on there; see --allow-unauthenticated"
         );
     }
-    // The usual soft limit of 1,024 would not hold a tenth of a node's clients.
     if let Err(error) = raised {
         warn!(%error, "cannot raise the limit on open files");
     }
+    check_descriptor_limit()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -265,9 +267,9 @@ impl Ports {
     /// Answers probes while the node is `starting`.
     async fn keep_until<T>(&mut self, starting: impl Future<Output = T>) -> T {
         let (sender, started) = tokio::sync::watch::channel(());
-        // The rest are for the node's files and peers, and for the connections being sorted.
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let room = (descriptors / 2).min(MAX_EARLY_CLIENTS) as usize / self.clients.len().max(1);
+        // The other half is for the connections being sorted.
+        let descriptors = descriptors_for_clients() / 2;
+        let room = descriptors.min(MAX_EARLY_CLIENTS) as usize / self.clients.len().max(1);
         let clients = self.clients.iter_mut();
         let clients =
             clients.map(|listener| web::startup_listener::keep(listener, room, started.clone()));

@@ -11,8 +11,12 @@ use std::{
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Descriptors that clients never get, or a quarter of the limit if that is less.
-const RESERVED_DESCRIPTORS: u64 = 512;
+/// The descriptors that a node needs for itself: about 110 for its threads and log on 16 cores, 128
+/// for history's files, 32 for monitoring, and the rest for checkpoints and peers.
+const LEAST_RESERVED_DESCRIPTORS: u64 = 384;
+const MOST_RESERVED_DESCRIPTORS: u64 = 512;
+/// The lowest limit on open files under which a node starts.
+const LEAST_DESCRIPTORS: u64 = 512;
 const MAX_CONNECTIONS: u64 = 1 << 20;
 /// Shedding starts when fewer than one permit in this many is free.
 const CROWDED_RATIO: usize = 50;
@@ -29,10 +33,29 @@ pub(crate) struct ConnectionLimit {
 
 pub(crate) type Permit = OwnedSemaphorePermit;
 
+fn descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Refuses a limit on open files that the node's own needs would nearly use up.
+pub(crate) fn check_descriptor_limit() -> anyhow::Result<()> {
+    let limit = descriptor_limit();
+    anyhow::ensure!(
+        limit >= LEAST_DESCRIPTORS,
+        "the limit on open files is {limit}, and a node needs at least {LEAST_DESCRIPTORS}: raise it with `ulimit -n` or systemd's LimitNOFILE"
+    );
+    Ok(())
+}
+
+/// The limit on open files, less what the node keeps for itself.
+pub(crate) fn descriptors_for_clients() -> u64 {
+    let limit = descriptor_limit();
+    limit.saturating_sub((limit / 4).clamp(LEAST_RESERVED_DESCRIPTORS, MOST_RESERVED_DESCRIPTORS))
+}
+
 impl ConnectionLimit {
     pub fn new(within_memory: u64) -> Self {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let total = (limit - RESERVED_DESCRIPTORS.min(limit / 4)).min(MAX_CONNECTIONS) as u32;
+        let total = descriptors_for_clients().min(MAX_CONNECTIONS) as u32;
         Self {
             free: Arc::new(Semaphore::new(total as usize)),
             total,

@@ -8,12 +8,15 @@ use std::{
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tidewater_client::wire::{Method, errors};
 use tidewater_cluster::{Process, Spec};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+};
 
 use crate::{
     calls::{Caller, under},
     certificates::Authority,
-    support::{TestCluster, eventually, spec, status, succeed},
+    support::{TestCluster, eventually, soon, spec, status, succeed},
     tls::{has_logged, peer_files, peer_hosts, start_peer},
 };
 
@@ -244,6 +247,37 @@ async fn the_default_quota_follows_a_change_of_the_memory_limit() {
     eventually(async || (1..first).contains(&quota().await)).await;
     set_limit(4);
     eventually(async || quota().await == first).await;
+}
+
+#[tokio::test]
+async fn a_node_does_not_start_with_too_few_descriptors_for_its_own_files() {
+    let mut cluster = after("ulimit -n 128", 1);
+    cluster.restart(0).unwrap();
+    eventually(async || cluster.check_alive().is_err()).await;
+    assert!(has_logged(&cluster, 0, &["the limit on open files is 128"]));
+}
+
+#[tokio::test]
+async fn clients_leave_descriptors_for_history_and_peers_under_the_lowest_limit() {
+    let mut cluster = after("ulimit -n 512", 1);
+    cluster.start_all().await;
+    let mut served = Vec::new();
+    loop {
+        let mut socket = TcpStream::connect(cluster.client_address(0)).await.unwrap();
+        let greeted = socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await;
+        if greeted.is_err() || soon(socket.read_u8()).await.is_err() || served.len() == 400 {
+            break;
+        }
+        served.push(socket);
+        let open = fs::read_dir(format!("/proc/{}/fd", cluster.pid(0).unwrap()));
+        let free = 512 - open.unwrap().count();
+        assert!(
+            free >= 200,
+            "{free} are free beside {} clients",
+            served.len()
+        );
+    }
+    assert!(served.len() >= 100, "{}", served.len());
 }
 
 /// The flag that lists each node at the host name of `address(node)`.
