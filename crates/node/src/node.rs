@@ -394,6 +394,7 @@ impl Node {
     ) -> Result<NodeId, Status> {
         let id = NodeId(rand::random_range(1..=u64::MAX));
         let peer_urls = checked(peer_urls)?;
+        self.shared.check_unused(id, &peer_urls).await?;
         self.change(MemberChange::Add {
             id,
             peer_urls,
@@ -418,6 +419,7 @@ impl Node {
 
     pub async fn update_member(&self, id: NodeId, peer_urls: Vec<String>) -> Result<(), Status> {
         let peer_urls = checked(peer_urls)?;
+        self.shared.check_unused(id, &peer_urls).await?;
         loop {
             let membership = self.shared.store.membership();
             let checked = Some(membership.version);

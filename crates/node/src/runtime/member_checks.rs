@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_wire::{NodeId, Status};
+use tidewater_wire::{NodeId, Status, errors};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -10,7 +10,10 @@ use tokio::{
 };
 
 use super::shared::Shared;
-use crate::machine::{HistoryCheck, UrlCheck};
+use crate::{
+    machine::{HistoryCheck, UrlCheck, UrlProbe},
+    peer::Caller,
+};
 
 /// How long a member gets to fetch the last of its history. `etcdctl` waits 5 s in all.
 const HISTORY_PATIENCE: Duration = Duration::from_secs(2);
@@ -47,11 +50,7 @@ impl Shared {
         let (deadline, mut probing) = (Instant::now() + PROBE_PATIENCE, JoinSet::new());
         for (at, probe) in check.probes.iter().cloned().enumerate() {
             let peers = self.peers.clone();
-            probing.spawn_blocking(move || {
-                let urls = probe.urls.iter().filter_map(|url| url.parse().ok());
-                let mut found = urls.filter_map(|url| peers.describe_as_stranger(&url));
-                (at, found.any(|it| it.incarnation == probe.incarnation))
-            });
+            probing.spawn_blocking(move || (at, is_answered(&probe, &peers)));
         }
         let mut answers = vec![None; check.probes.len()];
         loop {
@@ -65,9 +64,40 @@ impl Shared {
         }
     }
 
+    /// Refuses to give `owner` a URL that another member advertises while it also answers at its listed
+    /// ones, as when it is listed by host name. The membership compares only the listed URLs.
+    pub async fn check_unused(&self, owner: NodeId, urls: &[String]) -> Result<(), Status> {
+        let (membership, topology) = (
+            self.store.membership(),
+            self.consensus.topology.lock().clone(),
+        );
+        let rivals = (topology.iter().map(|listing| &listing.profile))
+            .filter(|profile| profile.member != owner.0 && urls.contains(&profile.peer_url));
+        let mut probing = JoinSet::new();
+        for (incarnation, seat) in rivals.flat_map(|it| membership.incarnations(NodeId(it.member)))
+        {
+            if seat.peer_urls.iter().any(|url| urls.contains(url)) {
+                continue;
+            }
+            let (peers, urls) = (self.peers.clone(), seat.peer_urls.clone());
+            probing.spawn_blocking(move || is_answered(&UrlProbe { incarnation, urls }, &peers));
+        }
+        match timeout_at(Instant::now() + PROBE_PATIENCE, probing.join_all()).await {
+            Ok(answers) if answers.contains(&true) => Err(errors::PEER_URL_EXISTS),
+            _ => Ok(()),
+        }
+    }
+
     /// The other members that are up, and that this member cannot dial.
     pub fn undialled_members(&self) -> Vec<NodeId> {
         let membership = self.store.membership();
         (self.undialled.lock()).members(&membership, self.store.member, self.now())
     }
+}
+
+/// Blocks until the incarnation has answered, or every URL has been tried.
+fn is_answered(probe: &UrlProbe, peers: &Caller) -> bool {
+    let urls = probe.urls.iter().filter_map(|url| url.parse().ok());
+    let mut found = urls.filter_map(|url| peers.describe_as_stranger(&url));
+    found.any(|it| it.incarnation == probe.incarnation)
 }

@@ -287,13 +287,23 @@ fn listed_by_name(cluster: &TestCluster, address: impl Fn(usize) -> SocketAddr) 
     format!("--initial-cluster={}", members.join(",")).into()
 }
 
+/// Three members that advertise their addresses, and are listed by host name.
+async fn started_with_listed_names() -> TestCluster {
+    let mut cluster = shimmed("");
+    let list = listed_by_name(&cluster, |node| peer_address(&cluster, node));
+    *cluster.extra_flags_mut() = vec![list, "--site=east".into()];
+    cluster.start_all().await;
+    cluster
+}
+
+/// Repeats the command until the cluster accepts it.
+async fn change_members(cluster: &TestCluster, args: &[&str]) {
+    eventually(async || cluster.tidewater(args).output().unwrap().status.success()).await;
+}
+
 #[tokio::test]
 async fn members_that_advertise_addresses_may_be_listed_by_name() {
-    let mut cluster = shimmed("");
-    *cluster.extra_flags_mut() = vec![listed_by_name(&cluster, |node| {
-        peer_address(&cluster, node)
-    })];
-    cluster.start_all().await;
+    let mut cluster = started_with_listed_names().await;
     cluster.client().put("key", "value").await.unwrap();
 
     cluster.kill(2).unwrap();
@@ -319,6 +329,47 @@ async fn members_that_advertise_addresses_may_be_listed_by_name() {
 }
 
 #[tokio::test]
+async fn the_address_of_a_running_member_that_is_listed_by_name_goes_to_no_other() {
+    let cluster = started_with_listed_names().await;
+    let client = cluster.client_of(&[0]);
+    // A member's site and its advertised URL reach the others together.
+    eventually(async || status(&client).await.node.unwrap().member_sites.len() == 3).await;
+    let taken = format!("--peer-urls={}", cluster.peer_url(2));
+    for (change, name) in [("add", "newcomer"), ("update", &cluster.name(1))] {
+        let mut command = cluster.tidewater(&["member", change, name, &taken]);
+        command.env("TIDEWATER_ENDPOINTS", cluster.client_address(0).to_string());
+        let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(
+            said.contains("Peer URLs already exists"),
+            "{change}: {said}"
+        );
+    }
+    change_members(&cluster, &["member", "update", &cluster.name(2), &taken]).await;
+}
+
+#[tokio::test]
+async fn a_member_listed_by_name_keeps_its_seat_if_its_address_was_added_while_it_was_down() {
+    let mut cluster = started_with_listed_names().await;
+    let client = cluster.client_of(&[2]);
+    let member = async || status(&client).await.header.unwrap().member_id;
+    let (own, taken) = (
+        member().await,
+        format!("--peer-urls={}", cluster.peer_url(2)),
+    );
+    cluster.kill(2).unwrap();
+    change_members(&cluster, &["member", "add", "newcomer", &taken]).await;
+    for is_wiped in [false, true] {
+        if is_wiped {
+            cluster.kill(2).unwrap();
+            cluster.wipe(2).unwrap();
+        }
+        cluster.restart(2).unwrap();
+        cluster.wait_for(2).await;
+        assert_eq!(member().await, own);
+    }
+}
+
+#[tokio::test]
 async fn a_founder_whose_listed_name_leads_elsewhere_is_refused() {
     let mut cluster = shimmed("");
     let of_next = |node: usize| {
@@ -334,25 +385,14 @@ async fn a_founder_whose_listed_name_leads_elsewhere_is_refused() {
 
 #[tokio::test]
 async fn a_member_restarts_after_its_former_host_name_has_passed_to_another() {
-    let mut cluster = shimmed("");
-    let list = listed_by_name(&cluster, |node| peer_address(&cluster, node));
-    *cluster.extra_flags_mut() = vec![list];
-    cluster.start_all().await;
+    let mut cluster = started_with_listed_names().await;
     let former = format!("--peer-urls=http://{}", by_name(peer_address(&cluster, 2)));
     let renamed = former.replace(".test", ".test.renamed");
     for change in [
         ["member", "update", &cluster.name(2), &renamed],
         ["member", "add", "newcomer", &former],
     ] {
-        eventually(async || {
-            cluster
-                .tidewater(&change)
-                .output()
-                .unwrap()
-                .status
-                .success()
-        })
-        .await;
+        change_members(&cluster, &change).await;
     }
     cluster.client().put("key", "value").await.unwrap();
     assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());

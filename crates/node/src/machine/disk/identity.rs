@@ -321,11 +321,13 @@ fn token(config: &NodeConfig) -> u64 {
     xxh3_64_with_seed(config.cluster_token.as_bytes(), 0)
 }
 
-/// The lists of peer URLs that mean this node, with the advertised one first.
+/// The lists of peer URLs that mean this node. The aliases come first, since `--initial-cluster` gives
+/// them this node's name, and another member may have been added at the advertised URLs by mistake.
 fn own_spellings(config: &NodeConfig) -> impl Iterator<Item = Vec<String>> {
     let aliases = Some(&config.peer_url_aliases).filter(|urls| !urls.is_empty());
-    std::iter::once(&config.advertise_peer_urls)
-        .chain(aliases)
+    aliases
+        .into_iter()
+        .chain([&config.advertise_peer_urls])
         .map(|urls| sorted(urls))
 }
 
