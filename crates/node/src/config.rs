@@ -30,6 +30,9 @@ pub struct NodeConfig {
     /// Another spelling of `advertise_peer_urls`, under which the cluster may list this member.
     /// [`Node::start`](crate::Node::start) fills it in.
     pub peer_url_aliases: Vec<String>,
+    /// What a member that is listed under aliases advertised before, if it now advertises other URLs.
+    /// Were this node a clone, its original would be there. [`Node::start`](crate::Node::start) fills it in.
+    pub former_peer_urls: Vec<String>,
     pub advertise_client_urls: Vec<String>,
     /// Each member's name and peer URLs; empty means this node alone. Read only while the data
     /// folder is empty.
@@ -78,6 +81,7 @@ impl Default for NodeConfig {
             listen_peer_urls: vec!["http://127.0.0.1:2380".into()],
             advertise_peer_urls: vec!["http://127.0.0.1:2380".into()],
             peer_url_aliases: Vec::new(),
+            former_peer_urls: Vec::new(),
             advertise_client_urls: vec!["http://127.0.0.1:2379".into()],
             initial_cluster: Vec::new(),
             cluster_state_existing: false,

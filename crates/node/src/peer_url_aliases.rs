@@ -4,7 +4,8 @@
 //! the list. So the listed URLs go into the membership, and the node learns that they are aliases of
 //! its own by resolving both. It saves the finding, so that a restart needs no resolver and no
 //! `--initial-cluster`. The finding holds only for the same advertised URLs: a copy of the folder that
-//! advertises others is still a member that has moved.
+//! advertises others is still a member that has moved. It looks for its original at the saved URLs,
+//! since the name may lead each machine to itself.
 
 use std::{
     collections::BTreeSet,
@@ -45,15 +46,18 @@ impl NodeConfig {
         let identity = Identity::load(data);
         // A damaged file costs only another look-up.
         let saved = read_small_file(data, FILE).ok().flatten();
-        if let Some(Ok(saved)) = saved.map(|bytes| Saved::decode(&bytes[..]))
-            && is_same_set(&saved.advertised, &self.advertise_peer_urls, String::eq)
-        {
+        let saved = saved.and_then(|bytes| Saved::decode(&bytes[..]).ok());
+        let saved = saved.unwrap_or_default();
+        let is_away = |config: &Self| matches!(&identity, Ok(Some(it)) if !it.is_at_home(config));
+        if is_same_set(&saved.advertised, &self.advertise_peer_urls, String::eq) {
             self.peer_url_aliases = saved.aliases;
-            if !matches!(&identity, Ok(Some(identity)) if !identity.is_at_home(self)) {
+            if !is_away(self) {
                 return false;
             }
             // A member update has replaced the saved URLs, and another member may have them now.
             self.peer_url_aliases.clear();
+        } else if is_away(self) {
+            self.former_peer_urls = saved.advertised;
         }
         if self.differing_own_entry().is_none() {
             return false;

@@ -406,6 +406,15 @@ async fn a_member_restarts_after_its_former_host_name_has_passed_to_another() {
 
 #[tokio::test]
 async fn a_clone_at_the_second_address_of_its_members_host_name_waits() {
+    assert_clone_waits_for_its_original(false).await;
+}
+
+#[tokio::test]
+async fn a_clone_that_its_members_host_name_leads_to_itself_waits() {
+    assert_clone_waits_for_its_original(true).await;
+}
+
+async fn assert_clone_waits_for_its_original(name_hides_original: bool) {
     let mut cluster = shimmed("");
     let original = peer_address(&cluster, 2);
     let [a, b] = rand::random::<[u8; 2]>();
@@ -448,13 +457,15 @@ async fn a_clone_at_the_second_address_of_its_members_host_name_waits() {
             cluster.client_address(2).port()
         ),
     ]);
+    if name_hides_original {
+        clone.env_remove("DEAD_ADDRESS");
+    }
     clone.stderr(fs::File::create(&log).unwrap());
     let _clone = Process::spawn(clone, &[]).unwrap();
-    eventually(async || {
-        fs::read_to_string(&log)
-            .unwrap()
-            .contains("stop one of the two")
-    })
-    .await;
+    let has_said = |text| fs::read_to_string(&log).unwrap().contains(text);
+    eventually(async || has_said("stop one of the two")).await;
     assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());
+
+    cluster.kill(2).unwrap();
+    eventually(async || has_said("ready to serve client requests")).await;
 }

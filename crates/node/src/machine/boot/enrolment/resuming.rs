@@ -7,6 +7,7 @@
 //! |---|---|
 //! | Is the only voter, or one of two | Listens for members, since its disk may be from before the cluster grew |
 //! | Is not at its member's peer URLs | Asks there and asks the voters, since it may be a clone |
+//! | Is listed by name, and has a new address | Asks at the old address, for the same reason |
 //! | Has a log that only format 1 has written | Asks a majority whether the cluster has left that format. The log is then a copy |
 //! | Has a copy of a log | Asks whether a majority can do without that incarnation |
 //! | Has an [`outrun`] log | Asks whether the other voters have whole logs |
@@ -75,6 +76,7 @@ impl Enrolment {
             return config.contact_urls();
         }
         let mut urls = identity.urls_of_others();
+        urls.extend(config.former_peer_urls.clone());
         if !identity.is_at_home(config) {
             let seats = identity.membership.incarnations(identity.id);
             urls.extend(seats.flat_map(|(_, seat)| seat.peer_urls.clone()));
@@ -159,10 +161,14 @@ impl Enrolment {
     /// The error says what it waits for.
     fn judge_original(&self, answers: &Answers) -> Result<Tenure, String> {
         let (identity, majority) = (&answers.identity, answers.membership().majority());
-        let was_away = !self.identity.is_at_home(&self.config);
+        let has_new_address = !self.config.former_peer_urls.is_empty();
+        let was_away = has_new_address || !self.identity.is_at_home(&self.config);
         let twin = answers.of(self.incarnation()).filter(|_| was_away);
         if twin.is_some_and(|twin| twin.stage == Stage::Led || !twin.copied) {
             return Err(TWIN.into());
+        }
+        if has_new_address && !answers.complete {
+            return Err("asking whether this member still runs at its former address".into());
         }
         if has_few_voters(identity) && !answers.complete {
             return Err("listening for members, in case the cluster has grown since".into());
