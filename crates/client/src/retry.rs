@@ -164,6 +164,11 @@ impl Backoff {
         Limits::of(route.connection(), self.silences)
     }
 
+    /// Whether the next attempt may well meet a silent node behind a proxy, as an earlier one did.
+    pub fn needs_spare(&self, route: &Route) -> bool {
+        self.silences > 0 && route.connection().is_proxied()
+    }
+
     /// Has the next attempt come well within `time_left`, unless the node has asked for more.
     pub fn hurry(&mut self, time_left: Duration) {
         let pause = FIRST_PAUSE.max(time_left.mul_f64(rand::random_range(0.25..0.5)));

@@ -21,7 +21,7 @@ use crate::{
     route::Route,
     task::Task,
     transport::{Receiver, SILENT_STREAM, Sender, decode},
-    vigil::{Limits, Verdict, Vigil},
+    vigil::{Limits, Twin, Verdict, Vigil},
 };
 
 const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the watch");
@@ -43,9 +43,9 @@ enum Source {
     Shared(Tap),
 }
 
-/// Finds the stream that a client's watches share at present.
+/// Finds the stream that a client's watches share at present. Each [`Twin`] has its own.
 #[derive(Default)]
-pub(crate) struct Trunks(Mutex<Weak<Trunk>>);
+pub(crate) struct Trunks([Mutex<Weak<Trunk>>; 2]);
 
 /// A shared stream. It closes with its last tap.
 struct Trunk {
@@ -81,12 +81,13 @@ impl Line {
         route: &Arc<Route>,
         limits: Limits,
         trunks: Option<&Trunks>,
+        twin: Twin,
         asks_for_progress: bool,
         creations: Vec<pb::WatchCreateRequest>,
     ) -> Result<Self, Status> {
         let source = match trunks {
             Some(trunks) => {
-                let trunk = trunks.on(route, asks_for_progress)?;
+                let trunk = trunks.on(route, twin, asks_for_progress)?;
                 Source::Shared(trunk.tap(asks_for_progress, creations)?)
             }
             None => {
@@ -168,8 +169,13 @@ fn open_stream(route: &Route) -> Result<(Sender, Receiver), Status> {
 impl Trunks {
     /// A stream has one asker in its life. The notice for an earlier one would say nothing of
     /// watches that were created since.
-    fn on(&self, route: &Arc<Route>, asks_for_progress: bool) -> Result<Arc<Trunk>, Status> {
-        let mut current = self.0.lock().unwrap();
+    fn on(
+        &self,
+        route: &Arc<Route>,
+        twin: Twin,
+        asks_for_progress: bool,
+    ) -> Result<Arc<Trunk>, Status> {
+        let mut current = self.0[twin as usize].lock().unwrap();
         let fits = |trunk: &Arc<Trunk>| {
             let exchange = trunk.exchange.lock().unwrap();
             Arc::ptr_eq(&trunk.route, route)

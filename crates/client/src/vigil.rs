@@ -51,6 +51,28 @@ pub(crate) enum Verdict {
     GiveUp,
 }
 
+/// Tells apart two streams that are opened side by side for the same request.
+#[derive(Clone, Copy)]
+pub(crate) enum Twin {
+    Main,
+    Spare,
+}
+
+/// Makes an attempt, and perhaps a spare one beside it, which a proxy sends to another node.
+/// The spare counts only if it succeeds first.
+pub(crate) async fn hedged<T, E, F: Future<Output = Result<T, E>>>(
+    needs_spare: bool,
+    attempt: impl Fn(Twin) -> F,
+) -> Result<T, E> {
+    // The box keeps the rare spare from doubling the size of every caller's future.
+    let spare = async { Box::pin(attempt(Twin::Spare)).await };
+    tokio::select! {
+        biased;
+        outcome = attempt(Twin::Main) => outcome,
+        Ok(answer) = spare, if needs_spare => Ok(answer),
+    }
+}
+
 impl Limits {
     pub fn of(connection: &Connection, silences: u32) -> Self {
         let first = if connection.is_proxied() {
@@ -119,5 +141,26 @@ impl Vigil {
                 Verdict::Wait
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The outcome when the main attempt ends after 2 s, and the spare after 1 s.
+    async fn race(needs_spare: bool, outcomes: [Result<u8, u8>; 2]) -> Result<u8, u8> {
+        let attempt = |twin: Twin| async move {
+            tokio::time::sleep(Duration::from_secs(2 - twin as u64)).await;
+            outcomes[twin as usize]
+        };
+        hedged(needs_spare, attempt).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_spare_counts_only_if_it_is_needed_and_succeeds() {
+        assert_eq!(race(true, [Err(0), Ok(1)]).await, Ok(1));
+        assert_eq!(race(true, [Ok(0), Err(1)]).await, Ok(0));
+        assert_eq!(race(false, [Err(0), Ok(1)]).await, Err(0));
     }
 }

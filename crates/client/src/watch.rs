@@ -20,7 +20,7 @@ use crate::{
     route::Route,
     task::Task,
     trunk::{Line, Reply},
-    vigil::Limits,
+    vigil::{Limits, Twin, hedged},
 };
 
 const TOO_LARGE: Status = Status::constant(
@@ -331,47 +331,59 @@ impl Group {
         let mut checked = None;
         loop {
             let route = client.route_after(backoff).await?;
-            let limits = backoff.limits(&route);
+            let (limits, needs_spare) = (backoff.limits(&route), backoff.needs_spare(&route));
+            let look = |_| {
+                let marks = self.positions.iter().map(|at| (&at.landmark, &at.range));
+                Landmark::look_for(marks.collect(), &route, limits.patience)
+            };
+            let create = |twin| self.clone().create(client, &route, limits, twin);
             let attempt = async {
-                let marks = self
-                    .positions
-                    .iter()
-                    .map(|at| (&at.landmark, &at.range))
-                    .collect();
                 // After a compaction, the node's answer to the watch names the oldest revision.
                 if !is_familiar(route.id())
                     && checked != Some(route.id())
-                    && Landmark::look_for(marks, &route, limits.patience).await?
-                        == Sighting::Different
+                    && hedged(needs_spare, look).await? == Sighting::Different
                 {
                     return Ok(None);
                 }
                 checked = Some(route.id());
                 route
-                    .unless_left(route.probing(self.create(client, &route, limits)))
+                    .unless_left(route.probing(hedged(needs_spare, create)))
                     .await
                     .map(Some)
             };
             match attempt.await {
-                Ok(stream) => return stream.ok_or(Error::Replaced),
+                Ok(opened) => {
+                    let stream;
+                    (stream, *self) = opened.ok_or(Error::Replaced)?;
+                    return Ok(stream);
+                }
                 Err(status) => backoff.failed(client, Some(&route), &status)?,
             }
         }
     }
 
+    /// Returns the stream, and the group with what the node's confirmations have told it.
     async fn create(
-        &mut self,
+        mut self,
         client: &Client,
         route: &Arc<Route>,
         limits: Limits,
-    ) -> std::result::Result<Stream, Status> {
+        twin: Twin,
+    ) -> std::result::Result<(Stream, Self), Status> {
         let trunks = client.trunks.as_deref();
         let creations = self
             .positions
             .iter()
             .map(|at| at.creation(trunks.is_some()))
             .collect();
-        let mut line = Line::open(route, limits, trunks, self.asks_for_progress, creations)?;
+        let mut line = Line::open(
+            route,
+            limits,
+            trunks,
+            twin,
+            self.asks_for_progress,
+            creations,
+        )?;
         let mut early = VecDeque::new();
         for position in &mut self.positions {
             loop {
@@ -384,11 +396,12 @@ impl Group {
                 }
             }
         }
-        Ok(Stream {
+        let stream = Stream {
             route: route.clone(),
             line: Box::new(line),
             early,
-        })
+        };
+        Ok((stream, self))
     }
 }
 

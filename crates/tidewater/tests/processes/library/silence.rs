@@ -115,6 +115,44 @@ async fn watches_and_views_leave_a_silent_stream() {
 }
 
 #[tokio::test]
+async fn after_a_silence_a_watch_is_opened_on_two_streams_at_once() {
+    let cluster = TestCluster::start(1).await;
+    for (key, is_shared) in [("own", false), ("shared", true)] {
+        let gate = Gate::like_nginx(&cluster).await;
+        let client = gate.client().with_stale_after(Duration::from_secs(3));
+        gate.spoil(Method::Watch, Fault::FallSilent);
+        let joined;
+        let mut view = if is_shared {
+            let plan = Plan::new(LONG_TTL).follow(prefix(key)).standby();
+            joined = soon(client.join(plan.only_given_endpoints()))
+                .await
+                .unwrap();
+            joined.view(&prefix(key)).unwrap()
+        } else {
+            client.view(prefix(key)).await.unwrap()
+        };
+        gate.spoil(Method::Watch, Fault::Mute);
+        cluster.client().put(key, "v").await.unwrap();
+        let mend_once_two_are_open = async {
+            // A stream that has just been given up may overlap with its successor, but only for a moment.
+            let mut overlaps = 0;
+            eventually(async || {
+                overlaps = if gate.muted_calls() == 2 {
+                    overlaps + 1
+                } else {
+                    0
+                };
+                overlaps == 5
+            })
+            .await;
+            gate.mend(Method::Watch);
+        };
+        let keys = [key];
+        tokio::join!(shows(&mut view, &keys), mend_once_two_are_open);
+    }
+}
+
+#[tokio::test]
 async fn watches_do_not_take_a_connections_last_streams() {
     let cluster = TestCluster::start(1).await;
     let gate = Gate::like_nginx(&cluster).await;
