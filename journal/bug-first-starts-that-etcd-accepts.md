@@ -23,6 +23,16 @@ Runs with a hosts file then showed two faults:
 - **A saved alias outlived a `member update`.** Once another member had that name, every start was refused with "belongs to another member".
   The file now counts only while it makes the node its own member.
 
+Two more were fixed later:
+
+- **`member add` took the address of a member that is listed by name (names-4).** That member's next start was refused, and with an empty folder it
+  joined as the added one. A node now looks for its aliases in the membership before its advertised URLs. `member add` and `member update` also refuse a URL
+  that another member advertises, if that member answers at its listed URLs too. Without the second condition, the old address of a member that is being moved
+  would be refused. The address of a member that is down is still accepted, and the member keeps its seat.
+- **A name led a clone to itself (names-3),** as an entry in its own hosts file does. The saved file holds what the original advertised, so the clone now asks there,
+  and waits while its original answers. The cost: a member that is listed by name listens for 1.5 s when it starts at a new address.
+  A clone that advertises the very same URLs as its original is [a limit](bug-clones.md).
+
 ## The configuration file
 
 - An unknown key in a TLS section was refused even with no value, such as a leftover `ca-file:`. It asks for nothing, so it now gets a notice.

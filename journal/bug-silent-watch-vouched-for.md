@@ -17,3 +17,19 @@
 **Left.** etcd's own clients still cannot find a silent node behind nginx.
 
 **Tests.** `crates/tidewater/tests/processes/library/silence.rs`.
+
+## A watch kept meeting the silent node (rust-10)
+
+Resuming takes two streams in turn: a read of the landmark, and the watch. With one node of three silent, nginx sends each there one time in three, and each silence makes the next wait half as long again.
+
+After a silence behind a proxy, each step now goes out on two streams at once, which nginx gives to different nodes. The first answer wins, and the other stream is closed before it delivers anything.
+An instance's watches share a second stream for this, since a spare for each would use up nginx's default of 128. Not letting the wait grow was considered, but then a node that is only slow never gets through.
+
+Forty `watch` commands ran behind nginx 1.22 on a busy machine. A follower was paused, and a key was put. These are the times until the last watch had printed it, in five runs:
+
+| Build | Seconds |
+|---|---|
+| Before | 8.4, 13.7, 14.1, 17.3, over 60 |
+| After | 6.3, 6.9, 7.2, 8.9, 9.0 |
+
+Up to 6 s of that is noticing the silence. Reads without a time limit are still repeated one at a time, since a spare would double a long list on a node that is only slow.
