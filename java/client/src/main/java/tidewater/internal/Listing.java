@@ -29,9 +29,6 @@ final class Listing {
   /** May be called from any thread. */
   Registration state() {
     var vigil = own;
-    if (scope.hasEnded()) {
-      return Registration.UNLISTED;
-    }
     if (vigil == null) {
       return isReplaced ? Registration.REPLACED : Registration.UNLISTED;
     }

@@ -31,6 +31,7 @@ public final class Loop implements Executor {
   private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
       1, daemons("tidewater-client"), new ThreadPoolExecutor.DiscardPolicy());
   private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean isClosed;
 
   public Loop() {
@@ -111,14 +112,16 @@ public final class Loop implements Executor {
         .join();
   }
 
-  /** May be called from any thread. */
+  /** Ends all work, and waits for that on the user's thread. */
   public void close() {
     isClosed = true;
     execute(() -> {
       root.end();
       awaited.forEach(result -> result.completeExceptionally(closed()));
+      stopped.complete(null);
       thread.shutdown();
     });
+    stopped.join();
   }
 
   public static TidewaterException closed() {

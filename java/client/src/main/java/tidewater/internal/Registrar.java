@@ -28,7 +28,7 @@ public final class Registrar {
   /** The places in elections that the start took, by name, until they are taken over. */
   private final Map<ByteString, Claim> entered = new HashMap<>();
   private Lease lease;
-  /** Null until the lease's keys have been put. */
+  /** The last term whose keys were put, or null. */
   private volatile Term term;
 
   public Registrar(Router router, Feed feed, Scope scope, long ttlSeconds,
@@ -46,10 +46,7 @@ public final class Registrar {
     Consumer<Lease> granted = next -> {
       lease = next;
       var begun = new Term();
-      begun.lasting.onEnd(() -> {
-        term = null;
-        scope.after(0, () -> start(viewsListed));
-      });
+      begun.lasting.onEnd(() -> scope.after(0, () -> start(viewsListed)));
       viewsListed.thenRunAsync(begun::put, begun.lasting);
     };
     Lease.grant(router, feed, scope, ttlSeconds, granted,
@@ -59,7 +56,7 @@ public final class Registrar {
   /** May be called from any thread. */
   public Registration state() {
     var current = term;
-    if (current == null) {
+    if (current == null || current.lasting.hasEnded()) {
       return Registration.UNLISTED;
     }
     var worst = current.listings.stream().map(Listing::state).max(Comparator.naturalOrder());
@@ -68,8 +65,8 @@ public final class Registrar {
 
   /** Calls back once there is a lease that is not known to be lost. */
   public void withLease(Scope waiting, Consumer<Lease> onLease) {
-    if (term != null && !lease.life.hasEnded()) {
-      onLease.accept(lease);
+    if (term != null && !term.held.life.hasEnded()) {
+      onLease.accept(term.held);
     } else {
       registered.once(waiting, () -> withLease(waiting, onLease));
     }
