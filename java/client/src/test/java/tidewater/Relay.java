@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -12,7 +13,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
-/** A TCP path to a node, which can hold bytes back and deliver them later. */
+/**
+ * A TCP path to a node, which can hold bytes back and deliver them later. It passes on no close.
+ */
 final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -21,6 +24,7 @@ final class Relay implements AutoCloseable {
   /** Bytes are held on the connections whose numbers are below these. */
   private volatile int requestsHeld;
   private volatile int repliesHeld;
+  private volatile int stranded;
 
   Relay(String endpoint) throws IOException {
     var node = URI.create(endpoint);
@@ -30,8 +34,12 @@ final class Relay implements AutoCloseable {
         var far = new Socket(node.getHost(), node.getPort());
         sockets.addAll(List.of(near, far));
         int number = connections.getAndIncrement();
-        threads.submit(() -> copy(near, far, () -> number < requestsHeld));
-        threads.submit(() -> copy(far, near, () -> number < repliesHeld));
+        threads.submit(()
+                           -> copy(near, far,
+                               ()
+                                   -> number < requestsHeld,
+                               () -> number < stranded && stranded < connections.get()));
+        threads.submit(() -> copy(far, near, () -> number < repliesHeld, () -> false));
       }
     });
   }
@@ -45,9 +53,9 @@ final class Relay implements AutoCloseable {
     requestsHeld = repliesHeld = Integer.MAX_VALUE;
   }
 
-  /** New connections work. */
+  /** New connections work. Once there is one, the old lose what follows, such as a cancellation. */
   void holdRequests() {
-    requestsHeld = connections.get();
+    requestsHeld = stranded = connections.get();
   }
 
   /** New connections work. */
@@ -68,17 +76,22 @@ final class Relay implements AutoCloseable {
     }
   }
 
-  private static Void copy(Socket from, Socket to, BooleanSupplier isHeld) throws Exception {
-    try (to) {
+  private static Void copy(Socket from, Socket to, BooleanSupplier isHeld, BooleanSupplier isLost)
+      throws IOException {
+    var writer = Executors.newSingleThreadExecutor();
+    try {
       to.setTcpNoDelay(true);
-      var bytes = new byte[1 << 16];
-      for (int count; (count = from.getInputStream().read(bytes)) > 0;) {
-        boolean wasHeld = isHeld.getAsBoolean();
-        DevCluster.until(() -> !isHeld.getAsBoolean());
-        to.getOutputStream().write(bytes, 0, count);
-        // The node gets time to act on a late request before its cancellation follows.
-        Thread.sleep(wasHeld ? 200 : 0);
+      var buffer = new byte[1 << 16];
+      for (int count; (count = from.getInputStream().read(buffer)) > 0 && !isLost.getAsBoolean();) {
+        var bytes = Arrays.copyOf(buffer, count);
+        writer.submit(() -> {
+          DevCluster.until(() -> !isHeld.getAsBoolean() || to.isClosed());
+          to.getOutputStream().write(bytes);
+          return null;
+        });
       }
+    } finally {
+      writer.shutdown();
     }
     return null;
   }
