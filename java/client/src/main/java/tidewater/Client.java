@@ -2,6 +2,7 @@ package tidewater;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tidewater.TidewaterException.Kind;
 import tidewater.internal.Call;
@@ -45,25 +46,33 @@ public final class Client implements Keys, AutoCloseable {
 
   /** Opens a session, and waits through any outage. The TTL is rounded up to whole seconds. */
   public Session session(Duration ttl) throws InterruptedException {
-    long seconds = Config.ttlSeconds(ttl);
-    return Loop.await(
-        loop.start((scope, opened) -> Lease.grant(router, feed, scope, seconds, lease -> {
-          if (!opened.complete(new Session(this, lease))) {
-            lease.revoke();
-          }
-        }, opened::completeExceptionally)));
+    return Loop.await(openSession(ttl));
+  }
+
+  /** As {@link #session}, but fails as UNAVAILABLE after {@link Config#timeout}. */
+  public Session trySession(Duration ttl) throws InterruptedException {
+    return awaitInTime(openSession(ttl));
   }
 
   /** Follows a range until the view is closed. It waits for the first list through any outage. */
   public View view(Range range) throws InterruptedException {
-    var mirror = new Mirror(range.key(), range.end(), staleAfterNanos);
-    return Loop.await(loop.start((scope, opened) -> {
-      var view = new View(mirror, () -> scope.execute(scope::end));
-      var listed = new Follower(router, feed, scope, List.of(mirror), staleAfterNanos).listed;
-      listed.handle(
-          (none, failure)
-              -> failure == null ? opened.complete(view) : opened.completeExceptionally(failure));
-    }));
+    return Loop.await(openView(range));
+  }
+
+  /** As {@link #view}, but fails as UNAVAILABLE after {@link Config#timeout}. */
+  public View tryView(Range range) throws InterruptedException {
+    return awaitInTime(openView(range));
+  }
+
+  /** The names of the services that have an instance. It reads every instance's key. */
+  public List<String> services() throws InterruptedException {
+    return list(Range.prefix(Range.SERVICES))
+        .stream()
+        .map(entry -> entry.key().substring(Range.SERVICES.length()))
+        .filter(rest -> rest.indexOf('/') > 0)
+        .map(rest -> rest.substring(0, rest.indexOf('/')))
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -96,6 +105,34 @@ public final class Client implements Keys, AutoCloseable {
     }
     return new TidewaterException(mayBeApplied ? Kind.OUTCOME_UNKNOWN : Kind.UNAVAILABLE,
         "no answer came in time; the last trouble: " + router.lastTrouble());
+  }
+
+  private CompletableFuture<Session> openSession(Duration ttl) {
+    long seconds = Config.ttlSeconds(ttl);
+    return loop.start((scope, opened) -> Lease.grant(router, feed, scope, seconds, lease -> {
+      scope.end();
+      if (!opened.complete(new Session(this, lease))) {
+        lease.revoke();
+      }
+    }, opened::completeExceptionally));
+  }
+
+  private CompletableFuture<View> openView(Range range) {
+    var mirror = new Mirror(range.key(), range.end(), staleAfterNanos);
+    return loop.start((scope, opened) -> {
+      var view = new View(mirror, () -> scope.execute(scope::end));
+      var listed = new Follower(router, feed, scope, List.of(mirror), staleAfterNanos).listed;
+      listed.thenRun(() -> opened.complete(view));
+      listed.handle((none, failure) -> failure != null && opened.completeExceptionally(failure));
+    });
+  }
+
+  private <T> T awaitInTime(CompletableFuture<T> result) throws InterruptedException {
+    loop.execute(() -> {
+      var timer = loop.root.after(timeoutNanos, () -> result.completeExceptionally(gaveUp(false)));
+      result.whenCompleteAsync((value, failure) -> timer.end(), timer);
+    });
+    return Loop.await(result);
   }
 
   private static boolean writes(TxnRequest txn) {

@@ -5,6 +5,8 @@ import tidewater.internal.Text;
 
 /** One key or, if the end is not empty, the keys from it up to but not including the end. */
 public record Range(ByteString key, ByteString end) {
+  static final String SERVICES = "/services/";
+
   /** The first of all keys. As an end, it means that there is none. */
   private static final ByteString ZERO = ByteString.copyFrom(new byte[1]);
 
@@ -46,7 +48,7 @@ public record Range(ByteString key, ByteString end) {
       throw new IllegalArgumentException(
           "a service's name must not be empty or have a slash: " + name);
     }
-    return "/services/" + name + "/";
+    return SERVICES + name + "/";
   }
 
   @Override

@@ -45,6 +45,8 @@ class KeysTest extends OneNode {
       relay.cut();
       assertFails(Kind.UNAVAILABLE, () -> hasty.get("k"));
       assertFails(Kind.UNAVAILABLE, () -> session.tryLock("a"));
+      assertFails(Kind.UNAVAILABLE, () -> hasty.trySession(LONG));
+      assertFails(Kind.UNAVAILABLE, () -> hasty.tryView(Range.key("k")));
     }
     assertEquals(Optional.empty(), other.get("k"));
   }

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 /**
  * A TCP path to a node, which can hold bytes back and deliver them later. It passes on no close.
  */
-final class Relay implements AutoCloseable {
+public final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -26,7 +26,7 @@ final class Relay implements AutoCloseable {
   private volatile int repliesHeld;
   private volatile int stranded;
 
-  Relay(String endpoint) throws IOException {
+  public Relay(String endpoint) throws IOException {
     var node = URI.create(endpoint);
     threads.submit(() -> {
       while (true) {
@@ -44,12 +44,12 @@ final class Relay implements AutoCloseable {
     });
   }
 
-  String endpoint() {
+  public String endpoint() {
     return "127.0.0.1:" + listener.getLocalPort();
   }
 
   /** Holds everything, on new connections too. */
-  void cut() {
+  public void cut() {
     requestsHeld = repliesHeld = Integer.MAX_VALUE;
   }
 
@@ -63,7 +63,7 @@ final class Relay implements AutoCloseable {
     repliesHeld = connections.get();
   }
 
-  void heal() {
+  public void heal() {
     requestsHeld = repliesHeld = 0;
   }
 

@@ -1,0 +1,114 @@
+package tidewater.spring;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidewater.DevCluster.until;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.cloud.client.discovery.DiscoveryClient;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.core.NestedExceptionUtils;
+import org.springframework.integration.support.locks.LockRegistry;
+import tidewater.Client;
+import tidewater.DevCluster;
+import tidewater.Range;
+import tidewater.Relay;
+import tidewater.TidewaterException;
+
+class StarterTest {
+  @EnableAutoConfiguration
+  static class Application {}
+
+  private DevCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new DevCluster(1);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void applicationIsDiscoveredWhileItRuns() throws Exception {
+    try (var caller = start()) {
+      var discovery = caller.getBean(DiscoveryClient.class);
+      assertEquals(List.of(), urls(discovery));
+      var api = start("tidewater.service=api", "tidewater.address=10.0.0.7:8080", "tidewater.id=a");
+      until(() -> urls(discovery).equals(List.of("http://10.0.0.7:8080")));
+      assertEquals("a", discovery.getInstances("api").get(0).getInstanceId());
+      assertEquals(List.of("api"), discovery.getServices());
+      api.close();
+
+      caller.getBean(Client.class).put("/services/api/bad", "no address");
+      caller.getBean(Client.class).put("/services/api/url", "https://api.test");
+      until(() -> urls(discovery).equals(List.of("https://api.test:443")));
+      cluster.close();
+      assertEquals(1, urls(discovery).size());
+    }
+  }
+
+  @Test
+  void locksAreReentrantAndExcludeThreadsAndApplications() throws Exception {
+    try (var first = start(); var second = start()) {
+      var registry = first.getBean(LockRegistry.class);
+      var lock = registry.obtain("job/7");
+      var theirs = second.getBean(LockRegistry.class).obtain("job/7");
+      lock.lock();
+      assertTrue(registry.obtain("job/7").tryLock());
+      assertTrue(registry.obtain("job").tryLock());
+      assertFalse(CompletableFuture.supplyAsync(lock::tryLock).get());
+      lock.unlock();
+      assertFalse(theirs.tryLock(50, TimeUnit.MILLISECONDS));
+      lock.unlock();
+      assertTrue(theirs.tryLock());
+      assertThrows(IllegalMonitorStateException.class, lock::unlock);
+    }
+  }
+
+  @Test
+  void lostLockIsReportedAndCanBeTakenAgain() throws Exception {
+    try (var relay = new Relay(cluster.endpoints.get(0)); var observer = start();
+        var application = start("tidewater.ttl=3s", "tidewater.endpoints=" + relay.endpoint())) {
+      var lock = application.getBean(TidewaterLockRegistry.class).obtain("job");
+      lock.lock();
+      long token = lock.grant().token();
+      relay.cut();
+      until(() -> observer.getBean(Client.class).list(Range.election("/locks/job")).isEmpty());
+      relay.heal();
+      assertThrows(TidewaterException.class, lock::unlock);
+      lock.lock();
+      assertTrue(lock.grant().token() > token);
+    }
+  }
+
+  @Test
+  void halfOfASettingIsNamed() {
+    var failure = assertThrows(RuntimeException.class, () -> start("tidewater.user=app"));
+    assertTrue(
+        NestedExceptionUtils.getRootCause(failure).getMessage().contains("tidewater.password"));
+  }
+
+  private ConfigurableApplicationContext start(String... properties) {
+    return new SpringApplicationBuilder(Application.class)
+        .properties("tidewater.endpoints=" + cluster.endpoints.get(0))
+        .properties(properties)
+        .run();
+  }
+
+  private static List<String> urls(DiscoveryClient discovery) {
+    return discovery.getInstances("api").stream().map(one -> one.getUri().toString()).toList();
+  }
+}
