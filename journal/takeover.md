@@ -34,7 +34,7 @@ A state remembers the skipped revisions of one jump. So a second takeover compac
 
 ## The old site
 
-A restore does not call the old members, since it may be a rehearsal. A takeover is the operator's statement that they are gone, so its survivors do, and stop even a cluster that serves. The price: a takeover rehearsed on copies of production's folders stops production, if it can ever reach its peer port.
+A restore does not call the old members, since it may be a rehearsal. A takeover is the operator's statement that they are gone, so its survivors do, and stop even a cluster that serves.
 
 A site that returns is not held up for that call. With only replicas as survivors it can serve until the call arrives. Closing that needs members to remember their replicas' URLs.
 
@@ -60,6 +60,20 @@ One voter and two replicas on loopback, four cores of a busy machine, a release 
 |---|---|---|
 | A replica that the voters had barred took over from a healthy cluster, and both accepted writes | A rejected handshake counted as a member that is gone | The command refuses |
 | A running `d0e4c37` member with the best log was left out, and a write was lost | Only members that answer the takeover's own call counted as unlisted | The command refuses |
-| `--ignore-successor` on a founder that had committed founded anyway | The flag was read only while the node was pledged | The node refuses to start. Without the flag it still stops the old cluster |
+| `--ignore-successor` on a founder that had committed founded anyway | The flag was read only while the node was pledged | The node refuses to start |
+| Without the flag, that founder stopped the majority that had returned | It founded at any later start | After a restart it first asks the old members, and cancels for good if they can lead |
+| A rehearsal on copies stopped production | The old members believed any call | See below |
+| A majority of `d0e4c37` served beside its successor | It does not know the call | Before format 4 the command needs the operator's word that they are stopped |
+| A survivor whose binary had been replaced did not restart | Its path was read after the replacement | The path is read at the start |
 
-The first two fixes were checked by hand, and have no test yet. The simulator checks the third.
+The first fix was checked by hand. The others have tests.
+
+## Telling a rehearsal from a takeover
+
+A real founder leaves the old cluster for good, so an old member now asks the founder's address before it stops. The member id alone would not do: a cut-off site may
+refill that seat from an empty disk, and must still stop. So the answer must come from an incarnation that the founder knew.
+
+I expected that to cover copies made with `cp`. But such a copy of a member never starts in isolation, and members do not know their replicas' addresses. So a copied replica
+notes that it is one until it first has a leader, and a takeover that it founds calls nobody. A block-level clone of a replica shows neither sign.
+
+An interrupted founder could instead have been refused by the old members. It would then have served as a second cluster at an address that clients use, so it stops itself.

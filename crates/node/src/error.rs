@@ -105,6 +105,12 @@ pub enum Fatal {
          would stop the old cluster if it started. To rejoin the old cluster, move its folders away"
     )]
     TakeoverIsCommitted(ClusterId),
+    #[error(
+        "takeover {0} is cancelled: the old cluster came back before this node had founded the new \
+         one. To rejoin the old cluster, move this node's folders away, and start the other \
+         survivors once with --ignore-successor {0}"
+    )]
+    TakeoverIsCancelled(ClusterId),
 }
 
 impl Fatal {

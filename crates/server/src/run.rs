@@ -43,20 +43,22 @@ const MAX_EARLY_CLIENTS: u64 = 65_535;
 
 /// Runs a node until it is told to stop, or fails.
 pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
+    // Once an upgrade has replaced the program's file, the kernel no longer gives its path.
+    let program = env::current_exe();
     let outcome = configure_and_run(&args);
     let fatal = (outcome.as_ref().err()).and_then(|error| error.downcast_ref::<Arc<Fatal>>());
     if let Some(Fatal::PledgedToTakeover(_)) = fatal.map(Arc::as_ref) {
         logging::finish(false);
-        return restart_in_place();
+        return restart_in_place(&program?);
     }
     logging::finish(outcome.is_err());
     outcome
 }
 
 /// Runs the program again with the same arguments and process id, so no supervisor is needed.
-fn restart_in_place() -> anyhow::Result<()> {
+fn restart_in_place(program: &std::path::Path) -> anyhow::Result<()> {
     let mut args = env::args_os();
-    let error = Command::new(env::current_exe()?)
+    let error = Command::new(program)
         .arg0(args.next().unwrap_or_default())
         .args(args)
         .exec();

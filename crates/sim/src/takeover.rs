@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidewater_node::machine::takeover::{
     Coordinator, Fence, Plan, PledgedNode, TakeoverOptions, TakeoverProgress, config_after_takeover,
 };
-use tidewater_node::machine::{Call, PeerSession, Request, Response, Store};
+use tidewater_node::machine::{Call, Description, PeerSession, Request, Response, Store};
 use tidewater_node::{Fatal, NodeConfig, StartError};
 use tidewater_state::{Change, Record};
 use tidewater_storage::Query;
@@ -37,12 +37,18 @@ struct RunningCall {
     machine: usize,
     store: Arc<Store>,
     config: NodeConfig,
+    /// What each node within the callee's reach says of itself, by peer URL.
+    peers: Vec<(String, Description)>,
     stops: Stops,
 }
 
 impl Call for RunningCall {
     fn ask(&mut self, request: Request) -> io::Result<Response> {
-        let (response, stop) = (self.store.answer_takeover(&request, &self.config))
+        let describe = |urls: &[String]| {
+            let asked = self.peers.iter().filter(|(url, _)| urls.contains(url));
+            asked.map(|(_, peer)| peer.clone()).collect()
+        };
+        let (response, stop) = (self.store.answer_takeover(&request, &self.config, describe))
             .unwrap_or_else(|| (PeerSession::new(self.store.clone()).answer(request), None));
         self.stops.lock().extend(stop.map(|_| self.machine));
         Ok(response)
@@ -120,6 +126,7 @@ impl World {
         let options = TakeoverOptions {
             survivors: urls.collect(),
             hold_grants: Some(2 * SECOND),
+            lost_members_stopped: true,
             ..TakeoverOptions::default()
         };
         let new = || Coordinator::new(options.clone()).expect("there are survivors");
@@ -201,6 +208,9 @@ impl World {
                 machine: index,
                 store: process.store.clone(),
                 config: machine.config.clone(),
+                peers: (self.machines.iter().map(|it| it.url()))
+                    .filter_map(|url| Some((url.into(), self.describe(index, url)?)))
+                    .collect(),
                 stops: stops.clone(),
             })),
             (None, Some(lobby)) => Ok(lobby.open()),
@@ -314,10 +324,11 @@ impl World {
             world.machines[returning].loaded().is_some()
         });
 
-        let fence = Fence::load(&self.process(survivor).store).expect("the disk is sound");
+        let store = self.process(survivor).store.clone();
+        let fence = Fence::load(&store).expect("the disk is sound");
         let (fence, stops) = (fence.expect("it is a survivor"), Stops::default());
         for mut call in (fence.lost_urls().iter()).flat_map(|url| self.takeover_call(url, &stops)) {
-            fence.announce(&mut *call);
+            fence.announce(&store, &mut *call);
         }
         assert_eq!(*stops.lock(), [returning], "P9: a superseded node ran on");
         self.crash(returning, true, MS);

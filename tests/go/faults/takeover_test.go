@@ -29,6 +29,7 @@ const (
 
 type takeoverResult struct {
 	Cluster, Predecessor string
+	Rehearsal            bool
 	KeptRevision         int64 `json:"kept_revision"`
 	FirstRevision        int64 `json:"first_revision"`
 }

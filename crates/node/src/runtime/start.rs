@@ -373,11 +373,8 @@ fn call_answerer(
         let answering = spawn(&shared, "peer-call", Priority::Background, move |shared| {
             let mut session = PeerSession::new(shared.store.clone());
             let answer = |request| {
-                let (response, stop) = (shared.store.answer_takeover(&request, &shared.config))
-                    .unwrap_or_else(|| (session.answer(request), None));
-                if let Some(reason) = stop {
-                    shared.fail(reason);
-                }
+                let response =
+                    takeover::answer(shared, &request).unwrap_or_else(|| session.answer(request));
                 let bytes = prost::Message::encoded_len(&response);
                 shared.metrics.all_sent_bytes.inc_by(bytes as u64);
                 response

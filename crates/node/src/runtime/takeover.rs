@@ -12,7 +12,7 @@ use super::{discovery::listen, shared::Shared};
 use crate::{
     Fatal, NodeConfig, PeerTls, StartError,
     machine::{
-        Call, Disks, Tuning, describe,
+        Call, Description, Disks, Request, Response, Tuning, describe,
         takeover::{
             Coordinator, Fence, Plan, PledgedNode, TakeoverOptions, TakeoverProgress,
             TakeoverRefusal,
@@ -81,12 +81,8 @@ pub(super) fn finish_pledge(
         move |request| node.answer(request)
     })?;
     let caller = Caller::new(credentials);
-    let describe_all = |urls: &[String]| {
-        let calls = dial_all(&caller, urls).into_iter().flatten();
-        calls.flat_map(|mut call| describe(&mut *call)).collect()
-    };
     let mut reminded_at = Instant::now();
-    while let Some(reason) = node.step(tuning, describe_all, rand::random)? {
+    while let Some(reason) = node.step(tuning, |urls| describe_all(&caller, urls), rand::random)? {
         if reminded_at.elapsed() >= REMINDER {
             reminded_at = Instant::now();
             tracing::warn!("{reason}");
@@ -102,24 +98,45 @@ pub(super) fn fence_lost_members(shared: &Shared) -> Result<(), Fatal> {
     let Some(fence) = Fence::load(&shared.store)? else {
         return Ok(());
     };
-    let caller = Caller::new(Credentials {
-        tls: shared.config.peer_tls.clone(),
-        same_user_only: shared.config.same_user_peers,
-        ..Credentials::default()
-    });
+    let caller = anonymous_caller(&shared.config);
     let keep_calling = |url: &String| {
         while fence.covers(&shared.store, url, now()) && shared.pause(POLL_INTERVAL) {
             if let Ok(mut call) = dial(&caller, url) {
-                fence.announce(&mut *call);
+                fence.announce(&shared.store, &mut *call);
             }
         }
     };
+    let lost_urls = fence.lost_urls();
     std::thread::scope(|scope| {
-        for url in fence.lost_urls() {
+        for url in &lost_urls {
             scope.spawn(|| keep_calling(url));
         }
     });
     Ok(())
+}
+
+/// Answers a peer's call that belongs to a takeover, and stops the node if the call demands it.
+pub(super) fn answer(shared: &Shared, request: &Request) -> Option<Response> {
+    let describe = |urls: &[String]| describe_all(&anonymous_caller(&shared.config), urls);
+    let (response, stop) = (shared.store).answer_takeover(request, &shared.config, describe)?;
+    if let Some(reason) = stop {
+        shared.fail(reason);
+    }
+    Some(response)
+}
+
+/// A caller that names no cluster, so that nodes of both the old and the new one answer it.
+fn anonymous_caller(config: &NodeConfig) -> Caller {
+    Caller::new(Credentials {
+        tls: config.peer_tls.clone(),
+        same_user_only: config.same_user_peers,
+        ..Credentials::default()
+    })
+}
+
+fn describe_all(caller: &Caller, urls: &[String]) -> Vec<Description> {
+    let calls = dial_all(caller, urls).into_iter().flatten();
+    calls.flat_map(|mut call| describe(&mut *call)).collect()
 }
 
 fn dial(caller: &Caller, url: &str) -> io::Result<Box<dyn Call>> {

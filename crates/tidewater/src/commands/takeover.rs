@@ -50,6 +50,9 @@ pub struct TakeoverArgs {
     /// Give up this unfinished takeover, whose founder is gone for good
     #[arg(long, value_name = "CLUSTER", value_parser = parse_cluster)]
     abandon: Option<ClusterId>,
+    /// State that the lost members are stopped and cannot start. A cluster before format 4 needs it, and so does a real takeover on copied folders
+    #[arg(long)]
+    lost_members_stopped: bool,
     /// How long to wait for the new cluster to serve, and then for all survivors to vote in it
     #[arg(long, default_value = "2m", value_parser = parse_duration, value_name = "TIME")]
     timeout: Duration,
@@ -75,6 +78,7 @@ pub fn run(args: &TakeoverArgs) -> anyhow::Result<ExitCode> {
         hold_grants: args.hold_grants,
         min_revision: args.min_revision.map(Revision),
         abandon: args.abandon,
+        lost_members_stopped: args.lost_members_stopped,
     };
     let (mut reminded_at, mut is_serving) = (Instant::now(), false);
     let plan = take_over(options, tls, args.timeout, |progress| match progress {
@@ -126,6 +130,9 @@ fn text(plan: &Plan) -> String {
         format!("new revisions and tokens are above {}", plan.first_revision),
         format!("every session has ended, and no lease or lock is granted for the first {hold}"),
     ]);
+    if plan.is_rehearsal {
+        lines.push("the founder runs on copied folders, so this counts as a rehearsal: it will not stop the old cluster".into());
+    }
     lines.join("\n")
 }
 
@@ -144,6 +151,7 @@ fn json(plan: &Plan) -> Value {
         "predecessor": ClusterId(plan.predecessor).to_string(),
         "survivors": Vec::from_iter(survivors),
         "lost_peer_urls": plan.lost_urls,
+        "rehearsal": plan.is_rehearsal,
         "kept_revision": kept_revision(plan),
         "first_revision": plan.first_revision,
         "grants_held_seconds": plan.hold_grants_millis / 1000,

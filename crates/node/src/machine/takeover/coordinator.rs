@@ -23,6 +23,9 @@ pub struct TakeoverOptions {
     pub min_revision: Option<Revision>,
     /// An unfinished takeover to give up, on the operator's word that its founder is gone for good.
     pub abandon: Option<ClusterId>,
+    /// The operator's word that the lost members cannot start again. Before format 4 nothing else stops
+    /// them. It also says that a takeover on copied folders is no rehearsal.
+    pub lost_members_stopped: bool,
 }
 
 #[derive(Debug)]
@@ -83,6 +86,12 @@ pub enum TakeoverRefusal {
          --hold-grants to the longest TTL under which your clients hold locks"
     )]
     LongLease(i64),
+    #[error(
+        "the cluster has yet to move to format 4, so its lost members may run a release that a \
+         takeover cannot stop. Make sure that they are stopped and cannot start, and add \
+         --lost-members-stopped"
+    )]
+    OlderRelease,
 }
 
 /// Calls each URL, all at once, and returns the connections in the same order.
@@ -254,6 +263,9 @@ impl Coordinator {
                 return Err(TakeoverRefusal::OtherUrl(url.clone(), advertised));
             }
         }
+        if old.membership.format < 4 && !self.options.lost_members_stopped {
+            return Err(TakeoverRefusal::OlderRelease);
+        }
         let survivors = Vec::from_iter(contacts.iter().map(|it| it.survivor.clone()));
         // Raft's order. A deposed leader's log may be longer, and still lack committed entries.
         let founder = (survivors.iter().filter(|it| it.can_found))
@@ -287,6 +299,7 @@ impl Coordinator {
             founder: founder.id,
             first_revision,
             hold_grants_millis: u64::try_from(hold.as_millis()).unwrap_or(u64::MAX),
+            is_rehearsal: founder.is_detached_copy && !self.options.lost_members_stopped,
             lost_urls: unlisted(contacts, old, earlier_urls),
             survivors,
         })

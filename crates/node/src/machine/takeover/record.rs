@@ -45,6 +45,12 @@ pub struct Survivor {
     pub can_found: bool,
     #[prost(bool, tag = "12")]
     pub has_all_history: bool,
+    /// The Raft ids under which its folders have run in the old cluster.
+    #[prost(fixed64, repeated, tag = "13")]
+    pub incarnations: Vec<u64>,
+    /// Whether it runs on a copy of a replica's folders, and has never followed the old cluster on them.
+    #[prost(bool, tag = "14")]
+    pub is_detached_copy: bool,
 }
 
 /// Everything that a takeover decides.
@@ -74,6 +80,9 @@ pub struct Plan {
     /// The peer URLs of the members that this takeover, or an earlier one, left behind.
     #[prost(string, repeated, tag = "9")]
     pub lost_urls: Vec<String>,
+    /// Whether the founder is known from the start to be a copy, so that the lost members are not called.
+    #[prost(bool, tag = "10")]
+    pub is_rehearsal: bool,
 }
 
 impl Plan {
@@ -113,6 +122,8 @@ pub(super) enum Phase {
     /// Another survivor has seen the successor lead, and is setting its old files aside.
     Joining = 4,
     Done = 5,
+    /// The founder has found the old cluster back before the successor served, and never starts again.
+    Cancelled = 6,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -130,6 +141,9 @@ pub(super) struct Record {
     /// Where the founder's history segments ended when the plan was committed.
     #[prost(int64, tag = "5")]
     pub sealed_revision: i64,
+    /// Whether a lost member has reported that the takeover ran on a copy of the founder's folders.
+    #[prost(bool, tag = "6")]
+    pub is_rehearsal: bool,
 }
 
 impl Record {
@@ -165,6 +179,9 @@ pub(super) struct Report {
     /// Of the last takeover in which it had a part.
     #[prost(message, optional, tag = "3")]
     pub record: Option<Record>,
+    /// In answer to [`Action::Supersede`]: the plan's founder still runs in the old cluster.
+    #[prost(bool, tag = "4")]
+    pub is_rehearsal: bool,
 }
 
 #[derive(Clone, Message)]

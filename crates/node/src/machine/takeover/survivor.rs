@@ -24,22 +24,28 @@ const ANY_TIME: Duration = Duration::from_secs(2_000_000_000);
 
 impl Store {
     /// Answers a call that belongs to a takeover, and returns `None` for any other. The node must
-    /// stop if the answer comes with a reason.
+    /// stop if the answer comes with a reason. `describe` gives the answers that come from some URLs.
     pub fn answer_takeover(
         &self,
         request: &Request,
         config: &NodeConfig,
+        describe: impl Fn(&[String]) -> Vec<Description>,
     ) -> Option<(Response, Option<Fatal>)> {
         let Some(Question::Takeover(call)) = &request.question else {
             return None;
         };
         let (survivor, description) = (self.as_survivor(config), self.description());
+        let is_rehearsal = matches!(
+            &call.action,
+            Some(Action::Supersede(plan)) if self.still_has_founder(plan, describe)
+        );
         let outcome = match call.action.clone() {
             None => Ok(None),
             Some(Action::Pledge(pledge)) => {
                 self.pledge(pledge.plan, &survivor, &description).map(Some)
             }
             Some(Action::Commit(_)) => Err("it has yet to leave the old cluster".into()),
+            Some(Action::Supersede(_)) if is_rehearsal => Ok(None),
             Some(Action::Supersede(plan)) => self.yield_to_takeover(&plan, config).map(Some),
         };
         let report = || {
@@ -47,6 +53,7 @@ impl Store {
                 record: Record::load(&self.disks.data).map_err(|it| it.to_string())?,
                 description: description.encode(),
                 survivor,
+                is_rehearsal,
             };
             Ok(report.encode_to_vec().into())
         };
@@ -82,6 +89,11 @@ impl Store {
             longest_ttl_seconds: state.longest_ttl(),
             can_found: can_found && last_index.0 > 0,
             has_all_history: self.history.gaps().is_empty(),
+            is_detached_copy: identity.is_detached_copy,
+            incarnations: (identity.membership.incarnations(identity.id))
+                .map(|(incarnation, _)| incarnation.0)
+                .chain([self.id.0])
+                .collect(),
         }
     }
 
@@ -109,6 +121,7 @@ impl Store {
             own: own.clone(),
             description: description.encode(),
             sealed_revision: 0,
+            is_rehearsal: false,
         };
         (record.save(&self.disks.data)).map_err(|it| it.to_string())?;
         Ok(Fatal::PledgedToTakeover(record.plan.successor()))
@@ -124,6 +137,8 @@ pub struct PledgedNode {
     disks: Disks,
     /// As it is on disk.
     record: Mutex<Record>,
+    /// Whether an earlier process was told to found the successor, and ended before it had.
+    was_interrupted: bool,
 }
 
 impl PledgedNode {
@@ -149,6 +164,7 @@ impl PledgedNode {
         }
         Ok(Some(Self {
             disks: disks.clone(),
+            was_interrupted: record.is_founder() && record.phase() != Phase::Pledged,
             record: record.into(),
         }))
     }
@@ -191,6 +207,7 @@ impl PledgedNode {
             survivor: record.own.clone(),
             description: record.description.clone(),
             record: Some(record),
+            is_rehearsal: false,
         };
         Ok(report.encode_to_vec().into())
     }
@@ -203,9 +220,15 @@ impl PledgedNode {
         describe: impl Fn(&[String]) -> Vec<Description>,
         mut entropy: impl FnMut() -> u64,
     ) -> Result<Option<String>, StartError> {
+        let found = self.record.lock().clone();
+        let is_too_late = self.was_interrupted && is_old_cluster_back(&found, &describe);
         loop {
             let mut record = self.record.lock().clone();
             let next = match record.phase() {
+                Phase::Cancelled => {
+                    return Err(Fatal::TakeoverIsCancelled(record.plan.successor()).into());
+                }
+                _ if is_too_late => Phase::Cancelled,
                 Phase::Pledged if has_successor_a_leader(&record, &describe) => Phase::Joining,
                 Phase::Pledged => {
                     return Ok(Some(format!(
@@ -243,6 +266,23 @@ impl PledgedNode {
             }
         }
     }
+}
+
+/// Whether the cluster that `record` replaces has a leader, or enough running voters to elect one.
+fn is_old_cluster_back(record: &Record, describe: impl Fn(&[String]) -> Vec<Description>) -> bool {
+    let plan = &record.plan;
+    let urls = plan.peer_urls().chain(&plan.lost_urls);
+    let mut peers = describe(&Vec::from_iter(urls.cloned()));
+    peers.retain(|peer| {
+        let identity = &peer.identity;
+        peer.is_founded() && identity.cluster.0 == plan.predecessor && identity.yields_to.is_none()
+    });
+    let has_answered = |voter: &_| peers.iter().any(|peer| peer.incarnation == *voter);
+    peers.iter().any(|peer| {
+        let membership = &peer.identity.membership;
+        peer.stage == Stage::Led
+            || membership.voters().filter(has_answered).count() >= membership.majority()
+    })
 }
 
 fn has_successor_a_leader(
