@@ -44,24 +44,38 @@ func TestTakeoverRehearsedOnACloneOfAMemberLeavesProductionServing(t *testing.T)
 	s.serve(s.nodes...)
 }
 
-func TestTakeoverRehearsedOnACopyOfAReplicaLeavesProductionServing(t *testing.T) {
-	s := openSite(t, 3)
-	original := s.addReplica()
-	s.write(original, "before", 10)
-	rehearsal, err := s.NewReplica(s.nodes)
-	s.must(err)
-	s.must(original.Stop(s.ctx))
-	s.must(os.CopyFS(rehearsal.DataDir, os.DirFS(original.DataDir)))
-	copies := []*cluster.Node{rehearsal}
+// startCopiesOfReplicas adds replicas, and starts nodes on copies of their folders, cut off from the site.
+func (s *site) startCopiesOfReplicas(count int) (copies []*cluster.Node) {
+	s.write(s.nodes[0], "before", 10)
+	for range count {
+		original := s.addReplica()
+		copied, err := s.NewReplica(s.nodes)
+		s.must(err)
+		s.must(original.Stop(s.ctx))
+		s.must(os.CopyFS(copied.DataDir, os.DirFS(original.DataDir)))
+		copies = append(copies, copied)
+	}
 	s.Partition(s.nodes, copies)
-	s.start(rehearsal)
+	s.start(copies...)
+	return copies
+}
+
+func TestTakeoverRehearsedOnCopiesOfReplicasLeavesProductionServing(t *testing.T) {
+	s := openSite(t, 3)
+	copies := s.startCopiesOfReplicas(2)
 	result, err := s.takeOver(copies)
 	s.must(err)
 	require.True(t, result.Rehearsal)
 
+	s.serve(copies...)
+	copies[0].Kill()
+	result, err = s.takeOver(copies[1:])
+	s.must(err)
+	require.True(t, result.Rehearsal, "a takeover from a rehearsal's cluster")
+
 	s.Heal()
-	s.must(rehearsal.Restart())
-	s.serve(rehearsal)
+	s.must(copies[1].Restart())
+	s.serve(copies[1])
 	s.write(s.nodes[0], "after", 100)
 	s.serve(s.nodes...)
 }

@@ -291,6 +291,9 @@ impl Coordinator {
             .successor(now.as_micros() as u64);
         let earlier_urls =
             (earlier_plans.iter()).flat_map(|it| it.plan.peer_urls().chain(&it.plan.lost_urls));
+        // An earlier rehearsal's lost URLs, which this plan inherits, are production's.
+        let is_rehearsal = founder.is_detached_copy
+            || (earlier_plans.iter()).any(|it| it.is_rehearsal || it.plan.is_rehearsal);
         Ok(Plan {
             cluster: entropy.max(1),
             predecessor: old.cluster.0,
@@ -299,7 +302,7 @@ impl Coordinator {
             founder: founder.id,
             first_revision,
             hold_grants_millis: u64::try_from(hold.as_millis()).unwrap_or(u64::MAX),
-            is_rehearsal: founder.is_detached_copy && !self.options.lost_members_stopped,
+            is_rehearsal: is_rehearsal && !self.options.lost_members_stopped,
             lost_urls: unlisted(contacts, old, earlier_urls),
             survivors,
         })
