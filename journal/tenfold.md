@@ -84,3 +84,9 @@ The script's first version could not have explained a miss. It sampled only node
 It summed threads of one name, which hides a single full one. And it made the fault from its sampling loop, so a slow metrics page could delay a kill by seconds.
 Now every machine is sampled each second, and the fault has its own timer. In rehearsals with 600 instances and five replicas, calm and with the fault, every check passed,
 and the kills came at 6.00 and 6.02 s.
+
+## The next question: is 0.4.0 worse than 0.3.0?
+
+Both runs of 400,000 failed before their blip and lost sessions, on hosts that withheld 41% of the median replica's CPU. The earlier failures had lost none.
+**Is that the hosts, or a regression, and does the documented size of 200,000 still hold?** One machine cannot hold those clients.
+The smallest cluster that can say is the documented one, of 498 cores: 5 voters and a coordinator of 8 cores, 50 replicas of 6, and 50 generators' machines of 3. Both builds run on it in turn.
