@@ -1,6 +1,6 @@
 # 400,000 instances, through a failover
 
-**Not achieved.** A blip of 400,000 kept every session, but had a ready p99 of 20 s and failed one check. With the leader and a fifth of the replicas killed,
+**Not achieved, and [0.4.0's runs](#the-runs-of-040) lost sessions on hosts that were short of CPU.** Before them, a blip of 400,000 kept every session, but had a ready p99 of 20 s and failed one check. With the leader and a fifth of the replicas killed,
 the fleet **had not got through after 65 s**. The limit is still that every node applies every write on one thread. [separate-machines.md](separate-machines.md) has 0.1.0's runs.
 
 ## The runs
@@ -90,3 +90,42 @@ and the kills came at 6.00 and 6.02 s.
 Both runs of 400,000 failed before their blip and lost sessions, on hosts that withheld 41% of the median replica's CPU. The earlier failures had lost none.
 **Is that the hosts, or a regression, and does the documented size of 200,000 still hold?** One machine cannot hold those clients.
 The smallest cluster that can say is the documented one, of 498 cores: 5 voters and a coordinator of 8 cores, 50 replicas of 6, and 50 generators' machines of 3. Both builds run on it in turn.
+
+## The runs of 0.4.0
+
+Single runs with 2 GB, on a release build that had the final consensus, lease and apply code. 0.3.0 was built without link-time optimization. All four used 0.4.0's drill.
+"Withheld" is steal as a share of steal and busy time, over 20 s early in the first fleet's ramp. **No run reached its blip, so none gives a time to ready.** The kills have their own timer, so they hit the first fleet.
+
+| Server | Instances | Kills | CPU withheld from the median replica; the worst | Ready after 90 s | Sessions lost by the end | Times that a replica sent all its clients away |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 400,000 | Yes | 33%; 84% | 354,890 | **223,846** | Not counted |
+| 0.4.0 | 400,000 | No | 41%; 82% | 313,424 | **225,779** | 1,027 |
+| 0.4.0 | 200,000 | Yes | 60%; 77% | 154,606 | **2,865** | 575 |
+| 0.3.0 | 200,000 | Yes | 51%; 75% | All, too late for the blip's time | The drill gave no report | 192, in a run about 40 s shorter |
+
+The checks that failed are about progress: readiness, leaders, sessions, views that stopped short, and unacknowledged puts. The one election in each run with kills is the planned one. No check found a wrong answer.
+
+**What was full first: the hosts.** In the calm run of 400,000:
+
+| Seconds into the ramp | Replicas: median; worst |
+|---|---|
+| 3 | 470 clients each. 2.7 cores ran, and 2.2 more were withheld; 5.6 at worst. The worst apply lag was already 1.2 s |
+| 9 | The worst apply lag passed 3 s, at which a replica sends its clients away. The median was 0.01 s |
+| 21 | 3,700; 6,100 clients. 70; 3,500 retransmissions a second |
+| 33 | 3,300; 14,200 clients. 770; 17,700 retransmissions a second. Renewals took 2.3; 8 s |
+
+The median replica's busiest thread ran for under half of the time, and its shards were a fifth busy. No listen queue overflowed, and no disk filled. The generators' timers were 8 ms late at p99.
+
+**What is ours: the fleet does not settle.** The quarter of replicas that lost least CPU sent their clients away as often as the quarter that lost most: 10 times each at the median.
+Replicas left a slow source 670 times, so a starved relay probably starves those below it. Those that stay current are then crowded. Clients timed out 1.9 million attempts to connect, and
+the lease clock, which ran about 2 s behind, does not wait for a client that reaches no node. So loop 3 above still feeds itself. The storm model passes with every replica slow, so it lacks whatever matters here; lost packets and very unequal replicas are the suspects.
+
+**Whether 0.4.0 is worse is not settled by these runs.** 0.3.0 did better on the same machines, but it ran second, once, and was given more CPU: its voters lost 47%, against 62%.
+
+Mistakes:
+
+- Steal showed while the data was loading: 0.7 cores on the median replica and over 4 on the worst. Nobody looked until both runs of 400,000 had ended, so the second added little.
+- The voters' results from 400,000 were too large to fetch along with the others', and were lost.
+- In both runs of 200,000 one generators' machine joined 20 to 28 s late. With a fixed time for the blip, that cost 0.3.0 its report.
+
+The two clusters took 280 core-hours. Next to try: send a lagging replica's clients away gradually, and only while others have room; and keep slow replicas from being relays.
