@@ -1,6 +1,7 @@
 """The blocking classes. Each wraps its namesake for asyncio, and any thread may use it."""
 
 import asyncio
+import inspect
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from threading import Event
@@ -15,6 +16,11 @@ from ._store import Password
 from ._tls import Tls
 from ._views import Snapshot
 from .errors import Closed, Stopped
+
+
+def _check_blocking(function: object) -> None:
+    if inspect.iscoroutinefunction(function):
+        raise TypeError("a coroutine function needs tidewater.aio.Client")
 
 
 class Grant:
@@ -69,6 +75,7 @@ class View:
         A client's callbacks run one at a time, and a slow one skips to the latest state. The
         returned function stops the calls.
         """
+        _check_blocking(callback)
 
         async def deliver(snapshot: Snapshot) -> None:
             await asyncio.wrap_future(self._loop.callbacks.submit(callback, snapshot))
@@ -175,6 +182,7 @@ class Session:
         `work` must return once the grant ends or `stop` is set. `lead` resigns and returns if
         `work` returns while it leads, if `stop` is set, or if the session is closed.
         """
+        _check_blocking(work)
         loop, inner = self._loop, self._inner
         candidacy = loop.call(lambda: inner._stand(name, value))
 

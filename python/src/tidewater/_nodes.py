@@ -4,8 +4,8 @@ import asyncio
 import ipaddress
 import random
 import socket
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
@@ -19,7 +19,8 @@ SUSPECT_AFTER, KNOCK_WAIT = 0.2, 0.05
 SEARCH_COUNTS = 10
 # Seconds for which an idle connection is used again. A proxy may close an older one under a write.
 LONGEST_IDLE = 20
-MOST_IDLE_CONNECTIONS = 8
+# Calls in flight to a node, besides urgent ones. Each takes a connection.
+MOST_CALLS = 8
 
 
 @dataclass(frozen=True)
@@ -49,8 +50,11 @@ class Node:
     # Each idle connection, with the time of its last use.
     idle: list[tuple[Connection, float]] = field(default_factory=list, compare=False)
     # Dials and repeatable calls end if the node is silent. Watches end whenever it is left.
-    calls: Interruptible = field(default_factory=Interruptible, compare=False)
-    watches: Interruptible = field(default_factory=Interruptible, compare=False)
+    until_silent: Interruptible = field(default_factory=Interruptible, compare=False)
+    until_left: Interruptible = field(default_factory=Interruptible, compare=False)
+    room: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(MOST_CALLS), compare=False
+    )
 
     def __str__(self) -> str:
         return f"{self.address} port {self.endpoint.port}"
@@ -62,7 +66,7 @@ class Node:
                 return connection
             connection.close()
         tls = self.endpoint.tls.context() if self.endpoint.tls else None
-        async with self.calls.block():
+        async with self.until_silent.block():
             return await Connection.open(self.address, self.endpoint.port, self.endpoint.host, tls)
 
     def close_idle(self) -> None:
@@ -115,9 +119,25 @@ class Nodes:
             await self._resolve()
         return self._order[0]
 
+    @asynccontextmanager
+    async def with_room(self) -> AsyncIterator[Node]:
+        """Gives the current node once it has room for a call. Calls to others do not count."""
+        while True:
+            node = await self.current()
+            with suppress(TimeoutError):
+                async with node.until_left.block():
+                    await node.room.acquire()
+                if node is self._order[0]:
+                    break
+                node.room.release()
+        try:
+            yield node
+        finally:
+            node.room.release()
+
     def give_back(self, node: Node, connection: Connection) -> None:
         is_wanted = node is self._order[0] and not self._tasks.is_cancelled
-        if is_wanted and connection.is_reusable() and len(node.idle) < MOST_IDLE_CONNECTIONS:
+        if is_wanted and connection.is_reusable() and len(node.idle) < MOST_CALLS:
             node.idle.append((connection, now()))
         else:
             connection.close()
@@ -128,7 +148,7 @@ class Nodes:
         if node is self._order[0]:
             self._order.append(self._order.pop(0))
             if len(self._order) > 1:
-                node.watches.interrupt()
+                node.until_left.interrupt()
             if now() > self._resolved_at + 1:
                 self._tasks.start(self._resolve())
 
@@ -144,7 +164,7 @@ class Nodes:
         self._tasks.cancel()
         for node in self._order:
             node.close_idle()
-            node.calls.interrupt()
+            node.until_silent.interrupt()
 
     async def _leave_if_silent(self, node: Node) -> None:
         knock = self._tasks.start(node.answers_knock())
@@ -162,7 +182,7 @@ class Nodes:
                 log.warning("%s is silent, so the client moves to %s", node, other)
                 self.leave(node)
                 self._order.sort(key=lambda each: each is not other)
-                node.calls.interrupt()
+                node.until_silent.interrupt()
 
         if not await answers_within(KNOCK_WAIT):
             await asyncio.gather(*map(offer, self._order[1:3]))

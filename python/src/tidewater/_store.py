@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from ._failures import EXPIRED_LOGINS, Failure, parse_reply
 from ._http import BROKEN, Connection
-from ._nodes import MOST_IDLE_CONNECTIONS, SUSPECT_AFTER, Node, Nodes
+from ._nodes import SUSPECT_AFTER, Node, Nodes
 from ._waiting import log, now, pause
 from ._wire import Json, Origin
 from .errors import Closed, OutcomeUnknown, Rejected, TimedOut
@@ -52,8 +52,6 @@ class Store:
         # None before a login, and empty if the cluster asks for none.
         self._token: str | None = None
         self._logging_in = asyncio.Lock()
-        # Each call in flight takes a connection.
-        self._room = asyncio.Semaphore(MOST_IDLE_CONNECTIONS)
         self._generation = self._last_problem = ""
         self._is_closed = False
 
@@ -105,10 +103,11 @@ class Store:
         self, path: str, request: Json, call: Call, timeout: float, stays_if_busy: bool = True
     ) -> Answer:
         """Sends a request once, and leaves the node if it is at fault."""
-        async with nullcontext() if call.is_urgent else self._room:
+        place = nullcontext(await self._node()) if call.is_urgent else self._nodes.with_room()
+        async with place as node:
+            self._check_open()
             if call.is_abandoned:
                 raise Closed("the call was abandoned")
-            node = await self._node()
             try:
                 async with self._login(node, timeout) as token:
                     answer = await self._exchange(node, path, request, token, call, timeout)
@@ -130,7 +129,7 @@ class Store:
         body = "\n".join(map(json.dumps, [*asks, {"progress_request": {}}]))
         node, connection = await self._node(), None
         try:
-            async with self._login(node, USUAL_TIMEOUT) as token, node.watches.block():
+            async with self._login(node, USUAL_TIMEOUT) as token, node.until_left.block():
                 connection = await node.connect()
                 status, headers = await self._post(node, connection, "watch", body, token)
                 while True:
@@ -150,9 +149,12 @@ class Store:
             if connection:
                 connection.close()
 
-    async def _node(self) -> Node:
+    def _check_open(self) -> None:
         if self._is_closed:
             raise Closed("the client is closed")
+
+    async def _node(self) -> Node:
+        self._check_open()
         return await self._nodes.current()
 
     def _note(self, path: str, node: Node, error: Exception) -> None:
@@ -203,7 +205,7 @@ class Store:
                 sent = now()
                 call.unanswered += 1
                 # The answer to a write that cannot be repeated is worth the whole wait.
-                async with node.calls.block() if call.is_repeatable else nullcontext():
+                async with node.until_silent.block() if call.is_repeatable else nullcontext():
                     status, headers = await self._post(node, connection, path, body, token)
                     reply = parse_reply(status, headers, await connection.read_body())
         except BROKEN as error:

@@ -73,6 +73,13 @@ class BlockingTest(NodeTest):
         go_on.set()
         self.assertEqual(seen.get(timeout=PATIENCE), "v")
 
+    async def test_a_coroutine_function_is_refused(self) -> None:
+        async def never_awaited(_: object) -> None: ...
+
+        view = self.blocking.follow(["k"])["k"]
+        self.assertRaisesRegex(TypeError, "aio", view.on_change, never_awaited)
+        self.assertRaisesRegex(TypeError, "aio", self.session.lead, "e", never_awaited)
+
     async def test_ctrl_c_gives_up_the_place(self) -> None:
         self.session.acquire("l")
         waiter = await self.script(

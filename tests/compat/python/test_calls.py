@@ -15,6 +15,7 @@ from unittest.mock import Mock
 from rig import LONG_TTL, PATIENCE, NodeTest, dev_cluster, until
 from tidewater import Client, Fence, OutcomeUnknown, Rejected, TidewaterError, TimedOut, Tls
 from tidewater._failures import REFUSALS, parse_reply
+from tidewater._nodes import MOST_CALLS
 
 
 class CallTest(NodeTest):
@@ -44,10 +45,10 @@ class CallTest(NodeTest):
         revisions = await asyncio.gather(*puts)
         self.assertEqual(max(revisions) - min(revisions), 14)
 
-    async def test_a_frozen_node_is_left_before_the_call_times_out(self) -> None:
+    async def test_a_frozen_node_is_left_while_writes_still_wait_for_it(self) -> None:
         cluster = self.enterContext(dev_cluster(3))
         client = self.connect(cluster.endpoints)
-        await client.put("k", "v")
+        await asyncio.gather(*(client.put("k", "v") for _ in range(MOST_CALLS)))
         node = await client._store._node()
         pid = cluster.pids[cluster.endpoints.index(f"http://{node.endpoint.authority}")]
         # The node's guard would close its connections, so it is frozen too.
@@ -56,6 +57,9 @@ class CallTest(NodeTest):
             os.kill(frozen, signal.SIGSTOP)
             self.addCleanup(os.kill, frozen, signal.SIGCONT)
         with self.assertLogs("tidewater") as logs:
+            for _ in range(MOST_CALLS):
+                self.addCleanup(asyncio.create_task(client.put("w", "", timeout=LONG_TTL)).cancel)
+            await asyncio.sleep(0)
             self.assertEqual(await client.get("k", timeout=PATIENCE), "v")
         self.assertIn("is silent", logs.output[0])
 
