@@ -37,7 +37,7 @@ These runs leave out authentication, a sole voter, and the client libraries, whe
 
 ## Later builds
 
-Without LTO, and with `blip failover` only. Every run passed every check. [Performance](../docs/performance.md#the-cost-of-format-3) has `94c511e`.
+Without LTO, and with `blip failover` only. Every run passed every check. [The published table](figures-of-earlier-builds.md#the-cost-of-format-3) has `94c511e`.
 
 | p99, ms | `76c9deb` | `7e22e0e` |
 |---|---|---|

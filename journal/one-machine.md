@@ -127,7 +127,7 @@ and the others follow a restart. Units are as above.
 | | `blip-secure` | 825437672 | 0.4 | 139 | 30.0 | 0.22 | 29 | 196 | 35 | 10.2 | 3,279 |
 
 Other programs wrote 268 MiB to the disk in `renewal-storm`, and 355 in our `blip` of 4,000. One `bad-link` of `1121c85` has no result: my own time limit ended it 5 s after its fault.
-`raw` ran in the sixth sitting, and each build's median and range in [performance.md](../docs/performance.md#beside-etcd-and-the-baseline) are its three runs. In the third round
+`raw` ran in the sixth sitting, and each build's median and range in [the published figures](figures-of-earlier-builds.md#beside-etcd-and-the-baseline) are its three runs. In the third round
 our puts, gets and transactions with 1,000 clients were all below those of 0.1.0.
 
 - The first `burst` of `63e81c5` refused 447 calls, and its put p99 of 2.6 s is over ten times that of 0.1.0. The host took 3.5%. It did not recur, and was not traced.
