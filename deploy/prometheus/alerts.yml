@@ -132,6 +132,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has dropped audit records of {{ $labels.kind }}. The stream says whose, or the log why."
+      # Only the node that the uploader calls has the time, and forgets it at a restart. So the rule
+      # looks at every node, and a week back. It is silent for a cluster with no continuous backup.
+      - alert: TidewaterBackupStale
+        expr: time() - (max by (job) (max_over_time(tidewater_backup_timestamp_seconds[7d])) > 0) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The continuous backup of {{ $labels.job }} has fallen behind. See the log of `tidewater backup --follow`."
       - alert: TidewaterVersionsMixed
         expr: count by (job) (count by (job, version, format) (tidewater_build_info)) > 1
         for: 4h

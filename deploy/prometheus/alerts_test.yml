@@ -141,3 +141,21 @@ tests:
           - exp_labels: {severity: warning, job: mixed}
             exp_annotations:
               summary: The nodes of mixed run different versions. Finish the upgrade.
+  - name: a backup is stale only if no node has heard of a recent one
+    interval: 1m
+    input_series:
+      - series: tidewater_backup_timestamp_seconds{job="none", instance="a"}
+        values: 0x30
+      - series: tidewater_backup_timestamp_seconds{job="moved", instance="a"}
+        values: 60x30
+      - series: tidewater_backup_timestamp_seconds{job="moved", instance="b"}
+        values: 0+60x30
+      - series: tidewater_backup_timestamp_seconds{job="restarted", instance="a"}
+        values: 0+60x5 0x25
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TidewaterBackupStale
+        exp_alerts:
+          - exp_labels: {severity: warning, job: restarted}
+            exp_annotations:
+              summary: The continuous backup of restarted has fallen behind. See the log of `tidewater backup --follow`.

@@ -64,7 +64,7 @@ impl TermNonces {
     }
 
     /// Zero if it is not known.
-    pub(crate) fn nonce(&self, term: Term) -> u64 {
+    pub fn nonce(&self, term: Term) -> u64 {
         let mut recent = self.0.iter().rev();
         let start = recent.find(|(first, _)| first.term <= term);
         start

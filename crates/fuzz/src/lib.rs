@@ -8,6 +8,7 @@
 //! part of `cargo test`. `guided/run` uses libFuzzer, and builds with storage's checksums off so
 //! that it reaches the parsers behind them.
 
+mod backup_segment;
 mod certificate;
 mod files;
 mod http2;
@@ -41,6 +42,7 @@ pub const TARGETS: &[Target] = &[
     files::HISTORY_SEGMENT,
     files::HISTORY_TRANSFER,
     files::BACKUP,
+    backup_segment::BACKUP_SEGMENT,
     files::ETCD_SNAPSHOT,
     resolver::DNS_QUERY,
     resolver::REQUEST,

@@ -139,7 +139,7 @@ pub fn sample_state() -> (State, Vec<Change>) {
     apply(sample_proposal())
 }
 
-fn sample_proposal() -> Proposal {
+pub fn sample_proposal() -> Proposal {
     let put = |key: &'static str, lease| pb::PutRequest {
         key: key.into(),
         value: "value".into(),

@@ -26,7 +26,7 @@ pub use error::Error;
 pub use import::{ImportOptions, import};
 use progress::Meter;
 pub use progress::{Progress, Stage};
-pub use restore::{RestoreOptions, Verified, restore, verify};
+pub use restore::{RestoreOptions, Verified, restore, restore_contents, verify, verify_contents};
 pub use source::{StreamCheck, check_download};
 
 /// Part of the cluster's id. Change it whenever one file and the same options give another state,

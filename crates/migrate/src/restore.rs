@@ -52,7 +52,11 @@ pub struct Verified {
 
 /// Loads a backup just as [`restore`] would, and writes nothing.
 pub fn verify(path: &Path, now: SystemTime, progress: Progress) -> Result<Verified, Error> {
-    let backup = load(&open(path)?, progress)?;
+    verify_contents(&load(&open(path)?, progress)?, now)
+}
+
+/// [`verify`] for a backup that is in memory.
+pub fn verify_contents(backup: &BackupContents, now: SystemTime) -> Result<Verified, Error> {
     let soon = since_1970(now) + epoch::CLOCK_SKEW;
     jump_for(soon, &backup.state, Some(backup.header))?;
     Ok(Verified {
@@ -70,15 +74,50 @@ pub fn restore(
     progress: Progress,
 ) -> Result<Founded, Error> {
     let source = open(path)?;
+    let load = || load(&source, progress);
+    restore_with(&source.checksum, load, config, options, now, progress)
+}
+
+/// [`restore`] for a backup that is in memory.
+pub fn restore_contents(
+    backup: BackupContents,
+    config: &NodeConfig,
+    options: RestoreOptions,
+    now: SystemTime,
+    progress: Progress,
+) -> Result<Founded, Error> {
+    let BackupContents { header, state } = &backup;
+    let index = header.position.unwrap_or_default().index;
+    let seconds = since_1970(header.taken_at).as_secs();
+    let fingerprint = [header.cluster.0, index.0, seconds, state.hash()].map(u64::to_le_bytes);
+    restore_with(
+        fingerprint.as_flattened(),
+        || Ok(backup),
+        config,
+        options,
+        now,
+        progress,
+    )
+}
+
+/// `fingerprint` must differ between any two backups.
+fn restore_with(
+    fingerprint: &[u8],
+    load: impl FnOnce() -> Result<BackupContents, Error>,
+    config: &NodeConfig,
+    options: RestoreOptions,
+    now: SystemTime,
+    progress: Progress,
+) -> Result<Founded, Error> {
     let epoch = epoch::agreed(options.epoch, config, now)?;
     let floor = epoch::floor(options.min_revision)?;
     let recipe = format!(
         "{epoch:?} {floor} {:?} {}",
         options.hold_grants, options.keep_lease_ids
     );
-    let lineage = derive_number("restore", [&source.checksum, recipe.as_bytes(), METHOD]);
+    let lineage = derive_number("restore", [fingerprint, recipe.as_bytes(), METHOD]);
     let founding = Founding::begin(config, lineage)?;
-    let BackupContents { header, state } = load(&source, progress)?;
+    let BackupContents { header, state } = load()?;
     let founding = founding.succeeding(&header, epoch);
 
     let dated = (!options.ignore_backup_date).then_some(header);

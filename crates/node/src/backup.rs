@@ -58,6 +58,7 @@ pub struct BackupHeader {
 }
 
 /// A backup that has been read.
+#[derive(Clone)]
 pub struct BackupContents {
     pub header: BackupHeader,
     pub state: State,
@@ -110,16 +111,29 @@ impl Backup {
         Ok((backup, warnings.into_iter().flatten().collect()))
     }
 
-    pub fn new(Image { point, mut state }: Image, taken_at: SystemTime) -> Self {
+    pub fn new(Image { point, state }: Image, taken_at: SystemTime) -> Self {
+        let first = Generation::of(point.cluster, None);
+        let header = BackupHeader {
+            cluster: point.cluster,
+            generation: point.membership.ancestry.map_or(first, |it| it.generation),
+            taken_at,
+            position: Some(point.position),
+        };
+        Self::of(BackupContents { header, state })
+    }
+
+    pub fn of(BackupContents { header, mut state }: BackupContents) -> Self {
         // Or whoever has held a backup could sign tokens for the running cluster.
         state.forget_token_secret();
-        let seconds = taken_at
+        let seconds = header
+            .taken_at
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default()
             .as_secs();
-        let Position { term, index } = point.position;
-        let numbers = [point.cluster.0, seconds, term.0, index.0].map(u64::to_le_bytes);
-        let (version, generation) = match point.membership.ancestry.map(|it| it.generation) {
+        let Position { term, index } = header.position.unwrap_or_default();
+        let numbers = [header.cluster.0, seconds, term.0, index.0].map(u64::to_le_bytes);
+        let is_restored = header.generation != Generation::of(header.cluster, None);
+        let (version, generation) = match is_restored.then_some(header.generation) {
             Some(it) => (
                 VERSION,
                 [it.origin.0, it.epoch_micros]

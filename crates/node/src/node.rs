@@ -13,13 +13,15 @@ use tidewater_flow::credit::Grant;
 use tidewater_state::{Auth, NodeRun, Proposal, Record, Rules, State, Withdrawal};
 use tidewater_storage::History;
 use tidewater_wire::{
-    Ancestry, ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb,
+    Ancestry, ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors,
+    operatorpb::{LogPosition, ReadLogResponse},
+    pb,
 };
 use tokio::sync::{oneshot, watch};
 
 use crate::{
     Applied, Backup, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
-    machine::{Disks, HistoryCheck, MEMBERS_CHANGED, Tuning, UrlCheck},
+    machine::{Disks, ExportEnd, HistoryCheck, MEMBERS_CHANGED, Tuning, UrlCheck},
     runtime::{self, Answer, ChangeListener, Input, Shared, Threads},
 };
 
@@ -125,6 +127,21 @@ impl Node {
             tokio::time::sleep(LOADING_POLL).await;
         }
         Err(errors::STOPPED)
+    }
+
+    /// See [`Store::export_end`](crate::machine::Store::export_end). It waits for apply's lock.
+    pub fn export_end(&self) -> ExportEnd {
+        self.shared.store.export_end()
+    }
+
+    /// See [`Store::export_log`](crate::machine::Store::export_log). It reads the disk.
+    pub fn export_log(
+        &self,
+        after: Option<LogPosition>,
+        end: &ExportEnd,
+        max_bytes: usize,
+    ) -> Result<ReadLogResponse, Status> {
+        self.shared.store.export_log(after, end, max_bytes)
     }
 
     /// Whether this member is still fetching the history that it found missing at its start.

@@ -21,6 +21,7 @@
 //!
 //! A broken promise panics with its number, as does a broken invariant in the code under test.
 
+mod backup;
 mod boot;
 mod clients;
 mod clock;

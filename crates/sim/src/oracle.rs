@@ -341,7 +341,7 @@ impl Oracle {
             let jumps = self
                 .clock_jumps
                 .iter()
-                .filter(|at| (sent..=*expired).contains(at))
+                .filter(|at| (sent..=*expired).contains(*at))
                 .count();
             assert!(
                 *expired + JUMP_ALLOWANCE * jumps as u32 >= promised,

@@ -16,6 +16,7 @@ use tidewater_consensus::{Limits, Origin};
 use tidewater_storage::Gap;
 use tidewater_wire::{NodeId, Revision};
 
+use crate::backup::ContinuousBackup;
 use crate::clients::Clients;
 use crate::copies::Copies;
 use crate::dice::{Dice, MS, SECOND};
@@ -54,6 +55,7 @@ pub enum Event {
     Client,
     Renew(usize),
     Watch(usize),
+    BackUp,
     Nemesis(Move),
 }
 
@@ -102,6 +104,7 @@ pub struct World {
     pub overdue_history: BTreeMap<Origin, Gap>,
     /// The revisions whose history was given up in a case that the guarantees allow.
     pub excused_history: BTreeSet<Revision>,
+    pub backup: ContinuousBackup,
     pub oracle: Oracle,
     pub copies: Copies,
     pub coverage: Coverage,
@@ -166,6 +169,7 @@ impl World {
             overdue_history: BTreeMap::new(),
             watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
             excused_history: BTreeSet::new(),
+            backup: ContinuousBackup::default(),
             oracle: Oracle::default(),
             copies: Copies::default(),
             coverage: Coverage::default(),
@@ -173,6 +177,7 @@ impl World {
         };
         world.build_cluster();
         world.start_clients();
+        world.schedule(Duration::ZERO, Event::BackUp);
         (0..WATCHERS).for_each(|watcher| world.schedule(Duration::ZERO, Event::Watch(watcher)));
         world
     }
@@ -304,6 +309,7 @@ impl World {
                 Event::Client => self.run_client(),
                 Event::Renew(session) => self.run_session(session),
                 Event::Watch(watcher) => self.run_watcher(watcher),
+                Event::BackUp => self.run_backup(),
                 Event::Nemesis(next) => self.run_nemesis(next),
             }
         }

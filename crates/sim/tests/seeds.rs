@@ -5,6 +5,8 @@ use tidewater_sim::{Scenario, run_seed, run_seeds};
 /// Paths that the seeds must reach, or their passing would say little. A path that fewer than
 /// 25 of them reach belongs in `rare_paths.rs`, since any change reshuffles the seeds.
 const PATHS: &[&str] = &[
+    "backup: a chain was discontinued",
+    "backup: hashes compared",
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",

@@ -135,7 +135,7 @@ pub struct AuthChange {
         oneof = "AuthOp",
         tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 20, 21"
     )]
-    pub(crate) op: Option<AuthOp>,
+    pub op: Option<AuthOp>,
 }
 
 /// A change to the access rules. It has no `Debug`, so that no secret can reach a log.

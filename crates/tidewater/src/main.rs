@@ -81,7 +81,7 @@ enum Command {
     Kick(kick::KickArgs),
     /// List the locks and elections, with who holds each and who waits
     Locks(locks::LocksArgs),
-    /// Save a backup, or verify one
+    /// Save a backup, once or continuously, or verify one
     Backup(backup::BackupArgs),
     /// Make a member's data folder from a backup
     Restore(found::RestoreArgs),

@@ -139,6 +139,7 @@ methods! {
         LimitSet = "LimitSet", Unary;
         LimitRemove = "LimitRemove", Unary;
         LimitList = "LimitList", Unary;
+        ReadLog = "ReadLog", Unary;
     }
 }
 

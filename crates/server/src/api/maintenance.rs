@@ -225,7 +225,7 @@ pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Sta
     }
 }
 
-async fn check_right_to_back_up(call: &Call, serializable: bool) -> Result<(), Status> {
+pub(super) async fn check_right_to_back_up(call: &Call, serializable: bool) -> Result<(), Status> {
     let check = |state: &State, caller: &Caller| may_back_up(state.auth(), caller);
     call.read(serializable, check).await
 }

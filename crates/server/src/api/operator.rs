@@ -5,6 +5,7 @@ mod limits;
 mod chronicle;
 
 mod clients;
+mod read_log;
 mod sessions;
 
 use std::time::UNIX_EPOCH;
@@ -37,6 +38,7 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         Method::LimitList => limits::list(call).await,
         Method::FindTime => chronicle::find_time(call, Message::decode(request)?).await,
         Method::DateRevisions => chronicle::date_revisions(call, Message::decode(request)?).await,
+        Method::ReadLog => read_log::read(call, Message::decode(request)?).await,
         other => Err(Status::new(Code::Unimplemented, other.path())),
     }
 }

@@ -22,10 +22,10 @@ pub(crate) fn may_back_up(auth: &Auth, caller: &Caller) -> Result<(), Status> {
 
 /// Any other user may grant leases and revoke empty ones, whatever their roles.
 pub(crate) fn confine(auth: &Auth, caller: &Caller, method: Method) -> Result<(), Status> {
-    // Clients find a node that works with the other two.
+    // Clients find a node that works with the last two.
     let is_needed = matches!(
         method,
-        Method::Snapshot | Method::Status | Method::MemberList
+        Method::Snapshot | Method::ReadLog | Method::Status | Method::MemberList
     );
     match auth.roles_of(caller) {
         Ok([only]) if only == BACKUP_ROLE && !is_needed => Err(errors::PERMISSION_DENIED),

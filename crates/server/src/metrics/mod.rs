@@ -105,6 +105,7 @@ impl Readings {
         self.flag("tidewater_history_backfilling", "Whether history is being fetched from peers", status.backfilling);
         self.millis("tidewater_apply_lag_seconds", "How long the oldest committed entry has waited to be applied", status.apply_lag.as_millis() as u64);
         self.millis("tidewater_expiry_lag_seconds", "How far the lease clock lately fell behind real time", server.metrics.expiry_lag_ms.get());
+        self.gauge("tidewater_backup_timestamp_seconds", "The time to which a continuous backup reaches, as last told to this node; otherwise 0", server.metrics.backup_seconds.get());
 
         let Summary { live_bytes, keys, leases, .. } = *summary;
         self.gauge("etcd_mvcc_db_total_size_in_bytes", "Live data, which counts against the quota", live_bytes);

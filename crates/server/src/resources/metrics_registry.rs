@@ -13,6 +13,8 @@ use crate::{gauge::Gauge, tls};
 pub(crate) struct Metrics {
     pub registry: Registry,
     pub expiry_lag_ms: Gauge,
+    /// The latest time, since 1970, to which an uploader has said that its backup reaches.
+    pub backup_seconds: Gauge,
     pub started: SystemTime,
     /// Watches that are owed an event from at least a second ago. Each shard adds its own.
     pub lagging_watches: SharedGauge,
@@ -60,6 +62,7 @@ impl Metrics {
             lagging_watches,
             registry,
             expiry_lag_ms: Gauge::default(),
+            backup_seconds: Gauge::default(),
             started: SystemTime::now(),
         }
     }

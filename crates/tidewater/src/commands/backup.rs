@@ -6,6 +6,7 @@ use std::{
     os::{fd::AsFd, unix::fs::FileTypeExt},
     path::{Path, PathBuf},
     process::ExitCode,
+    time::SystemTime,
 };
 
 use anyhow::{Context, ensure};
@@ -16,6 +17,7 @@ use tidewater_migrate::{Contents, StreamCheck, Verified};
 use tidewater_node::{Backup, BackupHeader, NodeConfig};
 use tokio::time::timeout;
 
+use super::archive::{RebuildArgs, UploadArgs};
 use crate::{
     connect::ConnectArgs,
     exit,
@@ -36,7 +38,7 @@ pub struct BackupArgs {
     #[command(subcommand)]
     action: Option<Action>,
     /// Where to save it, or - for standard output. A file appears only once it is complete and checked
-    #[arg(required = true)]
+    #[arg(required_unless_present = "to")]
     file: Option<PathBuf>,
     /// Replace FILE if it exists
     #[arg(long)]
@@ -53,6 +55,8 @@ pub struct BackupArgs {
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
+    upload: UploadArgs,
+    #[command(flatten)]
     connect: ConnectArgs,
 }
 
@@ -60,15 +64,27 @@ pub struct BackupArgs {
 enum Action {
     /// Check that a backup can be restored, and say what it holds
     Verify {
+        /// A backup file, or the folder or s3://BUCKET/PREFIX of a continuous backup
         file: PathBuf,
         #[command(flatten)]
         format: Format,
+        #[command(flatten)]
+        archive: RebuildArgs,
     },
 }
 
 pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
-    if let Some(Action::Verify { file, format }) = args.action {
-        return verify(file, format).await;
+    if let Some(Action::Verify {
+        file,
+        format,
+        archive,
+    }) = args.action
+    {
+        return verify(file, format, &archive).await;
+    }
+    if let Some(to) = &args.upload.to {
+        let outcome = args.upload.upload(to, &args.connect, &args.format).await;
+        return outcome.with_context(|| format!("cannot back up to {}", to.display()));
     }
     let path = args.file.as_deref().expect("clap requires it");
     let failure = || format!("cannot back up to {}", path.display());
@@ -213,13 +229,16 @@ impl Part {
     }
 }
 
-async fn verify(file: PathBuf, format: Format) -> anyhow::Result<ExitCode> {
+async fn verify(file: PathBuf, format: Format, archive: &RebuildArgs) -> anyhow::Result<ExitCode> {
     let name = file.display().to_string();
-    let Verified { header, contents } = progress::run(move |progress| {
-        tidewater_migrate::verify(&file, std::time::SystemTime::now(), progress)
+    let failure = || format!("cannot verify {name}");
+    let rebuilt = archive.rebuild(&file, None).await.with_context(failure)?;
+    let Verified { header, contents } = progress::run(move |progress| match rebuilt {
+        Some(backup) => tidewater_migrate::verify_contents(&backup, SystemTime::now()),
+        None => tidewater_migrate::verify(&file, SystemTime::now(), progress),
     })
     .await
-    .with_context(|| format!("cannot verify {name}"))?;
+    .with_context(failure)?;
     format.print(
         || {
             format!(
@@ -233,7 +252,7 @@ async fn verify(file: PathBuf, format: Format) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn header_text(header: BackupHeader) -> String {
+pub(super) fn header_text(header: BackupHeader) -> String {
     let taken_at = humantime::format_rfc3339_seconds(header.taken_at);
     let mut text = format!("cluster {} at {taken_at}", header.cluster);
     if let Some(position) = header.position {

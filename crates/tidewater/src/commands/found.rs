@@ -13,7 +13,10 @@ use tidewater_migrate::{Founded, ImportOptions, Progress, RestoreOptions};
 use tidewater_node::{Node, NodeConfig};
 use tidewater_server::config::{Config, ServeArgs};
 
-use super::backup::{contents_json, contents_text};
+use super::{
+    archive::RebuildArgs,
+    backup::{contents_json, contents_text, header_text},
+};
 use crate::{connect::parse_duration, output::Format, progress};
 
 /// The flags of `serve` that matter here. The rest are accepted too, but not listed, so that one
@@ -27,6 +30,9 @@ const SHOWN: [&str; 7] = [
     "initial-advertise-peer-urls",
     "config-file",
 ];
+
+const RESTORE_SOURCE: &str = "A backup file, or the folder or s3://BUCKET/PREFIX of a continuous \
+                              backup. The same on every member";
 
 #[derive(clap::Args)]
 struct FoundArgs {
@@ -73,6 +79,7 @@ pub struct ImportArgs {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("file", |file| file.help(RESTORE_SOURCE)))]
 pub struct RestoreArgs {
     #[command(flatten)]
     found: FoundArgs,
@@ -82,6 +89,8 @@ pub struct RestoreArgs {
     /// Restore a backup that is dated in the future. Safe only if this machine's clock is right
     #[arg(long)]
     ignore_backup_date: bool,
+    #[command(flatten)]
+    archive: RebuildArgs,
 }
 
 fn hide_unless_shown(arg: Arg) -> Arg {
@@ -133,8 +142,20 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         keep_lease_ids: args.keep_lease_ids,
         ignore_backup_date: args.ignore_backup_date,
     };
+    let rebuilt = args.archive.rebuild(&file, options.epoch).await;
+    let rebuilt = rebuilt.with_context(|| format!("cannot restore {}", file.display()))?;
+    if let Some(backup) = &rebuilt {
+        let (source, revision) = (header_text(backup.header), backup.state.revision());
+        eprintln!("restoring {source}, revision {revision}");
+    }
     let job = move |config: &_, progress: Progress| {
-        tidewater_migrate::restore(&file, config, options, SystemTime::now(), progress)
+        let now = SystemTime::now();
+        match rebuilt {
+            Some(backup) => {
+                tidewater_migrate::restore_contents(backup, config, options, now, progress)
+            }
+            None => tidewater_migrate::restore(&file, config, options, now, progress),
+        }
     };
     args.found.found("restore", job).await
 }

@@ -1,6 +1,7 @@
 //! The commands, each with its arguments.
 
 pub mod access;
+mod archive;
 pub mod backup;
 mod clients;
 pub mod completions;

@@ -42,6 +42,13 @@ impl Moment {
         is_age: true,
     };
 
+    pub fn seconds_since_1970(self, now_seconds: u64) -> u64 {
+        match self.is_age {
+            true => now_seconds.saturating_sub(self.seconds),
+            false => self.seconds,
+        }
+    }
+
     /// Before the changes of its second.
     pub async fn start(self, client: &Client) -> Result<Found, Error> {
         self.find(client, false).await

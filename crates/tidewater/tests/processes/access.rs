@@ -93,6 +93,7 @@ fn table() -> Vec<Row> {
         (LimitSet, "", Root, json!({"limits": [{"user": "owner", "resource": "BYTES"}]}), None),
         (LimitList, "", Root, json!({}), None),
         (LimitRemove, "", Root, json!({"limits": [{"user": "owner", "resource": "BYTES"}]}), None),
+        (ReadLog, "", Root, json!({}), None),
         (FindTime, "", Stranger, json!({}), None),
         (DateRevisions, "", Stranger, json!({}), None),
         (HealthCheck, "", Anonymous, json!({}), None),

@@ -1,6 +1,6 @@
 //! What the audit stream records, what it never does, and what a flood does to it.
 
-mod backup_role;
+pub mod backup_role;
 
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 

@@ -9,6 +9,7 @@ mod calls;
 mod certificates;
 mod cold_start;
 mod commands;
+mod continuous_backup;
 mod cut_off;
 mod damage;
 mod discovery;

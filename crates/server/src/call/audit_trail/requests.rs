@@ -22,7 +22,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
     use Method::*;
     match method {
         Authenticate | LeaseRevoke => Some(Kind::Sessions),
-        Snapshot => Some(Kind::Backups),
+        Snapshot | ReadLog => Some(Kind::Backups),
         AuthEnable | AuthDisable | RotateSecret
         | UserAdd | UserDelete | UserChangePassword | UserGrantRole | UserRevokeRole
         | RoleAdd | RoleDelete | RoleGrantPermission | RoleRevokePermission

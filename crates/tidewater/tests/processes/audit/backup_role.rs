@@ -14,7 +14,7 @@ use crate::{
 const ROLE: &str = "tidewater:backup";
 
 /// Whether any 32 bytes of `file` are the secret that signed `token`.
-fn can_sign(file: &[u8], token: &str) -> bool {
+pub fn can_sign(file: &[u8], token: &str) -> bool {
     let mut candidates = file.windows(32).filter(|bytes| bytes[..8] != [0; 8]);
     candidates.any(|secret| Claims::verify(token.as_bytes(), secret).is_some())
 }

@@ -1,0 +1,195 @@
+//! The objects of a continuous backup, and their names.
+//!
+//! ```text
+//! cluster                        the one cluster that the archive is for
+//! log/NUMBER                     segments, numbered from 1 without gaps
+//! full/NUMBER-SECONDS.backup     a backup file that was begun after segment NUMBER was stored
+//! ```
+//!
+//! An object appears whole or not at all.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use tidewater_wire::operatorpb::LogPosition;
+
+use crate::Location;
+
+const OWNER: &str = "cluster";
+const LOG: &str = "log";
+const FULL: &str = "full";
+/// A partial file that nobody has written for this long belongs to an uploader that died.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+
+pub struct Archive {
+    pub(crate) store: Box<dyn ObjectStore>,
+    location: Location,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FullBackup {
+    /// It holds every entry of the segment with this number, and maybe later ones.
+    pub segment: u64,
+    /// When it was taken, since 1970.
+    pub seconds: u64,
+    pub bytes: u64,
+}
+
+/// A failure that trying again will not cure.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Unusable(pub &'static str);
+
+impl FullBackup {
+    pub fn path(self) -> Path {
+        format!("{FULL}/{:012}-{}.backup", self.segment, self.seconds).into()
+    }
+}
+
+pub(crate) fn segment_path(number: u64) -> Path {
+    format!("{LOG}/{number:012}").into()
+}
+
+/// Takes at most 12 digits, so that no sum of these numbers overflows.
+fn parse_number(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|_| text.len() <= 12)
+}
+
+impl Archive {
+    pub fn open(location: Location) -> Result<Self> {
+        let store = location.open()?;
+        Ok(Self { store, location })
+    }
+
+    pub(crate) async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
+        match self.store.get(path).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?.bytes().await?)),
+        }
+    }
+
+    pub(crate) async fn has_segment(&self, number: u64) -> Result<bool> {
+        match self.store.head(&segment_path(number)).await {
+            Err(Error::NotFound { .. }) => Ok(false),
+            found => Ok(found.map(|_| true)?),
+        }
+    }
+
+    /// Returns false, and changes nothing, if the object exists.
+    pub(crate) async fn create(&self, path: &Path, contents: Vec<u8>) -> Result<bool> {
+        let options = PutMode::Create.into();
+        match self.store.put_opts(path, contents.into(), options).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            stored => Ok(stored.map(|_| true)?),
+        }
+    }
+
+    /// Reserves the archive for the cluster whose log has `position`.
+    pub(crate) async fn claim(&self, position: LogPosition) -> Result<()> {
+        let path = OWNER.into();
+        let name = format!("{:016x} {:016x}\n", position.cluster, position.lineage).into_bytes();
+        let mut owner = self.get(&path).await?;
+        if owner.is_none() {
+            self.create(&path, name.clone()).await?;
+            owner = self.get(&path).await?;
+        }
+        ensure!(
+            owner.context("it lost an object that was just stored")? == name,
+            Unusable("it holds the backup of another cluster: name a new folder or prefix")
+        );
+        ensure!(
+            !self.create(&path, name).await?,
+            Unusable("the server ignores If-None-Match, so uploaders could overwrite each other")
+        );
+        Ok(())
+    }
+
+    /// Oldest first.
+    pub(crate) async fn full_backups(&self) -> Result<Vec<FullBackup>> {
+        let objects: Vec<_> = self.store.list(Some(&FULL.into())).try_collect().await?;
+        let mut all = Vec::from_iter(objects.iter().filter_map(|object| {
+            let name = object.location.filename()?.strip_suffix(".backup")?;
+            let (segment, seconds) = name.split_once('-')?;
+            let full = FullBackup {
+                segment: parse_number(segment)?,
+                seconds: parse_number(seconds)?,
+                bytes: object.size,
+            };
+            (full.path() == object.location).then_some(full)
+        }));
+        all.sort();
+        Ok(all)
+    }
+
+    /// The numbers of the segments after `number`, in order.
+    pub(crate) async fn segments_after(&self, number: u64) -> Result<Vec<u64>> {
+        let mut objects = (self.store).list_with_offset(Some(&LOG.into()), &segment_path(number));
+        let mut numbers = Vec::new();
+        while let Some(object) = objects.try_next().await? {
+            let number = object.location.filename().and_then(parse_number);
+            numbers.extend(number.filter(|&number| segment_path(number) == object.location));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// The highest number that a segment has had, or 0.
+    pub(crate) async fn last_segment(&self) -> Result<u64> {
+        let known = (self.full_backups().await?.last()).map_or(0, |full| full.segment);
+        Ok(self.segments_after(known).await?.pop().unwrap_or(known))
+    }
+
+    /// Deletes what no restore to `seconds` since 1970, or to a later time, needs.
+    pub(crate) async fn prune(&self, all: &[FullBackup], seconds: u64) -> Result<()> {
+        let old = all
+            .iter()
+            .take_while(|full| full.seconds <= seconds)
+            .count();
+        let Some((kept, unneeded @ [_, ..])) = all[..old].split_last() else {
+            return Ok(());
+        };
+        // The full backups go last, so that a deletion that is interrupted is taken up again.
+        let segments = self.segments_after(0).await?.into_iter();
+        let segments = segments.filter(|&number| number < kept.segment);
+        self.delete(segments.map(segment_path).collect()).await?;
+        self.delete(unneeded.iter().map(|full| full.path()).collect())
+            .await
+    }
+
+    async fn delete(&self, paths: Vec<Path>) -> Result<()> {
+        let mut outcomes = self
+            .store
+            .delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the partial files, named `OBJECT#1` and so on, that dead uploaders left in a folder.
+    pub(crate) fn remove_abandoned_files(&self) {
+        let Location::Folder(folder) = &self.location else {
+            return;
+        };
+        for file in fs::read_dir(folder.join(FULL))
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
+            let modified = file.metadata().and_then(|metadata| metadata.modified());
+            let idle = modified.ok().and_then(|time| time.elapsed().ok());
+            if file.file_name().to_string_lossy().contains(".backup#")
+                && idle > Some(ABANDONED_AFTER)
+            {
+                // Another uploader may have removed it first.
+                let _ = fs::remove_file(file.path());
+            }
+        }
+    }
+}

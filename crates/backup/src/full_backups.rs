@@ -1,0 +1,149 @@
+//! Takes full backups when they are due, and deletes old ones.
+//!
+//! This runs beside the upload of the log, so a long full backup leaves no write unsaved.
+
+use std::{convert::Infallible, time::UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use object_store::{MultipartUpload, ObjectStoreExt};
+use tidewater_client::transport::Receiver;
+use tidewater_migrate::StreamCheck;
+use tidewater_node::BackupHeader;
+use tidewater_wire::{Method, pb};
+use tokio::{sync::watch, time::timeout};
+use tracing::{info, warn};
+
+use crate::{Uploader, archive::FullBackup, messages::describe, uploader::Saved};
+
+/// S3 takes 10,000 parts, so a full backup may have 78 GiB.
+const PART_BYTES: usize = 8 << 20;
+/// To bound the time of a restore, a full backup is due once the log since the last one is this many
+/// times its size, and at least [`LEAST_LOG_BYTES`].
+const LOG_RATIO: u64 = 4;
+const LEAST_LOG_BYTES: u64 = 256 << 20;
+
+impl Uploader {
+    /// Looks at the archive after each new segment. Unless it `retries`, it ends at any failure.
+    pub(crate) async fn keep_full_backups(
+        &self,
+        saved: &watch::Sender<Saved>,
+        retries: bool,
+    ) -> Result<Infallible> {
+        let (mut changes, mut covered_bytes) = (saved.subscribe(), 0);
+        loop {
+            changes.changed().await?;
+            match self.review(saved, &mut covered_bytes).await {
+                Err(error) if retries => self.pause_after(error).await?,
+                outcome => outcome?,
+            }
+        }
+    }
+
+    /// `covered_bytes` is what [`Saved::log_bytes`] was at the last full backup.
+    async fn review(&self, progress: &watch::Sender<Saved>, covered_bytes: &mut u64) -> Result<()> {
+        let saved = *progress.borrow();
+        let publish = |all: &[FullBackup]| {
+            progress.send_if_modified(|saved| {
+                let of_chain = all.iter().filter(|full| full.segment >= saved.chain);
+                saved.full_seconds = of_chain.map(|full| full.seconds).min();
+                // Only a new segment calls for another review.
+                false
+            })
+        };
+        let mut all = self.archive.full_backups().await?;
+        publish(&all);
+        // Deleting comes first, since a full backup may need the room.
+        if let Some(keep) = self.schedule.keep {
+            // One clock that is ahead must not delete everything.
+            let now_seconds = saved.now_seconds.min(UNIX_EPOCH.elapsed()?.as_secs());
+            let oldest_seconds = now_seconds.saturating_sub(keep.as_secs());
+            if let Err(error) = self.archive.prune(&all, oldest_seconds).await {
+                warn!("cannot delete old backups: {}", describe(&error));
+            }
+        }
+        let is_due = all.last().is_none_or(|newest| {
+            newest.segment < saved.chain
+                || newest.seconds.abs_diff(saved.now_seconds)
+                    >= self.schedule.full_interval.as_secs()
+                || saved.log_bytes - *covered_bytes > LEAST_LOG_BYTES.max(LOG_RATIO * newest.bytes)
+        });
+        if is_due {
+            self.archive.remove_abandoned_files();
+            let full = self
+                .take_full_backup(saved)
+                .await
+                .context("cannot save a full backup")?;
+            info!("saved {}, of {} bytes", full.path(), full.bytes);
+            *covered_bytes = saved.log_bytes;
+            all.push(full);
+            publish(&all);
+        }
+        Ok(())
+    }
+
+    async fn take_full_backup(&self, saved: Saved) -> Result<FullBackup> {
+        let mut replies = self
+            .client
+            .replies(Method::Snapshot, &pb::SnapshotRequest {})
+            .await?;
+        let first = self.next_piece(&mut replies).await?.unwrap_or_default();
+        let header = BackupHeader::read(&first[..])?;
+        // A cluster that was founded again has the same id. Only its log's lineage tells it apart.
+        let (position, log) = (header.position.unwrap_or_default(), self.log_end().await?);
+        ensure!(
+            (header.cluster.0, log.lineage) == (saved.last.cluster, saved.last.lineage)
+                && position.index.0 >= saved.last.index,
+            "it came from another cluster than the log did"
+        );
+        let mut full = FullBackup {
+            segment: saved.segment,
+            seconds: header.taken_at.duration_since(UNIX_EPOCH)?.as_secs(),
+            bytes: 0,
+        };
+        let mut upload = self.archive.store.put_multipart(&full.path()).await?;
+        let copied = self.copy(first, &mut replies, &mut *upload).await;
+        if copied.is_err() {
+            drop(replies);
+            // The first error is the one to report.
+            let _ = upload.abort().await;
+        }
+        full.bytes = copied?;
+        Ok(full)
+    }
+
+    /// Returns the object's size in bytes.
+    async fn copy(
+        &self,
+        first: Bytes,
+        replies: &mut Receiver,
+        upload: &mut dyn MultipartUpload,
+    ) -> Result<u64> {
+        let (mut check, mut encryptor) = (StreamCheck::default(), self.recipients.encryptor()?);
+        let (mut next, mut part, mut bytes) = (Some(first), Vec::new(), 0);
+        while let Some(piece) = next {
+            check.update(&piece);
+            part.extend(encryptor.update(&piece)?);
+            // Some servers insist on parts of one size, and on a last part that is not empty.
+            while part.len() > PART_BYTES {
+                let rest = part.split_off(PART_BYTES);
+                upload.put_part(part.into()).await?;
+                (part, bytes) = (rest, bytes + PART_BYTES);
+            }
+            next = self.next_piece(replies).await?;
+        }
+        check.finish()?;
+        part.extend(encryptor.finish()?);
+        bytes += part.len();
+        upload.put_part(part.into()).await?;
+        upload.complete().await?;
+        Ok(bytes as u64)
+    }
+
+    async fn next_piece(&self, replies: &mut Receiver) -> Result<Option<Bytes>> {
+        let reply = timeout(self.timeout, replies.next::<pb::SnapshotResponse>()).await;
+        Ok(reply
+            .context("the node stopped sending")??
+            .map(|reply| reply.blob))
+    }
+}

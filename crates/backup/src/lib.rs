@@ -1,0 +1,22 @@
+//! Continuous backup to a folder or S3, and the state at a past time.
+//!
+//! An [`Archive`] holds full backups, and the cluster's log in numbered segments. An [`Uploader`]
+//! adds to it. [`rebuild`] loads a full backup and replays the log that follows it.
+
+mod archive;
+mod encryption;
+mod full_backups;
+mod location;
+mod messages;
+mod rebuild;
+mod replay;
+mod segment;
+mod uploader;
+
+pub use archive::Archive;
+pub use encryption::{Identities, Recipients};
+pub use location::Location;
+pub use rebuild::{Rebuilt, rebuild};
+pub use replay::Replay;
+pub use segment::Segment;
+pub use uploader::{Schedule, Uploader};

@@ -1,0 +1,90 @@
+//! Where an archive is: a folder, or a prefix in an S3 bucket.
+
+use std::{
+    env, fmt,
+    fs::DirBuilder,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use object_store::{
+    ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore,
+};
+
+/// How long one S3 request is retried before its failure is reported.
+const RETRY_TIME: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    Folder(PathBuf),
+    S3 {
+        bucket: String,
+        prefix: object_store::path::Path,
+    },
+}
+
+impl Location {
+    /// Takes a folder's path, or `s3://BUCKET/PREFIX`.
+    pub fn parse(path: &Path) -> Result<Self> {
+        let Some((scheme, rest)) = path.to_str().and_then(|text| text.split_once("://")) else {
+            return Ok(Self::Folder(path.into()));
+        };
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let is_allowed = |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
+        ensure!(
+            scheme == "s3"
+                && bucket.starts_with(char::is_alphanumeric)
+                && bucket.chars().all(is_allowed),
+            "expected a folder, or s3://BUCKET/PREFIX"
+        );
+        Ok(Self::S3 {
+            bucket: bucket.into(),
+            prefix: object_store::path::Path::parse(prefix)?,
+        })
+    }
+
+    /// Makes a folder that is missing, for its owner alone. A bucket must exist already.
+    pub fn create(&self) -> Result<()> {
+        if let Self::Folder(path) = self {
+            ensure!(path.is_dir() || !path.exists(), "it is not a folder");
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn open(&self) -> Result<Box<dyn ObjectStore>> {
+        let (bucket, prefix) = match self {
+            Self::S3 { bucket, prefix } => (bucket, prefix.clone()),
+            Self::Folder(path) => {
+                return Ok(Box::new(
+                    LocalFileSystem::new_with_prefix(path)?.with_fsync(true),
+                ));
+            }
+        };
+        // Without keys, the library would ask the cloud's metadata service for some.
+        let required = |name| {
+            let value = env::var(name).ok().filter(|value| !value.is_empty());
+            value.with_context(|| format!("{name} is not set"))
+        };
+        let store = AmazonS3Builder::from_env()
+            .with_access_key_id(required("AWS_ACCESS_KEY_ID")?)
+            .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?)
+            .with_bucket_name(bucket)
+            .with_retry(RetryConfig {
+                retry_timeout: RETRY_TIME,
+                ..RetryConfig::default()
+            });
+        Ok(Box::new(PrefixStore::new(store.build()?, prefix)))
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder(path) => path.display().fmt(f),
+            Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}

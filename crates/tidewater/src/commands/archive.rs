@@ -1,0 +1,157 @@
+//! `backup --to`, and reading what it wrote for `restore` and `backup verify`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tidewater_backup::{Archive, Identities, Location, Recipients, Schedule, Uploader, rebuild};
+use tidewater_node::BackupContents;
+
+use super::{
+    daemon::log_to_stderr,
+    moment::{Moment, format_time},
+};
+use crate::{
+    connect::{ConnectArgs, parse_duration},
+    interrupt::Interrupts,
+    output::Format,
+};
+
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(100);
+const LONGEST_INTERVAL: Duration = Duration::from_secs(3600);
+/// Without `--follow`, the command waits only for the second in which it began to end.
+const CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Continuous backup")]
+#[group(conflicts_with_all = ["file", "overwrite", "from_data_dir"])]
+pub struct UploadArgs {
+    /// Keep full backups and the log in this folder, or in s3://BUCKET/PREFIX
+    #[arg(long, value_name = "ARCHIVE")]
+    pub to: Option<PathBuf>,
+    /// Go on until stopped. Of several such commands, one uploads and the others stand by
+    #[arg(long, requires = "to")]
+    follow: bool,
+    /// Encrypt to this public key from age-keygen. Repeat it for more keys
+    #[arg(long, requires = "to", value_name = "KEY")]
+    encrypt_to: Vec<String>,
+    /// Delete what only a restore to a time older than this needs [default: delete nothing]
+    #[arg(long, requires = "to", value_name = "TIME", value_parser = parse_period)]
+    keep: Option<Duration>,
+    /// How often to save new writes
+    #[arg(long, requires = "follow", default_value = "10s", value_name = "TIME", value_parser = parse_interval)]
+    interval: Duration,
+    /// The longest time between two full backups
+    #[arg(long, requires = "to", default_value = "24h", value_name = "TIME", value_parser = parse_period)]
+    full_interval: Duration,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Continuous backup")]
+pub struct RebuildArgs {
+    /// Take the state at this time, such as 2027-01-07T09:30:00Z, or at an age such as 90m [default: the latest]
+    #[arg(long, value_name = "TIME")]
+    at: Option<Moment>,
+    /// A file of private keys, as age-keygen writes it
+    #[arg(long, value_name = "FILE")]
+    identity: Option<PathBuf>,
+}
+
+/// A bare number is refused, since `--keep 30` would keep 30 seconds and not 30 days.
+fn parse_period(text: &str) -> Result<Duration, &'static str> {
+    let period = humantime::parse_duration(text).ok();
+    (period.filter(|period| period.as_secs() > 0))
+        .ok_or("expected a time of at least 1s with its unit, such as 12h or 30d")
+}
+
+fn parse_interval(text: &str) -> Result<Duration, &'static str> {
+    let interval = parse_duration(text).ok();
+    (interval.filter(|interval| (SHORTEST_INTERVAL..=LONGEST_INTERVAL).contains(interval)))
+        .ok_or("expected a time from 100ms to 1h")
+}
+
+impl UploadArgs {
+    pub async fn upload(
+        &self,
+        to: &Path,
+        connect: &ConnectArgs,
+        format: &Format,
+    ) -> anyhow::Result<ExitCode> {
+        let (recipients, client) = (Recipients::parse(&self.encrypt_to)?, connect.client()?);
+        let nodes = connect
+            .endpoints()
+            .into_iter()
+            .map(|node| connect.client_at(vec![node]));
+        let location = Location::parse(to)?;
+        location.create()?;
+        let uploader = Uploader {
+            client,
+            nodes: nodes.collect::<Result<_, _>>()?,
+            timeout: connect.timeout(),
+            archive: Archive::open(location)?,
+            recipients,
+            schedule: Schedule {
+                interval: if self.follow {
+                    self.interval
+                } else {
+                    CATCH_UP_INTERVAL
+                },
+                full_interval: self.full_interval,
+                keep: self.keep,
+            },
+        };
+        log_to_stderr("tidewater_backup")?;
+        if self.follow {
+            let mut interrupts = Interrupts::catch()?;
+            return tokio::select! {
+                Err(error) = uploader.follow() => Err(error),
+                _ = interrupts.next() => Ok(ExitCode::SUCCESS),
+            };
+        }
+        let time = format_time(uploader.catch_up().await?).unwrap_or_default();
+        format.confirm(
+            || format!("{} can be restored up to {time}", to.display()),
+            || json!({ "archive": to.display().to_string(), "saved_until": time }),
+        );
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl RebuildArgs {
+    /// `None` if `source` is not an archive. An age counts back from `epoch_seconds` since 1970, so
+    /// that every member of a new cluster means the same time, or else from now.
+    pub async fn rebuild(
+        &self,
+        source: &Path,
+        epoch_seconds: Option<u64>,
+    ) -> anyhow::Result<Option<BackupContents>> {
+        let location = Location::parse(source)?;
+        if matches!(location, Location::Folder(_)) && !source.is_dir() {
+            if self.at.is_some() || self.identity.is_some() {
+                ensure!(
+                    source.metadata()?.is_dir(),
+                    "--at and --identity need the folder or bucket of a continuous backup"
+                );
+            }
+            return Ok(None);
+        }
+        let identities = match &self.identity {
+            Some(file) => (fs::read_to_string(file).map_err(anyhow::Error::new))
+                .and_then(|text| Identities::parse(&text))
+                .context("cannot use the file of --identity")?,
+            None => Identities::default(),
+        };
+        let now_seconds = epoch_seconds.unwrap_or(UNIX_EPOCH.elapsed()?.as_secs());
+        let until_seconds = self.at.map(|moment| moment.seconds_since_1970(now_seconds));
+        let rebuilt = rebuild(&Archive::open(location)?, &identities, until_seconds).await?;
+        for warning in rebuilt.warnings {
+            eprintln!("warning: {warning}");
+        }
+        Ok(Some(rebuilt.contents))
+    }
+}

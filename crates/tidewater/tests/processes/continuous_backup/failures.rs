@@ -1,0 +1,162 @@
+//! Uploaders and nodes that die or pause.
+
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use tidewater_backup::{Identities, Location, rebuild};
+use tidewater_client::{
+    Client, Revision,
+    wire::{Method, pb},
+};
+
+use super::{
+    Key,
+    archive::{Archive, at, end_second, metric, saved},
+};
+use crate::support::{LONG_TTL, TestCluster, eventually, fail, prefix, spec, status, succeed};
+
+async fn leader_of(cluster: &TestCluster) -> usize {
+    loop {
+        for node in cluster.nodes() {
+            let status = status(&cluster.client_of(&[node])).await;
+            if status.header.unwrap().member_id == status.leader {
+                return node;
+            }
+        }
+    }
+}
+
+/// Puts and deletes keys until it is dropped. Any call may fail, since leaders are killed.
+async fn write(client: Client) {
+    for number in 0u64.. {
+        let _ = client
+            .put(format!("load/{}", number % 50), number.to_string())
+            .await;
+        if number % 70 == 0 {
+            let _ = client.delete(prefix("load/1")).await;
+        }
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+async fn hash_of_keys(client: &Client, revision: i64) -> u32 {
+    let request = pb::HashKvRequest { revision };
+    let reply: pb::HashKvResponse = client.read(Method::HashKV, &request).await.unwrap();
+    reply.hash
+}
+
+/// Kills the uploader and the leader under load, and restores the second of each kill.
+pub async fn check_restores_across_kills(cluster: &mut TestCluster, archive: &Archive, key: &Key) {
+    let client = cluster.client();
+    let load = tokio::spawn(write(client.clone()));
+    let flags = [&key.encrypt_to, "--full-interval=5s"];
+    let mut uploaders = vec![archive.follow(cluster, &flags)];
+    saved(cluster).await;
+    let mut kills = Vec::new();
+    for _ in 0..3 {
+        uploaders.push(archive.follow(cluster, &flags));
+        uploaders[1].says("upload").await;
+        eventually(async || uploaders[0].is_uploading() != uploaders[1].is_uploading()).await;
+        let leader = leader_of(cluster).await;
+        let request = pb::PutRequest {
+            key: "mark".into(),
+            ..Default::default()
+        };
+        let mark: pb::PutResponse = client
+            .write_repeatably(Method::Put, &request)
+            .await
+            .unwrap();
+        uploaders.remove(usize::from(uploaders[1].is_uploading()));
+        cluster.kill(leader).unwrap();
+        kills.push((saved(cluster).await, mark.header.unwrap().revision));
+        cluster.restart(leader).unwrap();
+        cluster.wait_for(leader).await;
+    }
+    load.abort();
+    drop(uploaders);
+
+    let mut hashes = Vec::new();
+    for (second, acknowledged) in kills {
+        let revision = archive.verify(&[&key.identity, &at(second)])["revision"]
+            .as_i64()
+            .unwrap();
+        assert!(revision >= acknowledged);
+        hashes.push((second, hash_of_keys(&client, revision).await));
+    }
+    for (second, hash) in hashes {
+        archive
+            .restore(cluster, &[&key.identity, &at(second)])
+            .await;
+        assert_eq!(hash_of_keys(&cluster.client(), 0).await, hash);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_restores_each_state_though_uploaders_and_leaders_are_killed() {
+    let mut cluster = TestCluster::start(3).await;
+    let archive = Archive::in_folder_of(&cluster);
+    check_restores_across_kills(&mut cluster, &archive, &Key::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_uploader_is_replaced_and_no_lease_is_missed() {
+    let cluster = TestCluster::start(1).await;
+    let (archive, client) = (Archive::in_folder_of(&cluster), cluster.client());
+    let first = archive.follow(&cluster, &[]);
+    saved(&cluster).await;
+    first.process.signal(Signal::SIGSTOP);
+    let session = client.session(LONG_TTL).await.unwrap();
+    session.put("lasting", "").await.unwrap();
+    let request = pb::LeaseGrantRequest { ttl: 2, id: 7 };
+    let _: pb::LeaseGrantResponse = client.write(Method::LeaseGrant, &request).await.unwrap();
+    let _second = archive.follow(&cluster, &[]);
+    saved(&cluster).await;
+    first.process.signal(Signal::SIGCONT);
+    first.says("standing by").await;
+    eventually(async || archive.verify(&[])["leases"] == 1).await;
+
+    let stored =
+        tidewater_backup::Archive::open(Location::Folder(archive.location.into())).unwrap();
+    let rebuilt = rebuild(&stored, &Identities::default(), None)
+        .await
+        .unwrap();
+    assert_eq!(
+        rebuilt.warnings, [""; 0],
+        "the whole state's hash was compared"
+    );
+    assert_eq!(rebuilt.contents.state.key_count(), 1);
+}
+
+#[tokio::test]
+async fn a_log_that_was_trimmed_meanwhile_leaves_a_gap_that_a_restore_names() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    cluster.extra_flags_mut().push("--snapshot-count=20".into());
+    cluster.start_all().await;
+    let (archive, client) = (Archive::in_folder_of(&cluster), cluster.client());
+    succeed(&mut archive.back_up(&cluster, &[]));
+    let before = archive.verify(&[]);
+    eventually(async || {
+        client.put("missed", "").await.unwrap();
+        let trimmed = metric(&cluster, 0, "tidewater_log_trimmed_index").await;
+        Some(trimmed) > before["index"].as_u64()
+    })
+    .await;
+    let missed = end_second().await;
+    let Revision(latest) = client.put("after", "").await.unwrap();
+    succeed(&mut archive.back_up(&cluster, &[]));
+
+    assert_eq!(archive.verify(&[])["revision"], latest);
+    let complaint = fail(
+        &mut archive.command(&["backup", "verify"], &[&at(missed)]),
+        1,
+    );
+    assert!(complaint.contains("has a gap at that time"), "{complaint}");
+    let offers = complaint
+        .split_whitespace()
+        .filter(|word| word.ends_with('Z'));
+    let revisions = offers.map(|time| archive.verify(&["--at", time])["revision"].clone());
+    assert_eq!(
+        Vec::from_iter(revisions),
+        [before["revision"].clone(), latest.into()]
+    );
+}

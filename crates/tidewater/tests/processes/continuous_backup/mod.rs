@@ -1,0 +1,212 @@
+//! `backup --to` and `restore --at`.
+
+mod archive;
+mod failures;
+mod s3;
+
+use std::{fs, path::Path};
+
+use age::{pq::Identity, secrecy::ExposeSecret};
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tempfile::NamedTempFile;
+use tidewater_client::wire::Method;
+
+use self::archive::{Archive, at, now_seconds, saved};
+use crate::{
+    audit::backup_role::can_sign,
+    calls::{Caller, password},
+    damage::files,
+    support::{TestCluster, eventually, fail, prefix, spec, succeed},
+};
+
+/// A pair of keys, as the flags that name them.
+pub struct Key {
+    encrypt_to: String,
+    identity: String,
+    _file: NamedTempFile,
+}
+
+impl Key {
+    fn new() -> Self {
+        let (key, file) = (Identity::generate(), NamedTempFile::new().unwrap());
+        fs::write(
+            &file,
+            format!("# a comment\n{}\n", key.to_string().expose_secret()),
+        )
+        .unwrap();
+        Self {
+            encrypt_to: format!("--encrypt-to={}", key.to_public()),
+            identity: format!("--identity={}", file.path().display()),
+            _file: file,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_is_undone_and_the_successor_needs_an_archive_of_its_own() {
+    let mut cluster = TestCluster::start(1).await;
+    let (archive, client) = (Archive::in_folder_of(&cluster), cluster.client());
+    let uploader = archive.follow(&cluster, &[]);
+    saved(&cluster).await;
+    client.put("config", "good").await.unwrap();
+    let before = saved(&cluster).await;
+    client.delete(prefix("config")).await.unwrap();
+    let last = client.put("later", "").await.unwrap();
+    saved(&cluster).await;
+
+    archive.restore(&mut cluster, &[&at(before)]).await;
+    let client = cluster.client();
+    assert_eq!(client.get("config").await.unwrap().unwrap().value, "good");
+    assert_eq!(client.get("later").await.unwrap(), None);
+    assert!(client.put("new", "").await.unwrap() > last);
+    uploader.says("holds the backup of another cluster").await;
+    assert_eq!(archive.verify(&[])["revision"], last.0);
+}
+
+#[tokio::test]
+async fn a_wrong_key_a_wrong_time_damage_and_a_gap_each_restore_nothing() {
+    let cluster = TestCluster::start(1).await;
+    let (archive, client) = (Archive::in_folder_of(&cluster), cluster.client());
+    let (key, spare) = (Key::new(), Key::new());
+    client.put("first", "plain text").await.unwrap();
+    let uploader = archive.follow(&cluster, &[&key.encrypt_to, &spare.encrypt_to]);
+    let early = saved(&cluster).await;
+    let sound = archive.files("log").len();
+    client.put("second", "plain text").await.unwrap();
+    saved(&cluster).await;
+    eventually(async || archive.files("log").len() > sound + 1).await;
+    drop(uploader);
+    assert_eq!(archive.verify(&[&spare.identity])["keys"], 2);
+    for object in files(Path::new(&archive.location)).values() {
+        assert!(!object.windows(10).any(|bytes| bytes == b"plain text"));
+    }
+
+    let folder = cluster.dir().join("restored");
+    let refuses = |flags: &[&str], reason: &str| {
+        let mut restore = archive.command(&["restore"], flags);
+        let complaint = fail(restore.arg("--data-dir").arg(&folder), 1);
+        assert!(complaint.contains(reason), "{complaint}");
+        assert!(!folder.exists());
+    };
+    refuses(&[], "--identity");
+    refuses(&[&Key::new().identity], "the key is wrong");
+    refuses(&[&key.identity, "--at=1h"], "starts later");
+    refuses(&[&key.identity, &at(now_seconds() + 1)], "ends before");
+    let segment = &archive.files("log")[sound];
+    for file in [segment, &archive.files("full")[0]] {
+        let whole = fs::read(file).unwrap();
+        let mut flipped = whole.clone();
+        flipped[whole.len() - 20] ^= 1;
+        for damaged in [&flipped[..], &whole[..whole.len() - 20], &[]] {
+            fs::write(file, damaged).unwrap();
+            refuses(&[&key.identity], "damaged");
+        }
+        fs::write(file, whole).unwrap();
+    }
+    fs::remove_file(segment).unwrap();
+    refuses(&[&key.identity], "has a gap");
+    assert_eq!(archive.verify(&[&key.identity, &at(early)])["keys"], 1);
+}
+
+#[tokio::test]
+async fn a_new_key_alone_restores_what_follows_its_first_use() {
+    let cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    for key in [Key::new(), Key::new()] {
+        let revision = cluster.client().put("key", "").await.unwrap();
+        succeed(&mut archive.back_up(&cluster, &[&key.encrypt_to]));
+        assert_eq!(archive.verify(&[&key.identity])["revision"], revision.0);
+    }
+}
+
+#[tokio::test]
+async fn keep_deletes_only_what_no_kept_time_needs() {
+    let cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    succeed(&mut archive.back_up(&cluster, &[]));
+    let oldest = ["full", "log"].map(|folder| archive.files(folder).remove(0));
+    let strangers = oldest.clone().map(|file| file.with_file_name("1"));
+    strangers
+        .iter()
+        .for_each(|file| fs::write(file, "").unwrap());
+    let uploader = archive.follow(&cluster, &["--keep=3s", "--full-interval=2s"]);
+    eventually(async || oldest.iter().all(|file| !file.exists())).await;
+    let latest = saved(&cluster).await;
+    uploader.process.signal(Signal::SIGSTOP);
+    for second in now_seconds() - 3..=latest {
+        archive.verify(&[&at(second)]);
+    }
+    assert!(strangers.iter().all(|file| file.exists()));
+}
+
+#[tokio::test]
+async fn the_backup_role_is_enough_and_users_are_saved_but_no_token_secret() {
+    const ROLE: &str = "tidewater:backup";
+    let mut cluster = TestCluster::stopped(spec(1));
+    cluster.extra_flags_mut().push("--bcrypt-cost=4".into());
+    cluster.start_all().await;
+    let archive = Archive::in_folder_of(&cluster);
+    succeed(&mut archive.back_up(&cluster, &[]));
+    let anyone = Caller::at(&cluster, 0).await;
+    anyone.secure(&["shop"]).await;
+    let root = anyone.log_in("root").await;
+    for (method, request) in [
+        (
+            Method::UserAdd,
+            json!({"name": "cron", "password": password("cron")}),
+        ),
+        (Method::RoleAdd, json!({"name": ROLE})),
+        (Method::UserGrantRole, json!({"user": "cron", "role": ROLE})),
+        (Method::RotateSecret, json!({})),
+    ] {
+        root.ok(method, request).await;
+    }
+    let tokens = [root, anyone.log_in("root").await].map(|root| root.token.unwrap());
+    let login = |user| format!("--user={user}:{}", password(user));
+    let complaint = fail(
+        &mut archive.back_up(&cluster, &["--follow", &login("shop")]),
+        1,
+    );
+    assert!(complaint.contains("permission denied"), "{complaint}");
+    succeed(&mut archive.back_up(&cluster, &[&login("cron")]));
+
+    assert_eq!(archive.files("full").len(), 1);
+    for object in files(Path::new(&archive.location)).values() {
+        assert!(!tokens.iter().any(|token| can_sign(object, token)));
+    }
+    archive.restore(&mut cluster, &[]).await;
+    assert!(
+        Caller::at(&cluster, 0)
+            .await
+            .log_in("shop")
+            .await
+            .token
+            .is_some()
+    );
+}
+
+#[tokio::test]
+async fn bad_arguments_are_refused() {
+    let cluster = TestCluster::stopped(spec(1));
+    for (args, code, reason) in [
+        ("backup file --follow", 2, "--follow"),
+        ("backup file --encrypt-to=age1", 2, "--encrypt-to"),
+        (
+            "backup --to=archive --from-data-dir=data",
+            2,
+            "cannot be used with",
+        ),
+        ("backup --to=archive --keep=30", 2, "with its unit"),
+        ("backup --to=archive --follow --interval=0", 2, "from 100ms"),
+        ("backup --to=archive --encrypt-to=age1", 1, "a public key"),
+        ("backup --to=ftp://archive", 1, "s3://BUCKET/PREFIX"),
+        ("backup verify .", 1, "no full backup"),
+        ("backup verify /dev/null --at=1h", 1, "a continuous backup"),
+    ] {
+        let mut command = cluster.tidewater(&Vec::from_iter(args.split(' ')));
+        let complaint = fail(command.current_dir(cluster.dir()), code);
+        assert!(complaint.contains(reason), "{args}: {complaint}");
+        assert!(!cluster.dir().join("archive").exists());
+    }
+}
