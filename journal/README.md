@@ -17,6 +17,8 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [A blip with two voters cut off](two-cut-off.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Full-size runs of format 4](full-size-runs-of-format-4.md)
+- [Figures of earlier builds](figures-of-earlier-builds.md)
+- [Figures of 0.4.0](figures-of-format-4.md)
 - [The finds about memory, at ten times their load](ten-times-the-finds.md)
 
 ## Consensus and failover
@@ -81,6 +83,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Repairing logs and checkpoints](repair.md)
 - [Recovery's loose ends](last-copies.md)
 - [Import and restore](import-and-restore.md)
+- [Continuous backup](continuous-backup.md)
 - [Takeover](takeover.md)
 
 ## Overload
@@ -130,6 +133,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [The client: what it believes, and saying when it does not know](client-beliefs.md)
 - [`join` in the Rust client](rust-join.md)
 - [The Go module](go-module.md)
+- [A Python package in place of the recipes](python-package.md)
 - [Dialling through a slow resolver and past dead addresses](dialling.md)
 - [Clients that leave a silent node](silent-nodes.md)
 
@@ -163,6 +167,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Replicas in the storm model](storm-replicas.md)
 - [Taking chance out of the Rust tests](chance-in-rust-tests.md)
 - [CI as a graph of steps with their own cores](ci-lanes.md)
+- [The final check of format 4](final-check-format-4.md)
 
 ## Bugs, by what found them
 
@@ -193,6 +198,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 ## Bugs in client libraries
 
 - [Clients dialled the wrong nodes while their time ran out](bug-clients-dialled-the-wrong-nodes.md)
+- [Clients took the descriptors that the node needed](bug-clients-took-every-descriptor.md)
 - [A client with many sessions stopped its holders](bug-clients-with-many-sessions.md)
 - [The C++ client gave up its watch behind a proxy that renames it](bug-cpp-client-behind-a-proxy.md)
 - [In the Go module, renewals vouched for a key whose watch was silent](bug-go-silent-watch-vouched-for.md)
@@ -317,6 +323,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 
 - [A stale read's age left out a suspend](bug-age-left-out-a-suspend.md)
 - [A deadline inside a long reply came back as Internal](bug-deadline-inside-a-reply.md)
+- [Deferred grace cost live holders their leases](bug-deferred-grace.md)
 - [Errors and exit codes that denied an applied write](bug-errors-that-denied-a-write.md)
 - [Real clients waited behind handshakes and passwords](bug-floods-of-handshakes-and-logins.md)
 - [A frozen client lost its streams after 20 s](bug-frozen-client-lost-its-streams.md)
@@ -334,6 +341,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Unread streams silenced their neighbours, and slow clients passed for stopped ones](bug-slow-and-unread-streams.md)
 - [A starting node left a slow probe unanswered](bug-slow-probe.md)
 - [Slow watchers of large revisions starved a fast one](bug-slow-watchers-took-all-the-room.md)
+- [A node whose disk hung did not exit on SIGTERM](bug-stop-on-a-hung-disk.md)
 - [Connections and waiting calls that nothing bounded](bug-unbounded-connections-and-calls.md)
 - [Renewals, watches and backups that nothing bounded](bug-uncounted-client-state.md)
 - [One vast command holds up every other write](bug-vast-command-holds-apply.md)
