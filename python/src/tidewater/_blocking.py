@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from threading import Event
@@ -16,6 +17,8 @@ from ._store import Password
 from ._tls import Tls
 from ._views import Snapshot
 from .errors import Closed, Stopped
+
+log = logging.getLogger("tidewater")
 
 
 def _check_blocking(function: object) -> None:
@@ -77,8 +80,15 @@ class View:
         """
         _check_blocking(callback)
 
+        def call(snapshot: Snapshot) -> None:
+            try:
+                callback(snapshot)
+            except BaseException:
+                # SystemExit would stop the event loop, and no asyncio future takes StopIteration.
+                log.exception("a view's callback failed")
+
         async def deliver(snapshot: Snapshot) -> None:
-            await asyncio.wrap_future(self._loop.callbacks.submit(callback, snapshot))
+            await asyncio.wrap_future(self._loop.callbacks.submit(call, snapshot))
 
         def cancel() -> None:
             with suppress(Closed):

@@ -84,7 +84,10 @@ class View:
                 try:
                     if asyncio.iscoroutine(result := callback(snapshot)):
                         await result
-                except Exception:
+                except (Exception, asyncio.CancelledError):
+                    # A callback also ends as cancelled if it awaits a task that it has cancelled.
+                    if (task := asyncio.current_task()) and task.cancelling():
+                        raise
                     log.exception("a view's callback failed")
 
         return self._tasks.start(deliver()).cancel

@@ -80,6 +80,22 @@ class BlockingTest(NodeTest):
         self.assertRaisesRegex(TypeError, "aio", view.on_change, never_awaited)
         self.assertRaisesRegex(TypeError, "aio", self.session.lead, "e", never_awaited)
 
+    async def test_no_failure_of_a_callback_ends_its_calls_or_the_client(self) -> None:
+        errors = [StopIteration, SystemExit, asyncio.CancelledError, RuntimeError]
+        seen: Queue[int] = Queue()
+
+        def fail(snapshot: Snapshot) -> None:
+            seen.put(len(snapshot.kvs))
+            if errors:
+                raise errors.pop(0)
+
+        with self.assertLogs("tidewater", "ERROR") as logs:
+            self.blocking.follow(["k/"])["k/"].on_change(fail)
+            for count in range(5):
+                self.assertEqual(seen.get(timeout=PATIENCE), count)
+                self.blocking.put(f"k/{count}", "v")
+        self.assertEqual(len(logs.output), 4)
+
     async def test_ctrl_c_gives_up_the_place(self) -> None:
         self.session.acquire("l")
         waiter = await self.script(

@@ -83,6 +83,24 @@ class ViewTest(NodeTest):
         self.assertIsNone(await anext(updates, None))
         self.assertEqual(views["w"].snapshot().values, {"w": "é\udc80"})
 
+    async def test_only_its_own_cancellation_ends_a_callbacks_calls(self) -> None:
+        callers = []
+
+        async def await_worker(snapshot: Snapshot) -> None:
+            callers.append(asyncio.current_task())
+            worker = asyncio.get_running_loop().create_future()
+            if not snapshot.kvs:
+                worker.cancel()
+            await worker
+
+        with self.assertLogs("tidewater", "ERROR") as logs:
+            stop = (await self.view("k")).on_change(await_worker)
+            await until(lambda: logs.output)
+        await self.client.put("k", "v")
+        await until(lambda: len(callers) == 2)
+        stop()
+        await until(lambda: callers[1] and callers[1].cancelled())
+
     async def test_a_callback_that_fails_is_called_again(self) -> None:
         async def fail(snapshot: Snapshot) -> None:
             raise RuntimeError(snapshot.values)

@@ -28,7 +28,7 @@ public final class View implements AutoCloseable {
       for (int changes = untold.get(); changes > 0 && mirror.listeners.contains(wake);) {
         try {
           listener.accept(snapshot());
-        } catch (RuntimeException failure) {
+        } catch (Throwable failure) {
           Loop.LOG.log(Level.WARNING, "a view's listener failed", failure);
         }
         changes = untold.addAndGet(-changes);

@@ -49,6 +49,18 @@ class ViewTest extends OneNode {
   }
 
   @Test
+  void listenerThatThrowsAnErrorIsCalledAgain() throws Exception {
+    var heard = new LinkedBlockingQueue<List<String>>();
+    client.view(Range.key("k")).onChange(snapshot -> {
+      heard.add(snapshot.values());
+      throw new AssertionError("the listener's own bug");
+    });
+    assertEquals(List.of(), heard.take());
+    client.put("k", "1");
+    assertEquals(List.of("1"), heard.take());
+  }
+
+  @Test
   void electionShowsItsLeader() throws Exception {
     var view = client.view(Range.election("e"));
     var session = other.session(LONG);
