@@ -8,7 +8,7 @@ from ._claim import Claim
 from ._lease import Lease
 from ._roll import Roll, Sighting
 from ._store import Answer, Call, Store
-from ._waiting import Signal, Tasks, log
+from ._waiting import Backoff, Signal, Tasks, log
 from ._wire import (
     NOT_FOUND,
     Json,
@@ -57,6 +57,7 @@ class Registrar:
         self._sightings: list[Sighting] = []
         self._keeping: asyncio.Task[None] | None = None
         self._has_deregistered = False
+        self._joining, self._putting_again = Call(), Call()
         self._tasks, self._changed = Tasks(), Signal()
 
     async def start(self, views_listed: asyncio.Task[None]) -> None:
@@ -68,9 +69,9 @@ class Registrar:
             claims = {name: Claim(roll, name, value) for name, value in self.elections.items()}
             # The keys of an earlier run are taken over, but no late copy undoes a later run's put.
             puts = [self._put(roll.lease, key, roll.lease.granted.revision) for key in self._keys]
-            creations, call = [claim.creation() for claim in claims.values()], Call()
+            creations = [claim.creation() for claim in claims.values()]
             try:
-                answers = await self.store.transact(puts + creations, call)
+                answers = await self.store.transact(puts + creations, self._joining)
                 break
             except Rejected as error:
                 if error.code != NOT_FOUND:
@@ -78,7 +79,7 @@ class Registrar:
                 roll.lease.end()
         self._note(roll.lease, answers[: len(puts)])
         for claim, answer in zip(claims.values(), answers[len(puts) :]):
-            claim.note_creation(answer, call)
+            claim.note_creation(answer, self._joining)
         self.entered = claims
         self._tasks.repeat("open a new session", self._keep_lease)
 
@@ -106,9 +107,17 @@ class Registrar:
         if self._keeping:
             self._keeping.cancel()
         lease = (await self.current_roll()).lease
-        await self.store.transact(
-            [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
-        )
+        deletes = [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
+        backoff = Backoff()
+
+        async def delete_again() -> None:
+            await backoff.pause()
+            await self.store.transact(deletes)
+
+        # No condition can stop an unanswered put from being applied after the deletion.
+        if self._joining.unanswered or self._putting_again.unanswered:
+            lease.tasks.repeat("deregister", delete_again)
+        await self.store.transact(deletes)
 
     def begin_closing(self) -> None:
         """Hands out no more leases. The present one is still renewed."""
@@ -143,7 +152,7 @@ class Registrar:
         # Another process's key is left alone, or two with one id would fight without end.
         puts = [self._put(lease, key, 0, takes_same_value=is_new) for key in self._keys]
         try:
-            self._note(lease, await self.store.transact(puts))
+            self._note(lease, await self.store.transact(puts, self._putting_again))
         except Rejected as error:
             if error.code != NOT_FOUND:
                 raise

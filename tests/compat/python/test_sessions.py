@@ -47,6 +47,16 @@ class SessionTest(NodeTest):
         await session.acquire("l")
         self.assertEqual((await self.view("s/")).snapshot().values, {})
 
+    async def test_a_late_put_does_not_undo_deregistering(self) -> None:
+        session = await self.relayed.join(ttl=LONG_TTL, keys={"s/a": ""})
+        self.relay.keeps = lambda request: b"request_put" in request
+        deleted_at = await self.client.delete("s/a")
+        await until(lambda: self.relay.kept)
+        await session.deregister()
+        view = await self.view("s/")
+        await self.relay.deliver(self.relay.kept[0])
+        await until(lambda: view.snapshot().revision > deleted_at and not view.snapshot().kvs)
+
     async def test_the_newer_of_two_instances_keeps_their_key(self) -> None:
         older = await self.client.join(ttl=LONG_TTL, keys={"/services/s/a": "old:1"})
         newer = await self.client.join(ttl=LONG_TTL, keys={"/services/s/a": "new:1"})
