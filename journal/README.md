@@ -133,6 +133,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [The client: what it believes, and saying when it does not know](client-beliefs.md)
 - [`join` in the Rust client](rust-join.md)
 - [The Go module](go-module.md)
+- [The Java client](java-client.md)
 - [A Python package in place of the recipes](python-package.md)
 - [Dialling through a slow resolver and past dead addresses](dialling.md)
 - [Clients that leave a silent node](silent-nodes.md)
