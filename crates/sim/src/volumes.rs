@@ -105,11 +105,18 @@ impl Volumes {
 
     /// Whether this log has counted fewer moves than the data folder of `other`.
     pub fn has_log_before(&self, other: &Self) -> bool {
-        let moves = |disk: &MemDisk| {
-            let bytes = read_small_file(&disk.disk(), "log-moves").ok()??;
-            bytes.first_chunk().copied().map(u64::from_le_bytes)
-        };
-        self.log.as_ref().and_then(moves) < moves(&other.data)
+        self.log_move_count() < read_moves(&other.data, MovesField::Count)
+    }
+
+    /// Whether the log dates from before a copy that the data folder records as having replaced all
+    /// earlier logs.
+    pub fn has_superseded_log(&self) -> bool {
+        let least = read_moves(&self.data, MovesField::LeastCount);
+        (self.log_move_count().zip(least)).is_some_and(|(count, least)| count < least)
+    }
+
+    fn log_move_count(&self) -> Option<u64> {
+        read_moves(self.log.as_ref()?, MovesField::Count)
     }
 
     fn map(&self, make: impl Fn(&MemDisk) -> MemDisk) -> Self {
@@ -154,4 +161,16 @@ impl Volumes {
             disk.power_loss(seed ^ number);
         }
     }
+}
+
+/// Positions of 64-bit numbers in the file in which a node counts the moves of its log.
+enum MovesField {
+    Count = 0,
+    LeastCount = 3,
+}
+
+fn read_moves(disk: &MemDisk, field: MovesField) -> Option<u64> {
+    let bytes = read_small_file(&disk.disk(), "log-moves").ok()??;
+    let (numbers, _) = bytes.as_chunks();
+    numbers.get(field as usize).copied().map(u64::from_le_bytes)
 }

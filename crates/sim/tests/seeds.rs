@@ -97,3 +97,11 @@ fn a_lone_voter_among_learners_gets_no_old_copy() {
     let report = run_seeds(Scenario::Random, 71_036_783..71_036_784, 1);
     assert!(report.failures.is_empty(), "{report}");
 }
+
+/// A node starts on an old copy of its log while its data volume is late. That volume then shows the
+/// copy to be superseded, which the simulator once took for a log lost without a fault.
+#[test]
+fn a_late_data_volume_may_end_a_superseded_log() {
+    let report = run_seeds(Scenario::Random, 81_054_360..81_054_361, 1);
+    assert!(report.failures.is_empty(), "{report}");
+}

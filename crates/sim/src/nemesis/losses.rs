@@ -109,6 +109,11 @@ impl World {
                 world.put_in(index, part, own);
                 world.machines[index].stranger = false;
             });
+            let volumes = &mut self.machines[index].volumes;
+            if part == Part::Data && volumes.has_superseded_log() {
+                // A fault put this log in, and only the data folder that was away can tell.
+                volumes.log_notes.incarnation = None;
+            }
         }
     }
 
