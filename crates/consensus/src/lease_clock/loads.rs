@@ -98,10 +98,13 @@ impl Loads {
     pub fn report(&mut self, now: Duration, from: NodeId, mut load: Load) {
         let last = self.below.get(&from);
         let is_recent = |last: &ReceivedLoad| now < last.at + self.silence;
-        // One from an earlier run could look the newest, and make a live node seem to fall silent.
-        let follows =
-            |last: &ReceivedLoad| load.boot == last.load.boot && load.sent_ms >= last.load.sent_ms;
-        if last.is_some_and(|last| is_recent(last) && !follows(last)) {
+        // Two runs' times cannot be compared. A report from an earlier run could look the newest, and
+        // make a live node seem to fall silent, so another run counts only once the last is silent.
+        let is_overtaken = |last: &ReceivedLoad| match load.boot == last.load.boot {
+            true => load.sent_ms < last.load.sent_ms,
+            false => is_recent(last),
+        };
+        if last.is_some_and(is_overtaken) {
             return;
         }
         // Stray reports may be late ones, from a node now counted elsewhere. A node that has once
@@ -307,6 +310,16 @@ mod tests {
             (900, 900, slow)
         ]));
         assert!(!counts(&[(0, 0, slow), (100, 100, quick), (50, 110, slow)]));
+    }
+
+    #[test]
+    fn an_overtaken_report_does_not_bring_back_a_node_that_has_left() {
+        let (slow, quick) = (Stretch::of(4.0), Stretch::AT_EASE);
+        assert!(!counts(&[
+            (500, 500, quick),
+            (600, 600, quick),
+            (400, 3000, slow)
+        ]));
     }
 
     #[test]
