@@ -77,8 +77,7 @@ fn a_seed_replays_the_same_run() {
 /// It once damaged the end of a sole voter's log, and then the mark.
 #[test]
 fn a_second_damage_hides_no_lost_tail() {
-    let report = run_seeds(Scenario::Random, 4_112_664..4_112_665, 1);
-    assert!(report.failures.is_empty(), "{report}");
+    assert_passes(4_112_664);
 }
 
 /// Each once lost a write or left its cluster waiting. Any change may reshuffle them, so their cases
@@ -86,22 +85,30 @@ fn a_second_damage_hides_no_lost_tail() {
 #[test]
 fn seeds_with_old_disks_that_once_failed_pass() {
     for seed in [912_748, 7_002_805, 7_023_763] {
-        let report = run_seeds(Scenario::Random, seed..seed + 1, 1);
-        assert!(report.failures.is_empty(), "{report}");
+        assert_passes(seed);
     }
 }
 
 /// It once put an old copy on the only voter of a restored cluster, whose other members awaited their votes.
 #[test]
 fn a_lone_voter_among_learners_gets_no_old_copy() {
-    let report = run_seeds(Scenario::Random, 71_036_783..71_036_784, 1);
-    assert!(report.failures.is_empty(), "{report}");
+    assert_passes(71_036_783);
 }
 
 /// A node starts on an old copy of its log while its data volume is late. That volume then shows the
 /// copy to be superseded, which the simulator once took for a log lost without a fault.
 #[test]
 fn a_late_data_volume_may_end_a_superseded_log() {
-    let report = run_seeds(Scenario::Random, 81_054_360..81_054_361, 1);
+    assert_passes(81_054_360);
+}
+
+/// Load reports that were 7 s late once made two slow nodes of five pass for most.
+#[test]
+fn overtaken_load_reports_do_not_delay_an_expiry() {
+    assert_passes(81_017_666);
+}
+
+fn assert_passes(seed: u64) {
+    let report = run_seeds(Scenario::Random, seed..seed + 1, 1);
     assert!(report.failures.is_empty(), "{report}");
 }
