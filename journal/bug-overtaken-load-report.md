@@ -32,3 +32,6 @@ its data volume was late, and gave the copy a new incarnation, which never voted
 ended that incarnation too. That is the intended behaviour, but the simulator had cleared its note of the fault at the first start.
 
 The simulator now expects a new incarnation when a data volume returns beside a log that it records as superseded. The check is otherwise unchanged.
+
+My first correction covered only one of the two ways to supersede a log. Seed 82060406 of the next run found the other: the log was rolled back silently, kept its
+incarnation while the data volume was late, and was rightly ended when that volume showed a later log of the same incarnation.

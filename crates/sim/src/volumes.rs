@@ -108,10 +108,14 @@ impl Volumes {
         self.log_move_count() < read_moves(&other.data, MovesField::Count)
     }
 
-    /// Whether the log dates from before a copy that the data folder records as having replaced all
-    /// earlier logs.
+    /// Whether the data folder records a later log of the same incarnation, or a later copy that
+    /// replaced all earlier logs.
     pub fn has_superseded_log(&self) -> bool {
-        let least = read_moves(&self.data, MovesField::LeastCount);
+        let incarnation = |disk| read_moves(disk, MovesField::Incarnation);
+        let least = match self.log.as_ref().and_then(incarnation) == incarnation(&self.data) {
+            true => read_moves(&self.data, MovesField::Count),
+            false => read_moves(&self.data, MovesField::LeastCount),
+        };
         (self.log_move_count().zip(least)).is_some_and(|(count, least)| count < least)
     }
 
@@ -167,6 +171,7 @@ impl Volumes {
 enum MovesField {
     Count = 0,
     LeastCount = 3,
+    Incarnation = 4,
 }
 
 fn read_moves(disk: &MemDisk, field: MovesField) -> Option<u64> {

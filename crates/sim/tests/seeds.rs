@@ -100,6 +100,7 @@ fn a_lone_voter_among_learners_gets_no_old_copy() {
 #[test]
 fn a_late_data_volume_may_end_a_superseded_log() {
     assert_passes(81_054_360);
+    assert_passes(82_060_406);
 }
 
 /// Load reports that were 7 s late once made two slow nodes of five pass for most.
