@@ -44,3 +44,81 @@ The runs are in order. Silent nodes had their packets dropped. Times to ready ar
 | 0.4.0 | etcd's | `power-cut-dark` | 0.1 | 23.8 | 437.8 | 1023.0 | 2.64 | 0 |
 
 Wherever both builds ran, their lags are the same. The quicker election still shows in the time to ready.
+
+## The drill
+
+The second sitting, in order. Every run passed all 15 checks. "Watched" is a blip through `scripts/bench-fleet.py`, which prints fewer figures. Times are in ms unless marked.
+
+| Server | Workload | Steal, % | Cores | Ready p50 | p99 | All ready, s | Lag, s | Put p99 | Delivery p99 | Global key |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | blip | 16.3 | 10.5 | 65.3 | 217 | 30.1 | 0.23 | 31.1 | 635 | 585 |
+| 0.3.0 | burst | 18.6 | 11.9 | 5407 | 11796 | 13.2 | 0.31 | 146 | 2720 | 3288 |
+| 0.3.0 | steady | 0.9 | 5.36 |  |  |  |  | 8.1 | 64.8 | 107 |
+| `cf7f7e2` | blip | 4.1 | 11.6 | 77.8 | 2327 | 30.1 | 0.35 | 254 | 305 | 913 |
+| 0.4.0 | blip | 8.3 | 11.0 | 28.7 | 185 | 30.0 | 0.24 | 23.4 | 782 | 485 |
+| 0.4.0 | burst | 7.6 | 13.2 | 4620 | 11207 | 12.5 | 0.29 | 140 | 2589 | 3096 |
+| 0.4.0 | steady | 1.9 | 5.42 |  |  |  |  | 11.5 | 84.5 | 158 |
+| 0.4.0 | watched | 4.0 | 9.57 | 23.2 | 74.8 |  | 0.20 |  |  |  |
+| 0.3.0 | blip | 10.0 | 10.0 | 33.0 | 89.1 | 30.0 | 0.21 | 16.9 | 213 | 234 |
+| 0.3.0 | burst | 9.3 | 13.3 | 3506 | 8847 | 10.3 | 0.23 | 77.8 | 2589 | 3577 |
+| 0.3.0 | steady | 2.1 | 5.29 |  |  |  |  | 8.6 | 68.6 | 110 |
+| `cf7f7e2` | blip | 2.9 | 11.7 | 75.8 | 2753 | 30.2 | 0.29 | 299 | 293 | 2146 |
+| 0.4.0 | blip | 5.7 | 9.67 | 25.5 | 86.0 | 30.0 | 0.20 | 16.9 | 346 | 252 |
+| 0.4.0 | burst | 7.0 | 13.4 | 3932 | 8847 | 10.3 | 0.30 | 49.9 | 2507 | 2776 |
+| 0.4.0 | steady | 0.0 | 4.47 |  |  |  |  | 4.5 | 53.5 | 80.5 |
+| 0.4.0 | watched | 0.1 | 9.15 | 26.5 | 83.5 |  | 0.23 |  |  |  |
+| 0.3.0 | blip | 0.2 | 9.03 | 26.6 | 69.6 | 30.0 | 0.20 | 17.8 | 183 | 208 |
+| 0.3.0 | burst | 0.0 | 13.8 | 3146 | 6193 | 7.42 | 0.20 | 46.8 | 2261 | 2563 |
+| 0.3.0 | steady | 15.0 | 7.02 |  |  |  |  | 21.6 | 279 | 310 |
+| `cf7f7e2` | blip | 3.7 | 11.7 | 97.8 | 3785 | 30.3 | 0.81 | 610 | 389 | 2489 |
+| 0.4.0 | blip | 16.9 | 10.8 | 56.3 | 208 | 30.0 | 0.24 | 26.0 | 420 | 411 |
+| 0.4.0 | burst | 1.0 | 13.8 | 3654 | 7733 | 8.92 | 0.23 | 111 | 2523 | 2802 |
+| 0.4.0 | steady | 0.8 | 5.09 |  |  |  |  | 19.7 | 73.2 | 154 |
+| 0.4.0 | watched | 0.1 | 9.51 | 18.7 | 45.6 |  | 0.23 |  |  |  |
+
+For each of the two releases, the blip's p99 rises with steal. No unwatched blip of 0.4.0 had a quiet host, so these runs cannot show a small cost of watching, or a small regression.
+In the two quiet bursts, 0.4.0 took 8.9 s and 0.3.0 took 7.4 s. That was not traced.
+
+## 18,000 Go clients
+
+Each of these followed a `steady` above, and passed. CPU time is in seconds: the nodes' is for both fleets, and the clients' is for the second.
+
+| Server | Steal, % | Ready p50, ms | p99 | Lag, s | Calls timed out | Generator lag p99, ms | Nodes' CPU | Clients' CPU |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 8.6 | 46.8 | 2960 | 0.20 | 0 | 104 | 470 | 501 |
+| 0.4.0 | 8.3 | 68.4 | 9051 | 0.23 | 3526 | 221 | 521 | 545 |
+| 0.3.0 | 9.9 | 55.4 | 4221 | 0.20 | 0 | 139 | 473 | 497 |
+| 0.4.0 | 0.0 | 23.6 | 859 | 0.17 | 0 | 38 | 455 | 485 |
+| 0.3.0 | 9.8 | 65.6 | 9329 | 0.20 | 5056 | 227 | 493 | 550 |
+| 0.4.0 | 3.0 | 47.9 | 5699 | 0.17 | 78 | 183 | 500 | 509 |
+
+## Too few cores
+
+This and the next section are the third sitting. Here 0.4.0 is `f210647e`, and neither build had link-time optimization. The host was quiet.
+
+[The large runs](tenfold.md) had failed on hosts that withheld much of the CPU. Does 0.4.0 cope with that worse than 0.3.0?
+
+```sh
+taskset -c 6-31 tidewater drill blip --instances 40000 --replicas 10 --data-keys 20000 --give-up 25 --seed 7 \
+  --cores-per-node 0 --server "taskset -c 0-5 BUILD serve"
+```
+
+| Server | Ready after 55 s | Never ready | Sessions lost | Puts not acknowledged | The whole run, s |
+|---|---|---|---|---|---|
+| 0.3.0 | 33,380 | 3,459 | 0 | 0 | 71 |
+| 0.4.0 | 28,910 | 611 | 0 | 4 | 106 |
+| 0.3.0 | 34,526 | 2,051 | 0 | 0 | 69 |
+| 0.4.0 | 28,712 | 0 | 2 | 0 | 104 |
+| 0.3.0 | 35,914 | 1,572 | 0 | 0 | 68 |
+| 0.4.0 | 36,872 | 552 | 0 | 0 | 68 |
+
+Six cores were too few for either build to reach the blip. Neither lost sessions on the scale of the large runs.
+Two runs of 0.4.0 were slower and failed a check that 0.3.0 always passed, so a regression is not ruled out. Those two also ran longer, so their "never ready" is not comparable. The cause was not traced.
+
+## The resolver, the player and the peers
+
+- The resolver's three runs answered 170,771, 181,390 and 180,417 A queries a second, and 166,056, 165,228 and 166,657 SRV queries. None was lost. On a disturbed host, `68b8e21` had answered 44,000 and 65,000.
+- The player ran once at each size, and passed. At 400,000 its ready p99 was 0.13 s and the last dead lease was 0.48 s late. At 1,000,000 they were 1.75 s and 11.5 s.
+  Single runs of `0e531d1` on another machine had been faster: 0.07 and 0.25 s, and 0.63 and 10.2 s. Whether the build or the machine differs is not known.
+- The three stores ran with `gauge -clusters -only client`. The output for one client's puts and gets was cut off by mistake, and the starts were not run.
+  `0e531d1` had made 51,257 puts and 100,947 gets a second with 200 clients, 414 locks and 427 hand-overs. ZooKeeper beside it had made 20,872, 46,045, 350 and 613.
