@@ -3,7 +3,7 @@
 ## The run
 
 After [deferred grace was removed](bug-deferred-grace.md), the simulator ran fresh seeds from 81,000,000 on, at `86e32c4b`. Two of the first 77,000 failed.
-The run was then stopped, so that a whole one could be made with the fixes.
+The run was then stopped, so that [a whole one](fresh-seeds-format-4.md) could be made with the fixes.
 
 ## Seed 81017666: a lease ended about a second past its bound
 
