@@ -7,10 +7,11 @@ use crate::dice::{MS, SECOND};
 use crate::process::Input;
 use crate::world::World;
 
-/// As `docs/guarantees.md` states it, for one leader, beyond the slack: a tick, the budget and its refill.
-const LATEST_EXPIRY: Duration = TTL.saturating_add(Duration::from_millis(
-    50 + 3000 + TTL.as_millis() as u64 / 4,
-));
+/// How long an abandoned lease may last under one leader, as `docs/guarantees.md` states it: its TTL and
+/// slack, a quarter of both for the budget's refill, the budget and a tick.
+fn latest_expiry(slack: Duration) -> Duration {
+    (TTL + slack) * 5 / 4 + 3 * SECOND + 50 * MS
+}
 
 impl World {
     fn is_overloaded(&self, machine: usize) -> bool {
@@ -54,7 +55,7 @@ impl World {
             world.oracle.leases() > 0 || upsets(world) != before
         });
         // A clock may be a tenth slow.
-        self.run_until(self.now + (LATEST_EXPIRY + slack) * 10 / 9);
+        self.run_until(self.now + latest_expiry(slack) * 10 / 9);
         if upsets(self) == before {
             self.count("run: the bound on late expiry was checked");
             assert!(
