@@ -14,4 +14,4 @@ Traces show all three failures to be the simulator's mistakes. None lost a write
 
 The last case can puzzle a real operator too. A waiting node lists a member's URL as absent if any incarnation of that member is, even while another answers there.
 
-The last two corrections have not been applied, so those seeds still fail.
+After the corrections, those three seeds and 3,000 more from 83,000,000 passed.

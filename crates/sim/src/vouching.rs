@@ -39,20 +39,16 @@ impl World {
             .any(|machine| machine.has_logged_change);
         let needs_a_spare = wait.voters % 2 == 1 || may_change;
         let membership = &self.oracle.membership;
-        let is_answering_voter = |id| {
-            let mut urls = membership
-                .members
-                .get(&id)
-                .into_iter()
-                .flat_map(|it| &it.peer_urls);
-            membership.is_voter(id) && !urls.any(|url| wait.absent_urls.contains(url))
+        // A URL is listed once for each of its absent incarnations, which may be just a dead learner.
+        let is_answering_voter = |machine: &Machine| {
+            let is_own = |url: &&String| *url == machine.url();
+            let seats = membership.members.values().filter(|it| it.is_entitled());
+            let incarnations = seats.flat_map(|it| &it.peer_urls).filter(is_own).count();
+            (machine.process.as_ref()).is_some_and(|it| membership.is_voter(it.store.id))
+                && wait.absent_urls.iter().filter(is_own).count() < incarnations
         };
-        let dark = (self.members().filter(|(_, it)| it.is_short_of_note()))
-            .filter(|(_, it)| {
-                it.process
-                    .as_ref()
-                    .is_some_and(|it| is_answering_voter(it.store.id))
-            })
+        let dark = (self.members())
+            .filter(|(_, it)| it.is_short_of_note() && is_answering_voter(it))
             .count();
         let majority = wait.voters / 2 + 1;
         let is_bare = needs_a_spare && (majority..=majority + dark).contains(&wait.answering);

@@ -109,6 +109,16 @@ fn overtaken_load_reports_do_not_delay_an_expiry() {
     assert_passes(81_017_666);
 }
 
+#[test]
+fn the_bound_on_expiry_counts_a_long_slack() {
+    assert_passes(82_073_121);
+}
+
+#[test]
+fn the_operator_vouches_beside_a_rolled_back_voter_that_has_a_dead_learner() {
+    assert_passes(82_094_993);
+}
+
 fn assert_passes(seed: u64) {
     let report = run_seeds(Scenario::Random, seed..seed + 1, 1);
     assert!(report.failures.is_empty(), "{report}");
