@@ -121,6 +121,8 @@ Replicas left a slow source 670 times, so a starved relay probably starves those
 the lease clock, which ran about 2 s behind, does not wait for a client that reaches no node. So loop 3 above still feeds itself. The storm model passes with every replica slow, so it lacks whatever matters here; lost packets and very unequal replicas are the suspects.
 
 **Whether 0.4.0 is worse is not settled by these runs.** 0.3.0 did better on the same machines, but it ran second, once, and was given more CPU: its voters lost 47%, against 62%.
+A comparison on one machine leans the same way: 40,000 instances, with five voters and ten replicas sharing six cores, in three alternate runs. Neither build collapsed, and neither had its first fleet up after 55 s.
+0.4.0 then had 28,910, 28,712 and 36,872 instances ready, and lost 2 sessions in one run. 0.3.0 had 33,380, 34,526 and 35,914, and lost none. **Treat a regression under starvation as likely until it is ruled out.**
 
 Mistakes:
 
