@@ -44,3 +44,36 @@ Holding the log for an uploader, as for a peer, should close that gap. It was no
 ## Cost
 
 `object_store` and `age` grow the binary without link-time optimisation from 37.1 MB to 42.5 MB.
+
+## An independent check
+
+Someone who did not write it ran it on real processes, with SeaweedFS on loopback as the bucket. A second is *right* if the revision that `backup verify --at` prints fits the times at which a writer sent its puts and got their answers.
+
+| Trial | Result |
+|---|---|
+| `--keep 15s --full-interval 3s`, encrypted, with three uploaders each on a folder and a bucket. In 150 s, 62 faults: uploaders killed or paused for 24 s, and nodes killed | All 3,257 verifications were right, most at the window's oldest edge. Archives under nested prefixes survived |
+| The bucket paused for 55 s, then killed for 35 s | All 168 seconds were right |
+| A rolling upgrade from 0.3.0, with the uploader's node rolled back once | All 53 seconds were right. Given older nodes as endpoints too, two of four single runs ended with `too old` |
+| No key, a wrong, replaced or empty one, and a private key as `--encrypt-to` | Each was refused clearly |
+| Two restores of three members, with users, a limit, leases and a lock | The password of that time worked. Old lease ids were dead, and the leased key expired. Tokens rose each time |
+| A restore stopped while writing, or its bucket killed | SIGTERM and the dead bucket left no folder. After SIGKILL, `serve` refused the folder and a second restore worked |
+
+The first two rows ran on a build from shortly before the feature was merged.
+
+It found three [known issues](../docs/known-issues.md#continuous-backup):
+
+- **backup-1.** `object_store` gives a request 30 s, body included, which loopback had hidden. With the bucket paused for 5 s at a time, a restore of 427 MB failed at 30 s, and with `AWS_TIMEOUT=1h` it took 39 s. A build that limits only silence to 30 s took 38 s.
+- **backup-2.** Having no key counts as a change of keys. Refusing that in `link_to` fixed it. Its test counted 19 passes in 20 runs whose output was mixed and not kept, then 40 in 40 with separate logs.
+- **backup-3.** Pruning goes by names. With the newer of two full backups cut short, it deleted the sound one.
+
+The fixes for the first two came too late for 0.4.0.
+
+Each figure below is one run, encrypted, on nine cores of an overloaded machine.
+
+| Measure | Result |
+|---|---|
+| The backup's age under `drill steady`: three nodes, 10,000 instances, 3,000 puts a second, default interval | Median 2 s and worst 5 s in 105 samples, since 1 MiB of log is stored early. The three samples before them, 20 s after the uploader started, read 32 to 34 s: an earlier backup's time, not yet replaced |
+| That uploader | 1.8 s of CPU in 146 s, and 77 MiB |
+| A full backup of 2.07 GiB, in 2 million keys | 46 s |
+| Verifying it, with almost no log | 7.9 s |
+| Restoring it | 13.7 s and 2.5 GiB of memory. The node answered 0.8 s after its start |
