@@ -2,7 +2,8 @@
 
 Someone who had not written the code listed the promises of 0.4.0, recorded clients' calls on real processes under
 faults, and checked the records. The *candidate*
-was `674e22b1` with the removal of deferred grace and the guards of takeover.
+was `674e22b1` with the removal of deferred grace and the guards of takeover. The checks were
+[repeated on `f210647e`](#the-second-pass), where several failed.
 
 Everything ran on eight cores of one busy machine, in builds without link-time optimization. The figures are no measure of speed.
 
@@ -88,8 +89,32 @@ These had minutes of checking, on their own builds.
 | Change | Result |
 |---|---|
 | Continuous backup, to a folder | Two uploaders ran while they and the nodes were killed or paused, and nodes were wiped. Each of 24 restores held exactly the writes of its time. 12 damaged archives were refused, and so was a user without the role |
-| The same, beside a lost site | The archive lacked the last 0.9 to 1.0 s. In two runs of three the uploader had not exited 20 s after the takeover, as it should at some time |
+| The same, beside a lost site | The archive lacked the last 0.9 to 1.0 s. The uploader exits only about 35 s after the site is lost, which failed two runs that allowed it 20 s |
 | Members listed by host name | 24 changes and swaps of their addresses: all served again, with the last write |
+
+## The second pass
+
+It ran on `f210647e`. One change to the server came later: `db89b4a1`, which drops overtaken load reports.
+
+**All the checks were started at once, which was a mistake.** The load average passed 240, on eight cores. Failures of timing below may
+come from that alone, but that was not shown.
+
+| Check | Result |
+|---|---|
+| Recorder | 221,917 calls and 25 faults: **failed.** Three logins with the current password were refused |
+| Recorder, with the upgrade | 201,031 calls: passed. It ended with two voters still on 0.3.0 |
+| Fault test, seed 4702 | **Failed:** no recovery, and 52 s without a write. Five of seven nodes still ran 0.3.0, and five leaders in a row heard no majority. Its 75,978 calls had no wrong answer. It was not run again |
+| Holders | **3 runs of 10 lost leases:** 2, 4 and 5 of 120. None ended early. An abandoned lease of 8 s lasted up to 14.9 s |
+| Lost site, drill, restarts, archives | All passed: 4 runs, 4 workloads, 16 restarts and 24 restores |
+| Guards | 21 of 24 passed. Two showed takeover-6 and takeover-7. One repeated takeover was refused: takeover-8, which has no script |
+| Earlier bugs' scripts | As before, but **three more failed:** a full disk stopped deletions, the drill lost 3 of 803 sessions in a partition, and a distant voter was rebuilt at 16 MB/s instead of 35. Two could not be set up for the load, and six need the recipes, which are gone |
+| With the change of `db89b4a1` | The fault test, seed 4703, passed with 751,297 calls. Five runs of the holders lost nothing |
+
+**The refused logins: late-1.** A node had been paused for 36 s during a change of that password, and the client had since made 19 more. After
+the node resumed, neither of the last two passwords worked. A script then showed earlier passwords coming back after such a pause, in 3 runs
+of 6. The call's outcome was unknown, so P3 allows this. It is listed because nobody would expect it.
+
+**The full disk: full-7.** It showed once more in 23 further runs of the script and its port. The cause was not traced.
 
 ## Not checked
 
