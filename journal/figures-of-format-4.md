@@ -122,3 +122,14 @@ Two runs of 0.4.0 were slower and failed a check that 0.3.0 always passed, so a 
   Single runs of `0e531d1` on another machine had been faster: 0.07 and 0.25 s, and 0.63 and 10.2 s. Whether the build or the machine differs is not known.
 - The three stores ran with `gauge -clusters -only client`. The output for one client's puts and gets was cut off by mistake, and the starts were not run.
   `0e531d1` had made 51,257 puts and 100,947 gets a second with 200 clients, 414 locks and 427 hand-overs. ZooKeeper beside it had made 20,872, 46,045, 350 and 613.
+
+## A blip of 4,000
+
+The fourth sitting had the third's builds, and under 0.1% of steal. The builds alternated, and every run passed.
+
+| Server | Ready p99, ms | Cores | Lag, s |
+|---|---|---|---|
+| 0.3.0 | 21.2, 22.0, 21.8 | 3.64, 3.74, 3.70 | 0.19, 0.20, 0.20 |
+| 0.4.0 | 19.5, 19.1, 19.7 | 3.12, 3.07, 3.09 | 0.20, 0.19, 0.19 |
+
+Here the ranges do not overlap: 0.4.0 uses a sixth less CPU. Two more runs of the player at 400,000 had a ready p99 of 0.13 and 0.04 s, and were 0.32 and 0.25 s late.
