@@ -44,6 +44,10 @@ impl Recipients {
         Ok(recipients)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Tells sets of keys apart, so that no chain mixes two.
     pub(crate) fn fingerprint(&self) -> u32 {
         crc32fast::hash(String::from_iter(self.0.keys().cloned()).as_bytes())

@@ -6,7 +6,7 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use prost::Message;
 use tidewater_client::{Client, Error};
@@ -217,7 +217,12 @@ impl Uploader {
                 .inspect_err(|error| warn!("cannot go on from {path}: {error}"))
                 .ok()
         });
-        Ok(link.filter(|link| link.recipients == self.recipients.fingerprint()))
+        let has_same_keys = |link: &Link| link.recipients == self.recipients.fingerprint();
+        ensure!(
+            !self.recipients.is_empty() || link.as_ref().is_none_or(has_same_keys),
+            Unusable("it is encrypted: give --encrypt-to, or name a new folder or prefix")
+        );
+        Ok(link.filter(has_same_keys))
     }
 
     pub(crate) async fn log_end(&self) -> Result<LogPosition> {

@@ -121,6 +121,20 @@ async fn a_new_key_alone_restores_what_follows_its_first_use() {
 }
 
 #[tokio::test]
+async fn an_encrypted_archive_refuses_an_uploader_without_a_key() {
+    let cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    succeed(&mut archive.back_up(&cluster, &[]));
+    succeed(&mut archive.back_up(&cluster, &[&Key::new().encrypt_to]));
+    let before = files(Path::new(&archive.location));
+    for flags in [&[][..], &["--follow"]] {
+        let complaint = fail(&mut archive.back_up(&cluster, flags), 1);
+        assert!(complaint.contains("give --encrypt-to"), "{complaint}");
+    }
+    assert_eq!(files(Path::new(&archive.location)), before);
+}
+
+#[tokio::test]
 async fn keep_deletes_only_what_no_kept_time_needs() {
     let cluster = TestCluster::start(1).await;
     let archive = Archive::in_folder_of(&cluster);
