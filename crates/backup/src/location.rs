@@ -10,11 +10,18 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use object_store::{
-    ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore,
+    ClientConfigKey, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey::Client},
+    local::LocalFileSystem,
+    prefix::PrefixStore,
 };
 
 /// How long one S3 request is retried before its failure is reported.
 const RETRY_TIME: Duration = Duration::from_secs(15);
+/// How long an S3 request may take in all. One request downloads a whole full backup.
+const REQUEST_TIME: &str = "24h";
+/// How long the S3 server may take to begin its answer, or to send more of it.
+const SILENCE_TIME: &str = "30s";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -72,6 +79,8 @@ impl Location {
             .with_access_key_id(required("AWS_ACCESS_KEY_ID")?)
             .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?)
             .with_bucket_name(bucket)
+            .with_config(Client(ClientConfigKey::Timeout), REQUEST_TIME)
+            .with_config(Client(ClientConfigKey::ReadTimeout), SILENCE_TIME)
             .with_retry(RetryConfig {
                 retry_timeout: RETRY_TIME,
                 ..RetryConfig::default()
