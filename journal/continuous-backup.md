@@ -66,7 +66,7 @@ It found three [known issues](../docs/known-issues.md#continuous-backup):
 - **backup-2.** Having no key counts as a change of keys. Refusing that in `link_to` fixed it. Its test counted 19 passes in 20 runs whose output was mixed and not kept, then 40 in 40 with separate logs.
 - **backup-3.** Pruning goes by names. With the newer of two full backups cut short, it deleted the sound one.
 
-The fixes for the first two came too late for 0.4.0.
+The first two are fixed in 0.4.0, each with a test.
 
 Each figure below is one run, encrypted, on nine cores of an overloaded machine.
 

@@ -75,18 +75,22 @@ impl Location {
             let value = env::var(name).ok().filter(|value| !value.is_empty());
             value.with_context(|| format!("{name} is not set"))
         };
-        let store = AmazonS3Builder::from_env()
+        let store = with_time_limits(AmazonS3Builder::from_env())
             .with_access_key_id(required("AWS_ACCESS_KEY_ID")?)
             .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?)
-            .with_bucket_name(bucket)
-            .with_config(Client(ClientConfigKey::Timeout), REQUEST_TIME)
-            .with_config(Client(ClientConfigKey::ReadTimeout), SILENCE_TIME)
-            .with_retry(RetryConfig {
-                retry_timeout: RETRY_TIME,
-                ..RetryConfig::default()
-            });
+            .with_bucket_name(bucket);
         Ok(Box::new(PrefixStore::new(store.build()?, prefix)))
     }
+}
+
+fn with_time_limits(builder: AmazonS3Builder) -> AmazonS3Builder {
+    builder
+        .with_config(Client(ClientConfigKey::Timeout), REQUEST_TIME)
+        .with_config(Client(ClientConfigKey::ReadTimeout), SILENCE_TIME)
+        .with_retry(RetryConfig {
+            retry_timeout: RETRY_TIME,
+            ..RetryConfig::default()
+        })
 }
 
 impl fmt::Display for Location {
@@ -95,5 +99,51 @@ impl fmt::Display for Location {
             Self::Folder(path) => path.display().fmt(f),
             Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::{FutureExt, StreamExt};
+    use object_store::ObjectStoreExt;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+        time,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_download_may_take_long_but_not_fall_silent() -> Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let store = with_time_limits(AmazonS3Builder::new())
+            .with_endpoint(format!("http://{}", listener.local_addr()?))
+            .with_allow_http(true)
+            .with_access_key_id("id")
+            .with_secret_access_key("secret")
+            .with_bucket_name("bucket")
+            .build()?;
+        let download = tokio::spawn(async move { store.get(&"full".into()).await });
+        let (mut server, _) = listener.accept().await?;
+        server.read_u8().await?;
+        // With an ETag, the library would retry by the real clock, which this test does not advance.
+        let head = "HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n";
+        server.write_all(head.as_bytes()).await?;
+        let mut body = download.await??.into_stream();
+
+        for _ in 0..10 {
+            assert!(body.next().now_or_never().is_none());
+            time::pause();
+            time::advance(Duration::from_secs(10)).await;
+            time::resume();
+            server.write_all(b"x").await?;
+            assert_eq!(body.next().await.context("the body ended")??, "x");
+        }
+
+        time::pause();
+        let end = time::timeout(Duration::from_secs(120), body.next()).await?;
+        assert!(matches!(end, Some(Err(_))));
+        Ok(())
     }
 }
