@@ -169,6 +169,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Taking chance out of the Rust tests](chance-in-rust-tests.md)
 - [CI as a graph of steps with their own cores](ci-lanes.md)
 - [The final check of format 4](final-check-format-4.md)
+- [100,000 fresh seeds for 0.4.0](fresh-seeds-format-4.md)
 
 ## Bugs, by what found them
 
@@ -325,6 +326,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [A stale read's age left out a suspend](bug-age-left-out-a-suspend.md)
 - [A deadline inside a long reply came back as Internal](bug-deadline-inside-a-reply.md)
 - [Deferred grace cost live holders their leases](bug-deferred-grace.md)
+- [An overtaken load report delayed an expiry](bug-overtaken-load-report.md)
 - [Errors and exit codes that denied an applied write](bug-errors-that-denied-a-write.md)
 - [Real clients waited behind handshakes and passwords](bug-floods-of-handshakes-and-logins.md)
 - [A frozen client lost its streams after 20 s](bug-frozen-client-lost-its-streams.md)
@@ -336,7 +338,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Limits that were loosened after a failure](bug-loosened-limits.md)
 - [The memory limit was read once](bug-memory-limit-read-once.md)
 - [Sessions that moved were passed over in the line of handshakes](bug-moving-sessions-passed-over.md)
-- [An overtaken load report delayed an expiry](bug-overtaken-load-report.md)
 - [`kick` and `top` could fail just after a start](bug-question-before-shard.md)
 - [A quiet watch could not resume](bug-quiet-watch-cannot-resume.md)
 - [A write whose reply was too long was called "not applied"](bug-reply-too-long-denied-its-write.md)
