@@ -115,7 +115,7 @@ the node resumed, neither of the last two passwords worked. A script then showed
 of 6. The call's outcome was unknown, so P3 allows this. It is listed because nobody would expect it.
 
 **The full disk: full-7.** It showed once more in 23 further runs of the script and its port, and then in 2 of 14, beside 4 of 14 on 0.3.0.
-So it is not new. A checkpoint fails for lack of room, and the log has filled the disk before the retry, 15 s later. In both runs a restart helped.
+So it is not new. A checkpoint fails for lack of room, and the log has filled the disk before the retry, 15 s later. A restart helped in five of the six. The other, on 0.3.0, needed more room.
 
 ## Not checked
 
