@@ -117,6 +117,9 @@ of 6. The call's outcome was unknown, so P3 allows this. It is listed because no
 **The full disk: full-7.** It showed once more in 23 further runs of the script and its port, and then in 2 of 14, beside 4 of 14 on 0.3.0.
 So it is not new. A checkpoint fails for lack of room, and the log has filled the disk before the retry, 15 s later. A restart helped in five of the six. The other, on 0.3.0, needed more room.
 
+**A test of the gate also failed under that load.** In `TestFullLinkAdmitsInOrderAndLosesNothing/replica`, clients that check health were served instead of refused, at a load average of 120.
+At 200 it failed 2 runs of 12, and so did `674e22b1`. The cause was not traced, and the test is unchanged.
+
 ## Not checked
 
 S3 and encrypted archives, the Java and Python clients, the resolver, `render`, `fleet` and its Sessions call, real power cuts, and more
