@@ -118,7 +118,9 @@ of 6. The call's outcome was unknown, so P3 allows this. It is listed because no
 So it is not new. A checkpoint fails for lack of room, and the log has filled the disk before the retry, 15 s later. A restart helped in five of the six. The other, on 0.3.0, needed more room.
 
 **A test of the gate also failed under that load.** In `TestFullLinkAdmitsInOrderAndLosesNothing/replica`, clients that check health were served instead of refused, at a load average of 120.
-At 200 it failed 2 runs of 12, and so did `674e22b1`. The cause was not traced, and the test is unchanged.
+At 200 it failed 2 runs of 12, and so did `674e22b1`. It failed in the next run of the gate too.
+The test's delay surged from 120 to 230 ms so as not to pass for a longer path. A replica's pings showed only 125 to 190 ms of that, and in the failures its window opened from 8 to 37 places, as it does for a delay that is level within 40 ms.
+Slower and quicker surges failed more often. The delay now surges to 296 ms, and no assertion changed: 20 runs of 20 passed, beside 16 of 20 before.
 
 ## Not checked
 

@@ -73,7 +73,8 @@ func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) (drain func(
 	var surging sync.WaitGroup
 	surging.Go(func() {
 		for step := 0; ctx.Err() == nil; step++ {
-			c.Delay(linkQueue/2+linkQueue/24*time.Duration(step%12), node)
+			// A node's pings show about half of a surge, and that must stay well over the 40 ms of jitter.
+			c.Delay(linkQueue/2+linkQueue/15*time.Duration(step%12), node)
 			load.Sleep(ctx, linkQueue/2)
 		}
 		c.Delay(0, node)
