@@ -242,6 +242,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [A backup passed `verify` and could not be restored; a restore dropped flags in silence](bug-restore-refusals.md)
 - [Revisions of 16 digits made Lua's watches skip changes](bug-revisions-too-long-for-lua.md)
 - [A log that was not the node's newest was replayed](bug-salvage-takes-the-wrong-log.md)
+- [`--keep` deleted the last sound full backup](bug-pruning-trusted-names.md)
 - [A time before a restore had "no changes"](bug-time-before-a-restore.md)
 
 ## Bugs in leases and locks

@@ -60,13 +60,13 @@ Someone who did not write it ran it on real processes, with SeaweedFS on loopbac
 
 The first two rows ran on a build from shortly before the feature was merged.
 
-It found three [known issues](../docs/known-issues.md#continuous-backup):
+It found three bugs:
 
 - **backup-1.** `object_store` gives a request 30 s, body included, which loopback had hidden. With the bucket paused for 5 s at a time, a restore of 427 MB failed at 30 s, and with `AWS_TIMEOUT=1h` it took 39 s. A build that limits only silence to 30 s took 38 s.
 - **backup-2.** Having no key counts as a change of keys. Refusing that in `link_to` fixed it. Its test counted 19 passes in 20 runs whose output was mixed and not kept, then 40 in 40 with separate logs.
 - **backup-3.** Pruning goes by names. With the newer of two full backups cut short, it deleted the sound one.
 
-The first two are fixed in 0.4.0, each with a test.
+All are fixed in 0.4.0, each with a test. The third has [its own entry](bug-pruning-trusted-names.md).
 
 Each figure below is one run, encrypted, on nine cores of an overloaded machine.
 

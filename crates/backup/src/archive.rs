@@ -4,6 +4,7 @@
 //! cluster                        the one cluster that the archive is for
 //! log/NUMBER                     segments, numbered from 1 without gaps
 //! full/NUMBER-SECONDS.backup     a backup file that was begun after segment NUMBER was stored
+//! sums/NUMBER-SECONDS.sha256     its checksum, which is stored first
 //! ```
 //!
 //! An object appears whole or not at all.
@@ -21,6 +22,7 @@ use crate::Location;
 const OWNER: &str = "cluster";
 const LOG: &str = "log";
 const FULL: &str = "full";
+const SUMS: &str = "sums";
 /// A partial file that nobody has written for this long belongs to an uploader that died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
@@ -46,6 +48,10 @@ pub(crate) struct Unusable(pub &'static str);
 impl FullBackup {
     pub fn path(self) -> Path {
         format!("{FULL}/{:012}-{}.backup", self.segment, self.seconds).into()
+    }
+
+    pub fn checksum_path(self) -> Path {
+        format!("{SUMS}/{:012}-{}.sha256", self.segment, self.seconds).into()
     }
 }
 
@@ -109,16 +115,21 @@ impl Archive {
 
     /// Oldest first.
     pub(crate) async fn full_backups(&self) -> Result<Vec<FullBackup>> {
-        let objects: Vec<_> = self.store.list(Some(&FULL.into())).try_collect().await?;
+        self.list(FULL, FullBackup::path).await
+    }
+
+    /// The full backups whose `path` is an object in `folder`, oldest first.
+    async fn list(&self, folder: &str, path: fn(FullBackup) -> Path) -> Result<Vec<FullBackup>> {
+        let objects: Vec<_> = self.store.list(Some(&folder.into())).try_collect().await?;
         let mut all = Vec::from_iter(objects.iter().filter_map(|object| {
-            let name = object.location.filename()?.strip_suffix(".backup")?;
+            let (name, _) = object.location.filename()?.split_once('.')?;
             let (segment, seconds) = name.split_once('-')?;
             let full = FullBackup {
                 segment: parse_number(segment)?,
                 seconds: parse_number(seconds)?,
                 bytes: object.size,
             };
-            (full.path() == object.location).then_some(full)
+            (path(full) == object.location).then_some(full)
         }));
         all.sort();
         Ok(all)
@@ -142,24 +153,18 @@ impl Archive {
         Ok(self.segments_after(known).await?.pop().unwrap_or(known))
     }
 
-    /// Deletes what no restore to `seconds` since 1970, or to a later time, needs.
-    pub(crate) async fn prune(&self, all: &[FullBackup], seconds: u64) -> Result<()> {
-        let old = all
-            .iter()
-            .take_while(|full| full.seconds <= seconds)
-            .count();
-        let Some((kept, unneeded @ [_, ..])) = all[..old].split_last() else {
-            return Ok(());
-        };
-        // The full backups go last, so that a deletion that is interrupted is taken up again.
-        let segments = self.segments_after(0).await?.into_iter();
-        let segments = segments.filter(|&number| number < kept.segment);
-        self.delete(segments.map(segment_path).collect()).await?;
-        self.delete(unneeded.iter().map(|full| full.path()).collect())
+    /// That includes the checksums of uploads that never finished.
+    pub(crate) async fn delete_checksums_before(&self, kept: FullBackup) -> Result<()> {
+        let all = self
+            .list(SUMS, FullBackup::checksum_path)
+            .await?
+            .into_iter();
+        let older = all.filter(|full| full.segment < kept.segment);
+        self.delete(older.map(FullBackup::checksum_path).collect())
             .await
     }
 
-    async fn delete(&self, paths: Vec<Path>) -> Result<()> {
+    pub(crate) async fn delete(&self, paths: Vec<Path>) -> Result<()> {
         let mut outcomes = self
             .store
             .delete_stream(stream::iter(paths).map(Ok).boxed());

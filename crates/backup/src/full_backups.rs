@@ -4,7 +4,7 @@
 
 use std::{convert::Infallible, time::UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{MultipartUpload, ObjectStoreExt};
 use tidewater_client::transport::Receiver;
@@ -12,9 +12,9 @@ use tidewater_migrate::StreamCheck;
 use tidewater_node::BackupHeader;
 use tidewater_wire::{Method, pb};
 use tokio::{sync::watch, time::timeout};
-use tracing::{info, warn};
+use tracing::info;
 
-use crate::{Uploader, archive::FullBackup, messages::describe, uploader::Saved};
+use crate::{Uploader, archive::FullBackup, checksum::Checksum, pruning::Pruner, uploader::Saved};
 
 /// S3 takes 10,000 parts, so a full backup may have 78 GiB.
 const PART_BYTES: usize = 8 << 20;
@@ -23,6 +23,19 @@ const PART_BYTES: usize = 8 << 20;
 const LOG_RATIO: u64 = 4;
 const LEAST_LOG_BYTES: u64 = 256 << 20;
 
+/// What an uploader remembers from one review of the archive to the next.
+#[derive(Default)]
+struct Reviews {
+    /// What [`Saved::log_bytes`] was at the last full backup.
+    covered_bytes: u64,
+    /// Whether to read back a newest full backup that is already there. A command that ends does
+    /// not, since it may be run every minute.
+    checks_inherited: bool,
+    /// The last full backup that was read back as the newest, and whether it was sound.
+    checked: Option<(FullBackup, bool)>,
+    pruner: Pruner,
+}
+
 impl Uploader {
     /// Looks at the archive after each new segment. Unless it `retries`, it ends at any failure.
     pub(crate) async fn keep_full_backups(
@@ -30,18 +43,21 @@ impl Uploader {
         saved: &watch::Sender<Saved>,
         retries: bool,
     ) -> Result<Infallible> {
-        let (mut changes, mut covered_bytes) = (saved.subscribe(), 0);
+        let mut changes = saved.subscribe();
+        let mut reviews = Reviews {
+            checks_inherited: retries,
+            ..Reviews::default()
+        };
         loop {
             changes.changed().await?;
-            match self.review(saved, &mut covered_bytes).await {
+            match self.review(saved, &mut reviews).await {
                 Err(error) if retries => self.pause_after(error).await?,
                 outcome => outcome?,
             }
         }
     }
 
-    /// `covered_bytes` is what [`Saved::log_bytes`] was at the last full backup.
-    async fn review(&self, progress: &watch::Sender<Saved>, covered_bytes: &mut u64) -> Result<()> {
+    async fn review(&self, progress: &watch::Sender<Saved>, reviews: &mut Reviews) -> Result<()> {
         let saved = *progress.borrow();
         let publish = |all: &[FullBackup]| {
             progress.send_if_modified(|saved| {
@@ -52,30 +68,40 @@ impl Uploader {
             })
         };
         let mut all = self.archive.full_backups().await?;
+        if let Some(&newest) = all.last()
+            && reviews.checks_inherited
+            && reviews.checked.is_none_or(|(full, _)| full != newest)
+        {
+            reviews.checked = Some((newest, self.archive.is_sound(newest).await?));
+        }
+        let unsound = all.pop_if(|newest| reviews.checked == Some((*newest, false)));
         publish(&all);
         // Deleting comes first, since a full backup may need the room.
         if let Some(keep) = self.schedule.keep {
             // One clock that is ahead must not delete everything.
             let now_seconds = saved.now_seconds.min(UNIX_EPOCH.elapsed()?.as_secs());
             let oldest_seconds = now_seconds.saturating_sub(keep.as_secs());
-            if let Err(error) = self.archive.prune(&all, oldest_seconds).await {
-                warn!("cannot delete old backups: {}", describe(&error));
-            }
+            reviews
+                .pruner
+                .prune(&self.archive, &all, oldest_seconds)
+                .await;
         }
         let is_due = all.last().is_none_or(|newest| {
             newest.segment < saved.chain
                 || newest.seconds.abs_diff(saved.now_seconds)
                     >= self.schedule.full_interval.as_secs()
-                || saved.log_bytes - *covered_bytes > LEAST_LOG_BYTES.max(LOG_RATIO * newest.bytes)
+                || saved.log_bytes - reviews.covered_bytes
+                    > LEAST_LOG_BYTES.max(LOG_RATIO * newest.bytes)
         });
-        if is_due {
+        if is_due || unsound.is_some() {
             self.archive.remove_abandoned_files();
             let full = self
                 .take_full_backup(saved)
                 .await
                 .context("cannot save a full backup")?;
             info!("saved {}, of {} bytes", full.path(), full.bytes);
-            *covered_bytes = saved.log_bytes;
+            reviews.covered_bytes = saved.log_bytes;
+            reviews.checked = Some((full, true));
             all.push(full);
             publish(&all);
         }
@@ -102,31 +128,40 @@ impl Uploader {
             bytes: 0,
         };
         let mut upload = self.archive.store.put_multipart(&full.path()).await?;
-        let copied = self.copy(first, &mut replies, &mut *upload).await;
+        let copied = self.copy(full, first, &mut replies, &mut *upload).await;
         if copied.is_err() {
             drop(replies);
             // The first error is the one to report.
             let _ = upload.abort().await;
         }
         full.bytes = copied?;
+        if !self.archive.is_sound(full).await? {
+            self.archive
+                .delete(vec![full.path(), full.checksum_path()])
+                .await?;
+            bail!("the archive did not return what was stored");
+        }
         Ok(full)
     }
 
     /// Returns the object's size in bytes.
     async fn copy(
         &self,
+        full: FullBackup,
         first: Bytes,
         replies: &mut Receiver,
         upload: &mut dyn MultipartUpload,
     ) -> Result<u64> {
         let (mut check, mut encryptor) = (StreamCheck::default(), self.recipients.encryptor()?);
         let (mut next, mut part, mut bytes) = (Some(first), Vec::new(), 0);
+        let mut checksum = Checksum::new();
         while let Some(piece) = next {
             check.update(&piece);
             part.extend(encryptor.update(&piece)?);
             // Some servers insist on parts of one size, and on a last part that is not empty.
             while part.len() > PART_BYTES {
                 let rest = part.split_off(PART_BYTES);
+                checksum.update(&part);
                 upload.put_part(part.into()).await?;
                 (part, bytes) = (rest, bytes + PART_BYTES);
             }
@@ -135,7 +170,10 @@ impl Uploader {
         check.finish()?;
         part.extend(encryptor.finish()?);
         bytes += part.len();
+        checksum.update(&part);
         upload.put_part(part.into()).await?;
+        let line = checksum.line(full).into();
+        self.archive.store.put(&full.checksum_path(), line).await?;
         upload.complete().await?;
         Ok(bytes as u64)
     }

@@ -4,10 +4,12 @@
 //! adds to it. [`rebuild`] loads a full backup and replays the log that follows it.
 
 mod archive;
+mod checksum;
 mod encryption;
 mod full_backups;
 mod location;
 mod messages;
+mod pruning;
 mod rebuild;
 mod replay;
 mod segment;

@@ -24,6 +24,8 @@ pub struct Rebuilt {
     pub contents: BackupContents,
     /// For the operator.
     pub warnings: Vec<String>,
+    /// What is wrong with the last full backup before the time, if an earlier one took its place.
+    pub damage: Option<String>,
 }
 
 /// Why a replay ended.
@@ -54,9 +56,52 @@ pub async fn rebuild(
             format_time(oldest.seconds)
         );
     };
-    let full = all[chosen];
-    let loaded = load(archive, full, identities).await;
-    let loaded = loaded.with_context(|| format!("cannot read {}", full.path()))?;
+    let next = all.get(chosen + 1).copied();
+    let restore = async |full: FullBackup| {
+        let loaded = load(archive, full, identities).await;
+        let loaded = loaded.with_context(|| format!("cannot read {}", full.path()))?;
+        roll_forward(archive, identities, full, loaded, next, until_seconds).await
+    };
+    let damage = match restore(all[chosen]).await {
+        Err(error) if is_damage(&error) => error,
+        outcome => return outcome,
+    };
+    let least_time = UNIX_EPOCH + Duration::from_secs(all[chosen].seconds);
+    for &earlier in all[..chosen].iter().rev() {
+        match restore(earlier).await {
+            Err(error) if is_damage(&error) => {}
+            Ok(rebuilt) if rebuilt.contents.header.taken_at >= least_time => {
+                let (damage, earlier) = (describe(&damage), earlier.path());
+                let damage = format!("{damage}. A restore starts from {earlier} instead");
+                return Ok(Rebuilt {
+                    damage: Some(damage),
+                    ..rebuilt
+                });
+            }
+            _ => break,
+        }
+    }
+    Err(damage)
+}
+
+/// Whether a full backup's own bytes may be at fault, and not the way to the archive.
+fn is_damage(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(BackupError::Damaged(_) | BackupError::NewerFormat(_))
+    ) || error.is::<age::DecryptError>()
+}
+
+/// Replays the log on the `loaded` contents of `full`. `next` is the first full backup after the
+/// wanted time.
+async fn roll_forward(
+    archive: &Archive,
+    identities: &Identities,
+    full: FullBackup,
+    loaded: BackupContents,
+    next: Option<FullBackup>,
+    until_seconds: Option<u64>,
+) -> Result<Rebuilt> {
     let mut replay = Replay::new(loaded, until_seconds);
     let outcome = replay_segments(archive, full, identities, &mut replay).await;
 
@@ -79,7 +124,7 @@ pub async fn rebuild(
     }
     let (mut contents, seconds) = match (until_seconds, replay.found) {
         (Some(until), Some(found)) => (found, until),
-        (Some(_), None) => match all.get(chosen + 1) {
+        (Some(_), None) => match next {
             Some(next) => bail!(
                 "the backup has a gap at that time. {instead}, and so can --at {}",
                 format_time(next.seconds)
@@ -101,7 +146,11 @@ pub async fn rebuild(
     };
     let time = UNIX_EPOCH.checked_add(Duration::from_secs(seconds));
     contents.header.taken_at = time.context("the backup's time is out of range")?;
-    Ok(Rebuilt { contents, warnings })
+    Ok(Rebuilt {
+        contents,
+        warnings,
+        damage: None,
+    })
 }
 
 async fn load(

@@ -9,8 +9,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tidewater_backup::{Archive, Identities, Location, Recipients, Schedule, Uploader, rebuild};
-use tidewater_node::BackupContents;
+use tidewater_backup::{
+    Archive, Identities, Location, Rebuilt, Recipients, Schedule, Uploader, rebuild,
+};
 
 use super::{
     daemon::log_to_stderr,
@@ -129,7 +130,7 @@ impl RebuildArgs {
         &self,
         source: &Path,
         epoch_seconds: Option<u64>,
-    ) -> anyhow::Result<Option<BackupContents>> {
+    ) -> anyhow::Result<Option<Rebuilt>> {
         let location = Location::parse(source)?;
         if matches!(location, Location::Folder(_)) && !source.is_dir() {
             if self.at.is_some() || self.identity.is_some() {
@@ -149,9 +150,9 @@ impl RebuildArgs {
         let now_seconds = epoch_seconds.unwrap_or(UNIX_EPOCH.elapsed()?.as_secs());
         let until_seconds = self.at.map(|moment| moment.seconds_since_1970(now_seconds));
         let rebuilt = rebuild(&Archive::open(location)?, &identities, until_seconds).await?;
-        for warning in rebuilt.warnings {
+        for warning in rebuilt.damage.iter().chain(&rebuilt.warnings) {
             eprintln!("warning: {warning}");
         }
-        Ok(Some(rebuilt.contents))
+        Ok(Some(rebuilt))
     }
 }

@@ -233,8 +233,12 @@ async fn verify(file: PathBuf, format: Format, archive: &RebuildArgs) -> anyhow:
     let name = file.display().to_string();
     let failure = || format!("cannot verify {name}");
     let rebuilt = archive.rebuild(&file, None).await.with_context(failure)?;
+    anyhow::ensure!(
+        rebuilt.as_ref().is_none_or(|it| it.damage.is_none()),
+        "{name} holds a damaged full backup, though that time can still be restored"
+    );
     let Verified { header, contents } = progress::run(move |progress| match rebuilt {
-        Some(backup) => tidewater_migrate::verify_contents(&backup, SystemTime::now()),
+        Some(rebuilt) => tidewater_migrate::verify_contents(&rebuilt.contents, SystemTime::now()),
         None => tidewater_migrate::verify(&file, SystemTime::now(), progress),
     })
     .await

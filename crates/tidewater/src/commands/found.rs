@@ -144,6 +144,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     };
     let rebuilt = args.archive.rebuild(&file, options.epoch).await;
     let rebuilt = rebuilt.with_context(|| format!("cannot restore {}", file.display()))?;
+    let rebuilt = rebuilt.map(|rebuilt| rebuilt.contents);
     if let Some(backup) = &rebuilt {
         let (source, revision) = (header_text(backup.header), backup.state.revision());
         eprintln!("restoring {source}, revision {revision}");

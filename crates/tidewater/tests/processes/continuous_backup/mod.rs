@@ -139,7 +139,7 @@ async fn keep_deletes_only_what_no_kept_time_needs() {
     let cluster = TestCluster::start(1).await;
     let archive = Archive::in_folder_of(&cluster);
     succeed(&mut archive.back_up(&cluster, &[]));
-    let oldest = ["full", "log"].map(|folder| archive.files(folder).remove(0));
+    let oldest = ["full", "log", "sums"].map(|folder| archive.files(folder).remove(0));
     let strangers = oldest.clone().map(|file| file.with_file_name("1"));
     strangers
         .iter()
@@ -152,6 +152,41 @@ async fn keep_deletes_only_what_no_kept_time_needs() {
         archive.verify(&[&at(second)]);
     }
     assert!(strangers.iter().all(|file| file.exists()));
+}
+
+#[tokio::test]
+async fn a_damaged_full_backup_replaces_no_sound_one_and_is_itself_replaced() {
+    let mut cluster = TestCluster::start(1).await;
+    let (archive, key) = (Archive::in_folder_of(&cluster), Key::new());
+    for value in ["first", "second"] {
+        cluster.client().put("key", value).await.unwrap();
+        succeed(&mut archive.back_up(&cluster, &[&key.encrypt_to, "--full-interval=1s"]));
+    }
+    let before = archive.files("full");
+    assert!(before.len() > 1);
+    for file in &before[1..] {
+        let mut bytes = fs::read(file).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(file, bytes).unwrap();
+    }
+    cluster.client().put("key", "third").await.unwrap();
+    succeed(&mut archive.back_up(&cluster, &[&key.encrypt_to]));
+    succeed(&mut archive.back_up(&cluster, &[&key.encrypt_to, "--keep=1s"]));
+    assert_eq!(archive.files("full"), before);
+    let complaint = fail(
+        &mut archive.command(&["backup", "verify"], &[&key.identity]),
+        1,
+    );
+    assert!(complaint.contains("can still be restored"), "{complaint}");
+
+    let time = at(now_seconds() - 1);
+    let uploader = archive.follow(&cluster, &[&key.encrypt_to]);
+    uploader.says("saved full/").await;
+    drop(uploader);
+    archive.verify(&[&key.identity]);
+    archive.restore(&mut cluster, &[&key.identity, &time]).await;
+    let restored = cluster.client().get("key").await.unwrap().unwrap();
+    assert_eq!(restored.value, "third");
 }
 
 #[tokio::test]
