@@ -251,6 +251,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [etcd's Go `Campaign` told a lapsed candidate that it had won](bug-lapsed-candidate.md)
 - [A lock or a lease was granted after the lease had ended](bug-late-grants.md)
 - [An Unlock that landed late ended the next tenure](bug-late-unlock.md)
+- [A resumed node applied an abandoned write](bug-abandoned-write-applied.md)
 - [An ended lease came back](bug-lease-came-back.md)
 - [The guard against a waiter from a lost history had two holes](bug-lost-waiter-guard.md)
 - [One Lock or Campaign call undid another with the same lease](bug-repeated-lock-calls.md)

@@ -19,13 +19,21 @@ use crate::proto::{Batch, Check, Content, Origin, Run};
 use crate::{Fate, Limits, Overloaded, Seq};
 
 /// How long a batch waits for a leader that will commit it.
-const PATIENCE: Duration = Duration::from_secs(7);
+pub const BATCH_TIMEOUT: Duration = Duration::from_secs(7);
+
+struct Waiting {
+    batch: Batch,
+    /// By the time for which this node has been awake.
+    since: Duration,
+    /// By the write clock, which counts pauses too.
+    deadline: Duration,
+}
 
 /// The origin's side: this node's batches that have not yet committed.
 pub struct Pending {
     origin: Origin,
     last_seq: u64,
-    batches: VecDeque<(Batch, Duration)>,
+    batches: VecDeque<Waiting>,
     bytes: usize,
     term: Term,
     /// How many of `batches` a leader of `term` may have.
@@ -59,7 +67,12 @@ impl Pending {
         }
     }
 
-    pub fn push(&mut self, content: Content, now: Duration) -> Result<Seq, Overloaded> {
+    pub fn push(
+        &mut self,
+        content: Content,
+        now: Duration,
+        write_clock: Duration,
+    ) -> Result<Seq, Overloaded> {
         if self.bytes >= self.limits.queue {
             return Err(Overloaded);
         }
@@ -70,7 +83,11 @@ impl Pending {
             content: Some(content),
         };
         self.bytes += batch.encoded_len();
-        self.batches.push_back((batch, now));
+        self.batches.push_back(Waiting {
+            batch,
+            since: now,
+            deadline: write_clock + BATCH_TIMEOUT,
+        });
         Ok(Seq(self.last_seq))
     }
 
@@ -78,11 +95,11 @@ impl Pending {
     pub fn lag(&self, now: Duration) -> Duration {
         self.batches
             .front()
-            .map_or(Duration::ZERO, |(_, since)| now - *since)
+            .map_or(Duration::ZERO, |oldest| now - oldest.since)
     }
 
     pub fn oldest(&self) -> Option<Seq> {
-        self.batches.front().map(|(batch, _)| Seq(batch.seq))
+        self.batches.front().map(|oldest| Seq(oldest.batch.seq))
     }
 
     pub fn in_flight(&self) -> bool {
@@ -97,15 +114,21 @@ impl Pending {
         term == self.term && self.sent < self.batches.len() && self.sent_bytes < self.limits.window
     }
 
-    /// One message's worth of what [`can_send`](Self::can_send) says is ready.
-    pub fn next_run(&mut self, now: Duration) -> Run {
+    /// One message's worth of what [`can_send`](Self::can_send) says is ready. `for_leader` turns a
+    /// time by the write clock into one by the leader's.
+    pub fn next_run(
+        &mut self,
+        now: Duration,
+        for_leader: impl Fn(Duration) -> Option<Duration>,
+    ) -> Run {
+        let deadline = for_leader(self.batches[self.sent].deadline);
         if self.sent == 0 {
             self.progress_at = now;
         }
         let full_at = self.sent_bytes + self.limits.message;
         let mut batches = Vec::new();
         while self.sent_bytes < full_at
-            && let Some((batch, _)) = self.batches.get(self.sent)
+            && let Some(Waiting { batch, .. }) = self.batches.get(self.sent)
         {
             self.sent += 1;
             self.sent_bytes += batch.encoded_len();
@@ -114,9 +137,10 @@ impl Pending {
         self.tagged = self.tagged.max(self.sent);
         Run {
             term: self.term.0,
-            oldest: self.batches[0].0.seq,
+            oldest: self.batches[0].batch.seq,
             batches,
             hops: 0,
+            deadline_ms: deadline.map(|deadline| deadline.as_millis() as u64),
         }
     }
 
@@ -140,7 +164,7 @@ impl Pending {
         Check {
             origin: self.origin,
             term: self.term.0,
-            through: self.batches[self.sent - 1].0.seq,
+            through: self.batches[self.sent - 1].batch.seq,
             attempt: self.attempt,
             route: Vec::new(),
         }
@@ -167,7 +191,7 @@ impl Pending {
         if self
             .batches
             .front()
-            .is_some_and(|(batch, _)| batch.seq <= seq.0)
+            .is_some_and(|oldest| oldest.batch.seq <= seq.0)
         {
             let (oldest, _) = self.pop();
             assert_eq!(oldest, seq, "batches commit in order");
@@ -175,8 +199,8 @@ impl Pending {
         }
     }
 
-    pub fn pop_expired(&mut self, now: Duration) -> Option<(Seq, Fate)> {
-        (self.lag(now) >= PATIENCE).then(|| self.pop())
+    pub fn pop_expired(&mut self, write_clock: Duration) -> Option<(Seq, Fate)> {
+        (write_clock >= self.batches.front()?.deadline).then(|| self.pop())
     }
 
     /// A snapshot skips entries, so the fate of every batch already sent is hidden.
@@ -185,7 +209,7 @@ impl Pending {
     }
 
     fn pop(&mut self) -> (Seq, Fate) {
-        let (batch, _) = self.batches.pop_front().expect("a batch is waiting");
+        let Waiting { batch, .. } = self.batches.pop_front().expect("a batch is waiting");
         let fate = if self.tagged > 0 {
             Fate::Unknown
         } else {

@@ -22,6 +22,7 @@ mod entry;
 mod flow;
 mod gate;
 mod health;
+mod leader_clock;
 mod lease_clock;
 mod log;
 mod membership;
@@ -36,6 +37,7 @@ mod timing;
 mod topology;
 
 pub use crate::api::*;
+pub use crate::batches::BATCH_TIMEOUT;
 pub use crate::core::Core;
 pub use crate::entry::{Batch, Committed, Content, Origin, Seed};
 pub use crate::gate::Grounds;

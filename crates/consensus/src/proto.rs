@@ -370,6 +370,11 @@ pub struct Grant {
     /// How long the leader's last sync took, in tenths of a second.
     #[prost(uint32, tag = "11")]
     pub sync_time: u32,
+    /// The leader's term, and a reading of its clock. Absent before 0.4.0.
+    #[prost(uint64, tag = "60")]
+    pub term: u64,
+    #[prost(uint64, optional, tag = "61")]
+    pub clock_ms: Option<u64>,
 }
 
 /// Batches on their way to the leader, from the sender and from the replicas behind it.
@@ -416,6 +421,9 @@ pub struct Run {
     /// How many nodes have relayed them.
     #[prost(uint32, tag = "4")]
     pub hops: u32,
+    /// The leader drops them once its clock shows this. Absent if the origin has no reading of that clock.
+    #[prost(uint64, optional, tag = "60")]
+    pub deadline_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -225,12 +225,21 @@ impl Node {
     /// Like [`write`](Self::write), but where that would time out, this tells `overdue` and waits
     /// on. It times out only once this node can no longer come to apply the proposal: because it
     /// was lost, or came inside a snapshot.
+    ///
+    /// The proposal is refused if `since`, by the [write clock](Self::write_clock), is 7 s ago.
     pub fn write_patiently(
         &self,
         proposal: Proposal,
+        since: Duration,
         overdue: oneshot::Sender<()>,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
-        self.shared.submit(proposal, Some(overdue))
+        self.shared.submit(proposal, since, Some(overdue))
+    }
+
+    /// The clock by which writes time out. It counts pauses of the process, and those of the machine
+    /// once the leader's clock has shown them.
+    pub fn write_clock(&self) -> Duration {
+        self.shared.write_clock()
     }
 
     /// Replaces [`NodeConfig::data_memory_bytes`]. A node that was started without it keeps its quota.

@@ -17,6 +17,7 @@ use super::Core;
 use crate::batches::Pending;
 use crate::flow::{FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
 use crate::health::WAITING_REPORT_GAP;
+use crate::leader_clock::LeaderClock;
 use crate::proto::{Body, Check, Content, Forward, Load, Run};
 use crate::tiers::MAX_TIERS;
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
@@ -28,6 +29,7 @@ const REPORT_GAP: Duration = Duration::from_millis(10);
 
 pub struct Upstream {
     pub pending: Pending,
+    leader_clock: LeaderClock,
     /// Replicas' batches. More than a queue's worth is dropped, and their origins send again.
     relayed: Vec<Run>,
     relayed_bytes: usize,
@@ -44,6 +46,7 @@ impl Upstream {
     pub fn new(origin: Origin, term: Term, limits: Limits) -> Self {
         Self {
             pending: Pending::new(origin.into(), term, limits),
+            leader_clock: LeaderClock::default(),
             relayed: Vec::new(),
             relayed_bytes: 0,
             checks: Vec::new(),
@@ -57,18 +60,43 @@ impl Upstream {
 
 impl Core {
     /// The batch comes back, in order, in [`Output::Apply`] with this node's origin and the
-    /// returned number, or after 7 s as [`Output::Abandoned`].
-    pub fn propose(&mut self, payload: Bytes) -> Result<Seq, Overloaded> {
-        self.upstream
-            .pending
-            .push(Content::Payload(payload), self.now)
+    /// returned number, or 7 s after `now` as [`Output::Abandoned`].
+    pub fn propose(&mut self, payload: Bytes, now: Duration) -> Result<Seq, Overloaded> {
+        self.push_batch(Content::Payload(payload), now)
     }
 
     /// From any node. It comes back like a batch, as the new membership or a refusal.
     pub fn propose_change(&mut self, change: MemberChange) -> Result<Seq, Overloaded> {
-        self.upstream
-            .pending
-            .push(Content::Change(change.into()), self.now)
+        self.push_batch(Content::Change(change.into()), self.callers_now)
+    }
+
+    fn push_batch(&mut self, content: Content, now: Duration) -> Result<Seq, Overloaded> {
+        let write_clock = now + self.missed_time();
+        self.upstream.pending.push(content, self.now, write_clock)
+    }
+
+    /// The time that the caller's clock is known to have missed, as while the machine was suspended.
+    pub fn missed_time(&self) -> Duration {
+        self.upstream.leader_clock.missed()
+    }
+
+    /// The clock by which writes time out. Their clients' clocks run on while this node is paused.
+    fn write_clock(&self) -> Duration {
+        self.callers_now + self.missed_time()
+    }
+
+    /// Only on the leader.
+    pub(super) fn read_leader_clock(&mut self) -> Duration {
+        let term = self.term();
+        self.upstream.leader_clock.read(term, self.callers_now)
+    }
+
+    fn observe_leader_clock(&mut self) {
+        if let Some(grant) = self.grants.latest
+            && let Some(time) = grant.clock_ms.map(Duration::from_millis)
+        {
+            (self.upstream.leader_clock).observe(Term(grant.term), time, self.callers_now);
+        }
     }
 
     /// The next node towards the leader; `None` on the leader itself.
@@ -127,7 +155,10 @@ impl Core {
 
     fn take_run(&mut self, run: Run) {
         let (in_term, max_bytes) = (run.term == self.term().0, self.config.limits.queue);
+        let leader_clock = self.read_leader_clock();
+        let in_time = (run.deadline_ms).is_none_or(|ms| leader_clock < Duration::from_millis(ms));
         if !(in_term
+            && in_time
             && self
                 .role
                 .leading_mut()
@@ -139,7 +170,9 @@ impl Core {
 
     pub(super) fn poll_upstream(&mut self) {
         let (now, term, peer) = (self.now, self.term(), self.upstream_peer());
-        while let Some((seq, fate)) = self.upstream.pending.pop_expired(now) {
+        self.observe_leader_clock();
+        let write_clock = self.write_clock();
+        while let Some((seq, fate)) = self.upstream.pending.pop_expired(write_clock) {
             self.abandon(seq, fate);
         }
         let former = std::mem::replace(&mut self.upstream.peer, peer);
@@ -162,7 +195,7 @@ impl Core {
             (self.upstream.relayed, self.upstream.relayed_bytes) = (Vec::new(), 0);
             self.upstream.checks.clear();
             while self.role.is_leader() && self.upstream.pending.can_send(term) {
-                let run = self.upstream.pending.next_run(now);
+                let run = self.upstream.pending.next_run(now, |_| None);
                 self.take_run(run);
             }
             return;
@@ -224,13 +257,16 @@ impl Core {
         if !(waiting && (is_quick || self.is_due(next_round))) {
             return;
         }
+        let write_clock = self.write_clock();
         let upstream = &mut self.upstream;
+        let leader_clock = upstream.leader_clock.estimate(term, self.callers_now);
+        let for_leader = |time: Duration| Some(leader_clock? + time.saturating_sub(write_clock));
         upstream.relayed_bytes = 0;
         let mut runs = std::mem::take(&mut upstream.relayed);
         // A relay cannot see whether what it sent has committed, so it always keeps the pace.
         let mut served = if runs.is_empty() { 0 } else { usize::MAX };
         while upstream.pending.can_send(term) {
-            let run = upstream.pending.next_run(self.now);
+            let run = upstream.pending.next_run(self.now, for_leader);
             served = served.saturating_add(run.batches.len());
             runs.push(run);
         }

@@ -57,10 +57,48 @@ fn only_a_batch_that_was_never_sent_is_reported_as_not_applied() {
 }
 
 #[test]
+fn a_batch_that_waited_out_a_pause_of_its_origin_does_not_follow_a_later_write() {
+    for (origin, clock_stands) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut cluster = Cluster::new(3);
+        let old = cluster.propose(origin, "old");
+        cluster.paused.insert(origin);
+        cluster.run(8 * SECOND);
+        cluster.write(3, "new");
+        cluster.node(origin).clock_lag = 8 * SECOND * u32::from(clock_stands);
+        cluster.paused.clear();
+        cluster.run(SECOND);
+        cluster.write(origin, "next");
+        assert_eq!(cluster.payloads(origin), ["new", "next"]);
+        assert_eq!(cluster.node(origin).abandoned[0].0, old);
+    }
+}
+
+#[test]
+fn the_leader_drops_a_batch_that_arrives_after_its_origin_has_given_up() {
+    for origin in [2, REPLICA + 1] {
+        let mut cluster = Cluster::with_two_tiers(2);
+        cluster.delayed.insert((2, 1));
+        cluster.propose(origin, "old");
+        cluster.run(20 * MS);
+        let held = std::mem::take(&mut cluster.in_flight);
+        cluster.delayed.clear();
+        cluster.loses_entries.insert(origin);
+        cluster.within(8 * SECOND, |it| !it.nodes[&origin].abandoned.is_empty());
+        cluster.write(1, "new");
+        cluster.in_flight.extend(held);
+        cluster.loses_entries.clear();
+        cluster.run(SECOND);
+        cluster.write(origin, "next");
+        assert_eq!(cluster.payloads(origin), ["new", "next"]);
+    }
+}
+
+#[test]
 fn a_full_queue_refuses_batches_and_loses_none() {
     let mut cluster = Cluster::with_limits(3, SMALL);
     let mut taken = 0;
-    while cluster.core(2).propose(vec![b'x'; 500].into()) != Err(Overloaded) {
+    let now = cluster.now;
+    while cluster.core(2).propose(vec![b'x'; 500].into(), now) != Err(Overloaded) {
         taken += 1;
     }
     assert!(taken * 500 <= SMALL.queue);

@@ -40,6 +40,8 @@ pub struct Node {
     pub core: Core,
     membership: Membership,
     pub disk_stalled: bool,
+    /// How far its clock is behind the cluster's.
+    pub clock_lag: Duration,
     /// How long a sync takes. Writes that come meanwhile wait for the next one.
     pub sync_time: Duration,
     /// When the sync under way ends, and how many writes it covers.
@@ -268,6 +270,7 @@ impl Cluster {
             core: Core::new(config, recovered, self.now),
             membership: self.membership.clone(),
             disk_stalled: false,
+            clock_lag: Duration::ZERO,
             sync_time: Duration::ZERO,
             syncing: None,
             apply_stalled: false,
@@ -375,8 +378,9 @@ impl Cluster {
     }
 
     pub fn propose(&mut self, id: u64, text: &str) -> Seq {
+        let now = self.now;
         self.core(id)
-            .propose(Bytes::copy_from_slice(text.as_bytes()))
+            .propose(Bytes::copy_from_slice(text.as_bytes()), now)
             .unwrap()
     }
 
@@ -418,7 +422,7 @@ impl Cluster {
                     node.core.handle_message(
                         NodeId(from),
                         Message::decode(bytes.clone()).unwrap(),
-                        self.now,
+                        self.now - node.clock_lag,
                     );
                 }
             }
@@ -431,7 +435,7 @@ impl Cluster {
             if self.now.as_millis().is_multiple_of(50) {
                 self.dial(id);
             }
-            let (now, mut out) = (self.now, Vec::new());
+            let (now, mut out) = (self.now - self.nodes[&id].clock_lag, Vec::new());
             self.core(id).poll(now, &mut out);
             if let Some(note) = self.core(id).restart_note() {
                 self.notes.insert(self.disks[&id].incarnation, note);

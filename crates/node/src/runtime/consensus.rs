@@ -157,14 +157,21 @@ impl Consensus {
 
     fn handle_input(&mut self, input: Input) {
         let (driver, shared) = (&mut self.driver, &self.shared);
+        // Read before a write is checked, so that no pause can fall between the two unseen.
+        let now = shared.now();
         let core = &mut driver.core;
         match input {
+            Input::Write(write)
+                if shared.write_clock() >= write.since + consensus::BATCH_TIMEOUT =>
+            {
+                reply(write.answer, Err(errors::REFUSED))
+            }
             Input::Write(write) => {
                 core.report_written(write.weight);
-                driver.write(write.payload, write.answer, write.late, shared.now())
+                driver.write(write.payload, write.answer, write.late, now)
             }
-            Input::Read(reads, answer) => driver.read(reads, answer, shared.now()),
-            Input::Change(change, answer) => driver.change_members(change, answer, shared.now()),
+            Input::Read(reads, answer) => driver.read(reads, answer, now),
+            Input::Change(change, answer) => driver.change_members(change, answer, now),
             Input::Transfer(to, answer) => {
                 let result = core.transfer_leadership(to).map_err(|error| match error {
                     TransferError::NotLeader => errors::NOT_LEADER,

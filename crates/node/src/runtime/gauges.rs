@@ -18,6 +18,8 @@ pub struct ConsensusGauges {
     pub round_trip_micros: AtomicU64,
     /// Everything that was committed before this [uptime](tidewater_host::uptime) has been applied.
     pub complete_at_millis: AtomicU64,
+    /// See [`Core::missed_time`].
+    pub missed_micros: AtomicU64,
     pub grant: Mutex<Grant>,
     pub topology: Mutex<Topology>,
     /// Set while too few voters have answered for this node to take part.
@@ -29,6 +31,8 @@ impl ConsensusGauges {
     pub fn publish(&self, core: &Core) {
         self.committed.store(core.committed().0, Relaxed);
         *self.grant.lock() = core.grant();
+        let missed = core.missed_time().as_micros() as u64;
+        self.missed_micros.store(missed, Relaxed);
         let round_trip = core.round_trip().as_micros() as u64;
         self.round_trip_micros.store(round_trip, Relaxed);
         let apply_lag = core.apply_lag().as_micros() as u64;

@@ -39,6 +39,8 @@ pub struct Write {
     pub(super) payload: Bytes,
     /// About what it took in write credit.
     pub(super) weight: u64,
+    /// When its caller was last known to want it, by [`Shared::write_clock`].
+    pub(super) since: Duration,
     pub(super) answer: Answer<Applied>,
     /// Gets the outcome instead, if the write is applied after `answer` has timed out.
     pub(super) late: Option<Answer<Applied>>,
@@ -139,12 +141,13 @@ impl Shared {
         &self,
         proposal: Proposal,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
-        self.submit(proposal, None)
+        self.submit(proposal, self.write_clock(), None)
     }
 
     pub fn submit(
         &self,
         mut proposal: Proposal,
+        since: Duration,
         overdue: Option<oneshot::Sender<()>>,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
         let refused = self.admission.admit(&mut proposal);
@@ -165,9 +168,9 @@ impl Shared {
             &proposal,
         ) {
             reply(answer, Ok(applied));
-            self.queue(&proposal, oneshot::channel().0, None);
+            self.queue(&proposal, since, oneshot::channel().0, None);
         } else {
-            self.queue(&proposal, answer, late);
+            self.queue(&proposal, since, answer, late);
         }
         let failed = self.metrics.proposals_failed.clone();
         async move {
@@ -189,17 +192,24 @@ impl Shared {
     /// Commits an entry that changes nothing.
     pub async fn write_nothing(&self) -> Result<(), Status> {
         let (answer, answered) = oneshot::channel();
-        self.queue(&Proposal::default(), answer, None);
+        self.queue(&Proposal::default(), self.write_clock(), answer, None);
         answered.await.unwrap_or(Err(errors::STOPPED)).map(drop)
     }
 
-    fn queue(&self, proposal: &Proposal, answer: Answer<Applied>, late: Option<Answer<Applied>>) {
+    fn queue(
+        &self,
+        proposal: &Proposal,
+        since: Duration,
+        answer: Answer<Applied>,
+        late: Option<Answer<Applied>>,
+    ) {
         let payload = proposal.encode();
         let commands = proposal.commands.len();
         let each = |bytes| credit::weight(bytes, 0) * commands as u64;
         self.send(Input::Write(Write {
             weight: payload.len().checked_div(commands).map_or(0, each),
             payload,
+            since,
             answer,
             late,
         }));
@@ -223,6 +233,11 @@ impl Shared {
 
     pub(super) fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    /// See [`Node::write_clock`](crate::Node::write_clock).
+    pub fn write_clock(&self) -> Duration {
+        self.now() + Duration::from_micros(self.consensus.missed_micros.load(Relaxed))
     }
 
     pub(super) fn set_health(&self, mut health: Health) {

@@ -43,7 +43,7 @@ fn replicas(topology: &[Listing], most: u32) -> impl Iterator<Item = pb::Member>
 }
 
 pub(super) async fn add(call: &Call, request: pb::MemberAddRequest) -> Result<Answer, Status> {
-    call.require_root(false).await?;
+    admit_change(call).await?;
     let urls = peer_urls(call, &request.peer_ur_ls)?;
     let id = call.node().add_member(urls, request.is_learner).await?;
     let (header, members) = current(call);
@@ -60,7 +60,7 @@ pub(super) async fn remove(
     call: &Call,
     request: pb::MemberRemoveRequest,
 ) -> Result<Answer, Status> {
-    call.require_root(false).await?;
+    admit_change(call).await?;
     call.node().remove_member(NodeId(request.id)).await?;
     let (header, members) = current(call);
     Ok(pb::MemberRemoveResponse { header, members }.into())
@@ -70,7 +70,7 @@ pub(super) async fn update(
     call: &Call,
     request: pb::MemberUpdateRequest,
 ) -> Result<Answer, Status> {
-    call.require_root(false).await?;
+    admit_change(call).await?;
     let urls = peer_urls(call, &request.peer_ur_ls)?;
     call.node().update_member(NodeId(request.id), urls).await?;
     let (header, members) = current(call);
@@ -81,10 +81,15 @@ pub(super) async fn promote(
     call: &Call,
     request: pb::MemberPromoteRequest,
 ) -> Result<Answer, Status> {
-    call.require_root(false).await?;
+    admit_change(call).await?;
     call.node().promote_member(NodeId(request.id)).await?;
     let (header, members) = current(call);
     Ok(pb::MemberPromoteResponse { header, members }.into())
+}
+
+async fn admit_change(call: &Call) -> Result<(), Status> {
+    call.require_root(false).await?;
+    call.require_timely().map(drop)
 }
 
 fn current(call: &Call) -> (Option<pb::ResponseHeader>, Vec<pb::Member>) {

@@ -35,7 +35,7 @@ use tokio::time::sleep_until;
 
 use crate::{
     auth::stale_read_age,
-    call::{Answer, Call, Inbound, Outbound, Received, audit_trail},
+    call::{Answer, Call, Inbound, OVERDUE, Outbound, Received, audit_trail},
     front::{
         connection::refusal,
         shard::{BRIEF_CATCH_UP, Service},
@@ -48,7 +48,6 @@ const CATCH_UP_PATIENCE: Duration = Duration::from_millis(400);
 const START_PATIENCE: Duration = Duration::from_secs(5);
 
 const CANCELLED: Status = Status::constant(Code::Cancelled, "context canceled");
-const OVERDUE: Status = Status::constant(Code::DeadlineExceeded, "context deadline exceeded");
 /// Not "no leader", which would end a Go client's watches for good.
 const NOT_CURRENT: Status = Status::constant(
     Code::Unavailable,

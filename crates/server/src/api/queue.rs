@@ -236,6 +236,7 @@ impl Attendants {
     ) -> Result<(Place, bool), Status> {
         let node = call.node();
         let (began, mut may_replace) = (uptime(), value.is_some() && withdrawn.is_none());
+        let mut is_first = true;
         loop {
             let mut join = Box::new(request.clone());
             join.call = CallId {
@@ -255,6 +256,13 @@ impl Attendants {
             // Before format 4 that transaction is also what is logged.
             let txn = Op::Txn(join.txn(join.lease_key()));
             let caller = call.admit_write(&txn).await?;
+            // A call that rejoins has waited for long by design, and its condition guards it.
+            let since = match withdrawn {
+                Some(_) => node.write_clock(),
+                None if is_first => call.require_timely()?,
+                None => call.require_timely().map_err(|_| errors::TIMED_OUT)?,
+            };
+            is_first = false;
             let audited = AuditedWrite::begin(call, &caller, &txn);
             let (weight, (joined, place)) = (call.weigh(&txn), oneshot::channel());
             let rules = node.rules();
@@ -265,7 +273,7 @@ impl Attendants {
             spawn_local(attend(
                 join,
                 Rc::clone(&call.connection),
-                (Command { caller, op }, weight),
+                (Command { caller, op }, weight, since),
                 audited,
                 joined,
                 self.hire(),
@@ -321,7 +329,7 @@ struct Joined {
 async fn attend(
     join: Box<Join>,
     connection: Rc<Connection>,
-    (command, weight): (Command, u64),
+    (command, weight, since): (Command, u64, Duration),
     mut audited: Option<Box<AuditedWrite>>,
     joined: oneshot::Sender<Result<Joined, Status>>,
     granted: oneshot::Receiver<()>,
@@ -331,7 +339,7 @@ async fn attend(
     let (late, applied_late) = oneshot::channel();
     let reply = shard
         .rounds
-        .write(&connection.writes, command, weight, Some(late))
+        .write(&connection.writes, command, weight, since, Some(late))
         .await;
     AuditedWrite::end(audited.take_if(|_| reply.is_err()), &reply);
     let abandoned = match reply {
@@ -441,9 +449,13 @@ async fn write_as_server(connection: &Connection, op: Op) -> Result<(), Status> 
     let shard = &connection.shard;
     let (caller, weight) = (Caller::Server, credit::weight(op.encoded_len(), 0));
     let command = Command { caller, op };
-    let written = shard
-        .rounds
-        .write(&connection.writes, command, weight, None);
+    let written = shard.rounds.write(
+        &connection.writes,
+        command,
+        weight,
+        shard.node().write_clock(),
+        None,
+    );
     written.await.map(drop)
 }
 

@@ -13,6 +13,7 @@ use std::{
     cell::{Cell, OnceCell},
     rc::Rc,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -21,7 +22,7 @@ use tidewater_flow::credit;
 use tidewater_node::Node;
 use tidewater_state::{Auth, Body, Caller, Command, Op, Reply, State};
 use tidewater_watch::Resumption;
-use tidewater_wire::{Method, Revision, Status, errors, pb};
+use tidewater_wire::{Code, Method, Revision, Status, errors, pb};
 use tokio::time::Instant;
 
 pub(crate) use inbound::{Inbound, Received};
@@ -38,6 +39,9 @@ use crate::{
     server::Server,
 };
 
+pub(crate) const OVERDUE: Status =
+    Status::constant(Code::DeadlineExceeded, "context deadline exceeded");
+
 pub(crate) struct Call {
     pub connection: Rc<Connection>,
     pub method: Method,
@@ -48,6 +52,8 @@ pub(crate) struct Call {
     pub require_leader: bool,
     /// When the client stops waiting. One that is paused or cut off cannot say so itself.
     pub deadline: Option<Instant>,
+    /// By [`Node::write_clock`].
+    read_at: Duration,
     /// Looked for only on a Watch call.
     pub resumption: Resumption,
     /// A stream of renewals whose client is known to take up its session and watches on another node.
@@ -77,6 +83,7 @@ impl Call {
         connection.open_calls.update(|calls| calls + 1);
         connection.usage.count(|it| it.calls += 1);
         Ok(Self {
+            read_at: connection.shard.node().write_clock(),
             connection,
             method,
             token: token.map(|value| Bytes::copy_from_slice(value.as_bytes())),
@@ -97,6 +104,17 @@ impl Call {
 
     pub fn is_overdue(&self) -> bool {
         self.deadline.is_some_and(|at| at <= Instant::now())
+    }
+
+    /// Refuses a write whose client has probably given up, and may have written again elsewhere.
+    /// Otherwise returns the time of the check, by [`Node::write_clock`].
+    pub fn require_timely(&self) -> Result<Duration, Status> {
+        let now = self.node().write_clock();
+        match self.shard().pauses.may_have_delayed(self.read_at, now) {
+            true => Err(self.never_denying_a_write(errors::REFUSED)),
+            false if self.is_overdue() => Err(OVERDUE),
+            false => Ok(now),
+        }
     }
 
     pub fn shard(&self) -> &Rc<Shard> {
@@ -294,12 +312,13 @@ impl Call {
             Box::pin(self.node().prefetch(|state| state.cold_for([&op]))).await?;
         }
         let weight = self.weigh(&op);
+        let since = self.require_timely()?;
         self.has_proposed.set(true);
         self.trail.note_begun();
         let audited = AuditedWrite::begin(self, &caller, &op);
         let (rounds, flow) = (&self.shard().rounds, &self.connection.writes);
         let command = Command { caller, op };
-        let reply = rounds.write(flow, command, weight, None).await;
+        let reply = rounds.write(flow, command, weight, since, None).await;
         AuditedWrite::end(audited, &reply);
         reply.inspect_err(|status| self.note_refusal(status))
     }

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `rounds` | Batches of writes, lease renewals and ReadIndex requests to the node |
 //! | `scheduling` | Whose turn it is to be admitted, read, sent events or given memory |
+//! | `pauses` | Which requests may have waited out a pause of the node |
 //! | `shard` | What the connections on one thread share |
 //! | `connection` | One client's socket, limits and liveness |
 //! | `clients` | A shard's clients together, for the operator's calls |
@@ -17,6 +18,7 @@
 pub(crate) mod change_waker;
 pub(crate) mod clients;
 pub(crate) mod connection;
+pub(crate) mod pauses;
 pub(crate) mod rounds;
 pub(crate) mod scheduling;
 pub(crate) mod shard;

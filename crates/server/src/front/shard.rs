@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::{
     change_waker::ChangeWaker,
+    pauses::Pauses,
     rounds::Rounds,
     scheduling::{Scheduling, event_outbox::Reader, memory_grants::Line, work_line::WorkLine},
 };
@@ -37,6 +38,7 @@ pub(crate) struct Shard {
     pub spare_output: Cell<Option<Box<Output>>>,
     pub scheduling: Rc<Scheduling>,
     pub long_sends: WorkLine,
+    pub pauses: Pauses,
     pub calls_in_progress: Rc<Cell<usize>>,
     health: Cell<Health>,
     service: watch::Sender<Service>,
@@ -73,6 +75,7 @@ impl Shard {
         let change_waker = Arc::new(ChangeWaker::new(hub.watched_ranges()));
         node.add_change_listener(change_waker.clone());
         Self {
+            pauses: Pauses::new(node.write_clock()),
             rounds: Rounds::start(node, credit, index, note_round),
             purse: Purse::new(Arc::clone(&server.memory)),
             lines: Rc::default(),

@@ -62,6 +62,7 @@ pub(super) fn spawn(
             ));
             spawn_local(progress_notify::run(Rc::clone(&shard)));
             spawn_local(beat(Rc::clone(&shard)));
+            spawn_local(watch_pauses(Rc::clone(&shard)));
             spawn_local(count_lagging_watches(Rc::clone(&shard)));
             spawn_local(check_connections(Rc::clone(&shard), Rc::clone(&clients)));
             spawn_local(shedding::run(Rc::clone(&shard), Rc::clone(&clients)));
@@ -85,6 +86,10 @@ async fn send(shard: Rc<Shard>) {
 
 async fn schedule(shard: Rc<Shard>) {
     shard.scheduling.run(shard.node()).await;
+}
+
+async fn watch_pauses(shard: Rc<Shard>) {
+    (shard.pauses.watch(shard.node(), &shard.scheduling.reads)).await;
 }
 
 async fn beat(shard: Rc<Shard>) {

@@ -1,6 +1,6 @@
 //! A request that reaches its node long after the client gave up on it.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use tidewater_client::{EventType, WatchOptions};
 use tokio::{
@@ -85,4 +85,39 @@ async fn a_late_claim_does_not_block_the_lock_after_its_owner_has_left() {
     }
     assert_eq!(seen, [EventType::Put, EventType::Delete]);
     assert!(session.try_lock("the-lock").await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_write_that_waited_out_a_pause_of_its_node_is_refused() {
+    const PAUSE: Duration = Duration::from_millis(3500);
+    // The key is "k", and the value "old".
+    const BODY: &str = r#"{"key":"aw==","value":"b2xk"}"#;
+    let cluster = TestCluster::start(3).await;
+    let dial = async || TcpStream::connect(cluster.client_address(0)).await.unwrap();
+    let accepted = dial().await;
+    cluster.wait_for(0).await;
+    cluster.pause(0).unwrap();
+    let others = cluster.client_of(&[1, 2]);
+    eventually(async || others.put("k", "first").await.is_ok()).await;
+    let mut streams = [accepted, dial().await];
+    let request = format!(
+        "POST /v3/kv/put HTTP/1.1\r\nHost: {}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{BODY}",
+        cluster.client_address(0),
+        BODY.len()
+    );
+    for stream in &mut streams {
+        stream.write_all(request.as_bytes()).await.unwrap();
+    }
+    tokio::time::sleep(PAUSE).await;
+    others.put("k", "new").await.unwrap();
+
+    cluster.resume(0).unwrap();
+    for stream in &mut streams {
+        let mut reply = String::new();
+        soon(stream.read_to_string(&mut reply)).await.unwrap();
+        assert!(reply.starts_with("HTTP/1.1 503"), "{reply}");
+    }
+    let resumed = cluster.client_of(&[0]);
+    resumed.put("another", "write").await.unwrap();
+    assert_eq!(resumed.get("k").await.unwrap().unwrap().value, "new");
 }

@@ -206,6 +206,7 @@ impl Core {
 
     /// A learner or a replica that falls behind holds up nobody else.
     fn renew_grant(&mut self) {
+        let clock = self.read_leader_clock();
         let followers = self
             .role
             .leading()
@@ -220,6 +221,8 @@ impl Core {
             writers: Some(self.writers()),
             sync_time: self.durability.sync_time.div_duration_f64(WAIT_UNIT) as u32,
             rate: asked.chain(self.grants.sealing.asked_rate()).min(),
+            term: self.term().0,
+            clock_ms: Some(clock.as_millis() as u64),
         });
     }
 

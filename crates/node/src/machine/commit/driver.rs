@@ -184,7 +184,7 @@ impl<W, R> Driver<W, R> {
 
     /// `late` gets the outcome instead, if the write is applied after `caller` has timed out.
     pub fn write(&mut self, payload: Bytes, caller: W, late: Option<W>, now: Duration) {
-        let seq = self.core.propose(payload).ok();
+        let seq = self.core.propose(payload, now).ok();
         self.track(seq, caller, late, now);
     }
 

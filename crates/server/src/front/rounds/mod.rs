@@ -45,13 +45,19 @@ const NO_LEASE: LeaseId = LeaseId(0);
 
 pub(crate) struct Rounds {
     node: Node,
-    writes: WriteQueue<(Command, Option<LateReply>), Fresh<Reply>>,
+    writes: WriteQueue<Write, Fresh<Reply>>,
     renewals: Batcher<LeaseId, Renewed>,
     pub coalescer: RenewalCoalescer,
     repeats: RefCell<Repeats<LeaseId>>,
     reads: Confirmations,
     slack: RefCell<Slack>,
     currency: RefCell<Currency>,
+}
+
+struct Write {
+    command: Command,
+    since: Duration,
+    late: Option<LateReply>,
 }
 
 /// Gets the reply to a write that timed out, if this node applies it after all.
@@ -103,15 +109,22 @@ impl Rounds {
     }
 
     /// Commits and applies a command of the given [`weight`](tidewater_flow::credit::weight). A
-    /// caller who must undo a write that lands too late gives `late`.
+    /// caller who must undo a write that lands too late gives `late`. `since` is when the command was
+    /// last known to be wanted, by [`Node::write_clock`].
     pub async fn write(
         &self,
         flow: &Flow,
         command: Command,
         weight: u64,
+        since: Duration,
         late: Option<LateReply>,
     ) -> Result<Fresh<Reply>, Status> {
-        let reply = self.writes.submit(flow, (command, late), weight).await?;
+        let write = Write {
+            command,
+            since,
+            late,
+        };
+        let reply = self.writes.submit(flow, write, weight).await?;
         self.currency.borrow_mut().note_applied(reply.window);
         Ok(reply)
     }
@@ -172,12 +185,17 @@ impl Rounds {
 
     fn write_round(
         self: Rc<Self>,
-        writes: Vec<(Command, Option<LateReply>)>,
+        writes: Vec<Write>,
     ) -> impl Future<
         Output = Result<impl Iterator<Item = Result<Fresh<Reply>, Status>> + use<>, Status>,
     > + use<> {
         let window = self.begin_round();
-        let (commands, late): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        let since = writes.iter().map(|write| write.since).min();
+        let since = since.expect("a round has a write");
+        let (commands, late): (Vec<_>, Vec<_>) = writes
+            .into_iter()
+            .map(|write| (write.command, write.late))
+            .unzip();
         let grants = (commands.iter()).any(|command| command.op.is_grant());
         let proposal = Proposal {
             slack: window.slack,
@@ -185,7 +203,7 @@ impl Rounds {
             ..Proposal::default()
         };
         let (overdue, timed_out) = oneshot::channel();
-        let mut applied = Box::pin(self.node.write_patiently(proposal, overdue));
+        let mut applied = Box::pin(self.node.write_patiently(proposal, since, overdue));
         async move {
             let replies = tokio::select! {
                 applied = &mut applied => applied?.replies.into_iter(),
