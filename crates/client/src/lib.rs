@@ -38,63 +38,43 @@
 
 #![warn(missing_docs)]
 
-mod batches;
-mod board;
+// Each folder imports only from those before it in this list:
+// transport, routing, client, kv, watch, session, recipes, registry, join, discovery.
+
 mod client;
 mod clock;
-mod connection;
-mod dial;
 pub mod discovery;
 mod error;
-mod grant;
 mod join;
 mod kv;
-mod landmark;
-mod leaders;
-mod lease;
-mod link;
-mod login;
-mod mirror;
-mod nodes;
-mod plan;
-mod presence;
-mod queue;
-mod registration;
-mod renewal_stream;
-mod retry;
-mod roll;
-mod route;
-mod serializable;
-mod service;
+mod recipes;
+mod registry;
+mod routing;
 mod session;
-mod sites;
 mod strays;
 mod task;
-mod tenure;
 pub mod transport;
-mod trunk;
 mod txn;
-mod view;
-mod view_file;
-mod vigil;
 mod watch;
 
-pub use client::{Client, Config};
-pub use connection::ConnectionState;
+pub use client::calls::{Client, Config};
 pub use error::{Error, Result};
-pub use grant::{Fence, Grant, GrantState};
-pub use join::Joined;
-pub use kv::{Listing, Scan};
-pub use leaders::{Leaders, leader_among};
-pub use login::{Credentials, read_password};
-pub use plan::Plan;
-pub use registration::{Registration, RegistrationState};
-pub use service::{Instance, Service};
-pub use session::{Session, SessionState};
+pub use join::joined::Joined;
+pub use join::plan::Plan;
+pub use kv::keys::{Listing, Scan};
+pub use recipes::grant::{Grant, GrantState};
+pub use recipes::leaders::{Leaders, leader_among};
+pub use registry::registration::{Registration, RegistrationState};
+pub use registry::service::{Instance, Service};
+pub use routing::connection::ConnectionState;
+pub use routing::login::{Credentials, read_password};
+pub use session::fence::Fence;
+pub use session::handle::Session;
+pub use session::state::SessionState;
 pub use tidewater_wire::{
     self as wire, KeyRange, LeaseId, Revision,
     mvccpb::{Event, KeyValue, event::EventType},
 };
 pub use txn::{Condition, Operation, Txn};
-pub use view::{ChangedKeys, View};
-pub use watch::{Changes, Watch, WatchOptions};
+pub use watch::view::{ChangedKeys, View};
+pub use watch::watches::{Changes, Watch, WatchOptions};

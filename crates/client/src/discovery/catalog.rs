@@ -5,8 +5,17 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 
-use super::{InvalidRecord, Record, State, keys::ranges, split_key};
-use crate::{Client, Joined, KeyRange, KeyValue, Plan, Result, View};
+use crate::{
+    KeyRange, KeyValue,
+    client::calls::Client,
+    error::Result,
+    join::{joined::Joined, plan::Plan},
+    registry::{
+        keys::{ranges, split_key},
+        record::{InvalidRecord, Record, State},
+    },
+    watch::view::View,
+};
 
 const SETTLE: Duration = Duration::from_millis(25);
 
@@ -183,7 +192,7 @@ impl CatalogView {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::discovery::{DRAINS, LISTINGS, RECORDS};
+    use crate::registry::keys::{DRAINS, LISTINGS, RECORDS};
 
     #[test]
     fn only_a_listed_instance_is_up_and_a_bad_record_spoils_nothing() {

@@ -1,7 +1,13 @@
 //! Taking an instance out of service, and putting it back.
 
-use super::{InstanceKeys, Record, stored::Stored};
-use crate::{Client, Error, KeyRange, Operation, Result};
+use crate::{
+    KeyRange,
+    client::calls::Client,
+    discovery::stored::Stored,
+    error::{Error, Result},
+    registry::{keys::InstanceKeys, record::Record},
+    txn::Operation,
+};
 
 impl Client {
     /// Stops traffic to an instance until [`Self::undrain`], however often it restarts. The listing

@@ -11,12 +11,10 @@
 
 mod catalog;
 mod drain;
-mod keys;
-mod record;
 mod registration;
 mod stored;
 
+pub use crate::registry::keys::{DRAINS, InstanceKeys, LISTINGS, RECORDS, split_key};
+pub use crate::registry::record::{InvalidRecord, Record, State};
 pub use catalog::{BadRecord, Catalog, CatalogView, read_instance};
-pub use keys::{DRAINS, InstanceKeys, LISTINGS, RECORDS, split_key};
-pub use record::{InvalidRecord, Record, State};
 pub use registration::{RecordRegistration, RecordStatus};

@@ -9,10 +9,23 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use tidewater_wire::Method;
 use tokio::{sync::watch, time::sleep};
 
-use super::{CatalogView, InstanceKeys, Record, State, stored::Stored};
 use crate::{
-    Client, Error, KeyRange, KeyValue, LeaseId, Operation, RegistrationState, Result, Session,
-    SessionState, Txn, retry::Rejections, session::Sessions, task::Task,
+    KeyRange, KeyValue, LeaseId,
+    client::calls::Client,
+    discovery::{catalog::CatalogView, stored::Stored},
+    error::{Error, Result},
+    registry::{
+        keys::InstanceKeys,
+        record::{Record, State},
+        registration::RegistrationState,
+    },
+    routing::retry::Rejections,
+    session::{
+        handle::{Session, Sessions},
+        state::SessionState,
+    },
+    task::Task,
+    txn::{Operation, Txn},
 };
 
 /// A view confirms itself three times within its staleness limit, so this costs one read per TTL.

@@ -2,9 +2,12 @@
 
 use tidewater_wire::pb;
 
-use super::InstanceKeys;
 use crate::{
-    Client, Condition, KeyRange, KeyValue, Operation, Result, Revision, Txn, txn::entries_read,
+    KeyRange, KeyValue, Revision,
+    client::calls::Client,
+    error::Result,
+    registry::keys::InstanceKeys,
+    txn::{Condition, Operation, Txn, entries_read},
 };
 
 /// The entries of one instance.

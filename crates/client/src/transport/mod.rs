@@ -51,6 +51,8 @@ pub(crate) const NO_MORE_STREAMS: Status = Status::constant(
     Code::ResourceExhausted,
     "the connection has no stream to spare: open fewer watches, or raise the proxy's limit",
 );
+/// The cause of a wait that ran out of time.
+pub(crate) const NO_ANSWER: Status = Status::constant(Code::Unavailable, "no answer in time");
 
 const TOKEN: HeaderName = HeaderName::from_static("token");
 const HAS_LEADER: HeaderName = HeaderName::from_static("hasleader");

@@ -1,0 +1,5 @@
+//! Starting an instance in one call.
+
+pub(crate) mod joined;
+pub(crate) mod plan;
+pub(crate) mod presence;

@@ -1,0 +1,199 @@
+//! What the cluster holds of an instance: its keys, and its places in elections.
+
+use std::{collections::BTreeMap, future::poll_fn, sync::Arc, task::Poll};
+
+use bytes::Bytes;
+use tokio::sync::Mutex;
+
+use crate::{
+    client::calls::Client,
+    error::{Error, Result},
+    join::plan::Plan,
+    kv::batches::Batches,
+    recipes::{
+        grant::{Candidate, Grant},
+        queue::Claim,
+    },
+    registry::registration::{Announcer, Registration, RegistrationState},
+    session::handle::{Session, Sessions},
+    txn::{Operation, Txn, entries_in},
+};
+
+pub(crate) struct Presence {
+    sessions: Arc<Sessions>,
+    registrations: Vec<Registration>,
+    candidacies: BTreeMap<Bytes, Candidacy>,
+    /// Why one of the elections could not be entered. Its `campaign` tries again.
+    pub obstacle: Option<Error>,
+}
+
+struct Candidacy {
+    value: Bytes,
+    /// `None` once it has won or lost its place, until somebody waits for it again.
+    candidate: Mutex<Option<Candidate>>,
+}
+
+impl Presence {
+    /// Opens a session, and once `may_write` is ready, puts the keys and then enters the elections.
+    pub async fn establish(
+        client: &Client,
+        sessions: &Arc<Sessions>,
+        plan: &Plan,
+        may_write: impl Future<Output = Result<()>>,
+    ) -> Result<Self> {
+        let (mut session, ()) = tokio::try_join!(sessions.live(), may_write)?;
+        loop {
+            match Self::write(client, sessions, &session, plan).await {
+                Err(Error::SessionLost) => session = sessions.after(&session).await?,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn write(
+        client: &Client,
+        sessions: &Arc<Sessions>,
+        session: &Session,
+        plan: &Plan,
+    ) -> Result<Self> {
+        let before = session.lease().renewal().ok_or(Error::SessionLost)?;
+        // The registrations of an attempt that failed may have left them as strays of this very session.
+        for key in plan.keys.keys() {
+            session.lease().strays.reclaim(key);
+        }
+        let announcer = |(key, value): (&Bytes, &Bytes)| Announcer {
+            client: client.clone(),
+            sessions: sessions.clone(),
+            key: key.clone(),
+            value: value.clone(),
+            drain: plan.drains.get(key).cloned(),
+        };
+        let announcers: Vec<_> = plan.keys.iter().map(announcer).collect();
+        let claims: Vec<_> = plan
+            .elections
+            .keys()
+            .map(|name| Claim::new(session, name))
+            .collect();
+        let puts = announcers
+            .iter()
+            .map(|announcer| announcer.put(session, Txn::new()));
+        let entries = claims.iter().zip(plan.elections.values());
+        let entries = entries.map(|(claim, value)| claim.entry(value.clone(), true));
+        let mut batches = Batches::new(&client.patient(), puts.chain(entries).map(Operation::txn));
+        let replies = batches.finish().await;
+        let mut replies = replies
+            .map_err(|error| batches.attempts.doubt(error).in_session())?
+            .into_iter();
+
+        let registrations = announcers.into_iter().zip(&mut replies);
+        let registrations = registrations.map(|(announcer, (revision, reply))| {
+            let entry = announcer.entry(session, before, revision, entries_in(reply));
+            Registration::keep(announcer, session.clone(), entry)
+        });
+        let registrations = registrations.collect();
+        let (mut candidacies, mut obstacle) = (BTreeMap::new(), None);
+        for (((name, value), mut claim), (revision, reply)) in
+            plan.elections.iter().zip(claims).zip(replies)
+        {
+            claim.may_reappear = batches.attempts.any_unanswered;
+            let seen = claim.entered(revision, entries_in(reply));
+            let mut candidate = Candidate::new(claim);
+            let placed = match seen {
+                Some(ahead) => ahead.map(|place| candidate.note(before, place)),
+                None => candidate.look(&client.patient()).await,
+            };
+            let candidate = match placed {
+                Ok(()) => Some(candidate),
+                Err(error @ Error::PlainKey { .. }) => {
+                    obstacle = Some(error);
+                    None
+                }
+                Err(error) => return Err(error),
+            };
+            let candidacy = Candidacy {
+                value: value.clone(),
+                candidate: Mutex::new(candidate),
+            };
+            candidacies.insert(name.clone(), candidacy);
+        }
+        Ok(Self {
+            sessions: sessions.clone(),
+            registrations,
+            candidacies,
+            obstacle,
+        })
+    }
+
+    /// The state of the first key that is not listed.
+    pub fn state(&self) -> RegistrationState {
+        summary(self.registrations.iter().map(Registration::state))
+    }
+
+    pub async fn changed_from(&self, known: RegistrationState) -> Result<RegistrationState> {
+        loop {
+            let states: Vec<_> = self.registrations.iter().map(Registration::state).collect();
+            let state = summary(states.iter().copied());
+            if state != known {
+                return Ok(state);
+            }
+            let each = self.registrations.iter().zip(states);
+            let mut waits: Vec<_> = each
+                .map(|(key, state)| Box::pin(key.changed_from(state)))
+                .collect();
+            poll_fn(|cx| {
+                let mut polls = waits.iter_mut().map(|wait| wait.as_mut().poll(cx));
+                polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+            })
+            .await?;
+        }
+    }
+
+    /// Waits to win one of the plan's elections. Cancelling the wait keeps the place.
+    pub async fn campaign(&self, client: &Client, name: &[u8]) -> Result<Grant> {
+        let Candidacy { value, candidate } = &self.candidacies[name];
+        let (client, mut slot) = (client.patient(), candidate.lock().await);
+        loop {
+            let session = match &*slot {
+                Some(candidate) => candidate.session().clone(),
+                None => self.sessions.live().await?,
+            };
+            match session.wait_in_queue(&client, &mut slot, name, value).await {
+                Err(Error::SessionLost) => {
+                    *slot = None;
+                    self.sessions.after(&session).await?;
+                }
+                outcome => return outcome.inspect_err(|_| *slot = None),
+            }
+        }
+    }
+
+    /// Gives up the places that have not been won. Their waits must have been told to end.
+    pub fn withdraw(&self) {
+        for candidacy in self.candidacies.values() {
+            // A wait that holds the lock withdraws as it ends.
+            if let Ok(mut slot) = candidacy.candidate.try_lock() {
+                *slot = None;
+            }
+        }
+    }
+
+    /// Deletes the keys that are still the session's. A put that went unanswered may land later
+    /// still, so the session goes on deleting them for as long as it lives.
+    pub async fn deregister(&self, client: &Client) -> Result<()> {
+        for registration in &self.registrations {
+            registration.stop().await;
+        }
+        let Some(session) = self.sessions.latest() else {
+            return Ok(());
+        };
+        let keys = self.registrations.iter().map(Registration::key).cloned();
+        let strays = &session.lease().strays;
+        keys.clone().for_each(|key| strays.add(key));
+        strays.delete_now(client, keys.collect()).await
+    }
+}
+
+fn summary(mut states: impl Iterator<Item = RegistrationState>) -> RegistrationState {
+    let odd = states.find(|&state| state != RegistrationState::Listed);
+    odd.unwrap_or(RegistrationState::Listed)
+}

@@ -1,0 +1,232 @@
+//! The queue behind a lock or an election.
+//!
+//! Each contender puts a leased key under `<name>/`. The oldest key holds the name, and the
+//! revision that created it is the fencing token. This is the layout of etcd's own recipes, so
+//! their clients and this one exclude each other. Three things differ:
+//!
+//! - A contender learns that nobody is ahead and that its own key still exists in one read, so
+//!   one whose lease has ended is never told that it won.
+//! - Every claim has a key of its own, so two tasks that share a session queue like strangers.
+//! - A key without a lease would hold the name for good, so nobody waits behind one.
+
+use std::pin::pin;
+
+use bytes::Bytes;
+use tidewater_wire::{
+    Method,
+    pb::{
+        self,
+        compare::CompareResult,
+        range_request::{SortOrder, SortTarget},
+        request_op::Request,
+    },
+};
+use tokio::sync::oneshot;
+
+use crate::{
+    KeyRange, KeyValue, LeaseId, Revision,
+    client::calls::{Attempts, Client, Repeat, revision_of},
+    error::{Error, Result},
+    session::{fence::Fence, handle::Session, lease::delete_claim, roll::Ownership},
+    txn::{Condition, Operation, Txn, entries_read, range_request},
+};
+
+/// A place in a queue. Dropping it gives the place up, in the background.
+#[derive(Debug)]
+pub(crate) struct Claim {
+    pub session: Session,
+    pub fence: Fence,
+    queue: KeyRange,
+    /// An attempt to create the key went unanswered, so it may yet be applied.
+    pub may_reappear: bool,
+    exists: bool,
+    has_seen_queue: bool,
+}
+
+/// Where a claim stood at a revision.
+pub(crate) enum Place {
+    First(Revision),
+    Behind(Ownership, Revision),
+    /// Its key is gone, or is of no use because another contender has the same token.
+    Gone,
+}
+
+/// The keys of everyone who holds or waits for `name`.
+pub(crate) fn keys_of(name: &[u8]) -> KeyRange {
+    KeyRange::prefix([name, b"/"].concat().into())
+}
+
+impl Claim {
+    /// A claim that has yet to be sent.
+    pub fn new(session: &Session, name: &[u8]) -> Self {
+        Self {
+            session: session.clone(),
+            fence: Fence {
+                key: session.key_for_claim(name),
+                token: Revision::default(),
+            },
+            queue: keys_of(name),
+            may_reappear: false,
+            exists: false,
+            has_seen_queue: false,
+        }
+    }
+
+    /// Creates the key, once however often it is sent. It can look at the queue just before.
+    pub fn entry(&self, value: Bytes, looks: bool) -> Txn {
+        let key = &self.fence.key;
+        let look = looks.then(|| self.look_ahead());
+        look.into_iter()
+            .fold(Txn::new().when(Condition::absent(key)), Txn::then)
+            .then(Operation::put_leased(key, value, self.session.id()))
+            .otherwise(Operation::get(KeyRange::Key(key.clone())))
+    }
+
+    /// Takes what an [`Self::entry`] that looked has `found`. It shows the claim's place, unless an
+    /// earlier attempt had created the key.
+    pub fn entered(&mut self, revision: Revision, found: Vec<KeyValue>) -> Option<Result<Place>> {
+        self.note_created(revision, &found)
+            .then(|| self.place_behind(found, revision))
+    }
+
+    /// Returns whether it was this attempt that created the key.
+    fn note_created(&mut self, revision: Revision, found: &[KeyValue]) -> bool {
+        let own = found.iter().find(|entry| entry.key == self.fence.key);
+        self.fence.token = own.map_or(revision, |own| Revision(own.create_revision));
+        self.exists = true;
+        own.is_none()
+    }
+
+    /// Joins the queue. `client` sets how long that may take.
+    ///
+    /// If the wait is cancelled, nothing more is sent, but an attempt in flight is still heard out.
+    /// Otherwise every cancellation would leave a key that may turn up at any time.
+    pub async fn join(
+        client: &Client,
+        session: &Session,
+        name: &[u8],
+        value: &[u8],
+    ) -> Result<Self> {
+        let mut claim = Self::new(session, name);
+        let (mut joined, outcome) = oneshot::channel();
+        let (client, value) = (client.clone(), Bytes::copy_from_slice(value));
+        tokio::spawn(async move {
+            let created = claim.create(&client, value, joined.closed()).await;
+            let _ = joined.send(created.map(|()| claim));
+        });
+        outcome.await.unwrap_or(Err(Error::SessionLost))
+    }
+
+    async fn create(
+        &mut self,
+        client: &Client,
+        value: Bytes,
+        cancelled: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let mut cancelled = pin!(cancelled);
+        let session = self.session.clone();
+        let _room = tokio::select! {
+            room = session.room_for_claim() => room,
+            () = &mut cancelled => return Err(client.unavailable()),
+        };
+        let create = self.entry(value, false);
+        let mut attempts = Attempts::new();
+        let reply: Result<pb::TxnResponse> = client
+            .call(
+                Method::Txn,
+                &create.0,
+                Repeat::Freely,
+                cancelled,
+                &mut attempts,
+            )
+            .await;
+        self.may_reappear = attempts.any_unanswered;
+        let reply = reply.map_err(Error::in_session)?;
+        self.note_created(revision_of(reply.header), &entries_read(reply));
+        Ok(())
+    }
+
+    /// Fails if a key without a lease is ahead.
+    pub async fn place(&mut self, client: &Client) -> Result<Place> {
+        let read = Txn::new()
+            .when(self.fence.condition())
+            .then(self.look_ahead());
+        let reply = client.txn(read).await?;
+        if !reply.succeeded {
+            return Ok(Place::Gone);
+        }
+        let revision = revision_of(reply.header);
+        self.place_behind(entries_read(reply), revision)
+    }
+
+    /// Before the key exists, everyone is ahead. After that it reads the key too, and with it any
+    /// that was created in the same revision.
+    fn look_ahead(&self) -> Operation {
+        let all_ahead = pb::RangeRequest {
+            max_create_revision: self.fence.token.0,
+            sort_target: SortTarget::Create.into(),
+            sort_order: SortOrder::Descend.into(),
+            ..range_request(self.queue.clone())
+        };
+        let mut look = Operation(Request::RequestRange(pb::RangeRequest {
+            limit: 2,
+            ..all_ahead.clone()
+        }));
+        // Nothing can come in ahead later, so the whole queue is examined only once.
+        if !self.has_seen_queue {
+            let otherwise = Operation(Request::RequestRange(all_ahead));
+            let txn = Txn::new().when(self.all_are_leased());
+            look = Operation::txn(txn.then(look).otherwise(otherwise));
+        }
+        look
+    }
+
+    fn place_behind(&mut self, mut ahead: Vec<KeyValue>, revision: Revision) -> Result<Place> {
+        self.has_seen_queue = true;
+        ahead.retain(|entry| entry.key != self.fence.key);
+        if let Some(plain) = ahead.iter().find(|entry| entry.lease == 0) {
+            let key = plain.key.clone();
+            return Err(Error::PlainKey { key });
+        }
+        Ok(match ahead.first() {
+            Some(tied) if tied.create_revision == self.fence.token.0 => Place::Gone,
+            Some(next) => Place::Behind(Ownership::of(next), revision),
+            None => Place::First(revision),
+        })
+    }
+
+    fn all_are_leased(&self) -> Condition {
+        let (key, range_end) = self.queue.clone().into_wire();
+        Condition(pb::Compare {
+            result: CompareResult::NotEqual.into(),
+            range_end,
+            ..Condition::leased_to(key, LeaseId(0)).0
+        })
+    }
+
+    pub async fn withdraw(mut self) -> Result<()> {
+        delete_claim(&self.session.lease().client, self.fence.key.clone()).await?;
+        self.exists = false;
+        Ok(())
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let (lease, key) = (self.session.lease().clone(), self.fence.key.clone());
+        if self.may_reappear {
+            lease.strays.add(key.clone());
+        }
+        if self.exists {
+            self.session.lease().runtime.spawn(async move {
+                let client = lease.client.patient();
+                tokio::select! {
+                    () = lease.over() => {}
+                    deleted = delete_claim(&client, key.clone()) => if deleted.is_err() {
+                        lease.strays.add(key);
+                    },
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,369 @@
+//! Keeping an instance listed, and knowing when it is not.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tidewater_wire::{Method, pb};
+use tokio::sync::watch;
+
+use crate::{
+    KeyRange, KeyValue, LeaseId, Revision,
+    client::calls::{Client, revision_of},
+    error::{Error, Result},
+    registry::keys::prefix_of,
+    routing::retry::Rejections,
+    session::{
+        fence::Fence,
+        handle::{Session, Sessions},
+        lease::Renewal,
+        roll::Ownership,
+        state::SessionState,
+        tenure::Tenure,
+    },
+    task::Task,
+    txn::{Condition, Operation, Txn, entries_read},
+};
+
+/// Keeps an instance listed: it registers again if its session is lost or its key is removed.
+/// Dropping it removes the instance in the background.
+#[derive(Debug)]
+#[must_use = "dropping a registration ends it"]
+pub struct Registration {
+    key: Bytes,
+    sessions: Arc<Sessions>,
+    /// The latest session that it was registered under, or why the cluster rejects it.
+    session: watch::Receiver<Result<Session>>,
+    entry: watch::Receiver<Result<Entry>>,
+    task: Task<()>,
+}
+
+/// Whether those who discover the service see this instance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RegistrationState {
+    /// They do.
+    Listed,
+    /// The cluster is out of reach, so the instance may soon be dropped, or have been.
+    InDoubt,
+    /// Its key or its session is gone, and it is registering again. Or it is drained.
+    Unlisted,
+    /// Another process has registered the same id. This one returns when that one leaves.
+    Replaced,
+}
+
+/// Who has the instance's key.
+#[derive(Clone, Debug)]
+pub(crate) enum Entry {
+    Ours(Tenure),
+    /// As of this revision.
+    Theirs(Ownership, Revision),
+    /// Nobody may have the key while this drain exists, as it did at this revision.
+    Drained(Ownership, Revision),
+}
+
+pub(crate) struct Announcer {
+    pub client: Client,
+    pub sessions: Arc<Sessions>,
+    pub key: Bytes,
+    pub value: Bytes,
+    /// The key is not put while this other key exists.
+    pub drain: Option<Bytes>,
+}
+
+impl Client {
+    /// Lists an instance of `service`, replacing any with the same `id`.
+    /// If the process dies, the instance disappears after `ttl`.
+    pub async fn register(
+        &self,
+        service: &str,
+        id: &str,
+        value: impl AsRef<[u8]>,
+        ttl: Duration,
+    ) -> Result<Registration> {
+        let key = Bytes::from(prefix_of(service)? + id);
+        let first = self.session(ttl).await?;
+        let announcer = Announcer {
+            client: self.clone(),
+            sessions: Sessions::new(self, ttl, Some(first.clone())),
+            key,
+            value: Bytes::copy_from_slice(value.as_ref()),
+            drain: None,
+        };
+        let listed = announcer.announce(self, &first, Txn::new()).await?;
+        Ok(Registration::keep(announcer, first, listed))
+    }
+}
+
+impl Announcer {
+    /// Puts the key if the conditions of `txn` hold. Safe to repeat: it fails once the lease has
+    /// ended, and the outcome is read from the key.
+    ///
+    /// It replaces only what is older than the session. Otherwise an attempt that lands late would
+    /// undo a replacement of this instance.
+    pub fn put(&self, session: &Session, txn: Txn) -> Txn {
+        let get = Operation::get(self.range());
+        let granted_at = session.lease().granted_at;
+        let txn = match &self.drain {
+            Some(drain) => txn
+                .when(Condition::absent(drain))
+                .otherwise(Operation::get(KeyRange::Key(drain.clone()))),
+            None => txn,
+        };
+        txn.when(Condition::not_put_since(&self.key, granted_at))
+            .then(Operation::put_leased(&self.key, &self.value, session.id()))
+            .then(get.clone())
+            .otherwise(get)
+    }
+
+    async fn announce(&self, client: &Client, session: &Session, txn: Txn) -> Result<Entry> {
+        let before = session.lease().renewal().ok_or(Error::SessionLost)?;
+        let reply: Result<pb::TxnResponse> = client
+            .write_repeatably(Method::Txn, &self.put(session, txn).0)
+            .await;
+        let reply = reply.map_err(Error::in_session)?;
+        Ok(self.entry(
+            session,
+            before,
+            revision_of(reply.header),
+            entries_read(reply),
+        ))
+    }
+
+    /// The outcome of a [`Self::put`] that was sent after the renewal `before`.
+    pub fn entry(
+        &self,
+        session: &Session,
+        before: Renewal,
+        seen: Revision,
+        found: Vec<KeyValue>,
+    ) -> Entry {
+        let Some(ours) = found.iter().find(|entry| entry.lease == session.id().0) else {
+            if let Some(drain) = found
+                .iter()
+                .find(|entry| self.drain.as_ref() == Some(&entry.key))
+            {
+                return Entry::Drained(Ownership::of(drain), seen);
+            }
+            let theirs = KeyValue {
+                key: self.key.clone(),
+                ..found.into_iter().next().unwrap_or_default()
+            };
+            return Entry::Theirs(Ownership::of(&theirs), seen);
+        };
+        let fence = Fence {
+            key: self.key.clone(),
+            token: Revision(ours.create_revision),
+        };
+        Entry::Ours(Tenure::begin(session.lease(), fence, before, seen))
+    }
+
+    /// Takes the key only if it is free, or two processes with one id would fight without end.
+    ///
+    /// A restore leaves the instance's own key under a lease that nobody renews. So a new session
+    /// also takes a key that has its value, which changes nothing for those who discover it.
+    async fn announce_again(
+        &self,
+        client: &Client,
+        session: &Session,
+        is_new: bool,
+    ) -> Result<Entry> {
+        if is_new {
+            let if_same = Txn::new().when(Condition::holds(&self.key, &self.value));
+            if let ours @ Entry::Ours(_) = self.announce(client, session, if_same).await? {
+                return Ok(ours);
+            }
+        }
+        let if_free = Txn::new().when(Condition::absent(&self.key));
+        self.announce(client, session, if_free).await
+    }
+
+    /// Returns only when there are no more sessions, because the instance has left.
+    async fn keep(
+        &self,
+        mut session: Session,
+        mut entry: Entry,
+        sessions: &watch::Sender<Result<Session>>,
+        entries: &watch::Sender<Result<Entry>>,
+    ) {
+        let mut refused_watches = Rejections::default();
+        loop {
+            match &entry {
+                Entry::Ours(tenure) => tenure.gone().await,
+                Entry::Theirs(theirs, seen) | Entry::Drained(theirs, seen) => {
+                    if let Entry::Drained(..) = entry {
+                        tracing::info!(key = ?self.key, "the instance is drained");
+                    } else {
+                        tracing::warn!(key = ?self.key, "another process has registered this id");
+                    }
+                    tokio::select! {
+                        ended = session.lease().perhaps_ended(theirs, *seen) => {
+                            if let Err(error) = ended {
+                                tracing::warn!(key = ?self.key, %error, "cannot follow the key");
+                                refused_watches.pause().await;
+                            }
+                        }
+                        () = session.lost() => {}
+                    }
+                }
+            }
+            let (former, mut rejections) = (session.id(), Rejections::default());
+            entry = loop {
+                let error = match self.announce_in_any(&mut session, former).await {
+                    Ok(entry) => break entry,
+                    Err(Error::SessionLost) => return,
+                    Err(error) => error,
+                };
+                tracing::error!(key = ?self.key, %error, "cannot register again");
+                if !error.is_passing() {
+                    show_failure(error, sessions, entries);
+                }
+                rejections.pause().await;
+            };
+            if let Entry::Ours(_) = entry {
+                tracing::info!(key = ?self.key, "registered again");
+            }
+            if session.id() != former || sessions.borrow().is_err() {
+                sessions.send_modify(|shown| *shown = Ok(session.clone()));
+            }
+            entries.send_modify(|shown| *shown = Ok(entry.clone()));
+        }
+    }
+
+    /// Announces again under `session`, or under its successor if it is lost.
+    async fn announce_in_any(&self, session: &mut Session, former: LeaseId) -> Result<Entry> {
+        let client = self.client.patient();
+        loop {
+            match self
+                .announce_again(&client, session, session.id() != former)
+                .await
+            {
+                Err(Error::SessionLost) => *session = self.sessions.after(session).await?,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn range(&self) -> KeyRange {
+        KeyRange::Key(self.key.clone())
+    }
+}
+
+fn show_failure(
+    error: Error,
+    sessions: &watch::Sender<Result<Session>>,
+    entries: &watch::Sender<Result<Entry>>,
+) {
+    sessions.send_modify(|session| *session = Err(error.clone()));
+    entries.send_modify(|entry| *entry = Err(error));
+}
+
+impl Entry {
+    fn state(&self) -> RegistrationState {
+        match self {
+            Self::Ours(tenure) => tenure.state().into(),
+            Self::Theirs(..) => RegistrationState::Replaced,
+            Self::Drained(..) => RegistrationState::Unlisted,
+        }
+    }
+}
+
+impl From<SessionState> for RegistrationState {
+    fn from(state: SessionState) -> Self {
+        match state {
+            SessionState::Alive => Self::Listed,
+            SessionState::InDoubt => Self::InDoubt,
+            SessionState::Lost => Self::Unlisted,
+        }
+    }
+}
+
+impl Registration {
+    pub(crate) fn keep(announcer: Announcer, first: Session, listed: Entry) -> Self {
+        let (sessions, session) = watch::channel(Ok(first.clone()));
+        let (entries, entry) = watch::channel(Ok(listed.clone()));
+        Self {
+            key: announcer.key.clone(),
+            sessions: announcer.sessions.clone(),
+            session,
+            entry,
+            task: Task::spawn(async move {
+                announcer.keep(first, listed, &sessions, &entries).await;
+                show_failure(Error::SessionLost, &sessions, &entries);
+            }),
+        }
+    }
+
+    /// Stops following the key, and waits until nothing will put it again.
+    pub(crate) async fn stop(&self) {
+        self.task.abort();
+        // The channel closes with the task, which until then could take another session.
+        let mut session = self.session.clone();
+        while session.changed().await.is_ok() {}
+        if let Ok(Entry::Ours(tenure)) = &*self.entry.borrow() {
+            tenure.stop();
+        }
+    }
+
+    /// The instance's key.
+    pub fn key(&self) -> &Bytes {
+        &self.key
+    }
+
+    /// The state now.
+    pub fn state(&self) -> RegistrationState {
+        let entry = self.entry.borrow();
+        entry
+            .as_ref()
+            .map_or(RegistrationState::Unlisted, Entry::state)
+    }
+
+    /// Waits until the state is no longer `known`, and returns it.
+    /// It fails while the cluster rejects the instance, unless that is for a limit or for space.
+    /// The instance keeps trying either way.
+    pub async fn changed_from(&self, known: RegistrationState) -> Result<RegistrationState> {
+        let mut entries = self.entry.clone();
+        loop {
+            let entry = entries.borrow_and_update().clone()?;
+            match &entry {
+                Entry::Ours(tenure) => match tenure.state() {
+                    state if known != state.into() => return Ok(state.into()),
+                    state => tokio::select! {
+                        _ = tenure.changed_from(state) => {}
+                        _ = entries.changed() => {}
+                    },
+                },
+                _ if known != entry.state() => return Ok(entry.state()),
+                _ => _ = entries.changed().await,
+            }
+        }
+    }
+
+    /// The session that the instance is, or was last, registered under.
+    pub fn session(&self) -> Result<Session> {
+        self.session.borrow().clone()
+    }
+
+    /// Waits until the instance has registered again after losing its session.
+    pub async fn renewed(&mut self) -> Result<Session> {
+        // The channel closes only after an error, which `session` then returns.
+        let _ = self.session.changed().await;
+        self.session()
+    }
+
+    /// Removes the instance, and waits until that is done.
+    pub async fn deregister(self) -> Result<()> {
+        self.stop().await;
+        match self.sessions.latest() {
+            Some(session) => session.close().await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Drop for Registration {
+    /// The program may have kept the session, which then outlives this.
+    fn drop(&mut self) {
+        if let Some(session) = self.sessions.latest() {
+            session.lease().strays.add(self.key.clone());
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Getting one renewal answered.
+//!
+//! An HTTP proxy sends each stream to a node of its own, which may be silent. So behind one, a late
+//! renewal is repeated on another stream. Each is heard out, since the link may be only slow, unless
+//! there is no room for another and later renewals have overtaken it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tidewater_wire::{Code, Method, Status, pb};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, timeout},
+};
+
+use crate::{
+    LeaseId,
+    clock::Moment,
+    routing::{route::Route, vigil::hurried_patience},
+    transport::{Receiver, Sender},
+};
+
+const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the renewal stream");
+
+pub(crate) struct RenewalStream {
+    requests: Sender,
+    replies: Receiver,
+}
+
+pub(crate) struct Answer {
+    /// The one that brought it.
+    pub stream: RenewalStream,
+    pub sent: Moment,
+    pub is_alive: bool,
+}
+
+impl RenewalStream {
+    pub fn open(route: &Route) -> Result<Self, Status> {
+        let connection = route.connection();
+        let (requests, replies) =
+            connection.lasting_stream(Method::LeaseKeepAlive, &route.metadata)?;
+        Ok(Self { requests, replies })
+    }
+
+    /// Waits for the stream's end, while nothing is owed on it.
+    pub async fn ended(&mut self) -> Status {
+        self.replies.next_raw().await.err().unwrap_or(ENDED)
+    }
+
+    /// Returns the first answer or failure on any stream, and drops the others.
+    pub async fn renew(
+        self,
+        route: &Route,
+        lease: LeaseId,
+        time_left: impl Fn() -> Option<Duration>,
+    ) -> Result<Answer, Status> {
+        let connection = route.connection();
+        if !connection.is_proxied() {
+            return self.ask(lease).await;
+        }
+        let (mut attempts, mut silences) = (JoinSet::new(), 0);
+        let mut unanswered = VecDeque::from([(Instant::now(), attempts.spawn(self.ask(lease)))]);
+        loop {
+            let patience = hurried_patience(connection, silences, time_left());
+            match timeout(patience, attempts.join_next()).await {
+                // It was given up to make room.
+                Ok(Some(Err(error))) if error.is_cancelled() => {}
+                Ok(first) => return first.and_then(Result::ok).unwrap_or(Err(ENDED)),
+                Err(_) => silences += 1,
+            }
+            match Self::open(route) {
+                Ok(another) => {
+                    unanswered.push_back((Instant::now(), attempts.spawn(another.ask(lease))));
+                }
+                Err(status) if attempts.is_empty() => return Err(status),
+                Err(_) => {
+                    let oldest = unanswered.front();
+                    if let Some((_, stream)) = oldest.filter(|(sent, _)| route.has_overtaken(*sent))
+                    {
+                        stream.abort();
+                        unanswered.pop_front();
+                    }
+                }
+            }
+        }
+    }
+
+    async fn ask(mut self, lease: LeaseId) -> Result<Answer, Status> {
+        let sent = Moment::now();
+        self.requests
+            .send(&pb::LeaseKeepAliveRequest { id: lease.0 });
+        let reply: Option<pb::LeaseKeepAliveResponse> = self.replies.next().await?;
+        Ok(Answer {
+            is_alive: reply.ok_or(ENDED)?.ttl > 0,
+            stream: self,
+            sent,
+        })
+    }
+}

@@ -1,0 +1,252 @@
+//! Following ranges from a listing, and knowing how old the result is.
+//!
+//! A quiet watch looks the same whether nothing has changed, the node has fallen behind or the
+//! network has gone. So a mirror confirms itself: it asks for the cluster's revision with a
+//! linearizable read, and once its watches have reached that revision, it has passed on every change
+//! that was committed before the read was sent. One such read serves all its ranges.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use tidewater_wire::{Method, pb};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    Event, EventType, KeyRange, KeyValue, Revision,
+    client::calls::{Attempts, Client, revision_of},
+    clock::Moment,
+    error::Result,
+    kv::keys::Listing,
+    routing::link::LinkId,
+    task::Task,
+    txn::range_request,
+    watch::{
+        landmark::{detached, first_key},
+        watches::Watches,
+    },
+};
+
+/// Two confirmations in a row must be late before a view is stale.
+const CONFIRMATIONS_PER_LIMIT: u32 = 3;
+/// etcd drops a request for progress that comes while a watch lags, so it is repeated.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+pub(crate) type Entries = BTreeMap<Bytes, KeyValue>;
+
+/// If it falls behind compaction, or finds that the cluster has been replaced, it lists all its
+/// ranges again.
+pub(crate) struct Mirror {
+    client: Client,
+    ranges: Vec<KeyRange>,
+    watches: Watches,
+    /// Every change committed before this has been passed on.
+    confirmed: Moment,
+    errand: Errand,
+}
+
+/// What the holder of a mirror must do to its copies.
+pub(crate) enum Update {
+    Nothing,
+    /// For the range in this place.
+    Apply(usize, Vec<Event>),
+    Replace(Vec<Entries>),
+}
+
+/// Ranges at one revision, which are not being watched yet.
+pub(crate) struct Listed {
+    listings: Vec<Listing>,
+    began: Moment,
+    link: LinkId,
+}
+
+/// What the mirror is doing besides watching.
+enum Errand {
+    Resting,
+    AskingRevision(Task<Result<(pb::RangeResponse, Attempts)>>),
+    CatchingUp {
+        revision: Revision,
+        read: Attempts,
+        ask_for_progress: Instant,
+    },
+    Listing(Task<Result<(Mirror, Vec<Entries>)>>),
+}
+
+impl Listed {
+    async fn read(client: &Client, ranges: &[KeyRange]) -> Result<Self> {
+        Ok(Self {
+            link: client.route().await?.id(),
+            began: Moment::now(),
+            listings: client.list_together(ranges).await?,
+        })
+    }
+}
+
+impl Mirror {
+    /// Lists and watches at least one range, and calls `on_listed` between the two.
+    pub async fn start(
+        client: &Client,
+        ranges: &[KeyRange],
+        on_listed: impl Fn(),
+    ) -> Result<(Self, Vec<Entries>)> {
+        loop {
+            let attempt = async {
+                let listed = Listed::read(client, ranges).await?;
+                on_listed();
+                let watches = client.watch_after(ranges, &listed.listings, listed.link);
+                Result::Ok((watches.await?, listed))
+            };
+            let (watches, listed) = match attempt.await {
+                Err(error) if error.needs_listing() => continue,
+                outcome => outcome?,
+            };
+            let mirror = Self {
+                client: client.patient(),
+                ranges: ranges.to_vec(),
+                watches,
+                confirmed: listed.began,
+                errand: Errand::Resting,
+            };
+            let copies = listed
+                .listings
+                .iter()
+                .map(|listing| index(&listing.entries));
+            return Ok((mirror, copies.collect()));
+        }
+    }
+
+    pub fn confirmed(&self) -> Moment {
+        self.confirmed
+    }
+
+    /// The revision that the range in this place has reached.
+    pub fn revision(&self, place: usize) -> Revision {
+        self.watches.through(place)
+    }
+
+    pub fn cluster(&self) -> u64 {
+        self.watches.cluster()
+    }
+
+    /// Waits for one thing to happen. Cancelling the wait loses nothing.
+    pub async fn step(&mut self) -> Result<Update> {
+        let update = self.work().await;
+        self.settle();
+        update
+    }
+
+    async fn work(&mut self) -> Result<Update> {
+        let Self {
+            watches,
+            errand,
+            confirmed,
+            ..
+        } = self;
+        if let Errand::Listing(listing) = errand {
+            let fresh = listing.output().await;
+            *errand = Errand::Resting;
+            let copies;
+            (*self, copies) = fresh?;
+            return Ok(Update::Replace(copies));
+        }
+        let pause = self.client.stale_after / CONFIRMATIONS_PER_LIMIT;
+        let errand_is_due = async {
+            match errand {
+                Errand::AskingRevision(read) => return Some(read.output().await),
+                Errand::CatchingUp {
+                    ask_for_progress, ..
+                } => sleep_until(*ask_for_progress).await,
+                Errand::Resting | Errand::Listing(_) => confirmed.sleep_for(pause).await,
+            }
+            None
+        };
+        tokio::select! {
+            answer = errand_is_due => self.continue_errand(answer)?,
+            changes = watches.advance() => match changes {
+                Ok(Some((place, changes))) => return Ok(Update::Apply(place, changes.events)),
+                Ok(None) => self.ask_for_progress(),
+                Err(error) if error.needs_listing() => self.list_again(&error),
+                Err(error) => return Err(error),
+            },
+        }
+        Ok(Update::Nothing)
+    }
+
+    fn list_again(&mut self, cause: &crate::Error) {
+        tracing::info!(ranges = ?self.ranges, %cause, "listing the view again");
+        let (client, ranges) = (self.client.clone(), self.ranges.clone());
+        let listing = async move { Self::start(&client, &ranges, || {}).await };
+        self.errand = Errand::Listing(Task::spawn(listing));
+    }
+
+    fn continue_errand(
+        &mut self,
+        answer: Option<Result<(pb::RangeResponse, Attempts)>>,
+    ) -> Result<()> {
+        if let Some(answer) = answer {
+            self.errand = Errand::Resting;
+            let (reply, read) = answer?;
+            // A connection that is being wound down says nothing of the cluster behind the next.
+            self.watches.leave_links_before(read.last_link);
+            self.errand = Errand::CatchingUp {
+                revision: revision_of(reply.header),
+                read,
+                ask_for_progress: Instant::now(),
+            };
+        } else if let Errand::Resting = self.errand {
+            let client = self.client.clone();
+            let request = pb::RangeRequest {
+                count_only: true,
+                ..range_request(first_key(&self.ranges[0]))
+            };
+            let read = async move { client.read_traced(Method::Range, &request).await };
+            self.errand = Errand::AskingRevision(Task::spawn(read));
+        }
+        self.ask_for_progress();
+        Ok(())
+    }
+
+    fn ask_for_progress(&mut self) {
+        if let Errand::CatchingUp {
+            revision,
+            ask_for_progress,
+            ..
+        } = &mut self.errand
+        {
+            *ask_for_progress = Instant::now() + ASK_AGAIN;
+            if !self.watches.have_reached(*revision) {
+                self.watches.ask_for_progress();
+            }
+        }
+    }
+
+    /// A watch that has yet to resume may be about to find another cluster, whose revisions cannot
+    /// be compared with its own.
+    fn settle(&mut self) {
+        if let Errand::CatchingUp { revision, read, .. } = &self.errand
+            && self.watches.is_open()
+            && self.watches.have_reached(*revision)
+        {
+            self.confirmed = read.last_sent;
+            self.errand = Errand::Resting;
+        }
+    }
+}
+
+pub(crate) fn index(entries: &[KeyValue]) -> Entries {
+    entries.iter().map(keyed).collect()
+}
+
+/// Returns the key that the event changed.
+pub(crate) fn apply(entries: &mut Entries, event: &Event) -> Option<Bytes> {
+    let (key, entry) = keyed(event.kv.as_ref()?);
+    match event.r#type() {
+        EventType::Put => entries.insert(key.clone(), entry),
+        EventType::Delete => entries.remove(&key),
+    };
+    Some(key)
+}
+
+fn keyed(entry: &KeyValue) -> (Bytes, KeyValue) {
+    let entry = detached(entry);
+    (entry.key.clone(), entry)
+}

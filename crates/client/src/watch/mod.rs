@@ -1,0 +1,9 @@
+//! Watches and views, and when a view is stale.
+
+pub(crate) mod board;
+pub(crate) mod landmark;
+pub(crate) mod mirror;
+pub(crate) mod saved;
+pub(crate) mod view;
+pub(crate) mod view_file;
+pub(crate) mod watches;
