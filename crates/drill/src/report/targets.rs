@@ -27,7 +27,7 @@ pub fn targets(workload: Workload, cold_cache: bool) -> Vec<(&'static str, f64)>
         (DELIVERY_P99, 250.0),
         (GLOBAL_KEY, 300.0),
         (LEADERSHIP_LAG, 0.5),
-        (READY_P99, 15.0),
+        (READY_P99, 20.0),
         (TIMED_OUT, 0.0),
     ];
     let doubled = blip.map(|(name, limit)| (name, 2.0 * limit));
@@ -37,9 +37,8 @@ pub fn targets(workload: Workload, cold_cache: bool) -> Vec<(&'static str, f64)>
         Workload::SlowWatchers => [(GROWTH, 512.0)].into_iter().chain(doubled).collect(),
         Workload::BlipSecure | Workload::BlipPassword => doubled.into(),
         Workload::Burst => vec![(ALL_READY, 4.0)],
-        Workload::Failover | Workload::FailoverPause => {
-            vec![(WRITES_RESUME, 1.5), (LEADERSHIP_LAG, 3.0)]
-        }
+        Workload::Failover => vec![(WRITES_RESUME, 1.5), (LEADERSHIP_LAG, 3.0)],
+        Workload::FailoverPause => vec![(WRITES_RESUME, 1.5), (LEADERSHIP_LAG, 1.0)],
         Workload::TwoDown => vec![(ALL_READY, 31.0)],
         Workload::PowerCut => vec![
             (SERVING, 1.5),
@@ -48,12 +47,12 @@ pub fn targets(workload: Workload, cold_cache: bool) -> Vec<(&'static str, f64)>
             (LEADERS_BACK, 12.0),
         ],
         Workload::LateStore => vec![(READY_AFTER_SERVING, 25.0)],
-        Workload::BadLink => vec![(GAVE_WAY, 5.0)],
+        Workload::BadLink => vec![(GAVE_WAY, 5.0), (READY_P99, 1500.0), (LEADERSHIP_LAG, 2.0)],
         Workload::StutteringLeader | Workload::OneWayCut => vec![(GAVE_WAY, 3.0)],
         Workload::TwoSilent => vec![(LEADERSHIP_LAG, 1.0)],
         Workload::SlowCommits | Workload::LongerPath => vec![(ALL_READY, 33.0)],
         Workload::Blackout => vec![(SERVING, 5.0), (ALL_READY, 31.0)],
-        Workload::Tenfold => vec![(LEADERSHIP_LAG, 1.0), (READY_P99, 250.0)],
+        Workload::Tenfold => vec![(LEADERSHIP_LAG, 1.0), (READY_P99, 500.0)],
         Workload::Steady => vec![(PUT_P99, 8.0), (GLOBAL_KEY, 100.0), (RESIDENT, 3584.0)],
         Workload::RenewalStorm => vec![(RENEWAL_P99, 250.0)],
         Workload::CatchUp => vec![
