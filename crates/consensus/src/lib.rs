@@ -42,7 +42,7 @@ pub use crate::core::Core;
 pub use crate::entry::{Batch, Committed, Content, Origin, Seed};
 pub use crate::gate::Grounds;
 pub use crate::health::{LagMonitor, Report, Serve, Symptom};
-pub use crate::lease_clock::{LeaseClock, Loads, QUIET_LAG};
+pub use crate::lease_clock::{LeaseClock, Loads, Move, QUIET_LAG};
 pub use crate::membership::{FORMAT, Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};
 pub use crate::runs::{LogDoubt, RestartNote, RunId, SurveyState};

@@ -6,7 +6,7 @@ use tidewater_flow::demand::Demand;
 use tidewater_flow::rebalance::{Room, Standing};
 use tidewater_wire::NodeId;
 
-use crate::Placement;
+use crate::{Move, Placement};
 
 /// Further replicas still serve, from a member, but nobody lists or places them.
 pub const MAX_LISTINGS: usize = 1024;
@@ -72,6 +72,9 @@ pub struct Listing {
     /// Absent from older builds, and if the leader or a relay runs one.
     #[prost(message, optional, tag = "30")]
     pub bounds: Option<Bounds>,
+    /// When a replica took its source. Absent from older builds, and if the leader or a relay runs one.
+    #[prost(message, optional, tag = "50")]
+    pub last_move: Option<Move>,
 }
 
 /// What a node's own flags, memory and disk allow.

@@ -17,7 +17,7 @@ use tidewater_wire::NodeId;
 use super::Core;
 use crate::proto::{self, Body};
 use crate::topology::MAX_LISTINGS;
-use crate::{Bounds, Listing, Profile, Topology, tiers};
+use crate::{Bounds, Listing, Move, Profile, Topology, tiers};
 
 /// The gap between a node's listings, and between topologies.
 const PERIOD_HEARTBEATS: u32 = 5;
@@ -32,6 +32,8 @@ pub struct TopologyGossip {
     bounds: Option<Bounds>,
     next_listing: Duration,
     listed_at: Option<NodeId>,
+    /// When this node's upstream last changed.
+    moved_at: Duration,
     /// On the leader, each node's latest listing. Elsewhere, those that wait to be passed on.
     heard: BTreeMap<u64, (Listing, Duration)>,
     next_relay: Duration,
@@ -66,7 +68,13 @@ impl Core {
     pub(super) fn handle_listings(&mut self, listings: Vec<Listing>) {
         let heard = &mut self.gossip.heard;
         for listing in listings {
-            if heard.len() < MAX_LISTINGS || heard.contains_key(&listing.id) {
+            let is_wanted = match heard.get(&listing.id) {
+                // A listing that was held up at a former source must not undo the move.
+                Some((last, _)) => (last.last_move.zip(listing.last_move))
+                    .is_none_or(|(last, new)| !last.is_after(new.boot, new.at_ms)),
+                None => heard.len() < MAX_LISTINGS,
+            };
+            if is_wanted {
                 heard.insert(listing.id, (listing, self.now));
             }
         }
@@ -83,7 +91,11 @@ impl Core {
 
     pub(super) fn poll_gossip(&mut self) {
         let (now, period, upstream) = (self.now, self.gossip_period(), self.upstream_peer());
-        if now >= self.gossip.next_listing || upstream != self.gossip.listed_at {
+        let has_moved = upstream != self.gossip.listed_at;
+        if has_moved {
+            self.gossip.moved_at = now;
+        }
+        if now >= self.gossip.next_listing || has_moved {
             (self.gossip.next_listing, self.gossip.listed_at) = (now + period, upstream);
             self.handle_listings(self.own_listing().into_iter().collect());
         }
@@ -127,6 +139,10 @@ impl Core {
             is_badly_linked: self.monitors.links.are_late,
             sessions: self.gossip.sessions,
             bounds: self.gossip.bounds,
+            last_move: source.and_then(|source| source.peer()).map(|_| Move {
+                boot: self.config.boot,
+                at_ms: self.gossip.moved_at.as_millis() as u64,
+            }),
             write_demand: self.grants.meter.demand(self.now),
             // One that is starting lags too, and says nothing of the load.
             is_strained: self.config.replica
@@ -170,6 +186,10 @@ impl Core {
         if topology.is_crowded {
             self.monitors.lag.forgive(self.now);
         }
+        let elsewhere = (topology.listings.iter())
+            .filter(|listing| listing.source != Some(self.config.id.0))
+            .filter_map(|listing| Some((NodeId(listing.id), listing.last_move?)));
+        self.loads.note_elsewhere(elsewhere.collect());
         let roll = &mut self.gossip;
         (roll.edition, roll.came_at) = ((topology.term, topology.made_ms), self.now);
         roll.topology = topology.listings.into();

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidewater_wire::NodeId;
 
 use super::apply_meter::ApplyMeter;
-use super::{Hold, Stretch};
+use super::{Hold, Move, Stretch};
 use crate::ApplyTime;
 use crate::health::{LeaseHold, Report};
 use crate::proto::{Census, Load};
@@ -45,6 +45,8 @@ pub struct Loads {
     apply: ApplyMeter,
     apply_lag: Duration,
     below: BTreeMap<NodeId, ReceivedLoad>,
+    /// The replicas that the topology shows at other sources, and when each went there.
+    elsewhere: BTreeMap<NodeId, Move>,
     /// A report older than this means that its sender has fallen silent.
     silence: Duration,
     timing: LeaseClockTiming,
@@ -95,7 +97,16 @@ impl Loads {
         self.counted_elsewhere_until = now + self.silence + self.timing.grace;
     }
 
+    /// Takes the replicas that a new topology shows at other sources. One that has left is counted
+    /// there, and the link that it left may delay or lose its farewell.
+    pub fn note_elsewhere(&mut self, elsewhere: BTreeMap<NodeId, Move>) {
+        self.below
+            .retain(|node, report| !report.load.precedes(elsewhere.get(node)));
+        self.elsewhere = elsewhere;
+    }
+
     pub fn report(&mut self, now: Duration, from: NodeId, mut load: Load) {
+        let moved = self.elsewhere.get(&from);
         let last = self.below.get(&from);
         let is_recent = |last: &ReceivedLoad| now < last.at + self.silence;
         // Two runs' times cannot be compared. A report from an earlier run could look the newest, and
@@ -104,7 +115,7 @@ impl Loads {
             true => load.sent_ms < last.load.sent_ms,
             false => is_recent(last),
         };
-        if last.is_some_and(is_overtaken) {
+        if last.is_some_and(is_overtaken) || load.precedes(moved) {
             return;
         }
         // Stray reports may be late ones, from a node now counted elsewhere. A node that has once
@@ -113,7 +124,8 @@ impl Loads {
         let since = last
             .filter(|last| is_recent(last) || is_steady(last.since, last.at))
             .map_or(now, |last| last.since);
-        if !is_steady(since, now) {
+        // If another run is listed elsewhere, the next topology will show which of the two is alive.
+        if !is_steady(since, now) || moved.is_some_and(|moved| moved.boot != load.boot) {
             load.census.abstain();
         }
         let at = now;
@@ -207,6 +219,12 @@ impl Loads {
         } else {
             Stretch::of(self.apply.need(self.apply_lag))
         }
+    }
+}
+
+impl Load {
+    fn precedes(&self, moved: Option<&Move>) -> bool {
+        moved.is_some_and(|moved| moved.is_after(self.boot, self.sent_ms))
     }
 }
 
@@ -320,6 +338,50 @@ mod tests {
             (600, 600, quick),
             (400, 3000, slow)
         ]));
+    }
+
+    /// How many nodes count as stopped, after run 1 of a replica has reported from 100 to 300 ms and
+    /// fallen silent. A topology shows `moved` before those reports come, or after.
+    fn stopped_despite(moved: Move, is_known_first: bool) -> u32 {
+        let millis = Duration::from_millis;
+        let mut loads = Loads::new(&Timing::new(millis(100), millis(1000)));
+        let elsewhere = BTreeMap::from([(NodeId(2), moved)]);
+        if is_known_first {
+            loads.note_elsewhere(elsewhere.clone());
+        }
+        for sent_ms in [100, 200, 300] {
+            let mut load = Load {
+                has_clients: true,
+                sent_ms,
+                boot: 1,
+                ..Load::default()
+            };
+            load.census.count(Stretch::AT_EASE, 1);
+            loads.report(millis(sent_ms), NodeId(2), load);
+        }
+        if !is_known_first {
+            loads.note_elsewhere(elsewhere);
+        }
+        let stretches = loads.sum(millis(700), Report::default()).census.stretches;
+        stretches.get(&Stretch::STOPPED.0).copied().unwrap_or(0)
+    }
+
+    #[test]
+    fn a_silent_replica_stops_counting_only_if_it_has_moved_since() {
+        for is_known_first in [true, false] {
+            let stopped = |at_ms| stopped_despite(Move { boot: 1, at_ms }, is_known_first);
+            assert_eq!((stopped(50), stopped(350)), (1, 0));
+        }
+    }
+
+    #[test]
+    fn a_run_that_was_replaced_counts_as_stopped_only_if_its_reports_came_in_time() {
+        let next_run = Move {
+            boot: 2,
+            at_ms: 900,
+        };
+        assert_eq!(stopped_despite(next_run, false), 1);
+        assert_eq!(stopped_despite(next_run, true), 0);
     }
 
     #[test]

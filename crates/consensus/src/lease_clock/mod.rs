@@ -16,6 +16,7 @@
 
 mod apply_meter;
 mod loads;
+mod moves;
 mod stretch;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use tidewater_wire::planted::Bug;
 
 pub use self::loads::Loads;
+pub use self::moves::Move;
 use self::stretch::Stretch;
 use crate::ApplyTime;
 use crate::timing::LeaseClockTiming;

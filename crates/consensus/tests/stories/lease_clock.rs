@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewater_consensus::ApplyTime;
+use tidewater_consensus::{ApplyTime, Profile};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
@@ -251,6 +251,37 @@ fn one_stuck_replica_that_keeps_changing_source_counts_once() {
         report(cluster, &[REPLICA, 2], 2, 10 * SECOND);
     });
     assert!(lost < BUDGET_IN_30_S, "{lost:?}");
+}
+
+/// Two of five nodes are stuck, so a third in trouble would stop the clock outside the budget.
+#[test]
+fn late_reports_of_a_replica_that_has_moved_do_not_make_a_few_nodes_most() {
+    let (mover, source) = (REPLICA + 2, 4);
+    let nodes = replicas(3);
+    let serve = |cluster: &mut Cluster| report(cluster, &nodes, 2, 10 * SECOND);
+    // The late messages begin to come at each tenth of a second between two topologies.
+    for late_by in (20..25).map(|tenths| tenths * 100 * MS) {
+        let mut cluster = Cluster::with_two_tiers(6);
+        for node in cluster.nodes.values_mut() {
+            node.core.set_profile(Profile::default());
+        }
+        lost_in(&mut cluster, 4 * SECOND, serve);
+        assert_eq!(cluster.core(mover).source(), Some(NodeId(source)));
+        cluster.delayed.insert((mover, source));
+        lost_in(&mut cluster, 400 * MS, serve);
+        let held_up = (cluster.in_flight).extract_if(.., |it| (it.0, it.1) == (mover, source));
+        let held_up = Vec::from_iter(held_up);
+        lost_in(&mut cluster, late_by, serve);
+        assert_ne!(cluster.core(mover).source(), Some(NodeId(source)));
+
+        let mut trickle = held_up.into_iter();
+        let lost = lost_in(&mut cluster, 5 * SECOND, |cluster| {
+            cluster.in_flight.extend(trickle.next());
+            serve(cluster);
+        });
+        // The budget is spent, and its refill holds a fifth of the time.
+        assert!(lost < 1100 * MS, "{lost:?} after {late_by:?}");
+    }
 }
 
 #[test]
