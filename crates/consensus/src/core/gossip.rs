@@ -39,6 +39,8 @@ pub struct TopologyGossip {
     next_relay: Duration,
     /// `None` unless this node leads.
     next_topology: Option<Duration>,
+    /// A listing has shown a change of source since the last topology.
+    has_heard_of_move: bool,
     topology: Topology,
     /// The topology's term and its time on that leader's clock, and when it came.
     edition: (u64, u64),
@@ -68,13 +70,15 @@ impl Core {
     pub(super) fn handle_listings(&mut self, listings: Vec<Listing>) {
         let heard = &mut self.gossip.heard;
         for listing in listings {
-            let is_wanted = match heard.get(&listing.id) {
+            let known_move = heard.get(&listing.id).and_then(|(last, _)| last.last_move);
+            if let Some((known, listed)) = known_move.zip(listing.last_move) {
                 // A listing that was held up at a former source must not undo the move.
-                Some((last, _)) => (last.last_move.zip(listing.last_move))
-                    .is_none_or(|(last, new)| !last.is_after(new.boot, new.at_ms)),
-                None => heard.len() < MAX_LISTINGS,
-            };
-            if is_wanted {
+                if known.is_after(listed.boot, listed.at_ms) {
+                    continue;
+                }
+                self.gossip.has_heard_of_move |= known != listed;
+            }
+            if heard.len() < MAX_LISTINGS || heard.contains_key(&listing.id) {
                 heard.insert(listing.id, (listing, self.now));
             }
         }
@@ -101,7 +105,8 @@ impl Core {
         }
         if self.role.is_leader() {
             // By then everyone has had time to find the new leader.
-            if now >= *self.gossip.next_topology.get_or_insert(now + period * 2) {
+            let next_topology = *self.gossip.next_topology.get_or_insert(now + period * 2);
+            if now >= next_topology || self.is_topology_urgent() {
                 self.gossip.next_topology = Some(now + period);
                 self.make_topology();
             }
@@ -119,6 +124,15 @@ impl Core {
             };
             self.send(upstream, Body::Listings(listings));
         }
+    }
+
+    /// A replica that seems silent may only have moved, and its former source holds the lease clock
+    /// for it until a topology says so. A leader's first topology is never hurried.
+    fn is_topology_urgent(&self) -> bool {
+        self.gossip.has_heard_of_move
+            && self.gossip.edition.0 == self.term().0
+            && self.now >= self.gossip.came_at + self.config.heartbeat
+            && self.loads.is_any_silent(self.now)
     }
 
     fn gossip_period(&self) -> Duration {
@@ -193,6 +207,7 @@ impl Core {
         let roll = &mut self.gossip;
         (roll.edition, roll.came_at) = ((topology.term, topology.made_ms), self.now);
         roll.topology = topology.listings.into();
+        roll.has_heard_of_move = false;
         let own = Listing::find(&roll.topology, self.config.id);
         self.grants.demand = own
             .map(|own| own.demand(&roll.topology))

@@ -143,6 +143,16 @@ impl Loads {
         })
     }
 
+    /// Whether a node with clients has lately fallen silent, anywhere behind this one.
+    pub fn is_any_silent(&self, now: Duration) -> bool {
+        let mut reports = self.below.values();
+        reports.any(|report| report.load.census.silent > 0 || self.is_missed(now, report))
+    }
+
+    fn is_missed(&self, now: Duration, report: &ReceivedLoad) -> bool {
+        report.load.has_clients && now >= report.at + self.silence
+    }
+
     pub fn forget(&mut self, node: NodeId) {
         self.below.remove(&node);
     }
@@ -162,8 +172,8 @@ impl Loads {
             (true, false) => census.idle += 1,
             (false, false) => {}
         }
-        for ReceivedLoad { load, at, .. } in self.below.values() {
-            let is_missed = load.has_clients && now >= *at + self.silence;
+        for report @ ReceivedLoad { load, at, .. } in self.below.values() {
+            let is_missed = self.is_missed(now, report);
             census.silent = census.silent.saturating_add(is_missed.into());
             if now < *at + self.silence + self.timing.grace {
                 sum.has_clients |= load.has_clients;

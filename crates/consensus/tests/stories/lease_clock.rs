@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewater_consensus::{ApplyTime, Profile};
+use tidewater_consensus::{ApplyTime, Message, Profile};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
@@ -184,6 +184,8 @@ fn replicas(count: u64) -> Vec<u64> {
 
 /// The most that the budget can hold in 30 s: its 3 s, and a quarter of the time that then runs.
 const BUDGET_IN_30_S: Duration = Duration::from_millis(8500);
+/// The most that a spent budget can hold in 5 s, which is a fifth of that time, and two ticks.
+const REFILL_IN_5_S: Duration = Duration::from_millis(1100);
 
 #[test]
 fn it_runs_at_a_quarter_for_free_while_most_nodes_are_far_behind() {
@@ -253,34 +255,56 @@ fn one_stuck_replica_that_keeps_changing_source_counts_once() {
     assert!(lost < BUDGET_IN_30_S, "{lost:?}");
 }
 
-/// Two of five nodes are stuck, so a third in trouble would stop the clock outside the budget.
-#[test]
-fn late_reports_of_a_replica_that_has_moved_do_not_make_a_few_nodes_most() {
-    let (mover, source) = (REPLICA + 2, 4);
-    let nodes = replicas(3);
-    let serve = |cluster: &mut Cluster| report(cluster, &nodes, 2, 10 * SECOND);
-    // The late messages begin to come at each tenth of a second between two topologies.
-    for late_by in (20..25).map(|tenths| tenths * 100 * MS) {
+/// The link from a healthy replica to its first source.
+const UPLINK: (u64, u64) = (REPLICA + 2, 4);
+
+/// Two of the five nodes that count are far behind, so a third would hold the clock outside the budget.
+fn two_far_behind(cluster: &mut Cluster) {
+    report(cluster, &replicas(3), 2, 10 * SECOND);
+}
+
+/// Clusters in which two nodes have spent the budget, and [`UPLINK`] has just stalled. There is one
+/// for each tenth of a second between two topologies.
+fn with_stalled_uplink() -> impl Iterator<Item = Cluster> {
+    (0..5).map(|tenths| {
         let mut cluster = Cluster::with_two_tiers(6);
         for node in cluster.nodes.values_mut() {
             node.core.set_profile(Profile::default());
         }
-        lost_in(&mut cluster, 4 * SECOND, serve);
-        assert_eq!(cluster.core(mover).source(), Some(NodeId(source)));
-        cluster.delayed.insert((mover, source));
-        lost_in(&mut cluster, 400 * MS, serve);
-        let held_up = (cluster.in_flight).extract_if(.., |it| (it.0, it.1) == (mover, source));
-        let held_up = Vec::from_iter(held_up);
-        lost_in(&mut cluster, late_by, serve);
-        assert_ne!(cluster.core(mover).source(), Some(NodeId(source)));
+        lost_in(&mut cluster, (50 + tenths) * 100 * MS, two_far_behind);
+        assert_eq!(cluster.core(UPLINK.0).source(), Some(NodeId(UPLINK.1)));
+        cluster.delayed.extend([UPLINK, (UPLINK.1, UPLINK.0)]);
+        cluster
+    })
+}
 
-        let mut trickle = held_up.into_iter();
+#[test]
+fn a_replica_whose_farewell_is_lost_counts_as_silent_only_until_it_has_moved() {
+    for mut cluster in with_stalled_uplink() {
+        lost_in(&mut cluster, 700 * MS, two_far_behind);
+        assert_ne!(cluster.core(UPLINK.0).source(), Some(NodeId(UPLINK.1)));
+        let lost = lost_in(&mut cluster, 5 * SECOND, two_far_behind);
+        assert!(lost < REFILL_IN_5_S, "{lost:?}");
+    }
+}
+
+#[test]
+fn late_reports_of_a_replica_that_has_moved_do_not_make_a_few_nodes_most() {
+    for mut cluster in with_stalled_uplink() {
+        lost_in(&mut cluster, 400 * MS, two_far_behind);
+        let held_up = (cluster.in_flight).extract_if(.., |it| (it.0, it.1) == UPLINK);
+        let held_up = Vec::from_iter(held_up);
+        // They come 2 s late, at the pace at which they were sent.
+        let mut tenths = held_up.chunks(held_up.len().div_ceil(4));
+        lost_in(&mut cluster, 2 * SECOND, two_far_behind);
         let lost = lost_in(&mut cluster, 5 * SECOND, |cluster| {
-            cluster.in_flight.extend(trickle.next());
-            serve(cluster);
+            for (from, to, bytes) in tenths.next().unwrap_or_default().iter().cloned() {
+                let (message, now) = (Message::decode(bytes).unwrap(), cluster.now);
+                cluster.core(to).handle_message(NodeId(from), message, now);
+            }
+            two_far_behind(cluster);
         });
-        // The budget is spent, and its refill holds a fifth of the time.
-        assert!(lost < 1100 * MS, "{lost:?} after {late_by:?}");
+        assert!(lost < REFILL_IN_5_S, "{lost:?}");
     }
 }
 
