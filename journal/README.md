@@ -329,6 +329,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [A deadline inside a long reply came back as Internal](bug-deadline-inside-a-reply.md)
 - [Deferred grace cost live holders their leases](bug-deferred-grace.md)
 - [An overtaken load report delayed an expiry](bug-overtaken-load-report.md)
+- [A replica that had moved still counted at its former source](bug-late-load-reports.md)
 - [Errors and exit codes that denied an applied write](bug-errors-that-denied-a-write.md)
 - [Real clients waited behind handshakes and passwords](bug-floods-of-handshakes-and-logins.md)
 - [A frozen client lost its streams after 20 s](bug-frozen-client-lost-its-streams.md)

@@ -19,7 +19,7 @@ A lease could end late this way, but never early.
 | Make the check wait until no old message is on its way | Rejected. No promise may depend on how long a message takes |
 | Drop a report whenever the node still has a newer one from the same process | Kept. A report from another process still counts only once the last has been silent |
 
-This does not end every double count. Late reports that are the newest which the former source has seen still count, for up to 1.3 s, as the page on consensus says.
+This did not end every double count. Late reports that were the newest which the former source had seen still counted, until [a later fix](bug-late-load-reports.md).
 
 I first guessed that a lagging front end had outlasted the simulator's healing. The leader's counts showed six nodes in a cluster of five, which ruled that out.
 
