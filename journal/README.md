@@ -259,6 +259,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 
 ## Bugs in identity and old disks
 
+- [Takeovers that stopped the wrong cluster, or none](bug-takeover-stops-the-wrong-cluster.md)
 - [A block-level clone gave two majorities](bug-clones.md)
 - [Members that were founded again kept the cluster's id](bug-cluster-founded-again-kept-its-id.md)
 - [A start took what it found for durable](bug-copies-not-synced.md)

@@ -54,8 +54,8 @@ Only the fault test and the drill are in this repository.
 | Finding | Outcome |
 |---|---|
 | A second takeover inside a rehearsal's cluster stopped production | Fixed in `77518992`, and checked again |
-| A founder that was killed between converting its folders and serving later stopped the old majority, which had acknowledged a write: 5 times of 5 | [Open](../docs/known-issues.md#takeover): takeover-6 |
-| A replica that was killed just after a move passed for a copy, so its takeover did not stop the old site | Open: takeover-7 |
+| A founder that was killed between converting its folders and serving later stopped the old majority, which had acknowledged a write: 5 times of 5 | [Fixed later](bug-takeover-stops-the-wrong-cluster.md): takeover-6 |
+| A replica that was killed just after a move passed for a copy, so its takeover did not stop the old site | Fixed later: takeover-7 |
 | A waiter on a paused node lost its place in the line | Open: locks-1 |
 | A lone founder on loopback needs `tidewater init` if a proxy stands at its peer URL | Intended. The upgrade step named only other addresses |
 

@@ -70,6 +70,8 @@ The first fix was checked by hand. The others have tests.
 
 ## Telling a rehearsal from a takeover
 
+[Later rules](bug-takeover-stops-the-wrong-cluster.md) replaced the copied replica's note and the interrupted founder's check.
+
 A real founder leaves the old cluster for good, so an old member now asks the founder's address before it stops. The member id alone would not do: a cut-off site may
 refill that seat from an empty disk, and must still stop. So the answer must come from an incarnation that the founder knew.
 

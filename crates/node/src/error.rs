@@ -101,13 +101,13 @@ pub enum Fatal {
     #[error("this node is leaving its cluster, and restarts to take part in takeover {0}")]
     PledgedToTakeover(ClusterId),
     #[error(
-        "--ignore-successor cannot take this node back: it already belongs to cluster {0}, and \
-         would stop the old cluster if it started. To rejoin the old cluster, move its folders away"
+        "--ignore-successor cannot take this node back: its folders already belong to cluster {0}. \
+         To rejoin the old cluster, move its folders away"
     )]
     TakeoverIsCommitted(ClusterId),
     #[error(
-        "takeover {0} is cancelled: the old cluster came back before this node had founded the new \
-         one. To rejoin the old cluster, move this node's folders away, and start the other \
+        "takeover {0} is cancelled: the old cluster came back before the new one had served. \
+         To rejoin the old cluster, move this node's folders away, and start the other \
          survivors once with --ignore-successor {0}"
     )]
     TakeoverIsCancelled(ClusterId),

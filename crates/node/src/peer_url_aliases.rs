@@ -5,7 +5,7 @@
 //! its own by resolving both. It saves the finding, so that a restart needs no resolver and no
 //! `--initial-cluster`. The finding holds only for the same advertised URLs: a copy of the folder that
 //! advertises others is still a member that has moved. It looks for its original at the saved URLs,
-//! since the name may lead each machine to itself.
+//! and where the folder last served, since the name may lead each machine to itself.
 
 use std::{
     collections::BTreeSet,
@@ -19,7 +19,10 @@ use prost::Message;
 use tidewater_storage::{Disk, read_small_file, write_small_file};
 use tidewater_wire::Url;
 
-use crate::{NodeConfig, machine::Identity};
+use crate::{
+    NodeConfig,
+    machine::{Identity, disk::whereabouts::Whereabouts},
+};
 
 const FILE: &str = "peer-url-aliases";
 /// As in etcd. A new pod's name appears in DNS some seconds after the pod starts.
@@ -49,6 +52,10 @@ impl NodeConfig {
         let saved = saved.and_then(|bytes| Saved::decode(&bytes[..]).ok());
         let saved = saved.unwrap_or_default();
         let is_away = |config: &Self| matches!(&identity, Ok(Some(it)) if !it.is_at_home(config));
+        let served_at = Whereabouts::load(data).peer_urls;
+        if !is_same_set(&served_at, &self.advertise_peer_urls, String::eq) {
+            self.former_peer_urls = served_at;
+        }
         if is_same_set(&saved.advertised, &self.advertise_peer_urls, String::eq) {
             self.peer_url_aliases = saved.aliases;
             if !is_away(self) {
@@ -57,7 +64,7 @@ impl NodeConfig {
             // A member update has replaced the saved URLs, and another member may have them now.
             self.peer_url_aliases.clear();
         } else if is_away(self) {
-            self.former_peer_urls = saved.advertised;
+            self.former_peer_urls.extend(saved.advertised);
         }
         if self.differing_own_entry().is_none() {
             return false;

@@ -109,9 +109,12 @@ impl World {
         if self.machines[index].loaded().is_none() {
             return Ok(());
         }
-        store.look_for_successor(self.machines[index].clock.read(self.now), |urls| {
-            let answers = urls.iter().filter_map(|url| self.describe(index, url));
-            answers.collect()
-        })
+        let describe =
+            |urls: &[String]| Vec::from_iter(urls.iter().filter_map(|it| self.describe(index, it)));
+        store.look_for_successor(self.machines[index].clock.read(self.now), describe)?;
+        if store.open_successor(describe)? {
+            self.wake_within(index, Task::Consensus, MS);
+        }
+        Ok(())
     }
 }

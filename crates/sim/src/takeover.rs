@@ -222,7 +222,11 @@ impl World {
     pub fn finish_pledge(&mut self, index: usize, ambush: Option<u64>) -> Result<bool, Fatal> {
         let machine = &mut self.machines[index];
         let disks = machine.volumes.disks()?;
-        let Some(node) = PledgedNode::open(&disks, &machine.config)? else {
+        let node = match &machine.lobby {
+            Some(Lobby::Pledged(node)) => Some(node.clone()),
+            _ => PledgedNode::open(&disks, &machine.config)?.map(Arc::new),
+        };
+        let Some(node) = node else {
             return Ok(true);
         };
         machine.volumes.crash_after(ambush);
@@ -237,10 +241,12 @@ impl World {
             }
             Err(error) => panic!("machine {index} cannot take over: {error}"),
         };
+        // A real node goes on answering for a moment after its last step.
+        let stays = is_waiting || self.dice.one_in(2);
         let machine = &mut self.machines[index];
         machine.volumes.crash_after(None);
-        machine.lobby = is_waiting.then(|| Lobby::Pledged(node.into()));
-        Ok(!is_waiting)
+        machine.lobby = stays.then_some(Lobby::Pledged(node));
+        Ok(!stays)
     }
 
     /// Call once any pledge is finished. Makes a survivor a member of the successor.

@@ -12,18 +12,69 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
+const mayBeClone = "so it may be a clone"
+
+// cloneDisk stops the original, and gives the clone what a block-level copy of its disk would hold.
+func (s *site) cloneDisk(original, clone *cluster.Node) {
+	s.must(original.Stop(s.ctx))
+	s.must(os.CopyFS(clone.DataDir, os.DirFS(original.DataDir)))
+	// A clone of the disk keeps this file's inode, by which a node would notice a copy.
+	birthmark := filepath.Join(clone.DataDir, "log", "birthmark")
+	s.must(os.Remove(birthmark))
+	s.must(os.Link(filepath.Join(original.DataDir, "log", "birthmark"), birthmark))
+}
+
+func TestTakeoverOnACloneOfAReplicaNeedsTheOperatorsWord(t *testing.T) {
+	takeOver := func(s *site, word string) takeoverResult {
+		original := s.addReplica()
+		s.write(original, "before", 10)
+		clone, err := s.NewReplica(s.nodes)
+		s.must(err)
+		s.cloneDisk(original, clone)
+		s.Isolate(clone)
+		s.start(clone)
+		_, err = s.takeOver([]*cluster.Node{clone})
+		require.ErrorContains(s.t, err, mayBeClone)
+		result, err := s.takeOver([]*cluster.Node{clone}, word)
+		s.must(err)
+		s.Heal()
+		return result
+	}
+	t.Run("a rehearsal", func(t *testing.T) {
+		s := openSite(t, 3)
+		require.True(t, takeOver(s, "--rehearsal").Rehearsal)
+		s.tempt(s.nodes...)
+		s.serve(s.nodes...)
+	})
+	t.Run("a real one", func(t *testing.T) {
+		s := openSite(t, 3)
+		result := takeOver(s, "--no-rehearsal")
+		for _, node := range s.nodes {
+			s.awaitLog(node, "superseded by cluster "+result.Cluster)
+		}
+	})
+}
+
+func TestTakeoverByAReplicaThatHasJustServedFromACopyIsReal(t *testing.T) {
+	s := openSite(t, 3)
+	moved := s.startCopiesOfReplicas(1)
+	s.Heal()
+	s.eventually(moved[0], func() error { return s.read(moved[0]) })
+	cluster.Kill(s.Nodes()...)
+	s.start(moved...)
+	result, err := s.takeOver(moved)
+	s.must(err)
+	require.False(t, result.Rehearsal)
+	s.refuseToStart("superseded by cluster "+result.Cluster, s.nodes[0])
+}
+
 func TestTakeoverRehearsedOnACloneOfAMemberLeavesProductionServing(t *testing.T) {
 	s := openSite(t, 3)
 	original := s.nodes[2]
 	s.write(original, "before", 10)
 	rehearsal, err := s.NewTwin(original, s.nodes)
 	s.must(err)
-	s.must(original.Stop(s.ctx))
-	s.must(os.CopyFS(rehearsal.DataDir, os.DirFS(original.DataDir)))
-	// A clone of the disk keeps this file's inode, by which a node would notice a copy.
-	birthmark := filepath.Join(rehearsal.DataDir, "log", "birthmark")
-	s.must(os.Remove(birthmark))
-	s.must(os.Link(filepath.Join(original.DataDir, "log", "birthmark"), birthmark))
+	s.cloneDisk(original, rehearsal)
 	s.start(original)
 	s.serve(s.nodes...)
 
@@ -63,7 +114,9 @@ func (s *site) startCopiesOfReplicas(count int) (copies []*cluster.Node) {
 func TestTakeoverRehearsedOnCopiesOfReplicasLeavesProductionServing(t *testing.T) {
 	s := openSite(t, 3)
 	copies := s.startCopiesOfReplicas(2)
-	result, err := s.takeOver(copies)
+	_, err := s.takeOver(copies)
+	require.ErrorContains(t, err, mayBeClone)
+	result, err := s.takeOver(copies, "--rehearsal")
 	s.must(err)
 	require.True(t, result.Rehearsal)
 
@@ -101,22 +154,26 @@ func TestTakeoverStopsAnOldSiteThatHasReplacedItsFounder(t *testing.T) {
 	}
 }
 
+// interruptTakeover runs the command until the founder, which has been told to found, exits.
+func (s *site) interruptTakeover(founder *cluster.Node, survivors []*cluster.Node) {
+	// The founder fails on a file in the place of its staging folder.
+	obstacle := filepath.Join(founder.DataDir, "checkpoints", "takeover")
+	s.must(os.WriteFile(obstacle, nil, 0o600))
+	command := s.takeoverCommand(survivors)
+	s.must(s.StartBeside(s.nodes[0], command))
+	s.stops(founder)
+	_ = command.Process.Kill()
+	_ = command.Wait()
+	s.must(os.Remove(obstacle))
+}
+
 func TestTakeoverThatNeverServedYieldsToTheReturnedMajority(t *testing.T) {
 	s := openSite(t, 3)
 	founder := s.addReplica()
 	s.write(s.nodes[0], "before", 10)
 	s.serve(founder)
 	cluster.Kill(s.nodes...)
-
-	// A file in the place of its staging folder stops the founder just after it is told to found.
-	obstacle := filepath.Join(founder.DataDir, "checkpoints", "takeover")
-	s.must(os.WriteFile(obstacle, nil, 0o600))
-	command := s.takeoverCommand([]*cluster.Node{founder})
-	s.must(s.StartBeside(founder, command))
-	s.stops(founder)
-	_ = command.Process.Kill()
-	_ = command.Wait()
-	s.must(os.Remove(obstacle))
+	s.interruptTakeover(founder, []*cluster.Node{founder})
 
 	s.start(s.nodes...)
 	s.write(s.nodes[0], "after", 10)

@@ -118,6 +118,11 @@ impl Store {
         !self.view.with_membership(|it| it.has_member(self.member))
     }
 
+    /// False while the folders have yet to record something that must precede the first answer.
+    pub(crate) fn may_answer_clients(&self) -> bool {
+        !self.log_facts.is_marked_as_behind() && !self.view.is_unopened()
+    }
+
     pub fn description(&self) -> Description {
         let identity = self.identity();
         // A replica that loses every source at once never learns that its leader has gone.
@@ -127,7 +132,7 @@ impl Store {
             has_whole_log: !identity.incomplete,
             identity,
             incarnation: self.id,
-            stage: match is_led {
+            stage: match is_led && !self.view.is_unopened() {
                 true => Stage::Led,
                 false => Stage::Leaderless,
             },

@@ -21,7 +21,7 @@ use super::{
     fetching, log,
     log_repair::repair_log,
     notary,
-    restart_note::{NoteFile, attachment_of},
+    restart_note::{NoteFile, attachment_of, host_fingerprint},
     shared::Shared,
     takeover, vouching,
 };
@@ -70,7 +70,8 @@ pub fn start(
     let data = disks.data.clone();
     let credentials = stranger_credentials(&config);
     outside_runtime(|| takeover::finish_pledge(&disks, &config, &tuning, credentials))?;
-    let config = config_after_takeover(&disks, config)?;
+    let mut config = config_after_takeover(&disks, config)?;
+    config.host_fingerprint = host_fingerprint(&config.data_dir);
     let mut startup = Startup::begin(disks, config.clone(), tuning)?;
     loop {
         let locks: FolderLock = Box::new(locks.clone());
@@ -320,12 +321,7 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
     })?;
     spawn(shared, "canvass", Priority::Background, background::canvass)?;
     spawn(shared, "successor", Priority::Upkeep, watch_for_successor)?;
-    spawn(
-        shared,
-        "fence",
-        Priority::Upkeep,
-        takeover::fence_lost_members,
-    )?;
+    spawn(shared, "fence", Priority::Upkeep, takeover::open_and_fence)?;
     spawn(shared, "audit", Priority::Background, move |shared| {
         background::audit(shared, &hashes)
     })?;

@@ -8,7 +8,10 @@ use std::{
 
 use tidewater_wire::Url;
 
-use super::{discovery::listen, shared::Shared};
+use super::{
+    discovery::listen,
+    shared::{Input, Shared},
+};
 use crate::{
     Fatal, NodeConfig, PeerTls, StartError,
     machine::{
@@ -92,13 +95,20 @@ pub(super) fn finish_pledge(
     Ok(())
 }
 
-/// Keeps calling the members that a takeover left behind. Each has a thread, so that a dark machine
-/// does not delay the call to one that has returned.
-pub(super) fn fence_lost_members(shared: &Shared) -> Result<(), Fatal> {
+/// Opens a founder, and then keeps calling the members that its takeover left behind. Each has a thread,
+/// so that a dark machine does not delay the call to one that has returned.
+pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
     let Some(fence) = Fence::load(&shared.store)? else {
         return Ok(());
     };
     let caller = anonymous_caller(&shared.config);
+    while shared.store.view.is_unopened() {
+        if (shared.store).open_successor(|urls| describe_all(&caller, urls))? {
+            shared.send(Input::Wake);
+        } else if !shared.pause(POLL_INTERVAL) {
+            return Ok(());
+        }
+    }
     let keep_calling = |url: &String| {
         while fence.covers(&shared.store, url, now()) && shared.pause(POLL_INTERVAL) {
             if let Ok(mut call) = dial(&caller, url) {

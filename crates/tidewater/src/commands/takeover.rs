@@ -50,9 +50,15 @@ pub struct TakeoverArgs {
     /// Give up this unfinished takeover, whose founder is gone for good
     #[arg(long, value_name = "CLUSTER", value_parser = parse_cluster)]
     abandon: Option<ClusterId>,
-    /// State that the lost members are stopped and cannot start. A cluster before format 4 needs it, and so does a real takeover on copied folders
+    /// State that the lost members are stopped and cannot start. A cluster before format 4 needs it
     #[arg(long)]
     lost_members_stopped: bool,
+    /// Never stop the old cluster's nodes: the survivors run on copies
+    #[arg(long)]
+    rehearsal: bool,
+    /// Stop the old cluster's nodes, even though the survivors have been rebooted, moved or copied since they last served
+    #[arg(long, conflicts_with = "rehearsal")]
+    no_rehearsal: bool,
     /// How long to wait for the new cluster to serve, and then for all survivors to vote in it
     #[arg(long, default_value = "2m", value_parser = parse_duration, value_name = "TIME")]
     timeout: Duration,
@@ -79,6 +85,7 @@ pub fn run(args: &TakeoverArgs) -> anyhow::Result<ExitCode> {
         min_revision: args.min_revision.map(Revision),
         abandon: args.abandon,
         lost_members_stopped: args.lost_members_stopped,
+        is_rehearsal: (args.rehearsal || args.no_rehearsal).then_some(args.rehearsal),
     };
     let (mut reminded_at, mut is_serving) = (Instant::now(), false);
     let plan = take_over(options, tls, args.timeout, |progress| match progress {
@@ -131,7 +138,7 @@ fn text(plan: &Plan) -> String {
         format!("every session has ended, and no lease or lock is granted for the first {hold}"),
     ]);
     if plan.is_rehearsal {
-        lines.push("the founder runs on copied folders, so this counts as a rehearsal: it will not stop the old cluster".into());
+        lines.push("this was a rehearsal: it will not stop the old cluster".into());
     }
     lines.join("\n")
 }

@@ -406,15 +406,20 @@ async fn a_member_restarts_after_its_former_host_name_has_passed_to_another() {
 
 #[tokio::test]
 async fn a_clone_at_the_second_address_of_its_members_host_name_waits() {
-    assert_clone_waits_for_its_original(false).await;
+    assert_clone_waits_for_its_original(false, false).await;
 }
 
 #[tokio::test]
 async fn a_clone_that_its_members_host_name_leads_to_itself_waits() {
-    assert_clone_waits_for_its_original(true).await;
+    assert_clone_waits_for_its_original(true, false).await;
 }
 
-async fn assert_clone_waits_for_its_original(name_hides_original: bool) {
+#[tokio::test]
+async fn a_clone_waits_for_an_original_that_has_moved_ahead_of_its_host_name() {
+    assert_clone_waits_for_its_original(true, true).await;
+}
+
+async fn assert_clone_waits_for_its_original(name_hides_original: bool, has_moved: bool) {
     let mut cluster = shimmed("");
     let original = peer_address(&cluster, 2);
     let [a, b] = rand::random::<[u8; 2]>();
@@ -437,6 +442,20 @@ async fn assert_clone_waits_for_its_original(name_hides_original: bool) {
         cluster.restart_as(node, command).unwrap();
     }
     cluster.client_of(&[2]).put("key", "value").await.unwrap();
+
+    let moved = SocketAddr::from(([127, a, b, 252], original.port()));
+    let command = |cluster: &TestCluster, node| {
+        let mut command = command(cluster, node);
+        if has_moved {
+            command.arg(format!("--listen-peer-urls=http://{moved}"));
+            command.arg(format!("--initial-advertise-peer-urls=http://{moved}"));
+        }
+        command
+    };
+    if has_moved {
+        cluster.restart_as(2, command(&cluster, 2)).unwrap();
+        assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());
+    }
 
     cluster.kill(2).unwrap();
     let (source, folder) = (cluster.data_dir(2), cluster.dir().join("clone"));

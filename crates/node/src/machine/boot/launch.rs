@@ -43,6 +43,8 @@ impl Recovery {
         now: Duration,
     ) -> Launched<W, R> {
         let store = self.store;
+        store.view.set_unopened(config.starts_unopened);
+        super::notary::compare_whereabouts(&store, config);
         let core_config = Config {
             id: store.id,
             member: store.member,

@@ -4,13 +4,16 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
-use crate::machine::disk::{log_identity::LogIdentity, log_reach::LogReach};
+use crate::machine::disk::{
+    log_identity::LogIdentity, log_reach::LogReach, whereabouts::Whereabouts,
+};
 
 #[derive(Default)]
 pub(crate) struct LogFacts {
     reach: Mutex<LogReach>,
     stamp_once_sound: Mutex<Option<LogIdentity>>,
     is_marked_as_behind: AtomicBool,
+    new_whereabouts: Mutex<Option<Whereabouts>>,
 }
 
 impl LogFacts {
@@ -36,6 +39,15 @@ impl LogFacts {
 
     pub(super) fn set_marked_as_behind(&self, is_marked: bool) {
         self.is_marked_as_behind.store(is_marked, SeqCst);
+    }
+
+    /// Where the node runs, unless its folders already say that it has served there.
+    pub fn new_whereabouts(&self) -> Option<Whereabouts> {
+        self.new_whereabouts.lock().clone()
+    }
+
+    pub(super) fn set_new_whereabouts(&self, whereabouts: Option<Whereabouts>) {
+        *self.new_whereabouts.lock() = whereabouts;
     }
 
     /// The stamp to save for a copied log, once this node may vote again.

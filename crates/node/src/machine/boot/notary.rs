@@ -3,6 +3,7 @@
 //! | Fact | Is recorded |
 //! |---|---|
 //! | A new, copied or rolled-back log has caught up | Before the node answers a client, since whoever sees it ready may stop it |
+//! | The node's [`Whereabouts`] | Once it could serve there. A node at new URLs, or a replica on a new or copied log, answers no client before |
 //! | How far the log reaches | Now and then, and exactly at a clean stop |
 //! | A data folder that was found empty is the real one | Once enough has been written beside it |
 
@@ -10,8 +11,11 @@ use tidewater_storage::StorageError;
 use tidewater_wire::LogIndex;
 
 use crate::{
-    Fatal,
-    machine::{disk::log_reach::LogReach, store::Store},
+    Fatal, NodeConfig,
+    machine::{
+        disk::{log_reach::LogReach, whereabouts::Whereabouts},
+        store::Store,
+    },
 };
 
 /// A data folder that so many bytes of log have been written beside is taken for the real one.
@@ -75,6 +79,7 @@ impl Notary {
             identity.incomplete &= !is_current;
             identity.may_be_incomplete &= !is_current;
         })?;
+        save_whereabouts(store)?;
         end_hold_on_log(store)
     }
 
@@ -95,6 +100,33 @@ fn adopt_copy(store: &Store) -> Result<(), StorageError> {
     if let Some(stamp) = store.log_facts.stamp_once_sound() {
         stamp.save(&store.disks.log)?;
         store.log_facts.set_stamp_once_sound(None);
+    }
+    Ok(())
+}
+
+/// Call before consensus starts. Leaves the node's whereabouts for the notary to save, if they are new.
+pub(super) fn compare_whereabouts(store: &Store, config: &NodeConfig) {
+    let (saved, current) = (
+        Whereabouts::load(&store.disks.data),
+        Whereabouts::of(store.id, config),
+    );
+    // A mere reboot holds no client up, since every start after a power cut would pay for the sync.
+    let has_moved = match saved.incarnation == current.incarnation {
+        true => saved.peer_urls != current.peer_urls,
+        false => store.identity().replica,
+    };
+    if has_moved {
+        store.log_facts.set_marked_as_behind(true);
+    }
+    (store.log_facts).set_new_whereabouts((saved != current).then_some(current));
+}
+
+fn save_whereabouts(store: &Store) -> Result<(), StorageError> {
+    if store.view.has_been_current()
+        && let Some(whereabouts) = store.log_facts.new_whereabouts()
+    {
+        whereabouts.save(&store.disks.data)?;
+        store.log_facts.set_new_whereabouts(None);
     }
     Ok(())
 }

@@ -196,9 +196,6 @@ pub(super) fn open(
     identity.incomplete |= is_blank || joins_empty || has_lost_entries;
     identity.incomplete |= is_outrun || enrolled.allows_outrun;
     identity.may_be_incomplete |= is_mark_idle;
-    identity.is_detached_copy |= identity.replica
-        && enrolled.stamp.names != LogOwner::default()
-        && enrolled.stamp.is_copied(&disks.log)?;
     if !enrolled.is_saved || identity != enrolled.identity {
         identity.save(&disks.data)?;
     }

@@ -243,7 +243,7 @@ impl<W, R> Driver<W, R> {
         self.core.poll(now, &mut outputs);
         outputs.drain(..).for_each(|output| self.route(output, now));
         self.outputs = outputs;
-        if self.is_status_withheld && !self.store.log_facts.is_marked_as_behind() {
+        if self.is_status_withheld && self.store.may_answer_clients() {
             self.route(Output::Status(self.core.status()), now);
         }
         self.limits.after_poll(&self.store, &self.core, now);
@@ -315,9 +315,9 @@ impl<W, R> Driver<W, R> {
         self.effects.push(effect);
     }
 
-    /// A node answers no client while its folders still say that it is behind.
+    /// A node answers no client while its folders still say that it is behind, or unopened.
     fn for_clients(&self, status: consensus::Status) -> consensus::Status {
-        let may_answer = !self.store.log_facts.is_marked_as_behind();
+        let may_answer = self.store.may_answer_clients();
         consensus::Status {
             serving: status.serving && may_answer,
             cut_off: status.cut_off && may_answer,

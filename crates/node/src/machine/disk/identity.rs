@@ -44,10 +44,9 @@ pub struct Identity {
     pub yields_to: Option<ClusterId>,
     /// Clusters that were restored from this one, and beside which it has gone on. Newest first.
     pub ignored_successors: Vec<ClusterId>,
-    /// Whether this replica started on a copy of another's folders, and has had no leader since.
-    pub is_detached_copy: bool,
 }
 
+/// Tag 13 is retired.
 #[derive(Message)]
 struct Encoded {
     #[prost(fixed64, tag = "1")]
@@ -74,8 +73,6 @@ struct Encoded {
     yields_to: Option<u64>,
     #[prost(fixed64, repeated, tag = "12")]
     ignored_successors: Vec<u64>,
-    #[prost(bool, tag = "13")]
-    is_detached_copy: bool,
 }
 
 impl Identity {
@@ -296,7 +293,6 @@ impl Identity {
             provisional: self.provisional,
             yields_to: self.yields_to.map(|cluster| cluster.0),
             ignored_successors: self.ignored_successors.iter().map(|it| it.0).collect(),
-            is_detached_copy: self.is_detached_copy,
             name: self.name.clone(),
         };
         encoded.encode_to_vec()
@@ -317,7 +313,6 @@ impl Identity {
             provisional: encoded.provisional,
             yields_to: encoded.yields_to.map(ClusterId),
             ignored_successors: (encoded.ignored_successors.into_iter().map(ClusterId)).collect(),
-            is_detached_copy: encoded.is_detached_copy,
             name: encoded.name,
         })
     }

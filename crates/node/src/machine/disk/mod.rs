@@ -5,3 +5,4 @@ pub(crate) mod identity;
 pub(crate) mod log_identity;
 pub(crate) mod log_in_use;
 pub(crate) mod log_reach;
+pub(crate) mod whereabouts;

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{
+        AtomicBool,
+        Ordering::{Relaxed, SeqCst},
+    },
 };
 
 use parking_lot::{Mutex, MutexGuard};
@@ -15,6 +18,8 @@ pub struct ClusterView {
     /// The newest committed membership heard of, which may be ahead of what has been applied.
     membership: Mutex<Membership>,
     status: Mutex<Option<Status>>,
+    has_been_current: AtomicBool,
+    is_unopened: AtomicBool,
     is_claimed: AtomicBool,
     /// The other voters that are up in this node's site.
     neighbours: Mutex<Vec<NodeId>>,
@@ -28,6 +33,8 @@ impl ClusterView {
         Self {
             membership: Mutex::new(membership),
             status: Mutex::default(),
+            has_been_current: AtomicBool::default(),
+            is_unopened: AtomicBool::default(),
             is_claimed: AtomicBool::default(),
             neighbours: Mutex::default(),
             member_sites: Mutex::default(),
@@ -54,7 +61,22 @@ impl ClusterView {
     }
 
     pub fn set_status(&self, status: Status) {
+        self.has_been_current.fetch_or(status.serving, SeqCst);
         *self.status.lock() = Some(status);
+    }
+
+    /// Whether consensus has found this node fit to serve at any time since it started.
+    pub(crate) fn has_been_current(&self) -> bool {
+        self.has_been_current.load(SeqCst)
+    }
+
+    /// Whether this node is the founder of a takeover that is not final yet.
+    pub fn is_unopened(&self) -> bool {
+        self.is_unopened.load(SeqCst)
+    }
+
+    pub(crate) fn set_unopened(&self, is_unopened: bool) {
+        self.is_unopened.store(is_unopened, SeqCst);
     }
 
     pub(crate) fn is_neighbour(&self, voter: NodeId) -> bool {

@@ -24,8 +24,11 @@ pub struct TakeoverOptions {
     /// An unfinished takeover to give up, on the operator's word that its founder is gone for good.
     pub abandon: Option<ClusterId>,
     /// The operator's word that the lost members cannot start again. Before format 4 nothing else stops
-    /// them. It also says that a takeover on copied folders is no rehearsal.
+    /// them. It makes the takeover a real one, unless `is_rehearsal` is given.
     pub lost_members_stopped: bool,
+    /// The operator's word on whether the old cluster is to be left alone. It is needed if the founder
+    /// may be a copy.
+    pub is_rehearsal: Option<bool>,
 }
 
 #[derive(Debug)]
@@ -92,6 +95,20 @@ pub enum TakeoverRefusal {
          --lost-members-stopped"
     )]
     OlderRelease,
+    #[error(
+        "{0} has not served the old cluster since it was rebooted, moved or copied, so it may be a \
+         clone. Add --rehearsal to leave the old cluster alone, or --no-rehearsal to stop its nodes \
+         as soon as they can be reached"
+    )]
+    MayBeCopy(String),
+    #[error("takeover {0} has begun as {1}, and cannot be changed: run it again without that flag")]
+    OtherPurpose(ClusterId, &'static str),
+    #[error(
+        "{1} has followed the old cluster since takeover {0} began, which would lose those writes: \
+         stop that takeover's founder, move its folders away, and run this without it and with \
+         --abandon {0}"
+    )]
+    Outdated(ClusterId, String),
 }
 
 /// Calls each URL, all at once, and returns the connections in the same order.
@@ -112,6 +129,7 @@ struct Contact {
     survivor: Survivor,
     description: Description,
     record: Option<Record>,
+    is_converting: bool,
 }
 
 impl Contact {
@@ -124,6 +142,7 @@ impl Contact {
             survivor: report.survivor,
             description: Description::decode(&report.description).map_err(io::Error::other)?,
             record: report.record,
+            is_converting: report.is_converting,
         })
     }
 
@@ -138,6 +157,14 @@ impl Contact {
 
     fn is_pledged(&self) -> bool {
         (self.record.as_ref()).is_some_and(|it| it.phase() != Phase::Done)
+    }
+
+    /// Whether this node shows that `plan` goes on without a coordinator.
+    fn is_carrying_out(&self, plan: &Plan) -> bool {
+        let successor = plan.successor();
+        self.identity().cluster == successor
+            || (self.phase_in(successor))
+                .is_some_and(|it| it == Phase::Joining || self.is_converting)
     }
 
     fn is_led_in(&self, cluster: ClusterId) -> bool {
@@ -188,7 +215,7 @@ impl Coordinator {
         let begun = self.find_begun(&contacts)?;
         if let Some(plan) = begun
             .clone()
-            .filter(|it| is_committed(&contacts, it.successor()))
+            .filter(|plan| contacts.iter().any(|it| it.is_carrying_out(plan)))
         {
             self.adopted = Some(plan.successor());
             let votes = |it: &Contact| it.is_led_in(plan.successor()) && it.is_voter();
@@ -207,6 +234,7 @@ impl Coordinator {
             return Ok(self.wait(&contacts, format!("{}: it still has a leader", led.url)));
         }
         let plan = begun.map_or_else(|| self.draw_plan(&contacts, &old, now, entropy), Ok)?;
+        check_plan_is_current(&contacts, &plan)?;
         self.adopted = Some(plan.successor());
         let outcome = self.pledge_and_commit(&mut contacts, &plan);
         let reason = outcome.err().unwrap_or("the founder is starting".into());
@@ -237,6 +265,13 @@ impl Coordinator {
         let Some(plan) = plans.next() else {
             return Ok(None);
         };
+        if self.options.is_rehearsal == Some(!plan.is_rehearsal) {
+            let purpose = match plan.is_rehearsal {
+                true => "a rehearsal",
+                false => "a real one",
+            };
+            return Err(TakeoverRefusal::OtherPurpose(plan.successor(), purpose));
+        }
         let is_planned = |it: &Contact| plan.survivors.iter().any(|s| s.id == it.survivor.id);
         let fits = contacts.iter().all(is_planned)
             && (is_committed(contacts, plan.successor())
@@ -292,8 +327,17 @@ impl Coordinator {
         let earlier_urls =
             (earlier_plans.iter()).flat_map(|it| it.plan.peer_urls().chain(&it.plan.lost_urls));
         // An earlier rehearsal's lost URLs, which this plan inherits, are production's.
-        let is_rehearsal = founder.is_detached_copy
-            || (earlier_plans.iter()).any(|it| it.is_rehearsal || it.plan.is_rehearsal);
+        let follows_rehearsal =
+            (earlier_plans.iter()).any(|it| it.is_rehearsal || it.plan.is_rehearsal);
+        // A wrong guess would either stop production, or let the old site serve beside its successor.
+        let is_rehearsal = match self.options.is_rehearsal {
+            Some(word) => word,
+            None if self.options.lost_members_stopped => false,
+            None if founder.may_be_copy && !follows_rehearsal => {
+                return Err(TakeoverRefusal::MayBeCopy(founder.peer_urls.join(",")));
+            }
+            None => follows_rehearsal,
+        };
         Ok(Plan {
             cluster: entropy.max(1),
             predecessor: old.cluster.0,
@@ -302,7 +346,7 @@ impl Coordinator {
             founder: founder.id,
             first_revision,
             hold_grants_millis: u64::try_from(hold.as_millis()).unwrap_or(u64::MAX),
-            is_rehearsal: is_rehearsal && !self.options.lost_members_stopped,
+            is_rehearsal,
             lost_urls: unlisted(contacts, old, earlier_urls),
             survivors,
         })
@@ -330,6 +374,22 @@ impl Coordinator {
 
 fn is_committed(contacts: &[Contact], plan: ClusterId) -> bool {
     (contacts.iter().filter_map(|it| it.phase_in(plan))).any(|phase| phase != Phase::Pledged)
+}
+
+/// Fails if a survivor has applied an entry beyond every log that `plan` knows. The old majority has
+/// then been back in the meantime.
+fn check_plan_is_current(contacts: &[Contact], plan: &Plan) -> Result<(), TakeoverRefusal> {
+    let best = (plan
+        .survivors
+        .iter()
+        .map(|it| (it.last_term, it.last_index)))
+    .max();
+    let is_ahead =
+        |it: &&Contact| Some((it.survivor.applied_term, it.survivor.applied_index)) > best;
+    match contacts.iter().find(is_ahead) {
+        Some(it) => Err(TakeoverRefusal::Outdated(plan.successor(), it.url.clone())),
+        None => Ok(()),
+    }
 }
 
 /// Whether the listed nodes are a majority of the cluster that `plan` founded, and that has gained no

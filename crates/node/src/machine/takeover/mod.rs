@@ -8,7 +8,8 @@
 //!    one pledge, and all coordinators ask in the same order, so concurrent runs agree on one plan.
 //! 3. The coordinator commits the plan at the founder, which converts its folders in place and starts
 //!    as the successor's only voter.
-//! 4. The other survivors see the successor lead, set their old files aside, and join it.
+//! 4. The founder asks the old members once more, and *opens*. Only now is the takeover final.
+//! 5. The other survivors see the successor lead, set their old files aside, and join it.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -17,12 +18,14 @@
 //! | `survivor` | A running node's answers, and a pledged node's steps |
 //! | `conversion` | Builds the successor's first checkpoint from the founder's log |
 //! | `folders` | Exchanges the old cluster's files for the successor's |
+//! | `opening` | Lets the founder serve, or cancels the takeover |
 //! | `fencing` | Stops the lost members when they return |
 
 mod conversion;
 mod coordinator;
 mod fencing;
 mod folders;
+mod opening;
 mod record;
 mod survivor;
 

@@ -48,9 +48,9 @@ pub struct Survivor {
     /// The Raft ids under which its folders have run in the old cluster.
     #[prost(fixed64, repeated, tag = "13")]
     pub incarnations: Vec<u64>,
-    /// Whether it runs on a copy of a replica's folders, and has never followed the old cluster on them.
+    /// Whether it has never served the old cluster where it runs now, so that its original may be elsewhere.
     #[prost(bool, tag = "14")]
-    pub is_detached_copy: bool,
+    pub may_be_copy: bool,
 }
 
 /// Everything that a takeover decides.
@@ -80,7 +80,7 @@ pub struct Plan {
     /// The peer URLs of the members that this takeover, or an earlier one, left behind.
     #[prost(string, repeated, tag = "9")]
     pub lost_urls: Vec<String>,
-    /// Whether the founder is known from the start to be a copy, so that the lost members are not called.
+    /// Whether it is known from the start to be a rehearsal, so that the lost members are not called.
     #[prost(bool, tag = "10")]
     pub is_rehearsal: bool,
 }
@@ -124,6 +124,8 @@ pub(super) enum Phase {
     Done = 5,
     /// The founder has found the old cluster back before the successor served, and never starts again.
     Cancelled = 6,
+    /// The founder's folders are the successor's, and it has yet to [open](super::opening).
+    Converted = 7,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -155,8 +157,20 @@ impl Record {
             .transpose()
     }
 
+    pub fn load_existing(data: &Arc<dyn Disk>) -> Result<Self, Fatal> {
+        Self::load(data)?.ok_or_else(|| StorageError::NotFound(FILE.into()).into())
+    }
+
     pub fn save(&self, data: &Arc<dyn Disk>) -> Result<(), StorageError> {
         write_small_file(data, FILE, &self.encode_to_vec())
+    }
+
+    /// Saves the record with its next phase.
+    pub fn advance(&mut self, phase: Phase, data: &Arc<dyn Disk>) -> Result<(), StorageError> {
+        self.set_phase(phase);
+        self.save(data)?;
+        tracing::info!(cluster = %self.plan.successor(), ?phase, "taking over");
+        Ok(())
     }
 
     pub fn remove(data: &Arc<dyn Disk>) -> Result<(), StorageError> {
@@ -182,6 +196,9 @@ pub(super) struct Report {
     /// In answer to [`Action::Supersede`]: the plan's founder still runs in the old cluster.
     #[prost(bool, tag = "4")]
     pub is_rehearsal: bool,
+    /// Whether this process of the founder has had its [`Action::Commit`], and is at work on it.
+    #[prost(bool, tag = "5")]
+    pub is_converting: bool,
 }
 
 #[derive(Clone, Message)]
@@ -195,7 +212,7 @@ pub(crate) struct TakeoverCall {
 pub(super) enum Action {
     #[prost(message, tag = "1")]
     Pledge(Pledge),
-    /// Tells the founder to found the cluster with this id.
+    /// Tells the founder to found the cluster with this id. It holds only for the process that gets it.
     #[prost(fixed64, tag = "2")]
     Commit(u64),
     /// Tells a lost member that this plan's successor runs.

@@ -1,6 +1,9 @@
 //! A survivor's side of a takeover: its answers while it runs, and its steps once it has pledged.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -9,6 +12,7 @@ use tidewater_state::RevisionClock;
 
 use super::{
     conversion, folders,
+    opening::OldCluster,
     record::{Action, Phase, Plan, Record, Report, Survivor},
 };
 use crate::{
@@ -54,6 +58,7 @@ impl Store {
                 description: description.encode(),
                 survivor,
                 is_rehearsal,
+                is_converting: false,
             };
             Ok(report.encode_to_vec().into())
         };
@@ -89,7 +94,8 @@ impl Store {
             longest_ttl_seconds: state.longest_ttl(),
             can_found: can_found && last_index.0 > 0,
             has_all_history: self.history.gaps().is_empty(),
-            is_detached_copy: identity.is_detached_copy,
+            may_be_copy: self.log_facts.new_whereabouts().is_some()
+                && !self.view.has_been_current(),
             incarnations: (identity.membership.incarnations(identity.id))
                 .map(|(incarnation, _)| incarnation.0)
                 .chain([self.id.0])
@@ -137,8 +143,8 @@ pub struct PledgedNode {
     disks: Disks,
     /// As it is on disk.
     record: Mutex<Record>,
-    /// Whether an earlier process was told to found the successor, and ended before it had.
-    was_interrupted: bool,
+    /// Whether a coordinator has told this very process to found the successor.
+    is_told_to_found: AtomicBool,
 }
 
 impl PledgedNode {
@@ -164,7 +170,7 @@ impl PledgedNode {
         }
         Ok(Some(Self {
             disks: disks.clone(),
-            was_interrupted: record.is_founder() && record.phase() != Phase::Pledged,
+            is_told_to_found: false.into(),
             record: record.into(),
         }))
     }
@@ -184,6 +190,11 @@ impl PledgedNode {
     fn act(&self, action: Option<Action>) -> Result<Bytes, String> {
         let mut saved = self.record.lock();
         let mut record = saved.clone();
+        // The saved description is of the old cluster, which a finished survivor is no longer in.
+        if record.phase() == Phase::Done {
+            return Err("it is starting in the new cluster".into());
+        }
+        let is_commit = matches!(action, Some(Action::Commit(_)));
         let (own_plan, is_open) = (record.plan.cluster, record.phase() == Phase::Pledged);
         match action {
             None => {}
@@ -203,7 +214,9 @@ impl PledgedNode {
             (record.save(&self.disks.data)).map_err(|it| it.to_string())?;
             *saved = record.clone();
         }
+        self.is_told_to_found.fetch_or(is_commit, SeqCst);
         let report = Report {
+            is_converting: self.is_told_to_found.load(SeqCst),
             survivor: record.own.clone(),
             description: record.description.clone(),
             record: Some(record),
@@ -220,15 +233,25 @@ impl PledgedNode {
         describe: impl Fn(&[String]) -> Vec<Description>,
         mut entropy: impl FnMut() -> u64,
     ) -> Result<Option<String>, StartError> {
-        let found = self.record.lock().clone();
-        let is_too_late = self.was_interrupted && is_old_cluster_back(&found, &describe);
         loop {
             let mut record = self.record.lock().clone();
             let next = match record.phase() {
                 Phase::Cancelled => {
                     return Err(Fatal::TakeoverIsCancelled(record.plan.successor()).into());
                 }
-                _ if is_too_late => Phase::Cancelled,
+                Phase::Committed | Phase::Staged | Phase::Cleared | Phase::Converted
+                    if !self.is_told_to_found.load(SeqCst) =>
+                {
+                    if OldCluster::ask(&record.plan, &describe) != OldCluster::Serving {
+                        return Ok(Some(format!(
+                            "takeover {} was interrupted before its cluster served. If the old \
+                             majority is still gone, run `tidewater takeover` again. Otherwise move \
+                             this node's folders away",
+                            record.plan.successor()
+                        )));
+                    }
+                    Phase::Cancelled
+                }
                 Phase::Pledged if has_successor_a_leader(&record, &describe) => Phase::Joining,
                 Phase::Pledged => {
                     return Ok(Some(format!(
@@ -248,41 +271,22 @@ impl PledgedNode {
                 }
                 Phase::Cleared => {
                     folders::install_staged(&self.disks, tuning, &record, &mut entropy)?;
-                    Phase::Done
+                    Phase::Converted
                 }
                 Phase::Joining => {
                     folders::set_aside(&self.disks, &record.plan)?;
                     Phase::Done
                 }
-                Phase::Done => return Ok(None),
+                Phase::Converted | Phase::Done => return Ok(None),
             };
             let mut saved = self.record.lock();
             // A coordinator may have replaced the pledge meanwhile.
             if *saved == record {
-                record.set_phase(next);
-                record.save(&self.disks.data)?;
-                tracing::info!(cluster = %record.plan.successor(), phase = ?next, "taking over");
+                record.advance(next, &self.disks.data)?;
                 *saved = record;
             }
         }
     }
-}
-
-/// Whether the cluster that `record` replaces has a leader, or enough running voters to elect one.
-fn is_old_cluster_back(record: &Record, describe: impl Fn(&[String]) -> Vec<Description>) -> bool {
-    let plan = &record.plan;
-    let urls = plan.peer_urls().chain(&plan.lost_urls);
-    let mut peers = describe(&Vec::from_iter(urls.cloned()));
-    peers.retain(|peer| {
-        let identity = &peer.identity;
-        peer.is_founded() && identity.cluster.0 == plan.predecessor && identity.yields_to.is_none()
-    });
-    let has_answered = |voter: &_| peers.iter().any(|peer| peer.incarnation == *voter);
-    peers.iter().any(|peer| {
-        let membership = &peer.identity.membership;
-        peer.stage == Stage::Led
-            || membership.voters().filter(has_answered).count() >= membership.majority()
-    })
 }
 
 fn has_successor_a_leader(
@@ -309,6 +313,7 @@ pub fn config_after_takeover(disks: &Disks, config: NodeConfig) -> Result<NodeCo
         initial_cluster: Vec::new(),
         cluster_state_existing: true,
         cluster_state_new: false,
+        starts_unopened: record.phase() == Phase::Converted,
         ..config
     };
     if !matches!(Identity::load(&disks.data), Ok(Some(_))) {

@@ -156,12 +156,6 @@ impl Store {
         describe: impl Fn(&[String]) -> Vec<Description>,
     ) -> Result<(), Fatal> {
         let has_leader = self.view.status().is_some_and(|it| it.leader.is_some());
-        if has_leader && self.identity().is_detached_copy {
-            match self.save_identity(|identity| identity.is_detached_copy = false) {
-                Err(StorageError::Full(_)) => {}
-                saved => saved?,
-            }
-        }
         if has_leader || !self.view.strangers().begin_replica_poll(now) {
             return Ok(());
         }

@@ -1,0 +1,111 @@
+package faults
+
+import (
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewater/tests/internal/cluster"
+)
+
+const takeoverCancelled = "the old cluster came back"
+
+var abandonedID = regexp.MustCompile(`--abandon (\w+)`)
+
+// startUnopenedFounder returns a founder that has converted its folders and started, and whose command
+// has been killed. The old voters run, cut off from each other. Only the founder could see them.
+func (s *site) startUnopenedFounder() *cluster.Node {
+	founder := s.addReplica()
+	console, err := s.NewReplica(s.nodes)
+	s.must(err)
+	s.write(s.nodes[0], "before", 10)
+	s.serve(founder)
+	for _, voter := range s.nodes {
+		s.Partition([]*cluster.Node{voter}, cluster.Except(s.Nodes(), voter, founder))
+	}
+	command := s.takeoverCommand([]*cluster.Node{founder})
+	s.must(s.StartBeside(console, command))
+	s.awaitLog(founder, "Converted")
+	_ = command.Process.Kill()
+	_ = command.Wait()
+	return founder
+}
+
+func TestFounderThatHasNeverServed(t *testing.T) {
+	t.Run("yields if the old cluster serves first", func(t *testing.T) {
+		s := openSite(t, 3)
+		founder := s.startUnopenedFounder()
+		require.Empty(t, s.tempt(founder))
+		s.Heal()
+		s.write(s.nodes[0], "after", 10)
+		s.stops(founder)
+		require.Contains(t, founder.LogTail(), takeoverCancelled)
+		s.serve(s.nodes...)
+	})
+	t.Run("waits if it boots before the old cluster", func(t *testing.T) {
+		s := openSite(t, 3)
+		founder := s.startUnopenedFounder()
+		founder.Kill()
+		s.Heal()
+		s.write(s.nodes[0], "after", 10)
+		cluster.Kill(s.nodes...)
+
+		s.start(founder)
+		require.Empty(t, s.tempt(founder))
+		s.start(s.nodes...)
+		s.stops(founder)
+		require.Contains(t, founder.LogTail(), takeoverCancelled)
+		s.serve(s.nodes...)
+	})
+	t.Run("serves once the command is repeated", func(t *testing.T) {
+		s := openSite(t, 3)
+		founder := s.startUnopenedFounder()
+		founder.Kill()
+		s.start(founder)
+		_, err := s.takeOver([]*cluster.Node{founder})
+		require.ErrorContains(t, err, "has not lost its majority")
+
+		cluster.Kill(s.nodes...)
+		_, err = s.takeOver([]*cluster.Node{founder}, "--rehearsal")
+		require.ErrorContains(t, err, "has begun as a real one")
+		result, err := s.takeOver([]*cluster.Node{founder})
+		s.must(err)
+		founder.Kill()
+		s.start(founder)
+		s.serve(founder)
+		s.refuseToStart("superseded by cluster "+result.Cluster, s.nodes[0])
+	})
+}
+
+func TestTakeoverIsNotResumedOverWritesThatASurvivorHasSince(t *testing.T) {
+	s := openSite(t, 3)
+	founder, other := s.addReplica(), s.addReplica()
+	survivors := []*cluster.Node{founder, other}
+	other.Kill()
+	s.write(s.nodes[0], "before", 10)
+	s.serve(founder)
+	cluster.Kill(s.nodes...)
+	s.Partition(survivors[:1], survivors[1:])
+	s.start(other)
+	s.interruptTakeover(founder, survivors)
+	_, err := s.takeOver(survivors[1:])
+	require.ErrorContains(t, err, "--abandon ")
+
+	other.Kill()
+	other.SetFlag("--ignore-successor", abandonedID.FindStringSubmatch(err.Error())[1])
+	s.start(other)
+	s.start(s.nodes...)
+	s.write(s.nodes[0], "after", 10)
+	s.serve(other)
+	cluster.Kill(s.nodes...)
+	s.Heal()
+	s.start(founder)
+	_, err = s.takeOver(survivors)
+	require.ErrorContains(t, err, "would lose those writes")
+
+	s.wipe(founder)
+	_, err = s.takeOver(survivors[1:], "--abandon="+abandonedID.FindStringSubmatch(err.Error())[1])
+	s.must(err)
+	s.serve(other)
+}
