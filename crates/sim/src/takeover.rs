@@ -73,6 +73,7 @@ impl World {
         });
         let (survivors, lost) = self.lose_a_site();
         let logs = Vec::from_iter(survivors.iter().filter_map(|it| self.machines[*it].id));
+        self.excuse_history_that_no_survivor_has(&survivors);
         let plan = self.run_operators(&survivors);
         self.check_that_it_cannot_withdraw(survivors[0], &plan);
         self.demand("P9: a survivor did not catch up", |world| {
@@ -118,6 +119,16 @@ impl World {
         self.clients.stop();
         self.watchers.clear();
         (survivors, lost)
+    }
+
+    /// A survivor that has just installed a snapshot has yet to fetch the history before it.
+    fn excuse_history_that_no_survivor_has(&mut self, survivors: &[usize]) {
+        let running = (survivors.iter()).filter_map(|it| self.machines[*it].loaded());
+        let histories = Vec::from_iter(running.map(|it| &it.store.history));
+        let held = Vec::from_iter(histories.iter().flat_map(|it| it.held()));
+        let gaps = histories.iter().flat_map(|it| it.gaps());
+        let lost = gaps.flat_map(|gap| gap.without(&held));
+        self.excused_history.extend(lost.map(|gap| gap.through));
     }
 
     /// Two operators run the command until both have seen it succeed. Either may be interrupted.
