@@ -453,7 +453,8 @@ async fn assert_clone_waits_for_its_original(name_hides_original: bool, has_move
         command
     };
     if has_moved {
-        cluster.restart_as(2, command(&cluster, 2)).unwrap();
+        let restart = command(&cluster, 2);
+        cluster.restart_as(2, restart).unwrap();
         assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());
     }
 
