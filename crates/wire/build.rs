@@ -4,7 +4,7 @@ use std::{env, error::Error, fs, path::PathBuf};
 
 use prost::Message;
 
-const FILES: [&str; 11] = [
+const FILES: [&str; 12] = [
     "kv.proto",
     "watch.proto",
     "lease.proto",
@@ -16,6 +16,7 @@ const FILES: [&str; 11] = [
     "health.proto",
     "limits.proto",
     "operator.proto",
+    "sharing.proto",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -54,6 +54,7 @@ mod range;
 mod record;
 mod reply;
 mod sessions;
+mod sharing;
 mod space;
 mod state;
 mod stubs;
@@ -86,6 +87,7 @@ pub use queue::{
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use sessions::default_grant_hold;
+pub use sharing::{Assignment, Claim, Turn, Worker};
 pub use state::{Effort, State};
 pub use sweep::Sweep;
 pub use tenants::{LimitList, TenantLimits};

@@ -2,8 +2,8 @@
 //!
 //! Nothing marks a key as a contender's. But etcd's recipes and the Lock and Election calls all put
 //! `<name>/<lease in hex>` under that lease. The Lock call adds `.<token>` and our clients add
-//! `-<number>`. So a name is taken to be a queue if it has such a key. Its holder is the oldest key
-//! under it, of whatever shape.
+//! `-<number>`, and then `+<kind>` if they [share](crate::sharing) the name. So a name is taken to be a
+//! queue if it has such a key. Its holder is the oldest key under it, of whatever shape.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -97,6 +97,7 @@ pub(crate) fn queue_of(record: &Record) -> Option<&[u8]> {
     }
     let (under, last) = key.split_at(key.iter().rposition(|&byte| byte == b'/')? + 1);
     let last = str::from_utf8(last).ok()?;
+    let last = last.split_once('+').map_or(last, |(claim, _kind)| claim);
     let id = match last.rsplit_once(['-', '.']) {
         Some((id, claim)) if !id.is_empty() && claim.parse::<u64>().is_ok() => id,
         _ => last,

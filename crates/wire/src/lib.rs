@@ -8,6 +8,7 @@ mod ids;
 mod key_range;
 mod method;
 pub mod planted;
+pub mod sharingpb;
 mod status;
 mod url;
 

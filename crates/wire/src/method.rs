@@ -141,6 +141,20 @@ methods! {
         LimitList = "LimitList", Unary;
         ReadLog = "ReadLog", Unary;
     }
+    "tidewaterpb.Sharing" {
+        Turn = "Turn", Unary;
+        Assign = "Assign", Unary;
+    }
+}
+
+impl Method {
+    /// Whether it is a unary call whose answer may wait for other clients.
+    pub const fn waits_in_line(self) -> bool {
+        matches!(
+            self,
+            Self::Lock | Self::Campaign | Self::Turn | Self::Assign
+        )
+    }
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 mod auth;
 mod cluster;
 mod election;
+mod events;
 mod health;
 mod kv;
 mod lapsed;
@@ -10,6 +11,7 @@ mod lease;
 mod maintenance;
 mod operator;
 mod queue;
+mod sharing;
 mod watch;
 
 use std::{
@@ -65,7 +67,7 @@ pub(crate) fn run(call: Call, inbound: Inbound, outbound: Outbound) -> LocalBoxF
 
 /// Whether the call may stay open for as long as its client likes.
 fn lasts(method: Method) -> bool {
-    method.kind() != MethodKind::Unary || matches!(method, Method::Lock | Method::Campaign)
+    method.kind() != MethodKind::Unary || method.waits_in_line()
 }
 
 /// Whether the call describes this node alone, and so is answered whatever state it is in.
@@ -152,6 +154,8 @@ fn suits_any_node(method: Method) -> bool {
             | Watch
             | Lock
             | Campaign
+            | Turn
+            | Assign
             | Authenticate
     )
 }
@@ -386,6 +390,8 @@ async fn answer_at_length(call: &Call, request: Bytes, outbound: &Outbound) -> R
         Method::Lock => queue::lock(call, Message::decode(request)?, outbound).await,
         Method::Campaign => election::campaign(call, Message::decode(request)?, outbound).await,
         Method::Observe => election::observe(call, Message::decode(request)?, outbound).await,
+        Method::Turn => sharing::turn(call, Message::decode(request)?, outbound).await,
+        Method::Assign => sharing::assign(call, Message::decode(request)?, outbound).await,
         Method::Snapshot => maintenance::snapshot(call, outbound).await,
         Method::HealthWatch => health::watch(call, Message::decode(request)?, outbound).await,
         other => Err(Status::new(Code::Unimplemented, other.path())),

@@ -15,17 +15,16 @@ use tidewater_state::{
     CallId, Caller, Command, Join, Op, Place, Record, Release, Rules, State, Withdrawal,
     still_there,
 };
-use tidewater_wire::{
-    KeyRange, LeaseId, Revision, Status, errors, lockpb,
-    pb::{self, watch_create_request::FilterType},
-};
+use tidewater_wire::{KeyRange, LeaseId, Revision, Status, errors, lockpb, pb};
 use tokio::{sync::oneshot, task::spawn_local};
 
-use super::{CANCELLED, OVERDUE};
+use super::{
+    CANCELLED, OVERDUE,
+    events::{await_events, deletions_after},
+};
 use crate::{
     call::{Answer, Call, Outbound, audit_trail::AuditedWrite},
     front::{connection::Connection, shard::Service},
-    watches::subscription::Subscription,
 };
 
 /// As in etcd, a candidate that brings no lease is given one of this many seconds.
@@ -152,7 +151,9 @@ async fn reach_head(
         match position.predecessor {
             Some(predecessor) => {
                 let keys = [Bytes::copy_from_slice(predecessor.key()), place.key.clone()];
-                any_deleted(call, &caller, keys, position.revision).await?;
+                let watches =
+                    keys.map(|key| deletions_after(KeyRange::Key(key), position.revision));
+                await_events(call, watches, 1).await?;
                 confirmed = false;
             }
             // While the grant waited for its client, the call or the lease could end.
@@ -413,35 +414,6 @@ async fn withdraw(connection: &Connection, withdrawal: Withdrawal) {
 async fn pause_before_retry() {
     let pause = Duration::from_millis(rand::random_range(WITHDRAWAL_RETRY_MS));
     tokio::time::sleep(pause).await;
-}
-
-/// Returns when one of `keys` has been deleted after `revision`, or may have been.
-async fn any_deleted(
-    call: &Call,
-    caller: &Caller,
-    keys: [Bytes; 2],
-    revision: Revision,
-) -> Result<(), Status> {
-    let mut subscription = Subscription::open(&call.connection, Ok(caller.clone()));
-    subscription.catch_up();
-    let mut out = subscription.output();
-    let watched = keys.len();
-    for key in keys {
-        let request = pb::WatchCreateRequest {
-            key,
-            start_revision: revision.next().0,
-            filters: vec![FilterType::Noput.into()],
-            ..Default::default()
-        };
-        subscription.try_create(&(&request).into(), &mut out)?;
-    }
-    loop {
-        subscription.fill(&mut out);
-        if out.event_count() > 0 || subscription.watch_count() < watched {
-            return Ok(());
-        }
-        subscription.ready().await?;
-    }
 }
 
 /// For undoing a call, whose caller's password or permissions may have changed while it waited.

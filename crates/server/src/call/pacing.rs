@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::{FutureExt, future::LocalBoxFuture};
 use tidewater_flow::rate::LONGEST_WAIT;
 use tidewater_state::{Caller, Op};
-use tidewater_wire::{Method, Status};
+use tidewater_wire::Status;
 
 use super::Call;
 use crate::front::connection::request_body::SHORT_REQUEST;
@@ -31,7 +31,7 @@ impl Call {
         let wait = (self.server().tenants).pace(self.node(), caller, op, patience)?;
         let turn = async move {
             // Nor may a client that is held back keep its place among those that are starting.
-            let is_counted = !matches!(self.method, Method::Lock | Method::Campaign);
+            let is_counted = !self.method.waits_in_line();
             let _quiet = is_counted.then(|| self.connection.start.discount_unary_call());
             tokio::time::sleep(wait).await;
         };

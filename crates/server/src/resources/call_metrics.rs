@@ -106,13 +106,13 @@ impl Collector for Calls {
 
         let mut family = encoder.encode_descriptor(
             "grpc_server_handling_seconds",
-            "Time to answer a unary call, other than Lock and Campaign.",
+            "Time to answer a unary call, other than Lock, Campaign, Turn and Assign.",
             None,
             MetricType::Histogram,
         )?;
         for (method, counts) in all().filter(|(method, counts)| {
             // Waiting in line is no slowness, and would set off etcd's alert for that.
-            let waits = matches!(method, Method::Lock | Method::Campaign);
+            let waits = method.waits_in_line();
             method.kind() == MethodKind::Unary && !waits && counts.started.get() > 0
         }) {
             let bounds = (0..BOUNDED_BUCKETS)

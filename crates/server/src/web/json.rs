@@ -51,6 +51,8 @@ pub fn method_at(path: &str) -> Option<Method> {
         "election/leader" => Method::Leader,
         "election/observe" => Method::Observe,
         "election/resign" => Method::Resign,
+        "sharing/turn" => Method::Turn,
+        "sharing/assign" => Method::Assign,
         "cluster/member/add" => Method::MemberAdd,
         "cluster/member/remove" => Method::MemberRemove,
         "cluster/member/update" => Method::MemberUpdate,

@@ -10,6 +10,7 @@ mod model;
 mod paging;
 mod random_log;
 mod rebuilding;
+mod sharing;
 mod store;
 mod stubs;
 mod tenants;

@@ -36,6 +36,7 @@ fn table() -> Vec<Row> {
     let nested = |op: Value| json!({"failure": [{"request_txn": {"success": [op]}}]});
     let name = json!({"name": base64("/owner/election")});
     let not_leader = json!({"leader": {"name": name["name"], "key": base64("/owner/election/0"), "rev": 1}});
+    let claim = json!({"claim": {"key": base64("/owner/work/1+partitions=2"), "token": 1, "lease": 1}});
     let mut on_key = key.clone();
     on_key["role"] = "new".into();
     vec![
@@ -69,6 +70,8 @@ fn table() -> Vec<Row> {
         (Observe, "election/observe", Owner, name.clone(), None),
         (Proclaim, "election/proclaim", Owner, not_leader.clone(), Some(errors::ELECTION_NOT_LEADER)),
         (Resign, "election/resign", Owner, not_leader, None),
+        (Turn, "sharing/turn", Owner, claim.clone(), None),
+        (Assign, "sharing/assign", Owner, claim, None),
         (LeaseRevoke, "lease/revoke", Owner, json!({"ID": 1}), None),
         (MemberList, "cluster/member/list", Stranger, json!({}), None),
         (MemberAdd, "cluster/member/add", Root, json!({"peerURLs": ["nonsense"]}), Some(errors::MEMBER_BAD_URLS)),

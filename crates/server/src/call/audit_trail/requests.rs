@@ -8,6 +8,7 @@ use tidewater_state::{Auth, Caller};
 use tidewater_wire::{
     KeyRange, LeaseId, Method, NodeId, Url, electionpb, lockpb, operatorpb,
     pb::{self, request_op::Request},
+    sharingpb,
 };
 
 use super::writes::requests;
@@ -31,7 +32,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | LimitSet | LimitRemove => Some(Kind::Admin),
         Range | RangeStream | Put | DeleteRange | Txn | Watch
         | LeaseGrant | LeaseKeepAlive | LeaseTimeToLive | LeaseLeases
-        | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign
+        | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign | Turn | Assign
         | MemberList | Status | Defragment | Hash | HashKV | Downgrade
         | AuthStatus | UserGet | UserList | RoleGet | RoleList
         | Clients | LeaseHolders | Sessions | Locks
@@ -75,6 +76,8 @@ pub(super) fn describe(call: &Call, request: Bytes, line: &mut Line) -> Result<(
         }
         Method::Proclaim => leader(line, electionpb::ProclaimRequest::decode(request)?.leader),
         Method::Resign => leader(line, electionpb::ResignRequest::decode(request)?.leader),
+        Method::Turn => claim(line, sharingpb::TurnRequest::decode(request)?.claim),
+        Method::Assign => claim(line, sharingpb::AssignRequest::decode(request)?.claim),
         _ => return describe_access(call.method, request, line),
     };
     Ok(())
@@ -166,6 +169,10 @@ fn member(line: &mut Line, id: u64) -> &mut Line {
 
 fn leader(line: &mut Line, leader: Option<electionpb::LeaderKey>) -> &mut Line {
     line.bytes("key", &leader.unwrap_or_default().key)
+}
+
+fn claim(line: &mut Line, claim: Option<sharingpb::Claim>) -> &mut Line {
+    line.bytes("key", &claim.unwrap_or_default().key)
 }
 
 /// Only scheme, host and port: a mistaken URL may hold a password.

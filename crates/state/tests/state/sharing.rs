@@ -1,0 +1,325 @@
+//! Read-write locks, semaphores and partitions, as any node decides them from its state.
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tidewater_state::{Assignment, Caller, Claim, Limits, Op, Turn, Worker};
+use tidewater_wire::{
+    Code, KeyRange, Status, pb,
+    sharingpb::{self, Standing, Standing::*},
+};
+
+use crate::store::{Store, put, txn};
+
+fn claim(key: &str, token: i64, lease: i64) -> Result<Claim, Status> {
+    let key = key.to_owned().into();
+    Claim::try_from(sharingpb::Claim { key, token, lease })
+}
+
+fn deletion(key: impl Into<Bytes>) -> Op {
+    Op::DeleteRange(pb::DeleteRangeRequest {
+        key: key.into(),
+        ..Default::default()
+    })
+}
+
+fn revocation(id: i64) -> Op {
+    Op::LeaseRevoke(pb::LeaseRevokeRequest { id })
+}
+
+/// The name `job`, whose keys get the leases 1, 2 and so on.
+#[derive(Default)]
+struct Name {
+    store: Store,
+    leases: i64,
+    nonce: u64,
+}
+
+impl Name {
+    fn apply(&mut self, op: Op) -> i64 {
+        self.store.apply(op).unwrap().revision.0
+    }
+
+    fn put_leased(&mut self, key: &str) -> i64 {
+        self.leases += 1;
+        self.store.grant(self.leases, 60).unwrap();
+        self.apply(Op::Put(put(key, "", self.leases)))
+    }
+
+    fn claim(&mut self, kind: &str) -> Claim {
+        let key = format!("job/{:x}-0+{kind}", self.leases + 1);
+        claim(&key, self.put_leased(&key), self.leases).unwrap()
+    }
+
+    fn worker(&mut self, count: u32) -> Worker {
+        Worker::new(self.claim(&format!("partitions={count}")), Bytes::new()).unwrap()
+    }
+
+    fn turn(&self, claim: &Claim) -> Result<Turn, Status> {
+        claim.turn(&self.store.state, &Caller::Anonymous)
+    }
+
+    fn standings<const N: usize>(&self, claims: [&Claim; N]) -> [Standing; N] {
+        claims.map(|claim| self.turn(claim).unwrap().standing())
+    }
+
+    fn assignment(&self, worker: &Worker) -> Assignment {
+        (worker.assignment(&self.store.state, &Caller::Anonymous)).unwrap()
+    }
+
+    /// The writes that the worker and its node would make now.
+    fn steps(&mut self, worker: &Worker) -> Vec<Op> {
+        let Assignment {
+            partitions, due, ..
+        } = self.assignment(worker);
+        self.nonce += 1;
+        let take = (!due.is_empty()).then(|| worker.take(&due, self.nonce, &Limits::default()));
+        let surplus = partitions.into_iter().filter(|it| it.should_release);
+        surplus.map(|it| deletion(it.key)).chain(take).collect()
+    }
+
+    /// Lets all workers act at once until none has more to do. Returns how many partitions were released.
+    fn settle(&mut self, workers: &[Worker]) -> usize {
+        let mut released = 0;
+        for _ in 0..10 {
+            let steps: Vec<Op> = workers.iter().flat_map(|it| self.steps(it)).collect();
+            if steps.is_empty() {
+                return released;
+            }
+            for step in steps {
+                released += usize::from(matches!(step, Op::DeleteRange(_)));
+                self.apply(step);
+            }
+        }
+        panic!("the workers did not settle");
+    }
+
+    #[track_caller]
+    fn assert_even(&self, workers: &[Worker], count: u32) {
+        let owned: Vec<_> = workers
+            .iter()
+            .map(|it| self.assignment(it).partitions)
+            .collect();
+        let even = count as usize / workers.len();
+        assert!(
+            owned
+                .iter()
+                .all(|own| [even, even + 1].contains(&own.len()))
+        );
+        let mut numbers: Vec<u32> = owned.iter().flatten().map(|it| it.number).collect();
+        numbers.sort_unstable();
+        assert_eq!(numbers, Vec::from_iter(0..count));
+    }
+}
+
+#[test]
+fn readers_hold_together_and_queue_behind_a_waiting_writer() {
+    let mut name = Name::default();
+    let (first, second) = (name.claim("shared"), name.claim("shared"));
+    name.put_leased("job/3");
+    let late = name.claim("shared");
+    assert_eq!(
+        name.standings([&first, &second, &late]),
+        [Holding, Holding, Waiting]
+    );
+    name.apply(revocation(1));
+    name.apply(revocation(2));
+    assert_eq!(name.standings([&first, &late]), [Gone, Waiting]);
+    name.apply(revocation(3));
+    assert_eq!(name.standings([&late]), [Holding]);
+}
+
+#[test]
+fn any_holders_release_admits_the_oldest_waiter() {
+    let mut name = Name::default();
+    let claims = [(); 4].map(|()| name.claim("limit=2"));
+    assert_eq!(
+        name.standings(claims.each_ref()),
+        [Holding, Holding, Waiting, Waiting]
+    );
+    assert!(matches!(
+        name.turn(&claims[3]),
+        Ok(Turn::Waiting { deletions: 2, .. })
+    ));
+    name.apply(revocation(2));
+    assert_eq!(
+        name.standings(claims.each_ref()),
+        [Holding, Gone, Holding, Waiting]
+    );
+}
+
+#[test]
+fn only_the_caller_that_disagrees_is_refused() {
+    let mut name = Name::default();
+    let [_, wrong, right] = ["limit=5", "limit=9", "limit=5"].map(|kind| name.claim(kind));
+    let refusal = name.turn(&wrong).unwrap_err();
+    assert_eq!(refusal.code, Code::FailedPrecondition);
+    assert!(
+        refusal
+            .message
+            .contains(r#""job" is in use with limit=5, not limit=9"#)
+    );
+    assert_eq!(name.standings([&right]), [Waiting]);
+    name.apply(revocation(2));
+    assert_eq!(name.standings([&right]), [Holding]);
+}
+
+#[test]
+fn other_kinds_and_nested_names_exclude_a_claim() {
+    for ahead in [
+        "job/1+limit=5",
+        "job/1+partitions=5",
+        "job/inner/1+shared",
+        "job/1+later",
+    ] {
+        let mut name = Name::default();
+        name.put_leased(ahead);
+        let reader = name.claim("shared");
+        assert_eq!(name.standings([&reader]), [Waiting], "behind {ahead}");
+    }
+}
+
+#[test]
+fn a_claim_that_shares_its_token_or_has_changed_its_lease_is_gone() {
+    let mut name = Name::default();
+    let moved = name.claim("shared");
+    name.put_leased("job/1-0+shared");
+    let puts = ["job/a+limit=1", "job/b+limit=1"]
+        .map(|key| pb::request_op::Request::RequestPut(put(key, "", 1)));
+    let tied = claim("job/a+limit=1", name.apply(Op::Txn(txn(puts, []))), 1).unwrap();
+    assert_eq!(name.standings([&moved, &tied]), [Gone, Gone]);
+}
+
+#[test]
+fn a_key_without_a_lease_fails_a_claim_unless_it_is_under_a_partition() {
+    let mut name = Name::default();
+    name.apply(Op::Put(put("job/1/offset", "", 0)));
+    let workers = [name.worker(4)];
+    name.settle(&workers);
+    name.assert_even(&workers, 4);
+    let reader = name.claim("shared");
+    assert!(
+        name.turn(&reader)
+            .unwrap_err()
+            .message
+            .contains("has no lease")
+    );
+}
+
+#[test]
+fn malformed_claims_are_refused() {
+    let kinds = [
+        "",
+        "shared=1",
+        "limit",
+        "limit=0",
+        "limit=05",
+        "limit=+5",
+        "limit=4294967296",
+        "partitions=4097",
+    ];
+    let keys = kinds.map(|kind| format!("job/1+{kind}"));
+    let long = format!("job/{}+shared", "1".repeat(1024));
+    for key in keys
+        .iter()
+        .map(String::as_str)
+        .chain(["", "1+shared", "job/1", &long])
+    {
+        assert_eq!(
+            claim(key, 2, 1).unwrap_err().code,
+            Code::InvalidArgument,
+            "{key}"
+        );
+    }
+    assert!(claim("job/1+shared", 0, 1).is_err() && claim("job/1+shared", 2, 0).is_err());
+    let worker = |key, bytes| Worker::new(claim(key, 2, 1).unwrap(), vec![0; bytes].into());
+    assert!(worker("job/1+shared", 0).is_err() && worker("job/1+partitions=1", 1025).is_err());
+}
+
+#[test]
+fn the_largest_batch_is_a_valid_transaction() {
+    let key = format!("{}/1+partitions=4096", "n".repeat(1000));
+    let worker = Worker::new(claim(&key, 2, 1).unwrap(), vec![0; 1024].into()).unwrap();
+    for max_txn_ops in [2, 64, 128] {
+        let limits = Limits {
+            max_txn_ops,
+            ..Limits::default()
+        };
+        let take = worker.take(&Vec::from_iter(0..4096), u64::MAX, &limits);
+        assert_eq!(tidewater_state::validate(&take, &limits), Ok(()));
+    }
+}
+
+#[test]
+fn only_a_newcomers_share_or_a_leavers_share_moves() {
+    let (mut name, mut workers) = (Name::default(), Vec::new());
+    for size in 1..=12 {
+        workers.push(name.worker(100));
+        assert_eq!(
+            name.settle(&workers),
+            if size == 1 { 0 } else { 100 / size }
+        );
+        name.assert_even(&workers, 100);
+    }
+    for lease in 1..12 {
+        workers.remove(0);
+        name.apply(revocation(lease));
+        assert_eq!(name.settle(&workers), 0);
+        name.assert_even(&workers, 100);
+    }
+}
+
+#[test]
+fn a_new_count_waits_for_the_last_partition_of_the_old() {
+    let mut name = Name::default();
+    let old = [name.worker(4)];
+    let late = name.steps(&old[0]).remove(0);
+    name.settle(&old);
+    name.apply(deletion("job/1-0+partitions=4"));
+    let new = [name.worker(8)];
+    assert_eq!(name.assignment(&new[0]).standing, Waiting);
+    assert_eq!(name.assignment(&old[0]).standing, Gone);
+    assert_eq!(name.settle(&old), 4);
+    name.apply(late);
+    name.settle(&new);
+    name.assert_even(&new, 8);
+}
+
+#[test]
+fn a_plain_lock_keeps_a_partition_from_the_workers() {
+    let mut name = Name::default();
+    name.put_leased("job/1/1");
+    let worker = name.worker(3);
+    assert_eq!(name.assignment(&worker).due, [0, 2]);
+}
+
+#[test]
+fn writes_that_land_late_and_out_of_order_leave_one_owner() {
+    const COUNT: u32 = 7;
+    for seed in 0..100 {
+        let mut dice = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (mut name, mut delayed) = (Name::default(), Vec::new());
+        let mut workers = vec![name.worker(COUNT)];
+        for _ in 0..200 {
+            let at = dice.random_range(0..workers.len());
+            match dice.random_range(0..24) {
+                0 => workers.push(name.worker(COUNT)),
+                1 if at > 0 => drop(name.store.apply(revocation(at as i64 + 1))),
+                2..12 => delayed.extend(name.steps(&workers[at])),
+                _ if delayed.is_empty() => {}
+                _ => drop(
+                    name.store
+                        .apply(delayed.swap_remove(dice.random_range(0..delayed.len()))),
+                ),
+            }
+            let owners = |number| {
+                name.store
+                    .state
+                    .count(&KeyRange::prefix(format!("job/{number}/").into()))
+            };
+            assert!((0..COUNT).all(|number| owners(number) <= 1), "seed {seed}");
+        }
+        workers.retain(|it| name.assignment(it).standing == Holding);
+        name.settle(&workers);
+        name.assert_even(&workers, COUNT);
+    }
+}
