@@ -14,6 +14,7 @@ mod files;
 mod http2;
 mod network;
 mod resolver;
+mod sharing;
 mod state;
 mod text;
 
@@ -30,6 +31,7 @@ pub const TARGETS: &[Target] = &[
     state::RECORD,
     state::PROPOSAL,
     state::CHUNKS,
+    sharing::CLAIMS,
     certificate::CERTIFICATE,
     http2::HTTP2,
     network::GRPC_FRAMES,

@@ -64,6 +64,8 @@ pub enum Scenario {
     Suspicions,
     /// Crowds of sessions start and expire, so that apply shares the key tree among jobs.
     Crowds,
+    /// Sessions share a read-write lock, a semaphore and partitions, through nodes that lag.
+    Sharing,
     /// Voters and replicas are in sites, of which one should lead and keeps being cut off.
     Sites,
 }
@@ -100,6 +102,7 @@ impl Scenario {
             Self::LittleSpace => (3, 1, &[FullDisk, Kill, Isolate, ChangeMembership]),
             Self::MemberChanges => (3, 3, &[ChangeMembership, ChangeMembership, Isolate, Wipe]),
             Self::Crowds => (3, 1, &[Kill, Isolate, PowerLoss, Wipe]),
+            Self::Sharing => (3, 1, &[Kill, Isolate, Depose, Stutter, PowerLoss]),
             Self::NarrowLinks => (3, 1, &[Narrow]),
             Self::ReplicaTiers => (3, 1, &[Kill]),
             Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),

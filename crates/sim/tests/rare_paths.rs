@@ -47,6 +47,20 @@ fn crowds() {
 }
 
 #[test]
+fn sharing() {
+    assert_reaches(
+        Scenario::Sharing,
+        &[
+            "sharing: readers overlapped",
+            "sharing: permits overlapped",
+            "sharing: workers overlapped",
+            "sharing: partition released",
+            "sharing: another number refused",
+        ],
+    );
+}
+
+#[test]
 fn rollbacks() {
     assert_reaches(
         Scenario::Rollbacks,

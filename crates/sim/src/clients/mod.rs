@@ -5,6 +5,7 @@ mod checks;
 mod crowd;
 mod lock_calls;
 mod renewals;
+mod sharing;
 mod tenant;
 
 use std::time::Duration;
@@ -40,6 +41,7 @@ pub struct Clients {
     /// Whether the last probe found room, once it has been answered.
     probe: Option<bool>,
     lock_calls: lock_calls::LockCalls,
+    sharing: sharing::Sharing,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -153,6 +155,9 @@ impl World {
             return;
         };
         self.run_lock_calls(machine);
+        if self.scenario == crate::Scenario::Sharing {
+            self.run_sharing(machine);
+        }
         if self.scenario == crate::Scenario::Crowds && self.dice.one_in(4) {
             self.start_a_crowd(machine);
         }

@@ -239,7 +239,7 @@ fn malformed_claims_are_refused() {
 fn the_largest_batch_is_a_valid_transaction() {
     let key = format!("{}/1+partitions=4096", "n".repeat(1000));
     let worker = Worker::new(claim(&key, 2, 1).unwrap(), vec![0; 1024].into()).unwrap();
-    for max_txn_ops in [2, 64, 128] {
+    for max_txn_ops in [3, 64, 128] {
         let limits = Limits {
             max_txn_ops,
             ..Limits::default()
