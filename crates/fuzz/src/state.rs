@@ -182,7 +182,6 @@ pub fn sample_proposal() -> Proposal {
             prefix: "l/".into(),
             lease,
             names_token,
-            will_claim: true,
             ..Join::default()
         }))
     };

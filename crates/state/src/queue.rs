@@ -1,6 +1,5 @@
 //! The keys under one name, as the line for a lock or an election.
 
-mod claim;
 mod join;
 mod lapsed;
 mod orphans;
@@ -23,9 +22,8 @@ use tidewater_wire::{
 
 pub(crate) use self::owners::{KeyOwner, KeyOwners};
 pub use self::{
-    claim::Claim,
     join::{Join, Place, Position},
-    orphans::{Orphans, RunVerdict},
+    orphans::Orphans,
     owners::{CallId, NodeRun},
     release::Release,
     withdrawal::{Withdraw, Withdrawal, guarded, has, still_there},

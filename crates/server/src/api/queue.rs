@@ -2,8 +2,8 @@
 //! service.
 //!
 //! A candidate puts a key under the name (see [`Join`]). The oldest key there holds the name, and
-//! that key's create revision is the fencing token. Each waiter watches only one key ahead of its
-//! own, so a release wakes two at most. The state crate makes the decisions, and this module waits.
+//! that key's create revision is the fencing token. Each waiter watches only the key before its
+//! own, so a release wakes one of them. The state crate makes the decisions, and this module waits.
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
@@ -32,9 +32,6 @@ const DEFAULT_TTL: i64 = 60;
 /// The pause before a withdrawal that failed is tried again.
 const WITHDRAWAL_RETRY_MS: Range<u64> = 100..1000;
 const REPEAT_WITHIN: Duration = Duration::from_secs(1);
-/// A waiter that is next in line keeps an early claim this long. If its node crashes meanwhile, and
-/// its turn comes, the key stays.
-const EARLY_CLAIM: Duration = Duration::from_millis(50);
 /// What a grant takes besides its header, name and key, at the most.
 const GRANT_BYTES: usize = 48;
 
@@ -113,7 +110,6 @@ pub(super) async fn acquire(
         lease: lease.0,
         // Resign names its tenure's token, so only a Lock's key has to.
         names_token: value.is_none(),
-        will_claim: true,
         value: value.clone().unwrap_or_default(),
         ..Join::default()
     };
@@ -123,9 +119,7 @@ pub(super) async fn acquire(
             .join(call, &request, value.as_ref(), withdrawn)
             .await?;
         withdrawn = Some(place.token);
-        if let Some(revision) =
-            reach_head(call, &place, is_fresh, value.is_none(), outbound).await?
-        {
+        if let Some(revision) = reach_head(call, &place, is_fresh, outbound).await? {
             attendants.dismiss();
             return Ok(Grant {
                 key: place.key,
@@ -139,18 +133,13 @@ pub(super) async fn acquire(
 
 /// Returns a revision at which the key holds the name. `None` if a node has withdrawn the key.
 /// `confirmed` says that the put is recent enough to show this node current.
-///
-/// A call that `claims_early` does so as soon as it is next in line. The claim then commits during a
-/// brief tenure, and not between two.
 async fn reach_head(
     call: &Call,
     place: &Place,
     mut confirmed: bool,
-    mut claims_early: bool,
     outbound: &Outbound,
 ) -> Result<Option<Revision>, Status> {
     let rounds = &call.shard().rounds;
-    let mut has_early_claim = false;
     let grant_bytes = GRANT_BYTES + place.prefix.len() + place.key.len();
     loop {
         let (caller, currency) = (call.caller()?, rounds.currency());
@@ -161,43 +150,15 @@ async fn reach_head(
         // The key was put, so no failure from here on may say that nothing was done.
         match position.predecessor {
             Some(predecessor) => {
-<<<<<<< HEAD
                 let keys = [Bytes::copy_from_slice(predecessor.key()), place.key.clone()];
                 let watches =
                     keys.map(|key| deletions_after(KeyRange::Key(key), position.revision));
                 await_events(call, watches, 1).await?;
-=======
->>>>>>> 533777a8 (Have a waiter claim its key, so that a crash blocks no lock and a pause costs no place)
                 confirmed = false;
-                let mut watched = predecessor;
-                if claims_early && position.is_unclaimed {
-                    let ahead = |state: &State| {
-                        state
-                            .newest_before(&place.prefix, watched.create_revision())
-                            .cloned()
-                    };
-                    let Some(ahead) = call.node().read(ahead).await else {
-                        commit_claim(call, place.claim()).await?;
-                        (claims_early, has_early_claim) = (false, true);
-                        continue;
-                    };
-                    watched = ahead;
-                }
-                let keys = [Bytes::copy_from_slice(watched.key()), place.key.clone()];
-                tokio::select! {
-                    deleted = any_deleted(call, &caller, keys, position.revision) => deleted?,
-                    () = tokio::time::sleep(EARLY_CLAIM), if has_early_claim => {
-                        has_early_claim = !commit_claim(call, place.give_claim_back()).await?;
-                    }
-                }
             }
             // While the grant waited for its client, the call or the lease could end.
             None if !outbound.is_clear(grant_bytes) => {
                 outbound.clear(grant_bytes).await;
-                confirmed = false;
-            }
-            None if position.is_unclaimed => {
-                commit_claim(call, place.claim()).await?;
                 confirmed = false;
             }
             // The lease may have run out since the state that shows it.
@@ -221,20 +182,6 @@ async fn reach_head(
             None => return Ok(Some(position.revision)),
         }
     }
-}
-
-/// Returns whether `op` is known to have been applied. If not, the call may look and try again.
-async fn commit_claim(call: &Call, op: Op) -> Result<bool, Status> {
-    let is_applied = Box::pin(write_as_server(&call.connection, op))
-        .await
-        .is_ok();
-    if !is_applied {
-        if call.shard().service() != Service::Open {
-            return Err(errors::TIMED_OUT);
-        }
-        pause_before_retry().await;
-    }
-    Ok(is_applied)
 }
 
 /// The tasks that undo what a call has written, unless it ends with a grant.
@@ -469,40 +416,7 @@ async fn pause_before_retry() {
     tokio::time::sleep(pause).await;
 }
 
-<<<<<<< HEAD
 /// For undoing a call, whose caller's password or permissions may have changed while it waited.
-=======
-/// Returns when one of `keys` has been deleted after `revision`, or may have been.
-async fn any_deleted(
-    call: &Call,
-    caller: &Caller,
-    keys: [Bytes; 2],
-    revision: Revision,
-) -> Result<(), Status> {
-    let mut subscription = Subscription::open(&call.connection, Ok(caller.clone()));
-    subscription.catch_up();
-    let mut out = subscription.output();
-    let watched = keys.len();
-    for key in keys {
-        let request = pb::WatchCreateRequest {
-            key,
-            start_revision: revision.next().0,
-            filters: vec![FilterType::Noput.into()],
-            ..Default::default()
-        };
-        subscription.try_create(&(&request).into(), &mut out)?;
-    }
-    loop {
-        subscription.fill(&mut out);
-        if out.event_count() > 0 || subscription.watch_count() < watched {
-            return Ok(());
-        }
-        subscription.ready().await?;
-    }
-}
-
-/// For claiming a key or undoing a call, whose caller's password or permissions may have changed while it waited.
->>>>>>> 533777a8 (Have a waiter claim its key, so that a crash blocks no lock and a pause costs no place)
 async fn write_as_server(connection: &Connection, op: Op) -> Result<(), Status> {
     let shard = &connection.shard;
     let (caller, weight) = (Caller::Server, credit::weight(op.encoded_len(), 0));

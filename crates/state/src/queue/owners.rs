@@ -47,13 +47,10 @@ pub(crate) struct KeyOwner {
     #[prost(int64, tag = "2")]
     pub modified: i64,
     #[prost(sfixed64, tag = "3")]
-    pub lease: i64,
+    lease: i64,
     /// `None` if a client has taken the key for its own, so that no node may withdraw it.
     #[prost(message, optional, tag = "4")]
     pub call: Option<CallId>,
-    /// No call has granted the name by this key, or will before a [`Claim`](super::Claim).
-    #[prost(bool, tag = "5")]
-    pub is_unclaimed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -135,7 +132,6 @@ impl KeyOwner {
             modified: key.mod_revision().0,
             lease: key.lease().0,
             call,
-            is_unclaimed: false,
         }
     }
 
@@ -152,7 +148,7 @@ impl KeyOwner {
             self.token.cast_unsigned(),
             self.modified.cast_unsigned(),
             self.lease.cast_unsigned(),
-            u64::from(self.call.is_some()) | u64::from(self.is_unclaimed) << 1,
+            self.call.is_some().into(),
             call.run.member,
             call.run.boot,
             call.number,
@@ -165,13 +161,6 @@ impl State {
     /// The Lock or Campaign call that owns this version of a key.
     pub fn owning_call(&self, key: &Record) -> Option<CallId> {
         self.keys.owners.of(key)?.call
-    }
-
-    pub(super) fn is_unclaimed(&self, key: &Record) -> bool {
-        self.keys
-            .owners
-            .of(key)
-            .is_some_and(|owner| owner.is_unclaimed)
     }
 
     /// Gives the client each call's key that `txn` would have created, had the key been absent.
