@@ -43,6 +43,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Grace only for the leases that need it](deferred-grace.md)
 - [The end of a large lease, and what else expiry could save](expiry.md)
 - [One record of which call owns a lock's key](key-owners.md)
+- [A waiter claims its key before its grant](claims.md)
 - [Taking a candidate out of the line](withdrawals.md)
 - [A lock's job](jobs.md)
 

@@ -48,7 +48,7 @@ So a holder that unlocks between a waiter's crash and the end of the grace still
 | Option | Outcome |
 |---|---|
 | A restarted node deletes a head key that was still waiting when the node started | Two holders if the "earlier run" is a live clone, which has granted it since |
-| Commit each grant before its reply, and withdraw any orphan that has no such record | Safe whatever the verdict, and leaves only a crash between that commit and the reply. It adds a commit to every hand-over. Not built or measured |
+| Commit each grant before its reply, and withdraw any orphan that has no such record | Safe whatever the verdict, and leaves only a crash between that commit and the reply. It adds a commit to every hand-over. [Built later](claims.md) |
 
 **A key for each tenure.** A Lock call's key is `NAME/LEASE.TOKEN`. Apply picks the name, so a repeat on any node finds the same key.
 

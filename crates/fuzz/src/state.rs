@@ -182,6 +182,7 @@ pub fn sample_proposal() -> Proposal {
             prefix: "l/".into(),
             lease,
             names_token,
+            will_claim: true,
             ..Join::default()
         }))
     };

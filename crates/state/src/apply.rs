@@ -129,8 +129,12 @@ impl State {
                 let (key, call) = join.choose_key(self);
                 let txn = join.txn(key.clone());
                 let reply = self.transact(&caller, &txn, terms, out)?;
-                self.set_owner(&key, call);
+                self.set_owner(&join, &key, call);
                 return Ok(reply);
+            }
+            Op::Claim(claim) => {
+                self.auth.require_root(&caller)?;
+                self.apply_claim(&claim);
             }
             Op::Withdraw(command) => {
                 self.auth.require_root(&caller)?;

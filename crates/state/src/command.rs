@@ -115,6 +115,9 @@ pub enum Op {
     /// Build with [`crate::Withdrawal::op`].
     #[prost(message, tag = "22")]
     Withdraw(crate::Withdraw),
+    /// Build with [`crate::Place::claim`]. A node of an older format than 4 cannot read it.
+    #[prost(message, tag = "30")]
+    Claim(crate::KeyClaim),
 }
 
 impl Op {
@@ -221,9 +224,10 @@ const RULES_OF_FORMAT_3: u32 = 18;
 /// A variant of `Op` too.
 const CHOSEN_GRANT: u32 = 19;
 const RULES_OF_FORMAT_4: u32 = 20;
-/// These two are variants of `Op` too.
+/// These three are variants of `Op` too.
 const JOIN: u32 = 21;
 const WITHDRAW: u32 = 22;
+const CLAIM: u32 = 30;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -288,7 +292,7 @@ impl Proposal {
             let (field, kind) = encoding::decode_key(input)?;
             let context = DecodeContext::default();
             match field {
-                1..=LAST_OP | CHOSEN_GRANT | JOIN | WITHDRAW => {
+                1..=LAST_OP | CHOSEN_GRANT | JOIN | WITHDRAW | CLAIM => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;
                     match op {

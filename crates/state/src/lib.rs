@@ -81,8 +81,8 @@ pub use list_cache::ListCache;
 pub use parallel::{BatchSizes, Expired, Job, NoWorkers, ParallelWriter, Workers};
 pub use past::{Past, Undone};
 pub use queue::{
-    CallId, Join, NodeRun, Orphans, Place, Position, Release, Withdraw, Withdrawal, guarded, has,
-    still_there,
+    CallId, Join, KeyClaim, NodeRun, Orphans, Place, Position, Release, RunVerdict, Withdraw,
+    Withdrawal, guarded, has, still_there,
 };
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;

@@ -1,5 +1,6 @@
 //! The keys under one name, as the line for a lock or an election.
 
+mod claim;
 mod join;
 mod lapsed;
 mod orphans;
@@ -22,8 +23,9 @@ use tidewater_wire::{
 
 pub(crate) use self::owners::{KeyOwner, KeyOwners};
 pub use self::{
+    claim::KeyClaim,
     join::{Join, Place, Position},
-    orphans::Orphans,
+    orphans::{Orphans, RunVerdict},
     owners::{CallId, NodeRun},
     release::Release,
     withdrawal::{Withdraw, Withdrawal, guarded, has, still_there},

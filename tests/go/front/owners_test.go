@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -73,6 +74,43 @@ func TestLateWithdrawalSparesAKeyThatAnElectionHasTakenOver(t *testing.T) {
 	require.Equal(t, election.Rev(), r.entry(client, election.Key()).CreateRevision)
 }
 
+// plantWaiter has a Lock call wait on node, in a line of its own. Once node is down, outwait gives the
+// call its turn and waits for its withdrawal, which shows that the grace has passed.
+func (r *rig) plantWaiter(client *clientv3.Client, node *cluster.Node) (outwait func()) {
+	for _, key := range []string{"other/ahead/1", "other/ahead/2"} {
+		_, err := client.Put(r.ctx, key, "")
+		r.must(err)
+	}
+	request := &v3lockpb.LockRequest{Name: []byte("other"), Lease: r.grant(client)}
+	go v3lockpb.NewLockClient(r.connect(node)).Lock(r.ctx, request)
+	r.await("the key", func() bool { return r.count(client, "other/") == 3 })
+	return func() {
+		_, err := client.Delete(r.ctx, "other/ahead/", clientv3.WithPrefix())
+		r.must(err)
+		r.await("the withdrawal", func() bool { return r.count(client, "other/") == 0 })
+	}
+}
+
+func TestWaiterKeepsItsPlaceThroughAPauseOfItsNode(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	client, paused := r.client(leader), followers[0]
+	holder, waiter := r.grant(client), r.grant(client)
+	r.must(<-r.lockAs(r.ctx, leader, holder))
+	r.lockAs(r.ctx, paused, waiter)
+	r.awaitLine(r.client(paused), 2)
+	token := r.entry(client, keyOf(waiter)).CreateRevision
+	// The call gives its early claim back after 50 ms, which no client can see.
+	time.Sleep(time.Second)
+	outwait := r.plantWaiter(client, paused)
+
+	paused.Pause()
+	outwait()
+	paused.Resume()
+	r.must(paused.WaitReady(r.ctx))
+	require.Equal(t, token, r.entry(client, keyOf(waiter)).CreateRevision)
+}
+
 func TestCrashTakesItsNodesWaitersOutOfLineAndLeavesItsHolder(t *testing.T) {
 	for name, restarts := range map[string]bool{"the node restarts": true, "the node stays down": false} {
 		t.Run(name, func(t *testing.T) {
@@ -92,7 +130,7 @@ func TestCrashTakesItsNodesWaitersOutOfLineAndLeavesItsHolder(t *testing.T) {
 				}
 				return tokens
 			}
-			before := tokens()
+			before, outwait := tokens(), r.plantWaiter(client, doomed)
 
 			doomed.Kill()
 			require.Error(t, <-interrupted)
@@ -100,8 +138,16 @@ func TestCrashTakesItsNodesWaitersOutOfLineAndLeavesItsHolder(t *testing.T) {
 			if restarts {
 				r.must(doomed.Start())
 			}
-			r.awaitLine(client, 3)
+			outwait()
+			if restarts {
+				r.awaitLine(client, 3)
+			}
 			require.Equal(t, before, tokens())
+			for _, lease := range []int64{holder, bystander, repeater} {
+				_, err := client.Revoke(r.ctx, clientv3.LeaseID(lease))
+				r.must(err)
+			}
+			r.awaitLine(client, 0)
 		})
 	}
 }
@@ -124,13 +170,10 @@ func TestReplicaLeavesTheWaitersOfItsCloneInLine(t *testing.T) {
 	r.must(original.SaveData(clone.DataDir))
 	start(original)
 	start(clone)
-	// The withdrawal of a crashed node's waiter shows that more than the grace has passed.
 	passGrace := func() {
-		lease := r.grant(client)
-		r.lockAs(r.ctx, doomed, lease)
-		r.await("the key", func() bool { return r.entry(client, keyOf(lease)).Version > 0 })
+		outwait := r.plantWaiter(client, doomed)
 		doomed.Kill()
-		r.await("the withdrawal", func() bool { return r.entry(client, keyOf(lease)).Version == 0 })
+		outwait()
 	}
 	passGrace()
 

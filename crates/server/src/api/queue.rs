@@ -2,8 +2,8 @@
 //! service.
 //!
 //! A candidate puts a key under the name (see [`Join`]). The oldest key there holds the name, and
-//! that key's create revision is the fencing token. Each waiter watches only the key before its
-//! own, so a release wakes one of them. The state crate makes the decisions, and this module waits.
+//! that key's create revision is the fencing token. Each waiter watches only one key ahead of its
+//! own, so a release wakes two at most. The state crate makes the decisions, and this module waits.
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
@@ -32,6 +32,9 @@ const DEFAULT_TTL: i64 = 60;
 /// The pause before a withdrawal that failed is tried again.
 const WITHDRAWAL_RETRY_MS: Range<u64> = 100..1000;
 const REPEAT_WITHIN: Duration = Duration::from_secs(1);
+/// A waiter that is next in line keeps an early claim this long. If its node crashes meanwhile, and
+/// its turn comes, the key stays.
+const EARLY_CLAIM: Duration = Duration::from_millis(50);
 /// What a grant takes besides its header, name and key, at the most.
 const GRANT_BYTES: usize = 48;
 
@@ -110,6 +113,7 @@ pub(super) async fn acquire(
         lease: lease.0,
         // Resign names its tenure's token, so only a Lock's key has to.
         names_token: value.is_none(),
+        will_claim: true,
         value: value.clone().unwrap_or_default(),
         ..Join::default()
     };
@@ -119,7 +123,9 @@ pub(super) async fn acquire(
             .join(call, &request, value.as_ref(), withdrawn)
             .await?;
         withdrawn = Some(place.token);
-        if let Some(revision) = reach_head(call, &place, is_fresh, outbound).await? {
+        if let Some(revision) =
+            reach_head(call, &place, is_fresh, value.is_none(), outbound).await?
+        {
             attendants.dismiss();
             return Ok(Grant {
                 key: place.key,
@@ -133,13 +139,18 @@ pub(super) async fn acquire(
 
 /// Returns a revision at which the key holds the name. `None` if a node has withdrawn the key.
 /// `confirmed` says that the put is recent enough to show this node current.
+///
+/// A call that `claims_early` does so as soon as it is next in line. The claim then commits during a
+/// brief tenure, and not between two.
 async fn reach_head(
     call: &Call,
     place: &Place,
     mut confirmed: bool,
+    mut claims_early: bool,
     outbound: &Outbound,
 ) -> Result<Option<Revision>, Status> {
     let rounds = &call.shard().rounds;
+    let mut has_early_claim = false;
     let grant_bytes = GRANT_BYTES + place.prefix.len() + place.key.len();
     loop {
         let (caller, currency) = (call.caller()?, rounds.currency());
@@ -150,15 +161,38 @@ async fn reach_head(
         // The key was put, so no failure from here on may say that nothing was done.
         match position.predecessor {
             Some(predecessor) => {
-                let keys = [Bytes::copy_from_slice(predecessor.key()), place.key.clone()];
+                confirmed = false;
+                let mut watched = predecessor;
+                if claims_early && position.is_unclaimed {
+                    let ahead = |state: &State| {
+                        state
+                            .newest_before(&place.prefix, watched.create_revision())
+                            .cloned()
+                    };
+                    let Some(ahead) = call.node().read(ahead).await else {
+                        commit_claim(call, place.claim()).await?;
+                        (claims_early, has_early_claim) = (false, true);
+                        continue;
+                    };
+                    watched = ahead;
+                }
+                let keys = [Bytes::copy_from_slice(watched.key()), place.key.clone()];
                 let watches =
                     keys.map(|key| deletions_after(KeyRange::Key(key), position.revision));
-                await_events(call, watches, 1).await?;
-                confirmed = false;
+                tokio::select! {
+                    deleted = await_events(call, watches, 1) => deleted?,
+                    () = tokio::time::sleep(EARLY_CLAIM), if has_early_claim => {
+                        has_early_claim = !commit_claim(call, place.give_claim_back()).await?;
+                    }
+                }
             }
             // While the grant waited for its client, the call or the lease could end.
             None if !outbound.is_clear(grant_bytes) => {
                 outbound.clear(grant_bytes).await;
+                confirmed = false;
+            }
+            None if position.is_unclaimed => {
+                commit_claim(call, place.claim()).await?;
                 confirmed = false;
             }
             // The lease may have run out since the state that shows it.
@@ -182,6 +216,20 @@ async fn reach_head(
             None => return Ok(Some(position.revision)),
         }
     }
+}
+
+/// Returns whether `op` is known to have been applied. If not, the call may look and try again.
+async fn commit_claim(call: &Call, op: Op) -> Result<bool, Status> {
+    let is_applied = Box::pin(write_as_server(&call.connection, op))
+        .await
+        .is_ok();
+    if !is_applied {
+        if call.shard().service() != Service::Open {
+            return Err(errors::TIMED_OUT);
+        }
+        pause_before_retry().await;
+    }
+    Ok(is_applied)
 }
 
 /// The tasks that undo what a call has written, unless it ends with a grant.
@@ -416,7 +464,7 @@ async fn pause_before_retry() {
     tokio::time::sleep(pause).await;
 }
 
-/// For undoing a call, whose caller's password or permissions may have changed while it waited.
+/// For claiming a key or undoing a call. The caller's password or permissions may have changed while it waited.
 async fn write_as_server(connection: &Connection, op: Op) -> Result<(), Status> {
     let shard = &connection.shard;
     let (caller, weight) = (Caller::Server, credit::weight(op.encoded_len(), 0));

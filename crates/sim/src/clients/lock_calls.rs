@@ -9,7 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use tidewater_state::{
-    CallId, Caller, Join, NodeRun, Op, Orphans, Place, Proposal, Record, Release, Reply, State,
+    CallId, Caller, Join, NodeRun, Op, Orphans, Place, Proposal, Record, Release, Reply,
+    RunVerdict, State,
 };
 use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
 use tidewater_wire::{KeyRange, LeaseId, pb};
@@ -127,6 +128,7 @@ impl World {
             lease: lease.0,
             value: Bytes::from(if is_lock { "" } else { "up" }),
             names_token: is_lock,
+            will_claim: true,
             call: CallId {
                 run: self.run_of(machine).expect("it serves"),
                 number: self.clients.requests,
@@ -225,12 +227,28 @@ impl World {
         let Ok(Some(position)) = place.position(&state, &Caller::Anonymous) else {
             return false;
         };
+        let is_waiting = position.predecessor.is_some();
+        if position.is_unclaimed || is_waiting {
+            // A claim is made early, given back, and repeated, and any of those may land late.
+            if self.dice.one_in(if is_waiting { 16 } else { 2 }) {
+                let op = match position.is_unclaimed {
+                    true => place.claim(),
+                    false => place.give_claim_back(),
+                };
+                self.write(
+                    call.machine,
+                    Proposal::of(Caller::Server, [op]),
+                    Intent::Other,
+                );
+            }
+            return true;
+        }
         let stage = (self.clients.lock_calls.contenders).get_mut(&LeaseId(call.join.lease));
-        if let (None, Some(stage @ Stage::Contending)) = (&position.predecessor, stage) {
+        if let Some(stage @ Stage::Contending) = stage {
             *stage = Stage::Holding(place);
             self.count("lock call: granted");
         }
-        position.predecessor.is_some()
+        false
     }
 
     fn withdraw_orphans(&mut self, machine: usize) {
@@ -242,7 +260,10 @@ impl World {
             // This node takes every other for down.
             Orphans::default().due(
                 &state,
-                |run, _| run != own,
+                |run, _| match run == own {
+                    true => RunVerdict::Running,
+                    false => RunVerdict::Ended,
+                },
                 self.now,
                 Duration::ZERO,
                 SESSIONS,
@@ -251,7 +272,10 @@ impl World {
             let orphans = self.clients.lock_calls.orphans.entry(own).or_default();
             let due = orphans.due(
                 &state,
-                |run, _| !running.contains(&run),
+                |run, _| match running.contains(&run) {
+                    true => RunVerdict::Running,
+                    false => RunVerdict::Silent,
+                },
                 self.now,
                 GRACE,
                 SESSIONS,

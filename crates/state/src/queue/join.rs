@@ -43,6 +43,9 @@ pub struct Join {
     pub names_token: bool,
     #[prost(message, required, tag = "7")]
     pub call: CallId,
+    /// The call makes a [claim](super::KeyClaim) before its grant, if it has to wait.
+    #[prost(bool, tag = "8")]
+    pub will_claim: bool,
 }
 
 /// The version of its key that a [`Join`] wrote.
@@ -58,8 +61,10 @@ pub struct Place {
 /// Where a [`Place`] stands in its line at `revision`.
 pub struct Position {
     pub revision: Revision,
-    /// The key just ahead. Without one, the place holds the name.
+    /// The key just ahead. Without one, the place holds the name once it is claimed.
     pub predecessor: Option<Record>,
+    /// See [`Place::claim`].
+    pub is_unclaimed: bool,
     pub lease_left: Option<Duration>,
 }
 
@@ -191,6 +196,7 @@ impl Place {
         Ok(Some(Position {
             revision: state.revision(),
             predecessor: state.newest_before(&self.prefix, self.token).cloned(),
+            is_unclaimed: state.is_unclaimed(own),
             lease_left: state.lease_left(own.lease()),
         }))
     }
@@ -219,9 +225,13 @@ impl State {
     }
 
     /// Call it after a [`Join`] has written `key`.
-    pub(crate) fn set_owner(&mut self, key: &[u8], call: Option<CallId>) {
+    pub(crate) fn set_owner(&mut self, join: &Join, key: &[u8], call: Option<CallId>) {
         if let Some(written) = self.get(key).filter(|written| written.lease().0 != 0) {
-            let owner = KeyOwner::new(written, call);
+            let ahead = self.newest_before(&join.prefix, written.create_revision());
+            let owner = KeyOwner {
+                is_unclaimed: join.will_claim && call.is_some() && ahead.is_some(),
+                ..KeyOwner::new(written, call)
+            };
             self.keys.owners.insert(owner);
         }
     }

@@ -47,10 +47,13 @@ pub(crate) struct KeyOwner {
     #[prost(int64, tag = "2")]
     pub modified: i64,
     #[prost(sfixed64, tag = "3")]
-    lease: i64,
+    pub lease: i64,
     /// `None` if a client has taken the key for its own, so that no node may withdraw it.
     #[prost(message, optional, tag = "4")]
     pub call: Option<CallId>,
+    /// No call has granted the name by this key, or will before a [claim](super::KeyClaim).
+    #[prost(bool, tag = "5")]
+    pub is_unclaimed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -132,6 +135,7 @@ impl KeyOwner {
             modified: key.mod_revision().0,
             lease: key.lease().0,
             call,
+            is_unclaimed: false,
         }
     }
 
@@ -148,7 +152,7 @@ impl KeyOwner {
             self.token.cast_unsigned(),
             self.modified.cast_unsigned(),
             self.lease.cast_unsigned(),
-            self.call.is_some().into(),
+            u64::from(self.call.is_some()) | u64::from(self.is_unclaimed) << 1,
             call.run.member,
             call.run.boot,
             call.number,
@@ -161,6 +165,13 @@ impl State {
     /// The Lock or Campaign call that owns this version of a key.
     pub fn owning_call(&self, key: &Record) -> Option<CallId> {
         self.keys.owners.of(key)?.call
+    }
+
+    pub(super) fn is_unclaimed(&self, key: &Record) -> bool {
+        self.keys
+            .owners
+            .of(key)
+            .is_some_and(|owner| owner.is_unclaimed)
     }
 
     /// Gives the client each call's key that `txn` would have created, had the key been absent.

@@ -21,7 +21,7 @@ pub struct Withdrawal {
 pub struct Withdraw {
     #[prost(message, required, tag = "1")]
     pub withdrawal: Withdrawal,
-    /// A client may have been granted the name by this key, which then stays if it heads the line.
+    /// A client may have been granted the name by this key, which then stays if it is claimed and heads the line.
     #[prost(bool, tag = "2")]
     pub may_be_granted: bool,
 }
@@ -35,7 +35,7 @@ impl Withdrawal {
         self.op_unless_held(state, self.own(state)?.version() > 1)
     }
 
-    /// What deletes the key for as long as somebody is ahead, and so nobody holds the name by it.
+    /// What deletes the key for as long as it is unclaimed or somebody is ahead, and so nobody holds the name by it.
     pub fn op_while_waiting(&self, state: &State) -> Option<Op> {
         self.op_unless_held(state, true)
     }
@@ -76,7 +76,7 @@ impl Withdraw {
     fn target<'a>(&self, state: &'a State) -> Option<&'a Record> {
         let own = self.withdrawal.own(state)?;
         state.owning_call(own)?;
-        if self.may_be_granted {
+        if self.may_be_granted && !state.is_unclaimed(own) {
             state.newest_before(&self.withdrawal.prefix, own.create_revision())?;
         }
         Some(own)

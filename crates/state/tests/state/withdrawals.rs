@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tidewater_state::{
-    Builder, CallId, Caller, Join, NodeRun, Op, Orphans, Place, Release, Rules, Withdrawal, has,
+    Builder, CallId, Caller, Join, NodeRun, Op, Orphans, Place, Release, Rules, RunVerdict,
+    Withdrawal, has,
 };
 use tidewater_wire::{
-    KeyRange, errors,
+    KeyRange, Revision, errors,
     pb::{self, compare::TargetUnion, request_op::Request},
 };
 
@@ -43,6 +44,20 @@ fn campaign(lease: i64, boot: u64) -> Join {
     }
 }
 
+fn claiming(lease: i64, boot: u64) -> Join {
+    Join {
+        will_claim: true,
+        ..lock(lease, boot)
+    }
+}
+
+fn first_run_is(verdict: RunVerdict) -> impl Fn(NodeRun, Revision) -> RunVerdict {
+    move |run, _| match run.boot {
+        1 => verdict,
+        _ => RunVerdict::Running,
+    }
+}
+
 /// The transaction by which etcd's `Mutex` and `Election` join a line.
 fn recipe(lease: i64, value: &str) -> Op {
     let put = put(&format!("job/{lease:x}"), value, lease);
@@ -68,6 +83,16 @@ impl Store {
     fn unlock(&mut self, key: &[u8]) {
         let op = Release::unlock(key.to_vec().into()).attempt(&self.state);
         self.apply(op).unwrap();
+    }
+
+    /// What the leader would propose if the first run had long been silent.
+    fn due_for_silence(&self) -> Vec<Op> {
+        let judge = first_run_is(RunVerdict::Silent);
+        Orphans::default().due(&self.state, judge, GRACE, Duration::ZERO, 9)
+    }
+
+    fn apply_each(&mut self, ops: Vec<Op>) {
+        ops.into_iter().for_each(|op| drop(self.apply(op).unwrap()));
     }
 
     /// The lease of each key in the line, in key order.
@@ -186,7 +211,7 @@ fn only_waiters_of_an_ended_run_are_withdrawn_and_only_after_the_grace() {
     (1..=4).for_each(|lease| drop(store.join(lock(lease, 1))));
     let mut orphans = Orphans::default();
     let mut line_at = |store: &mut Store, now| {
-        for op in orphans.due(&store.state, |run, _| run.boot == 1, now, GRACE, 1) {
+        for op in orphans.due(&store.state, first_run_is(RunVerdict::Ended), now, GRACE, 1) {
             store.apply(op).unwrap();
         }
         store.line()
@@ -203,10 +228,51 @@ fn a_waiter_that_wins_while_it_is_taken_for_an_orphan_keeps_the_lock() {
     let mut store = store(Rules::Format4);
     let holder = store.join(lock(1, 1));
     store.join(lock(2, 1));
-    let mut due = Orphans::default().due(&store.state, |_, _| true, GRACE, Duration::ZERO, 9);
+    let mut due = Orphans::default().due(
+        &store.state,
+        |_, _| RunVerdict::Ended,
+        GRACE,
+        Duration::ZERO,
+        9,
+    );
     store.unlock(&holder.key);
     store.apply(due.remove(0)).unwrap();
     assert_eq!(store.line(), [2]);
+}
+
+#[test]
+fn a_silent_nodes_waiters_stay_until_their_turn_and_then_go_together() {
+    let mut store = store(Rules::Format4);
+    store.grant(5, 60).unwrap();
+    let [holder, ..] = [(1, 1), (2, 1), (3, 1), (4, 2), (5, 1)]
+        .map(|(lease, boot)| store.join(claiming(lease, boot)));
+    assert!(store.due_for_silence().is_empty());
+    store.unlock(&holder.key);
+    store.state = reload(&store.state);
+    store.apply_each(store.due_for_silence());
+    assert_eq!(store.line(), [4, 5]);
+}
+
+#[test]
+fn a_claim_disarms_a_late_withdrawal_unless_it_was_given_back_before_its_turn() {
+    for is_given_back_in_time in [false, true] {
+        let mut store = store(Rules::Format4);
+        let [holder, waiter] = [1, 2].map(|lease| store.join(claiming(lease, 1)));
+        let late = waiter
+            .clone()
+            .into_withdrawal()
+            .op_while_waiting(&store.state)
+            .unwrap();
+        let before = (store.state.revision(), store.state.hash());
+        store.apply(waiter.claim()).unwrap();
+        assert!(store.state.revision() == before.0 && store.state.hash() != before.1);
+        if is_given_back_in_time {
+            store.apply(waiter.give_claim_back()).unwrap();
+        }
+        store.unlock(&holder.key);
+        store.apply_each(vec![waiter.give_claim_back(), late]);
+        assert_eq!(store.line().is_empty(), is_given_back_in_time);
+    }
 }
 
 #[test]

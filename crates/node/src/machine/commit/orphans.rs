@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_consensus::{Listing, Role};
-use tidewater_state::{NodeRun, Op, Orphans};
+use tidewater_state::{NodeRun, Op, Orphans, RunVerdict};
 
 use crate::{Health, machine::store::Store};
 
@@ -42,9 +42,12 @@ pub(crate) fn due(
     let grace = GRACE.max(node.gone_after);
     let state = store.state().clone();
     let end_of_earlier_runs = orphans.end_of_earlier_runs(&state, now, grace);
-    let has_ended = |run: NodeRun, written| match run.member == own.member {
-        true => run != own && written <= end_of_earlier_runs,
-        false => knows_who_is_up && listed.binary_search(&run.member).is_err(),
+    let judge = |run: NodeRun, written| match run.member == own.member {
+        true if run != own && written <= end_of_earlier_runs => RunVerdict::Ended,
+        false if knows_who_is_up && listed.binary_search(&run.member).is_err() => {
+            RunVerdict::Silent
+        }
+        _ => RunVerdict::Running,
     };
-    orphans.due(&state, has_ended, now, grace, WITHDRAWALS_PER_ROUND)
+    orphans.due(&state, judge, now, grace, WITHDRAWALS_PER_ROUND)
 }
