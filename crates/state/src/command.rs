@@ -41,6 +41,8 @@ pub enum Rules {
     Format3,
     /// Those of format 4, which a node of format 3 cannot read.
     Format4,
+    /// Those of format 4 as released: a lease is closed to strangers from its grant on.
+    PrivateLeases,
 }
 
 impl Rules {
@@ -49,7 +51,7 @@ impl Rules {
         match format {
             ..=2 => Self::Original,
             3 => Self::Format3,
-            4.. => Self::Format4,
+            4.. => Self::PrivateLeases,
         }
     }
 }
@@ -228,6 +230,7 @@ const RULES_OF_FORMAT_4: u32 = 20;
 const JOIN: u32 = 21;
 const WITHDRAW: u32 = 22;
 const CLAIM: u32 = 30;
+const RULES_OF_PRIVATE_LEASES: u32 = 23;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -270,6 +273,7 @@ impl Proposal {
             Rules::Original => {}
             Rules::Format3 => encoding::uint64::encode(RULES_OF_FORMAT_3, &1, &mut out),
             Rules::Format4 => encoding::uint64::encode(RULES_OF_FORMAT_4, &1, &mut out),
+            Rules::PrivateLeases => encoding::uint64::encode(RULES_OF_PRIVATE_LEASES, &1, &mut out),
         }
         let renewals: Vec<i64> = self.renewals.iter().map(|id| id.0).collect();
         encoding::sfixed64::encode_packed(RENEWALS, &renewals, &mut out);
@@ -314,13 +318,13 @@ impl Proposal {
                 }
                 QUOTA_BYTES => proposal.quota_bytes = number(kind, input)?,
                 RESERVE_BYTES => proposal.reserve_bytes = number(kind, input)?,
-                RULES_OF_FORMAT_3 => {
+                RULES_OF_FORMAT_3 | RULES_OF_FORMAT_4 | RULES_OF_PRIVATE_LEASES => {
                     number(kind, input)?;
-                    proposal.rules = proposal.rules.max(Rules::Format3);
-                }
-                RULES_OF_FORMAT_4 => {
-                    number(kind, input)?;
-                    proposal.rules = proposal.rules.max(Rules::Format4);
+                    proposal.rules = proposal.rules.max(match field {
+                        RULES_OF_FORMAT_3 => Rules::Format3,
+                        RULES_OF_FORMAT_4 => Rules::Format4,
+                        _ => Rules::PrivateLeases,
+                    });
                 }
                 CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,
                 CALLER_TOKEN => {

@@ -232,19 +232,19 @@ impl Auth {
     }
 
     /// Who may use a lease that was granted to `owner` and has no keys: whoever could have a key
-    /// on it. Once the owner `has_used_it`, that means a key which the owner may write too.
+    /// on it. If the lease `is_private`, that means a key which the owner may write too.
     pub(crate) fn may_act_for(
         &self,
         caller: &Caller,
         owner: &str,
-        has_used_it: bool,
+        is_private: bool,
     ) -> Result<(), Status> {
         let other = self.restricted(caller)?.filter(|user| user.name != owner);
         let Some((user, owner)) = other.zip(self.users.get(owner)) else {
             return Ok(());
         };
         let [ours, theirs] = [user, owner].map(|user| self.coverages(user, Access::Write));
-        let may = match has_used_it && !owner.holds(ROOT) {
+        let may = match is_private && !owner.holds(ROOT) {
             true => coverage::meet(ours, theirs),
             false => coverage::covers_any(ours),
         };

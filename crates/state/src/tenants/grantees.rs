@@ -29,12 +29,13 @@ pub(crate) struct Grantees {
 pub(crate) struct Grantee {
     #[prost(string, tag = "1")]
     user: String,
-    /// The client chose the id, which several users may have agreed on.
+    /// Any user may use it. Before [`Rules::PrivateLeases`], that held if the client chose the id.
     #[prost(bool, tag = "2")]
-    is_chosen: bool,
-    /// The user has put a key under the lease, and so did not take it for somebody else.
+    is_open: bool,
+    /// Only users who share a writable key with this one may use it. Before
+    /// [`Rules::PrivateLeases`], that held only once this user had put a key under it.
     #[prost(bool, tag = "3")]
-    has_used_it: bool,
+    is_private: bool,
     /// The bytes that the lease and its keys have added beyond the quota.
     #[prost(uint64, tag = "4")]
     reserved: u64,
@@ -134,8 +135,8 @@ impl State {
     /// For a lease that has no keys.
     pub(crate) fn may_use_bare(&self, caller: &Caller, lease: LeaseId) -> Result<(), Status> {
         match self.leases.grantees.of(lease) {
-            Some(grantee) if !grantee.is_chosen => {
-                (self.auth).may_act_for(caller, &grantee.user, grantee.has_used_it)
+            Some(grantee) if !grantee.is_open => {
+                (self.auth).may_act_for(caller, &grantee.user, grantee.is_private)
             }
             _ => Ok(()),
         }
@@ -150,10 +151,11 @@ impl State {
         terms: Terms,
     ) {
         if let Some(user) = self.noted_user(caller, terms) {
+            let is_private = terms.rules >= Rules::PrivateLeases;
             let grantee = Grantee {
                 user: user.to_string(),
-                is_chosen,
-                has_used_it: false,
+                is_open: is_chosen && !is_private,
+                is_private,
                 reserved: self.taken_of_reserve(bytes_before, terms),
             };
             self.leases.grantees.set(lease, grantee);
@@ -207,8 +209,8 @@ impl State {
             let Some(old) = self.leases.grantees.of(lease) else {
                 continue;
             };
-            let has_used_it = old.has_used_it || old.user == **user;
-            if taken == 0 && has_used_it == old.has_used_it {
+            let is_private = old.is_private || old.user == **user;
+            if taken == 0 && is_private == old.is_private {
                 continue;
             }
             // Deletions are not followed, so a session that puts and deletes stops at its size.
@@ -218,7 +220,7 @@ impl State {
             };
             taken -= reserved.saturating_sub(old.reserved);
             let grantee = Grantee {
-                has_used_it,
+                is_private,
                 reserved,
                 ..old.clone()
             };

@@ -294,11 +294,16 @@ pub fn add_user(
 #[test]
 fn a_lease_without_keys_is_guarded_by_its_user() {
     for (rules, id) in [
+        (Rules::PrivateLeases, 0),
+        (Rules::PrivateLeases, 9),
+        (Rules::Format4, 0),
+        (Rules::Format4, 9),
         (Rules::Format3, 0),
         (Rules::Format3, 9),
         (Rules::Original, 0),
     ] {
-        let is_open = (rules, id) != (Rules::Format3, 0);
+        let is_private = rules == Rules::PrivateLeases;
+        let is_open = rules == Rules::Original || (id != 0 && !is_private);
         let (mut store, ann) = secured();
         store.terms.rules = rules;
         let colleague = add_user(&mut store, "colleague", Some(("b", "e")));
@@ -313,8 +318,8 @@ fn a_lease_without_keys_is_guarded_by_its_user() {
             [&ann, &root, &colleague, &stranger, &reader]
                 .map(|caller| reload(&store.state).may_renew(caller, LeaseId(id)).is_ok())
         };
-        // She may have taken it for anyone who can put a key under it.
-        assert_eq!(who_may(&store), [true, true, true, true, is_open]);
+        // By the older rules, she may have taken it for anyone who can put a key under it.
+        assert_eq!(who_may(&store), [true, true, true, !is_private, is_open]);
 
         store.apply_as(&ann, Op::Put(put("a", "", id))).unwrap();
         store

@@ -53,7 +53,12 @@ impl RandomLog {
             has_auth: random.random(),
             has_limits: random.random_ratio(1, 3),
             has_quota: random.random_ratio(1, 3),
-            rules: [Rules::Original, Rules::Format3, Rules::Format4][random.random_range(0..3)],
+            rules: [
+                Rules::Original,
+                Rules::Format3,
+                Rules::Format4,
+                Rules::PrivateLeases,
+            ][random.random_range(0..4)],
             last_lease: 1 << 60,
             random,
         }
