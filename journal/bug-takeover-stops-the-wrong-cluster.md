@@ -49,6 +49,9 @@ each sync of the log takes that file's lock, and every reboot would have held up
 with the phase `Done`. A new run of the command then saw no unfinished takeover, one node in the new cluster and one in the old. Such a node now declines to answer.
 
 The simulator had missed it because it closed the node's port in the same instant as the last step. It now leaves the port open for a while.
+Without the fix 42 of 400 seeds then failed, and with it none of 500.
+
+Seed 83110085 failed before these changes too. Its only survivor had just installed a snapshot, and lacked the history before it. The check now excuses history that no survivor had.
 
 **Tests.** `tests/go/faults/takeover_opening_test.go` and `takeover_guards_test.go`, the simulator's scenario `takeover`, and
 `a_clone_waits_for_an_original_that_has_moved_ahead_of_its_host_name`.
