@@ -52,3 +52,50 @@ func TestEarlierChangesOfLeaderDoNotDelayANewLease(t *testing.T) {
 		return s.On(leader).Inspect(s.ctx, grant.Lease).Outcome == history.NoLease
 	})
 }
+
+// A script that renews with curl has no connection between its renewals. So a closed connection
+// does not show that a holder has gone, nor that its node has no clients.
+func TestHolderWithoutAConnectionGetsGrace(t *testing.T) {
+	t.Parallel()
+	// The grace is 1 s. The slack of 150 ms covers the ticks at which it begins and ends.
+	const ttl, grace = 5 * time.Second, time.Second
+	for _, name := range []string{"granted-by-leader", "granted-by-follower", "renewed-by-follower"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := cluster.StartT(t, cluster.Config{Size: 3, Direct: true, Dir: keptDir(t)})
+			leader, err := c.Leader(t.Context())
+			require.NoError(t, err)
+			followers := cluster.Except(c.Nodes(), leader)
+			silent := followers[0]
+			if name == "granted-by-leader" {
+				silent = leader
+			}
+			observer, err := followers[1].Client()
+			require.NoError(t, err)
+			defer observer.Close()
+			holder, err := silent.Client()
+			require.NoError(t, err)
+			granter := holder
+			if name == "renewed-by-follower" {
+				granter = observer
+			}
+
+			sent := time.Now()
+			grant, err := granter.Grant(t.Context(), int64(ttl.Seconds()))
+			require.NoError(t, err)
+			if granter != holder {
+				_, err = holder.KeepAliveOnce(t.Context(), grant.ID)
+				require.NoError(t, err)
+			}
+			holder.Close()
+			time.Sleep(1500 * time.Millisecond) // Longer than a closed connection still counts.
+			silent.Pause()
+
+			require.Eventually(t, func() bool {
+				left, err := observer.TimeToLive(t.Context(), grant.ID)
+				return err == nil && left.TTL < 0
+			}, trial.Patience, 20*time.Millisecond, "the lease never ended")
+			require.Greater(t, time.Since(sent), ttl+grace, "the lease got no grace")
+		})
+	}
+}

@@ -48,6 +48,7 @@ pub(super) async fn grant(
     let header = call.header(reply.revision);
     let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
     call.connection.usage.note_lease(LeaseId(granted.id));
+    call.shard().load().note_holder(granted.ttl);
     while !outbound.is_clear(ACKNOWLEDGEMENT_BYTES) || !call.shard().rounds.is_fresh(window) {
         // The grant was applied, so no failure from here on may say that it was not.
         if outbound.is_clear(ACKNOWLEDGEMENT_BYTES) && !window.may_repeat() {
@@ -212,6 +213,7 @@ fn renew<'a>(
 fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &mut BytesMut) {
     if ttl > 0 {
         call.connection.usage.note_lease(lease);
+        call.shard().load().note_holder(ttl);
     }
     let response = pb::LeaseKeepAliveResponse {
         header: call.header(revision),
