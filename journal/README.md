@@ -41,6 +41,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [The lease clock under load](lease-clock-under-load.md)
 - [One idle lease](idle-lease.md)
 - [Grace only for the leases that need it](deferred-grace.md)
+- [The floor of leadership lag after a fault](grace-floor.md)
 - [The end of a large lease, and what else expiry could save](expiry.md)
 - [One record of which call owns a lock's key](key-owners.md)
 - [A waiter claims its key before its grant](claims.md)
@@ -332,6 +333,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Deferred grace cost live holders their leases](bug-deferred-grace.md)
 - [An overtaken load report delayed an expiry](bug-overtaken-load-report.md)
 - [A replica that had moved still counted at its former source](bug-late-load-reports.md)
+- [Holders that connect only to renew got no grace](bug-holders-without-a-connection.md)
 - [Errors and exit codes that denied an applied write](bug-errors-that-denied-a-write.md)
 - [Real clients waited behind handshakes and passwords](bug-floods-of-handshakes-and-logins.md)
 - [A frozen client lost its streams after 20 s](bug-frozen-client-lost-its-streams.md)
