@@ -1,7 +1,8 @@
 //! The objects of a continuous backup, and their names.
 //!
 //! ```text
-//! cluster                        the one cluster that the archive is for
+//! cluster                        the first cluster that the archive was for
+//! successors/CLUSTER             the cluster that took over from that one
 //! log/NUMBER                     segments, numbered from 1 without gaps
 //! full/NUMBER-SECONDS.backup     a backup file that was begun after segment NUMBER was stored
 //! sums/NUMBER-SECONDS.sha256     its checksum, which is stored first
@@ -9,17 +10,15 @@
 //!
 //! An object appears whole or not at all.
 
-use std::{fs, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, path::Path};
-use tidewater_wire::operatorpb::LogPosition;
 
 use crate::Location;
 
-const OWNER: &str = "cluster";
 const LOG: &str = "log";
 const FULL: &str = "full";
 const SUMS: &str = "sums";
@@ -28,7 +27,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 pub struct Archive {
     pub(crate) store: Box<dyn ObjectStore>,
-    location: Location,
+    folder: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,7 +66,18 @@ fn parse_number(text: &str) -> Option<u64> {
 impl Archive {
     pub fn open(location: Location) -> Result<Self> {
         let store = location.open()?;
-        Ok(Self { store, location })
+        let folder = match location {
+            Location::Folder(path) => Some(path),
+            Location::S3 { .. } => None,
+        };
+        Ok(Self { store, folder })
+    }
+
+    pub fn in_bucket(store: impl ObjectStore) -> Self {
+        Self {
+            store: Box::new(store),
+            folder: None,
+        }
     }
 
     pub(crate) async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
@@ -91,26 +101,6 @@ impl Archive {
             Err(Error::AlreadyExists { .. }) => Ok(false),
             stored => Ok(stored.map(|_| true)?),
         }
-    }
-
-    /// Reserves the archive for the cluster whose log has `position`.
-    pub(crate) async fn claim(&self, position: LogPosition) -> Result<()> {
-        let path = OWNER.into();
-        let name = format!("{:016x} {:016x}\n", position.cluster, position.lineage).into_bytes();
-        let mut owner = self.get(&path).await?;
-        if owner.is_none() {
-            self.create(&path, name.clone()).await?;
-            owner = self.get(&path).await?;
-        }
-        ensure!(
-            owner.context("it lost an object that was just stored")? == name,
-            Unusable("it holds the backup of another cluster: name a new folder or prefix")
-        );
-        ensure!(
-            !self.create(&path, name).await?,
-            Unusable("the server ignores If-None-Match, so uploaders could overwrite each other")
-        );
-        Ok(())
     }
 
     /// Oldest first.
@@ -179,7 +169,7 @@ impl Archive {
 
     /// Deletes the partial files, named `OBJECT#1` and so on, that dead uploaders left in a folder.
     pub(crate) fn remove_abandoned_files(&self) {
-        let Location::Folder(folder) = &self.location else {
+        let Some(folder) = &self.folder else {
             return;
         };
         for file in fs::read_dir(folder.join(FULL))

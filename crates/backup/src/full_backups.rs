@@ -6,15 +6,17 @@ use std::{convert::Infallible, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::{MultipartUpload, ObjectStoreExt};
-use tidewater_client::transport::Receiver;
 use tidewater_migrate::StreamCheck;
 use tidewater_node::BackupHeader;
-use tidewater_wire::{Method, pb};
 use tokio::{sync::watch, time::timeout};
 use tracing::info;
 
-use crate::{Uploader, archive::FullBackup, checksum::Checksum, pruning::Pruner, uploader::Saved};
+use crate::{
+    Pieces, Source, Uploader, archive::FullBackup, checksum::Checksum, pruning::Pruner,
+    uploader::Saved,
+};
 
 /// S3 takes 10,000 parts, so a full backup may have 78 GiB.
 const PART_BYTES: usize = 8 << 20;
@@ -36,7 +38,7 @@ struct Reviews {
     pruner: Pruner,
 }
 
-impl Uploader {
+impl<S: Source> Uploader<S> {
     /// Looks at the archive after each new segment. Unless it `retries`, it ends at any failure.
     pub(crate) async fn keep_full_backups(
         &self,
@@ -79,7 +81,7 @@ impl Uploader {
         // Deleting comes first, since a full backup may need the room.
         if let Some(keep) = self.schedule.keep {
             // One clock that is ahead must not delete everything.
-            let now_seconds = saved.now_seconds.min(UNIX_EPOCH.elapsed()?.as_secs());
+            let now_seconds = saved.now_seconds.min((self.wall_clock)().as_secs());
             let oldest_seconds = now_seconds.saturating_sub(keep.as_secs());
             reviews
                 .pruner
@@ -109,10 +111,7 @@ impl Uploader {
     }
 
     async fn take_full_backup(&self, saved: Saved) -> Result<FullBackup> {
-        let mut replies = self
-            .client
-            .replies(Method::Snapshot, &pb::SnapshotRequest {})
-            .await?;
+        let mut replies = self.client.snapshot().await?;
         let first = self.next_piece(&mut replies).await?.unwrap_or_default();
         let header = BackupHeader::read(&first[..])?;
         // A cluster that was founded again has the same id. Only its log's lineage tells it apart.
@@ -149,7 +148,7 @@ impl Uploader {
         &self,
         full: FullBackup,
         first: Bytes,
-        replies: &mut Receiver,
+        replies: &mut Pieces,
         upload: &mut dyn MultipartUpload,
     ) -> Result<u64> {
         let (mut check, mut encryptor) = (StreamCheck::default(), self.recipients.encryptor()?);
@@ -178,10 +177,9 @@ impl Uploader {
         Ok(bytes as u64)
     }
 
-    async fn next_piece(&self, replies: &mut Receiver) -> Result<Option<Bytes>> {
-        let reply = timeout(self.timeout, replies.next::<pb::SnapshotResponse>()).await;
-        Ok(reply
-            .context("the node stopped sending")??
-            .map(|reply| reply.blob))
+    async fn next_piece(&self, replies: &mut Pieces) -> Result<Option<Bytes>> {
+        timeout(self.timeout, replies.try_next())
+            .await
+            .context("the node stopped sending")?
     }
 }

@@ -9,10 +9,12 @@ mod encryption;
 mod full_backups;
 mod location;
 mod messages;
+mod owners;
 mod pruning;
 mod rebuild;
 mod replay;
 mod segment;
+mod source;
 mod uploader;
 
 pub use archive::Archive;
@@ -21,4 +23,5 @@ pub use location::Location;
 pub use rebuild::{Rebuilt, rebuild};
 pub use replay::Replay;
 pub use segment::Segment;
+pub use source::{Pieces, Source};
 pub use uploader::{Schedule, Uploader};

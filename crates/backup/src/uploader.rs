@@ -9,10 +9,10 @@ use std::{convert::Infallible, time::Duration};
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use prost::Message;
-use tidewater_client::{Client, Error};
+use tidewater_client::Error;
 use tidewater_node::machine::LOG_DISCONTINUED;
 use tidewater_wire::{
-    Code, Method,
+    ClusterId, Code,
     operatorpb::{LogPosition, ReadLogRequest, ReadLogResponse},
 };
 use tokio::{
@@ -22,9 +22,10 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
-    Archive, Recipients, Segment,
+    Archive, Recipients, Segment, Source,
     archive::{Unusable, segment_path},
     messages::describe,
+    owners::Owner,
     segment::Link,
 };
 
@@ -35,15 +36,17 @@ const SILENT_INTERVALS: u32 = 3;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const BURST_BYTES: usize = 1 << 20;
 
-pub struct Uploader {
-    pub client: Client,
+pub struct Uploader<S> {
+    pub client: S,
     /// A client for each node by itself, since one may still have entries that another has dropped.
-    pub nodes: Vec<Client>,
+    pub nodes: Vec<S>,
     /// How long a node may pause while it sends a full backup.
     pub timeout: Duration,
     pub archive: Archive,
     pub recipients: Recipients,
     pub schedule: Schedule,
+    /// This machine's time, since 1970.
+    pub wall_clock: Box<dyn Fn() -> Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -80,7 +83,19 @@ impl Saved {
     }
 }
 
-impl Uploader {
+/// The archive's last segment, and when this uploader first knew of it.
+#[derive(Default)]
+struct LastSeen(Option<(u64, Instant)>);
+
+impl LastSeen {
+    /// Returns since when `number` has been the last.
+    fn note(&mut self, number: u64) -> Instant {
+        self.0.take_if(|(seen, _)| *seen != number);
+        self.0.get_or_insert((number, Instant::now())).1
+    }
+}
+
+impl<S: Source> Uploader<S> {
     /// Uploads until the archive turns out to be unusable, or the cluster rejects the first call.
     pub async fn follow(&self) -> Result<Infallible> {
         if let Err(error) = self.read_log(None, 0).await
@@ -91,10 +106,11 @@ impl Uploader {
         {
             return Err(error);
         }
+        let mut seen = LastSeen::default();
         loop {
             let turn = async {
-                self.lead(true).await?;
-                self.stand_by().await
+                self.lead(true, &mut seen).await?;
+                self.stand_by(&mut seen).await
             };
             if let Err(error) = turn.await {
                 self.pause_after(error).await?;
@@ -104,7 +120,7 @@ impl Uploader {
 
     /// Brings the archive up to date. Returns the time, since 1970, to which it can be restored.
     pub async fn catch_up(&self) -> Result<u64> {
-        match self.lead(false).await {
+        match self.lead(false, &mut LastSeen::default()).await {
             Ok(Some(seconds)) => Ok(seconds),
             Ok(None) => bail!("another uploader is writing there"),
             Err(error) => bail!(describe(&error)),
@@ -126,18 +142,20 @@ impl Uploader {
 
     /// Uploads until another uploader takes over. Unless it `follows`, it also ends once the
     /// archive is up to date, and then returns the time that it reaches.
-    async fn lead(&self, follows: bool) -> Result<Option<u64>> {
+    async fn lead(&self, follows: bool, seen: &mut LastSeen) -> Result<Option<u64>> {
         let saved = watch::Sender::new(Saved::default());
         tokio::select! {
-            outcome = self.store_segments(&saved, follows) => outcome,
+            biased;
+            outcome = self.store_segments(&saved, follows, seen) => outcome,
             Err(error) = self.keep_full_backups(&saved, follows) => Err(error),
         }
     }
 
-    async fn stand_by(&self) -> Result<()> {
+    async fn stand_by(&self, seen: &mut LastSeen) -> Result<()> {
         info!("standing by: another uploader is writing");
         let (mut number, mut silences) = (self.archive.last_segment().await?, 0);
         while silences < SILENT_INTERVALS {
+            seen.note(number);
             sleep(self.schedule.interval).await;
             silences += 1;
             while self.archive.has_segment(number + 1).await? {
@@ -147,13 +165,87 @@ impl Uploader {
         Ok(())
     }
 
+    /// Whether the cluster whose log has the end `log` may write to the archive now. A takeover's
+    /// cluster inherits the archive once nobody extends it for the old one.
+    async fn may_write(
+        &self,
+        log: &ReadLogResponse,
+        follows: bool,
+        seen: &mut LastSeen,
+    ) -> Result<bool> {
+        let own = Owner::of(log.last.unwrap_or_default());
+        loop {
+            let (owner, former) = self.archive.claim(own).await?;
+            if owner == own {
+                return Ok(true);
+            }
+            let (own_id, owner_id) = (ClusterId(own.cluster), ClusterId(owner.cluster));
+            // The old cluster is about to be stopped, and other endpoints may lead to the new one.
+            ensure!(
+                !former.contains(&own),
+                "cluster {owner_id} has taken over from {own_id}, which answered"
+            );
+            ensure!(
+                self.has_taken_over(log, owner).await,
+                Unusable("it holds the backup of another cluster: name a new folder or prefix")
+            );
+            ensure!(
+                follows,
+                "it holds the backup from before a takeover: give --follow once to go on in it, or name a new folder or prefix"
+            );
+            let asked = Instant::now();
+            let since = seen.note(self.archive.last_segment().await?);
+            if asked < since + SILENT_INTERVALS * self.schedule.interval {
+                warn!(
+                    "cluster {own_id} has taken over, and is backed up once the backup of {owner_id} is silent"
+                );
+                return Ok(false);
+            }
+            info!("handing the archive from cluster {owner_id} to {own_id}, which has taken over");
+            let first = former.first().copied().unwrap_or(owner);
+            self.archive.hand_over(first, owner, own).await?;
+        }
+    }
+
+    /// Only a takeover's survivors know of it, so every node of `log`'s cluster may have to be asked.
+    async fn has_taken_over(&self, log: &ReadLogResponse, from: Owner) -> bool {
+        let confirms = |other: &ReadLogResponse| {
+            other.taken_over_from == Some(from.cluster)
+                && other.last.map(Owner::of) == log.last.map(Owner::of)
+        };
+        confirms(log)
+            || self
+                .ask_every_node(ReadLogRequest::default(), confirms)
+                .await
+                .is_some()
+    }
+
+    /// The first reply that `is_wanted`. It asks all at once, since a node that is down takes a whole timeout.
+    async fn ask_every_node(
+        &self,
+        request: ReadLogRequest,
+        is_wanted: impl Fn(&ReadLogResponse) -> bool,
+    ) -> Option<ReadLogResponse> {
+        let mut replies =
+            FuturesUnordered::from_iter(self.nodes.iter().map(|node| node.read_log(request)));
+        while let Some(reply) = replies.next().await {
+            if let Some(log) = reply.ok().filter(&is_wanted) {
+                return Some(log);
+            }
+        }
+        None
+    }
+
     async fn store_segments(
         &self,
         saved: &watch::Sender<Saved>,
         follows: bool,
+        seen: &mut LastSeen,
     ) -> Result<Option<u64>> {
         let start = self.read_log(None, 0).await?.log;
-        self.archive.claim(start.last.unwrap_or_default()).await?;
+        if !self.may_write(&start, follows, seen).await? {
+            return Ok(None);
+        }
         let first = self.archive.last_segment().await? + 1;
         let link = self.link_to(first - 1).await?;
         let (mut after, mut chain) = (
@@ -177,7 +269,9 @@ impl Uploader {
             }
             let last = segment.log.last.unwrap_or_default();
             if segment.after.is_none() {
-                self.archive.claim(last).await?;
+                if !self.may_write(&segment.log, follows, seen).await? {
+                    return Ok(None);
+                }
                 chain = number;
             }
             let object = segment.seal(chain, &self.recipients)?;
@@ -187,6 +281,7 @@ impl Uploader {
             if is_outdated || !self.archive.create(&segment_path(number), object).await? {
                 return Ok(None);
             }
+            seen.note(number);
             if number == first {
                 info!("uploading, from segment {number}");
             }
@@ -235,31 +330,28 @@ impl Uploader {
         mut after: Option<LogPosition>,
         saved_seconds: u64,
     ) -> Result<Segment> {
-        let ask = async |client: &Client, after| {
-            let request = ReadLogRequest {
-                after,
-                saved_seconds,
-            };
-            client
-                .read::<ReadLogResponse>(Method::ReadLog, &request)
-                .await
+        let request = |after| ReadLogRequest {
+            after,
+            saved_seconds,
         };
-        let mut reply = ask(&self.client, after).await;
-        if reply
-            .as_ref()
-            .is_err_and(|error| error.is(&LOG_DISCONTINUED))
+        let mut reply = self.client.read_log(request(after)).await;
+        if let Some(last) = after
+            && reply
+                .as_ref()
+                .is_err_and(|error| error.is(&LOG_DISCONTINUED))
         {
-            // All at once, since each node that is down takes a whole timeout.
-            let mut replies =
-                FuturesUnordered::from_iter(self.nodes.iter().map(|node| ask(node, after)));
-            while let Some(reply) = replies.next().await {
-                if let Ok(log) = reply {
+            let end = self.client.read_log(request(None)).await?;
+            // The nodes that a takeover left behind would each take a whole timeout.
+            if end.taken_over_from != Some(last.cluster) {
+                if let Some(log) = self.ask_every_node(request(after), |_| true).await {
                     return Ok(Segment { after, log });
                 }
+                warn!(
+                    "no node has the log entries that come next: starting over with a full backup"
+                );
             }
-            warn!("no node has the log entries that come next: starting over with a full backup");
             after = None;
-            reply = ask(&self.client, after).await;
+            reply = self.client.read_log(request(None)).await;
         }
         match reply {
             Err(Error::Rejected(status)) if status.code == Code::Unimplemented => {

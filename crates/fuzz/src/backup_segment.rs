@@ -50,6 +50,7 @@ fn sample_segment() -> Segment {
     Segment {
         after: Some(after),
         log: ReadLogResponse {
+            taken_over_from: None,
             last: Some(LogPosition { index: 1, ..after }),
             entries: vec![entry],
             state_hash: None,

@@ -15,6 +15,7 @@
 //! | `space`, `member_checks` | the checks on quotas, on full disks and on changes of members |
 //! | `successor` | a cluster that was restored from this one, at some members' addresses |
 //! | `takeover` | the loss of the majority's site, and the successor that the survivors found |
+//! | `backup`, `uploaders` | the export and replay of the log, and uploaders that share a bucket |
 //! | `copies` | the check that no node destroys the only copy of a write |
 //! | `clients`, `watchers` | the load, and the checks on each answer |
 //! | `oracle` | the one true log and history, which every answer must agree with |
@@ -44,6 +45,7 @@ mod scenario;
 mod space;
 mod successor;
 mod takeover;
+mod uploaders;
 mod volumes;
 mod vouching;
 mod watchers;

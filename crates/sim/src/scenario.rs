@@ -56,6 +56,8 @@ pub enum Scenario {
     Rehearsal,
     /// Most voters are lost under load, and operators take over while the survivors crash.
     Takeover,
+    /// Uploaders of a continuous backup die and pause beside a faulty bucket. A takeover may follow.
+    Uploaders,
     /// Rebooted voters hear of entries that only an unelectable follower holds.
     StrandedFollowers,
     /// Voters die, fall silent, stutter, are cut off one way or move away, and writes must soon go on.
@@ -107,6 +109,7 @@ impl Scenario {
             Self::ReplicaTiers => (3, 1, &[Kill]),
             Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),
             Self::Takeover => (5, 1, &[Kill, Isolate, PowerLoss, Depose]),
+            Self::Uploaders => (5, 1, &[Kill, Isolate, PowerLoss]),
             Self::GrayFailures => (5, 0, &[]),
             Self::Suspicions => (
                 5,

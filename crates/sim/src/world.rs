@@ -28,6 +28,7 @@ use crate::oracle::Oracle;
 use crate::process::Input;
 use crate::report::Coverage;
 use crate::scenario::Scenario;
+use crate::uploaders::Uploaders;
 use crate::watchers::Watcher;
 
 const FAULT_STAGE: Duration = Duration::from_secs(12);
@@ -56,6 +57,7 @@ pub enum Event {
     Renew(usize),
     Watch(usize),
     BackUp,
+    Upload,
     Nemesis(Move),
 }
 
@@ -105,6 +107,7 @@ pub struct World {
     /// The revisions whose history was given up in a case that the guarantees allow.
     pub excused_history: BTreeSet<Revision>,
     pub backup: ContinuousBackup,
+    pub uploaders: Option<Uploaders>,
     pub oracle: Oracle,
     pub copies: Copies,
     pub coverage: Coverage,
@@ -170,6 +173,7 @@ impl World {
             watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
             excused_history: BTreeSet::new(),
             backup: ContinuousBackup::default(),
+            uploaders: None,
             oracle: Oracle::default(),
             copies: Copies::default(),
             coverage: Coverage::default(),
@@ -178,6 +182,9 @@ impl World {
         world.build_cluster();
         world.start_clients();
         world.schedule(Duration::ZERO, Event::BackUp);
+        if scenario == Scenario::Uploaders {
+            world.start_uploaders();
+        }
         (0..WATCHERS).for_each(|watcher| world.schedule(Duration::ZERO, Event::Watch(watcher)));
         world
     }
@@ -201,6 +208,8 @@ impl World {
             });
         } else if self.scenario == Scenario::Takeover {
             self.take_over_from_a_lost_site();
+        } else if self.scenario == Scenario::Uploaders {
+            self.demand_a_current_archive();
         } else {
             self.demand_recovery();
         }
@@ -310,6 +319,7 @@ impl World {
                 Event::Renew(session) => self.run_session(session),
                 Event::Watch(watcher) => self.run_watcher(watcher),
                 Event::BackUp => self.run_backup(),
+                Event::Upload => self.run_uploaders(),
                 Event::Nemesis(next) => self.run_nemesis(next),
             }
         }

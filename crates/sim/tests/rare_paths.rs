@@ -36,6 +36,21 @@ fn late_boots() {
 }
 
 #[test]
+fn uploaders() {
+    assert_reaches(
+        Scenario::Uploaders,
+        &[
+            "uploader: a restore went around damage",
+            "uploader: went on after a takeover",
+        ],
+    );
+    assert_eq!(
+        run_seed(Scenario::Uploaders, 0),
+        run_seed(Scenario::Uploaders, 0)
+    );
+}
+
+#[test]
 fn crowds() {
     assert_reaches(
         Scenario::Crowds,

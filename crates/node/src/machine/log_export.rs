@@ -98,6 +98,10 @@ impl Store {
             last: Some(last),
             entries,
             state_hash: (last == end.position).then_some(end.state_hash),
+            taken_over_from: match after {
+                None => self.taken_over_from().map_err(unreadable)?,
+                Some(_) => None,
+            },
             ..ReadLogResponse::default()
         })
     }

@@ -96,6 +96,7 @@ impl UploadArgs {
             timeout: connect.timeout(),
             archive: Archive::open(location)?,
             recipients,
+            wall_clock: Box::new(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
             schedule: Schedule {
                 interval: if self.follow {
                     self.interval

@@ -26,6 +26,7 @@ mod coordinator;
 mod fencing;
 mod folders;
 mod opening;
+mod predecessor;
 mod record;
 mod survivor;
 

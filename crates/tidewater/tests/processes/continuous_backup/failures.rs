@@ -13,7 +13,9 @@ use super::{
     Key,
     archive::{Archive, at, end_second, metric, saved},
 };
-use crate::support::{LONG_TTL, TestCluster, eventually, fail, prefix, spec, status, succeed};
+use crate::support::{
+    LONG_TTL, TestCluster, eventually, fail, prefix, spec, status, succeed, tidewater,
+};
 
 async fn leader_of(cluster: &TestCluster) -> usize {
     loop {
@@ -159,4 +161,26 @@ async fn a_log_that_was_trimmed_meanwhile_leaves_a_gap_that_a_restore_names() {
         Vec::from_iter(revisions),
         [before["revision"].clone(), latest.into()]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_uploader_goes_on_in_the_same_archive_after_a_takeover() {
+    let mut cluster = TestCluster::start(3).await;
+    let archive = Archive::in_folder_of(&cluster);
+    let uploader = archive.follow(&cluster, &[]);
+    let old = cluster.client().put("key", "old").await.unwrap();
+    let before = saved(&cluster).await;
+    cluster.kill_together(&[1, 2]).unwrap();
+    succeed(&mut tidewater([
+        "takeover",
+        "--survivors",
+        &cluster.peer_url(0),
+    ]));
+    let new = cluster.client_of(&[0]).put("key", "new").await.unwrap();
+    saved(&cluster).await;
+    drop(uploader);
+
+    assert_eq!(archive.verify(&[])["revision"], new.0);
+    assert_eq!(archive.verify(&[&at(before)])["revision"], old.0);
+    succeed(&mut archive.back_up(&cluster, &[]));
 }

@@ -1,0 +1,40 @@
+//! The two calls that an uploader makes to a cluster.
+
+use bytes::Bytes;
+use futures_util::{
+    StreamExt,
+    stream::{self, LocalBoxStream},
+};
+use tidewater_client::{Client, Result};
+use tidewater_wire::{
+    Method,
+    operatorpb::{ReadLogRequest, ReadLogResponse},
+    pb,
+};
+
+/// The bytes of a backup file, in order.
+pub type Pieces = LocalBoxStream<'static, anyhow::Result<Bytes>>;
+
+/// A client of some nodes, real or simulated.
+pub trait Source {
+    fn read_log(&self, request: ReadLogRequest) -> impl Future<Output = Result<ReadLogResponse>>;
+
+    fn snapshot(&self) -> impl Future<Output = Result<Pieces>>;
+}
+
+impl Source for Client {
+    async fn read_log(&self, request: ReadLogRequest) -> Result<ReadLogResponse> {
+        self.read(Method::ReadLog, &request).await
+    }
+
+    async fn snapshot(&self) -> Result<Pieces> {
+        let replies = self
+            .replies(Method::Snapshot, &pb::SnapshotRequest {})
+            .await?;
+        let pieces = stream::try_unfold(replies, async |mut replies| {
+            let reply = replies.next::<pb::SnapshotResponse>().await?;
+            Ok(reply.map(|reply| (reply.blob, replies)))
+        });
+        Ok(pieces.boxed_local())
+    }
+}

@@ -1,0 +1,115 @@
+//! Checks that each second which an uploader reported can be restored, exactly, for as long as `--keep` says.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures_util::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
+use tidewater_backup::{Archive, Identities, rebuild};
+use tokio::runtime::{Builder, Runtime};
+
+use super::{bucket::damage, endpoints::Scene};
+use crate::{dice::Dice, report::Coverage};
+
+pub struct Restores {
+    /// Apart from the uploaders', whose clock must not move meanwhile.
+    runtime: Runtime,
+    objects: Arc<InMemory>,
+    /// The reported seconds that must stay restorable.
+    pub promised: BTreeSet<u64>,
+    /// The full backups that were damaged after they had been stored.
+    rotten: Vec<Path>,
+}
+
+impl Restores {
+    pub fn new(objects: Arc<InMemory>) -> Self {
+        let runtime = Builder::new_current_thread()
+            .build()
+            .expect("it needs no resources");
+        Self {
+            runtime,
+            objects,
+            promised: BTreeSet::new(),
+            rotten: Vec::new(),
+        }
+    }
+
+    /// Restores the seconds that are newly reported, and the oldest that is kept.
+    pub fn check(&mut self, scene: &mut Scene, keep_seconds: u64, coverage: &mut Coverage) {
+        let oldest = scene.seconds.saturating_sub(keep_seconds);
+        self.promised = self.promised.split_off(&oldest);
+        let reported = std::mem::take(&mut scene.reported).split_off(&oldest);
+        let mut due = &reported - &self.promised;
+        due.extend(self.promised.first());
+        for second in due {
+            match self.restore(scene, second, coverage) {
+                Ok(()) => _ = self.promised.insert(second),
+                Err(error) if !self.promised.contains(&second) && self.blames_rot(&error) => {}
+                Err(error) => {
+                    panic!("P2: second {second} was backed up, and cannot be restored: {error:#}")
+                }
+            }
+        }
+    }
+
+    /// Damages a full backup. What that alone makes unrestorable is excused.
+    pub fn rot(&mut self, scene: &Scene, dice: &mut Dice, coverage: &mut Coverage) {
+        let all = self.list("full");
+        if all.is_empty() {
+            return;
+        }
+        let path = dice.pick(&all);
+        let rewritten = self.runtime.block_on(async {
+            let mut bytes = self.objects.get(&path).await?.bytes().await?.to_vec();
+            damage(&mut bytes, dice);
+            self.objects.put(&path, bytes.into()).await
+        });
+        rewritten.expect("it was just listed");
+        tracing::info!(%path, "rots");
+        self.rotten.push(path);
+        let mut promised = std::mem::take(&mut self.promised);
+        promised.retain(|second| {
+            !self
+                .restore(scene, *second, coverage)
+                .is_err_and(|error| self.blames_rot(&error))
+        });
+        self.promised = promised;
+    }
+
+    /// Oldest first.
+    pub fn list(&self, folder: &str) -> Vec<Path> {
+        let paths = self
+            .objects
+            .list(Some(&folder.into()))
+            .map_ok(|object| object.location);
+        self.runtime
+            .block_on(paths.try_collect())
+            .expect("memory does not fail")
+    }
+
+    fn blames_rot(&self, error: &anyhow::Error) -> bool {
+        error.to_string().starts_with("cannot read full/")
+            && self
+                .list("full")
+                .iter()
+                .any(|path| self.rotten.contains(path))
+    }
+
+    fn restore(&self, scene: &Scene, second: u64, coverage: &mut Coverage) -> anyhow::Result<()> {
+        let archive = Archive::in_bucket(self.objects.clone());
+        let rebuilt =
+            self.runtime
+                .block_on(rebuild(&archive, &Identities::default(), Some(second)))?;
+        let header = rebuilt.contents.header;
+        assert_eq!(
+            header.position.map(|position| position.index),
+            Some(scene.committed_by(header.cluster, second)),
+            "P2: a restore of second {second} ends at the wrong entry"
+        );
+        coverage.add("uploader: a second was restored", 1);
+        coverage.add(
+            "uploader: a restore went around damage",
+            rebuilt.damage.is_some().into(),
+        );
+        Ok(())
+    }
+}
