@@ -461,6 +461,22 @@ fn the_log_leaves_a_checkpoint_its_room_and_can_still_be_trimmed() {
 }
 
 #[test]
+fn a_spare_segment_leaves_a_checkpoint_its_room_though_entries_need_not() {
+    const CLAIMED: u64 = 20_000;
+    let disk = MemDisk::new();
+    let mut log = open(&disk).unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + CLAIMED));
+    log.reader().keep_spares_off(CLAIMED);
+    assert!(matches!(
+        log.keeper().maintain(),
+        Err(StorageError::Full(_))
+    ));
+    assert_eq!(disk.available_bytes().unwrap(), CLAIMED);
+    log.append(entry(1, 1, 500));
+    log.sync().unwrap();
+}
+
+#[test]
 fn a_trim_goes_ahead_of_entries_that_have_taken_the_last_byte() {
     const COVERED: u64 = 90;
     for seed in 0..20 {

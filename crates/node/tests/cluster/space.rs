@@ -533,6 +533,47 @@ async fn a_run_may_lose_its_last_key_while_it_is_written_anew() {
     assert_eq!(node.restarted(0).store.applied(), node.store.applied());
 }
 
+/// A lone node with no ballast, a log that is worth trimming, and a checkpoint of 0.4 MB under way.
+async fn node_in_mid_checkpoint() -> Manual {
+    let node = Manual::filled(1).await;
+    let mut tuning = node.store.tuning.clone();
+    tuning.log.segment_bytes = 1;
+    let mut node = Manual::open(node.restarted(0).disk, tuning);
+    node.store.load_all().unwrap();
+    let _ = node.disk.remove("ballast");
+    node.overwrite(0..KEYS);
+    let history = &node.store.history;
+    history.seal_through(history.head()).unwrap();
+    assert!(matches!(node.step_after(10), Progress::Busy));
+    node
+}
+
+impl Manual {
+    fn step_after(&mut self, seconds: u64) -> Progress {
+        self.now += Duration::from_secs(seconds);
+        let progress = self.checkpointer.step(&Peer(None), self.now).unwrap();
+        self.store.measure_space().unwrap();
+        progress
+    }
+}
+
+#[tokio::test]
+async fn the_log_has_a_checkpoints_room_only_while_that_would_not_fit() {
+    // It runs out of room in its first write, or in its last.
+    for free in [0, 400_000] {
+        let mut node = node_in_mid_checkpoint().await;
+        node.leave_free(free);
+        while !matches!(node.step_after(0), Progress::Idle) {}
+        assert!(!node.store.log.is_leaving_free(), "with {free} bytes");
+
+        // As when a merge or history gives back what it took.
+        node.leave_free(600_000);
+        node.store.measure_space().unwrap();
+        assert!(node.store.log.is_leaving_free(), "after {free} bytes");
+        assert!((0..5).any(|_| matches!(node.step_after(1), Progress::Written(_))));
+    }
+}
+
 #[tokio::test]
 async fn what_an_older_build_has_sealed_is_not_aged_by_the_saved_clock() {
     const IDLE: Duration = Duration::from_secs(1000);

@@ -36,6 +36,8 @@ pub(super) struct Index {
     pub older: Option<Older>,
     /// See [`LogReader::leave_free`](super::LogReader::leave_free).
     pub claimed_bytes: u64,
+    /// See [`LogReader::keep_spares_off`](super::LogReader::keep_spares_off).
+    pub claimed_from_spares_bytes: u64,
     spans: VecDeque<Span>,
     /// The first entry of each term.
     terms: Vec<Position>,

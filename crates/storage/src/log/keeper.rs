@@ -87,7 +87,8 @@ impl LogKeeper {
         }
         segments.note_outgrown()?;
         while segments.spare_count() < MIN_SPARES {
-            self.1.require_room(segments.options.segment_bytes)?;
+            self.1
+                .require_room_for_spare(segments.options.segment_bytes)?;
             let file = segments.disk.create(&scratch)?;
             // On a slow disk the writer can fill a segment before this does. Left without a spare,
             // it would hold up every commit for the syncs that it takes to make its own.

@@ -395,7 +395,7 @@ impl Log {
         {
             let end = *offset + bytes.len() as u64;
             if end > segment.file.size()? {
-                self.reader.require_room(0)?;
+                self.reader.require_room_to_grow()?;
             }
         }
         segment.file.write(*offset, &bytes)?;

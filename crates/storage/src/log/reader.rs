@@ -76,14 +76,30 @@ impl LogReader {
         self.index.write().claimed_bytes = bytes;
     }
 
+    /// Has new spare segments leave this much free, even while entries need not.
+    pub fn keep_spares_off(&self, bytes: u64) {
+        self.index.write().claimed_from_spares_bytes = bytes;
+    }
+
     /// Whether it waits for that checkpoint, and not for room.
     pub fn is_leaving_free(&self) -> bool {
         self.index.read().claimed_bytes > 0
     }
 
-    pub(super) fn require_room(&self, bytes: u64) -> Result<()> {
+    pub(super) fn require_room_to_grow(&self) -> Result<()> {
         let claimed = self.index.read().claimed_bytes;
-        match self.disk.available_bytes()? < bytes.saturating_add(claimed) {
+        self.require_room(claimed)
+    }
+
+    pub(super) fn require_room_for_spare(&self, bytes: u64) -> Result<()> {
+        let index = self.index.read();
+        let claimed = index.claimed_bytes.max(index.claimed_from_spares_bytes);
+        drop(index);
+        self.require_room(bytes.saturating_add(claimed))
+    }
+
+    fn require_room(&self, bytes: u64) -> Result<()> {
+        match self.disk.available_bytes()? < bytes {
             true => Err(StorageError::Full("the log".into())),
             false => Ok(()),
         }

@@ -16,6 +16,7 @@ use tidewater_storage::{Io, Pace, Patience, StorageError};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{
+    cramped::{CRAMPED_DELAY, Cramped},
     files::{Contents, Loaded},
     image::Point,
     manifest::{NamedRun, Runs},
@@ -34,8 +35,6 @@ use crate::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A checkpoint that did not fit waits this long, unless there is more room or less data sooner.
-const CRAMPED_DELAY: Duration = Duration::from_secs(15);
 /// How long a checkpoint waits in a flood for history's own thread to seal what it needs. Until it
 /// is pressing it gets little of a busy core, and the cluster's writes would slow to its pace.
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -73,19 +72,11 @@ pub struct Checkpointer {
     /// The live bytes in the last checkpoint, if that was our own.
     last_written: Option<u64>,
     dates: DateKeeper,
-    /// Set when a checkpoint did not fit. Each try takes the log's last room for a moment.
+    /// Set when a checkpoint ran out of room, until one is written.
     cramped: Option<Cramped>,
     scrubber: Scrubber,
     /// With a checkpoint that could not be read.
     patience: Patience,
-}
-
-/// How things stood when a checkpoint did not fit.
-#[derive(Clone, Copy)]
-struct Cramped {
-    at: Duration,
-    free_bytes: u64,
-    live_bytes: u64,
 }
 
 struct Job {
@@ -134,6 +125,9 @@ enum Failure {
     Peer(#[from] io::Error),
     #[error(transparent)]
     Disk(#[from] StorageError),
+    /// The checkpoint fitted, and is not urgent enough to go ahead of history that does not.
+    #[error(transparent)]
+    History(StorageError),
 }
 
 impl Checkpointer {
@@ -230,6 +224,8 @@ impl Checkpointer {
 
     /// Writes a few megabytes, at most.
     pub fn step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, StorageError> {
+        let is_own = |job: &Job| matches!(job.source, Source::Own { .. });
+        let was_own = self.wanted.is_none() && self.job.as_ref().is_some_and(is_own);
         match self.try_step(peers, now) {
             Ok(progress) => Ok(progress),
             Err(Failure::Disk(error)) if !matches!(error, StorageError::Full(_)) => Err(error),
@@ -247,9 +243,8 @@ impl Checkpointer {
                 self.merger = None;
                 let spent = self.job.take().map(|job| now - job.started);
                 self.retry_at = now + RETRY_DELAY.max(spent.unwrap_or_default());
-                if spent.is_some() && matches!(error, Failure::Disk(_)) {
-                    self.cramped = Some(self.measure(now)?);
-                    self.store.space.set_checkpoint_cramped(true);
+                if was_own && matches!(error, Failure::Disk(_)) {
+                    self.note_cramped(now)?;
                 }
                 Ok(Progress::Idle)
             }
@@ -299,7 +294,7 @@ impl Checkpointer {
             return Ok(Progress::Idle);
         }
         let job = self.job.take().expect("it was just used");
-        Ok(self.finish(job, pace, now)?)
+        self.finish(job, pace, now)
     }
 
     /// Begins a checkpoint, or does some lesser work. Returns whether there is more to do at once.
@@ -408,21 +403,24 @@ impl Checkpointer {
         Ok(!self.store.history.values().is_loading() && live_bytes < self.store.utmost_room()?)
     }
 
-    fn measure(&self, at: Duration) -> Result<Cramped, StorageError> {
-        Ok(Cramped {
-            at,
-            free_bytes: self.store.disks.data.available_bytes()?,
-            live_bytes: self.store.state().live_bytes(),
-        })
+    fn is_still_cramped(&self, now: Duration) -> Result<bool, StorageError> {
+        self.cramped
+            .map_or(Ok(false), |it| it.lasts(&self.store, now))
     }
 
-    fn is_still_cramped(&self, now: Duration) -> Result<bool, StorageError> {
-        let Some(then) = self.cramped.filter(|then| now < then.at + CRAMPED_DELAY) else {
-            return Ok(false);
-        };
-        let (present, notable) = (self.measure(now)?, self.store.tuning.reserve_bytes);
-        Ok(present.free_bytes < then.free_bytes.saturating_add(notable)
-            && then.live_bytes < present.live_bytes + notable)
+    fn note_cramped(&mut self, now: Duration) -> Result<(), StorageError> {
+        let store = &self.store;
+        let bytes = self.bytes_to_add(&store.capture().state, &store.checkpoint.runs());
+        self.cramped = Some(Cramped::note(store, bytes, self.cramped, now)?);
+        Ok(())
+    }
+
+    /// About what a checkpoint of `state` takes beside `runs`.
+    fn bytes_to_add(&self, state: &State, runs: &Runs) -> u64 {
+        let is_new = |record: &&Record| record.mod_revision().0 > runs.through;
+        let new = state.records_from(0).filter(is_new);
+        self.store.checkpoint.summary().index_bytes
+            + new.map(Record::wire_len).sum::<usize>() as u64
     }
 
     fn would_free_room(&self) -> Result<bool, StorageError> {
@@ -584,11 +582,7 @@ impl Checkpointer {
         if is_whole {
             self.make_room(image.state.live_bytes())?;
         } else if store.is_short_of_space() && (is_log_waiting || self.has_less(&runs)) {
-            let is_new = |record: &&Record| record.mod_revision().0 > runs.through;
-            let new = image.state.records_from(0).filter(is_new);
-            let bytes: usize = new.map(Record::wire_len).sum();
-            let index_bytes = store.checkpoint.summary().index_bytes;
-            self.make_room(index_bytes + bytes as u64)?;
+            self.make_room(self.bytes_to_add(&image.state, &runs))?;
         }
         self.merged
             .into_iter()
@@ -616,7 +610,7 @@ impl Checkpointer {
         })
     }
 
-    fn finish(&mut self, job: Job, pace: Pace, now: Duration) -> Result<Progress, StorageError> {
+    fn finish(&mut self, job: Job, pace: Pace, now: Duration) -> Result<Progress, Failure> {
         let (store, index, took) = (
             &self.store.clone(),
             job.point.position.index,
@@ -633,6 +627,7 @@ impl Checkpointer {
             {
                 store.history.seal_when_it_fits(through)?;
             }
+            Err(full @ StorageError::Full(_)) => return Err(Failure::History(full)),
             sealed => sealed?,
         }
         // From here on the new index may be in place, even after an error.
@@ -657,7 +652,8 @@ impl Checkpointer {
             is_format_1: false,
         };
         store.checkpoint.adopt(&job.point, contents);
-        store.space.set_checkpoint_cramped(false);
+        self.cramped = None;
+        store.space.set_cramped_below(0);
         if is_whole {
             store.checkpoint.set_damaged(false);
         }

@@ -1,6 +1,7 @@
 //! Checkpoints of the state: when they are due, and how they are written, merged, loaded and scrubbed.
 
 pub(crate) mod checkpointer;
+mod cramped;
 pub(crate) mod files;
 pub(crate) mod fleet_size;
 pub(crate) mod image;

@@ -14,7 +14,8 @@ pub(crate) struct DiskSpace {
 
 #[derive(Default)]
 pub(super) struct Usage {
-    pub is_checkpoint_cramped: bool,
+    /// The room, in bytes, that the last checkpoint lacked. Zero if it was written.
+    pub cramped_below: u64,
     pub is_log_waiting: bool,
     /// The size of the live keys and values, when the state was last free to be read.
     pub live_bytes: u64,
@@ -29,9 +30,9 @@ impl DiskSpace {
         self.is_short.load(Relaxed)
     }
 
-    /// Says whether the last checkpoint failed to fit on the disk.
-    pub fn set_checkpoint_cramped(&self, is_cramped: bool) {
-        self.usage.lock().is_checkpoint_cramped = is_cramped;
+    /// Says how much room the last checkpoint would have needed, or zero if it was written.
+    pub fn set_cramped_below(&self, bytes: u64) {
+        self.usage.lock().cramped_below = bytes;
     }
 
     /// Whether a write to the log is waiting for room.

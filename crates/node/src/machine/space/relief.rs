@@ -48,7 +48,8 @@ impl Store {
     pub(crate) fn claim_room(&self) -> Result<u64, StorageError> {
         let (values, reserve) = (self.uncovered_value_bytes(), self.tuning.reserve_bytes);
         // Read first: the checkpointer clears this after it has published a checkpoint.
-        let is_cramped = self.space.usage.lock().is_checkpoint_cramped;
+        let cramped_below = self.space.usage.lock().cramped_below;
+        let is_cramped = cramped_below > 0 && self.utmost_room()? < cramped_below;
         let (index, applied) = (self.checkpoint.summary().index_bytes, self.applied());
         let (base, log) = (self.log.base().index, &self.log);
         let freed = log
@@ -56,11 +57,9 @@ impl Store {
             .saturating_sub(log.bytes_after(applied));
         let is_of_use =
             freed >= self.tuning.log.segment_bytes && !is_cramped && self.has_one_disk()?;
-        log.leave_free(if is_of_use {
-            index + values + reserve / 4
-        } else {
-            0
-        });
+        let claimed = index + values + reserve / 4;
+        log.leave_free(if is_of_use { claimed } else { 0 });
+        log.keep_spares_off(if self.has_one_disk()? { claimed } else { 0 });
         Ok(reserve.max(index + values + reserve / 2))
     }
 
