@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use tidewater_wire::LogIndex;
 
 use crate::{
-    Disk, DiskFile, Run, RunName, RunWriter,
+    Disk, DiskFile, Run, RunName, RunShrinker, RunWriter,
     codec::{Encode, Format, PREAMBLE_BYTES},
     error::Result,
     files::{self, Extent, NewFile, Pace},
+    patch,
     values::run,
 };
 
@@ -33,9 +34,9 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// Opens the folder, and removes what a crash left half written.
+    /// Opens the folder, and removes or finishes what a crash left half written.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
-        files::tidy_and_list(&*disk)?;
+        patch::resume(&disk, &files::tidy_and_list(&*disk)?)?;
         let pins = Mutex::default();
         Ok(Self { disk, pins })
     }
@@ -103,9 +104,20 @@ impl Checkpoints {
         RunWriter::create(&self.disk, name, predecessor)
     }
 
+    /// Starts to drop records from a run in place. It needs free room for `step_bytes`, one block and the footer.
+    pub fn shrink_run(&self, name: RunName, step_bytes: usize) -> Result<RunShrinker> {
+        patch::resume(&self.disk, &self.disk.list()?)?;
+        RunShrinker::open(&self.disk, name, step_bytes)
+    }
+
     /// Nobody may be reading the others.
     pub fn remove_runs_but(&self, kept: &[RunName]) -> Result<()> {
         let kept: Vec<_> = kept.iter().map(|run| run.file()).collect();
+        for name in patch::interrupted(&self.disk.list()?) {
+            if !kept.iter().any(|it| it == name) {
+                patch::discard(&*self.disk, name)?;
+            }
+        }
         let mut others = self.run_files()?.filter(|name| !kept.contains(name));
         others.try_for_each(|name| files::remove_gently(&*self.disk, &name))
     }

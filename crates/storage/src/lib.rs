@@ -12,6 +12,7 @@ mod error;
 mod files;
 mod history;
 mod log;
+mod patch;
 mod patience;
 mod values;
 
@@ -35,4 +36,5 @@ pub use patience::Patience;
 pub use values::{
     Fill, Loading, Values,
     run::{Run, RunName, RunWriter},
+    shrinker::RunShrinker,
 };

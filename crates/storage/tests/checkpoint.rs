@@ -1,9 +1,11 @@
 //! Checkpoints and small files: whole or absent after a crash, and never wrong after damage.
 
+use tidewater_state::Record;
 use tidewater_storage::{
-    Checkpoints, MemDisk, RealDisk, StorageError, read_small_file, write_small_file,
+    Checkpoints, Loading, MemDisk, RealDisk, RunName, StorageError, read_small_file,
+    write_small_file,
 };
-use tidewater_wire::LogIndex;
+use tidewater_wire::{LeaseId, LogIndex, Revision};
 
 type Loaded = (LogIndex, Vec<u8>, Vec<Vec<u8>>);
 
@@ -151,4 +153,79 @@ fn a_folder_has_one_user_at_a_time() {
     assert!(matches!(open().lock(), Err(StorageError::Locked(_))));
     drop(lock);
     assert!(open().lock().is_ok());
+}
+
+const RUN: RunName = RunName {
+    after: Revision(0),
+    through: Revision(1),
+};
+
+fn shrink(folder: &Checkpoints, live: &[Record]) -> Result<u64, StorageError> {
+    let mut shrinker = folder.shrink_run(RUN, 50_000)?;
+    live.iter().try_for_each(|record| shrinker.push(record))?;
+    shrinker.finish()
+}
+
+fn assert_run_holds(folder: &Checkpoints, live: &[Record]) {
+    let stubs = Vec::from_iter(
+        live.iter()
+            .map(|it| Record::from_outline(&it.outline()).unwrap()),
+    );
+    let loading = Loading::open(folder, RUN.through, [(RUN, stubs.clone())]).unwrap();
+    loading.unwrap().load_all(|_| ()).unwrap();
+    assert!(
+        stubs
+            .iter()
+            .map(Record::value)
+            .eq(live.iter().map(Record::value))
+    );
+    let (run, mut next) = (folder.open_run(RUN).unwrap(), Some(0));
+    while let Some(first) = next {
+        next = run.scrub(first, 100_000).unwrap();
+    }
+}
+
+#[test]
+fn a_run_shrinks_in_place_and_a_crash_at_any_step_loses_no_live_value() {
+    let all = Vec::from_iter((0..100).map(|key: u8| {
+        let value = vec![key; 1 + usize::from(key) * 7919 % 12_000];
+        Record::new(&[key], &value, RUN.through, RUN.through, 1, LeaseId(0))
+    }));
+    let whole = MemDisk::new();
+    let mut writer = Checkpoints::open(whole.disk())
+        .unwrap()
+        .create_run(RUN)
+        .unwrap();
+    all.iter().for_each(|record| writer.push(record).unwrap());
+    let capacity = writer.finish().unwrap() + 130_000;
+
+    let patterns: [fn(u8) -> bool; 4] =
+        [|key| key % 5 > 0, |key| key > 30, |key| key < 70, |_| true];
+    for stays in patterns {
+        let live = Vec::from_iter(all.iter().filter(|it| stays(it.key()[0])).cloned());
+        let live_bytes: usize = live.iter().map(Record::wire_len).sum();
+        let survives = |steps: u64, seed: u64| {
+            let disk = whole.image();
+            disk.set_capacity(Some(capacity));
+            let folder = Checkpoints::open(disk.disk()).unwrap();
+            disk.crash_after(Some(steps));
+            let has_finished = shrink(&folder, &live).is_ok();
+            for (path, _) in disk.files().iter().filter(|_| seed.is_multiple_of(2)) {
+                disk.spoil_unsynced_blocks(path, 4096);
+            }
+            disk.power_loss(seed + steps);
+            // The next start is interrupted too.
+            disk.crash_after(Some(seed));
+            drop(Checkpoints::open(disk.disk()));
+            disk.power_loss(seed);
+
+            let folder = Checkpoints::open(disk.disk()).unwrap();
+            assert_run_holds(&folder, &live);
+            assert_eq!(shrink(&folder, &live).unwrap(), disk.used_bytes());
+            assert!(disk.used_bytes() < live_bytes as u64 + 1000);
+            assert_run_holds(&folder, &live);
+            has_finished
+        };
+        assert!((0..300).any(|steps| (0..8).filter(|seed| survives(steps, *seed)).count() > 0));
+    }
 }

@@ -392,6 +392,59 @@ async fn a_full_disk_gets_back_the_room_of_deleted_keys_one_run_at_a_time() {
 }
 
 #[tokio::test]
+async fn a_full_disk_gets_back_the_room_of_a_few_keys_all_over_one_large_run() {
+    let mut node = Manual::filled(1).await;
+    node.forget_history();
+    node.tend();
+    let run_bytes = |node: &Manual| node.runs().iter().map(|(_, bytes)| bytes).sum::<u64>();
+    let before = run_bytes(&node);
+    node.delete((0..KEYS).step_by(6));
+    node.forget_history();
+    let _ = node.disk.remove("ballast");
+    node.leave_free(150 << 10);
+    node.tend();
+    assert!(run_bytes(&node) < before - before / 7);
+
+    let node = node.restarted(0);
+    node.store.load_all().unwrap();
+    for number in (0..KEYS).filter(|number| number % 6 > 0) {
+        assert!(node.record(number).value() == value(number, 0).as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_does_not_fit_reuses_the_values_that_the_node_has_and_no_others() {
+    for has_diverged in [false, true] {
+        let mut peer = Manual::filled(3).await;
+        let mut node = peer.restarted(0);
+        node.store.load_all().unwrap();
+        for (member, round) in [(&mut peer, 0), (&mut node, 2 * usize::from(has_diverged))] {
+            member.apply((0..KEYS).map(|number| put_value(number, round)));
+            member.tend();
+        }
+        peer.overwrite(0..10);
+        let _ = node.disk.remove("ballast");
+        node.leave_free(100 << 10);
+        let fetched = (0..100).find_map(|_| {
+            node.now += Duration::from_secs(1);
+            node.checkpointer
+                .want_snapshot(NodeId(1), peer.store.applied());
+            match node.checkpointer.step(&peer.peer(), node.now).unwrap() {
+                Progress::Fetched(point) => Some(point),
+                _ => None,
+            }
+        });
+        assert_eq!(fetched.is_none(), has_diverged);
+        let Some(point) = fetched else { continue };
+        node.applier.install(point.position).unwrap();
+        for mut node in [node.restarted(0), node] {
+            assert_eq!(node.store.state().hash(), peer.store.state().hash());
+            node.assert_holds(|number| usize::from(number < 10));
+        }
+    }
+}
+
+#[tokio::test]
 async fn history_keeps_its_age_through_a_restart() {
     const AGE: Duration = Duration::from_secs(100);
     let mut node = Manual::filled(1).await;

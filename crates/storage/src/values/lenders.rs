@@ -39,6 +39,9 @@ impl Lenders {
                 Err(error) => return Err(error),
             };
             let block = block_of(&run.first_keys, first.key());
+            if run.is_hole(block) {
+                continue;
+            }
             let end = run.first_keys.get(block + 1);
             let count = stubs.partition_point(|stub| end.is_none_or(|end| stub.key() < &end[..]));
             has_failed |= run.fill(block, &[stubs[..count].to_vec()])?;

@@ -10,6 +10,7 @@
 
 mod lenders;
 pub(crate) mod run;
+pub(crate) mod shrinker;
 
 use std::sync::{
     Arc,
@@ -114,6 +115,8 @@ impl Values {
 
     /// Takes the stubs of a state that has just been loaded, in place of any earlier ones.
     pub fn begin(&self, loading: Option<Loading>) {
+        // A run may have shrunk since it was opened.
+        self.lenders.close();
         self.loading.store(loading.map(Arc::new));
     }
 

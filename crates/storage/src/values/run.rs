@@ -26,7 +26,7 @@ const FORMAT: Format = Format {
 };
 pub(crate) const SUFFIX: &str = ".run";
 /// At this size a read on demand brings bytes in as fast as a scan does.
-const BLOCK_BYTES: usize = 64 << 10;
+pub(super) const BLOCK_BYTES: usize = 64 << 10;
 
 /// The revisions `(after, through]`, which name a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,11 +67,17 @@ pub(super) fn block_of(first_keys: &[Vec<u8>], key: &[u8]) -> usize {
     first_keys[1..].partition_point(|first| &first[..] <= key)
 }
 
+/// Adds a block of `len` bytes to a footer.
+pub(super) fn list_block(footer: &mut Vec<u8>, len: u64, first_key: &[u8]) {
+    footer.varint(len);
+    footer.sized(first_key);
+}
+
 /// A finished run. Any number of threads may read it at once.
 pub struct Run {
-    file: Arc<dyn DiskFile>,
-    seed: u64,
-    blocks: Vec<Extent>,
+    pub(super) file: Arc<dyn DiskFile>,
+    pub(super) seed: u64,
+    pub(super) blocks: Vec<Extent>,
     pub(super) first_keys: Vec<Vec<u8>>,
 }
 
@@ -123,6 +129,11 @@ impl Run {
         Ok(damage.is_some_and(|damage| damage.may_pass()))
     }
 
+    /// Whether this block is the hole that an unfinished [shrinking](super::shrinker) has left.
+    pub(super) fn is_hole(&self, number: usize) -> bool {
+        matches!(self.first_keys.get(number..), Some([own, next, ..]) if own == next)
+    }
+
     pub(super) fn path(&self) -> &str {
         self.file.path()
     }
@@ -130,9 +141,13 @@ impl Run {
     /// Checks about `bytes` from block `first` on, as the device has them. Returns the block to go
     /// on from, if any is left.
     pub fn scrub(&self, first: usize, bytes: u64) -> Result<Option<usize>> {
+        let first = first + usize::from(self.is_hole(first));
         let rest = self.blocks.get(first..).unwrap_or_default();
         let offset = rest.first().map_or(0, |block| block.offset);
-        let blocks = &rest[..rest.partition_point(|block| block.offset - offset < bytes)];
+        let count = rest.partition_point(|block| block.offset - offset < bytes);
+        let blocks = &rest[..(0..count)
+            .find(|at| self.is_hole(first + at))
+            .unwrap_or(count)];
         if let Some(last) = blocks.last() {
             // One read, since each waits for the disk's budget while no checkpoint can be written.
             let len = last.end() - offset;
@@ -207,8 +222,7 @@ impl RunWriter {
     fn close_block(&mut self) -> Result<()> {
         if !self.block.is_empty() {
             let extent = self.file.write_block(&self.block, self.seed)?;
-            self.footer.varint(extent.len);
-            self.footer.sized(&self.first_key);
+            list_block(&mut self.footer, extent.len, &self.first_key);
             self.block.clear();
         }
         Ok(())

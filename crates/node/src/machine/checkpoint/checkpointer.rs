@@ -74,6 +74,8 @@ pub struct Checkpointer {
     dates: DateKeeper,
     /// Set when a checkpoint ran out of room, until one is written.
     cramped: Option<Cramped>,
+    /// Whether the next snapshot is to build on this node's runs, because the last did not fit.
+    reuses_runs: bool,
     scrubber: Scrubber,
     /// With a checkpoint that could not be read.
     patience: Patience,
@@ -91,6 +93,8 @@ struct Job {
     /// Of a member's snapshot, until the sender has sealed that far. No log here will have those
     /// revisions, so their history must not depend on the sender's checkpoint and memory alone.
     unsealed_at_sender: Option<Revision>,
+    /// Of a snapshot that builds on this node's runs: the node's own state, and the runs' last revision.
+    reused: Option<(State, Revision)>,
     /// When its last chunk was written.
     written: Option<Duration>,
 }
@@ -151,6 +155,7 @@ impl Checkpointer {
             last_written: None,
             dates,
             cramped: None,
+            reuses_runs: false,
             scrubber: Scrubber::default(),
             patience: Patience::default(),
         }
@@ -226,6 +231,7 @@ impl Checkpointer {
     pub fn step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, StorageError> {
         let is_own = |job: &Job| matches!(job.source, Source::Own { .. });
         let was_own = self.wanted.is_none() && self.job.as_ref().is_some_and(is_own);
+        let was_fetch = !was_own && (self.wanted.is_some() || self.job.is_some());
         match self.try_step(peers, now) {
             Ok(progress) => Ok(progress),
             Err(Failure::Disk(error)) if !matches!(error, StorageError::Full(_)) => Err(error),
@@ -239,6 +245,9 @@ impl Checkpointer {
                     );
                 } else {
                     tracing::warn!(%error, "a checkpoint or snapshot was abandoned, and will be retried");
+                }
+                if was_fetch {
+                    self.reuses_runs = matches!(error, Failure::Disk(_));
                 }
                 self.merger = None;
                 let spent = self.job.take().map(|job| now - job.started);
@@ -462,23 +471,36 @@ impl Checkpointer {
         self.store.state().live_bytes() + notable < self.last_written.unwrap_or(counted)
     }
 
-    fn run_to_shrink(&self, runs: &Runs, now: Duration) -> Result<Option<NamedRun>, StorageError> {
+    /// The most live bytes of a run that could be written beside it.
+    fn room_for_a_copy(&self) -> Result<u64, StorageError> {
         let store = &self.store;
         // The index that names it must fit too, and a run takes a little more than its records.
         let spared =
             store.checkpoint.summary().index_bytes + store.tuning.reserve_bytes / NOTABLE_DIVISOR;
-        let room = match store.is_short_of_space() {
+        Ok(match store.is_short_of_space() {
             true => store.utmost_room()?.saturating_sub(spared),
             false => {
                 (store.disks.data.available_bytes()?).saturating_sub(store.tuning.reserve_bytes)
             }
-        };
+        })
+    }
+
+    fn run_to_shrink(&self, runs: &Runs, now: Duration) -> Result<Option<NamedRun>, StorageError> {
+        let (store, reserve) = (&self.store, self.store.tuning.reserve_bytes);
+        let is_full = store.is_short_of_space() && store.disks.data.available_bytes()? < reserve;
+        // A build of an earlier format could not finish a step in place that a crash has interrupted.
+        let last_resort = runs
+            .most_wasteful(u64::MAX, reserve)
+            .filter(|_| is_full && store.format() >= 4);
+        let run = runs
+            .most_wasteful(self.room_for_a_copy()?, u64::MAX)
+            .or(last_resort);
         let is_possible = |_: &NamedRun| {
             now >= self.shrink_at
                 && !store.history.values().is_loading()
                 && !store.history.borrows()
         };
-        Ok(runs.most_wasteful(room).copied().filter(is_possible))
+        Ok(run.copied().filter(is_possible))
     }
 
     /// Begins a merge of the runs of `state`, which is the newest checkpoint's, if one is due.
@@ -499,10 +521,24 @@ impl Checkpointer {
             && (parts.is_some() || store.is_short_of_space())
             && let Some(run) = self.run_to_shrink(runs, now)?
         {
-            self.make_room(run.live_bytes)?;
-            self.merger = Some(Merger::shrink(store, state, run.name())?);
+            match self.begin_shrinking(state, run) {
+                Err(error @ (StorageError::Damaged { .. } | StorageError::Full(_))) => {
+                    tracing::warn!(%error, "cannot drop the deleted values of a run");
+                    self.shrink_at = now + CRAMPED_DELAY;
+                }
+                begun => self.merger = Some(begun?),
+            }
         }
         Ok(())
+    }
+
+    fn begin_shrinking(&mut self, state: &State, run: NamedRun) -> Result<Merger, StorageError> {
+        if run.live_bytes < self.room_for_a_copy()? {
+            self.make_room(run.live_bytes)?;
+            return Merger::shrink(&self.store, state, run.name());
+        }
+        self.make_room(1)?;
+        Merger::shrink_in_place(&self.store, state, run.name())
     }
 
     /// Whether the disk is full, and the live values would take much less than the runs do.
@@ -548,9 +584,12 @@ impl Checkpointer {
         self.store.apply.forbid_skip();
         (self.merger, self.merged) = (None, None);
         self.make_room(0)?;
+        let runs = self.runs_to_reuse(revision);
+        let reused = runs
+            .as_ref()
+            .map(|runs| (self.store.capture().state, Revision(runs.through)));
         let folder = &self.store.checkpoint_store.checkpoints;
-        let mut draft = Draft::new(folder, &point, revision, Runs::default())?;
-        draft.push_chunk(&head, &chunk)?;
+        let draft = Draft::new(folder, &point, revision, runs.unwrap_or_default())?;
         let mut job = Job {
             stamp: point.work,
             names_merged: false,
@@ -560,10 +599,21 @@ impl Checkpointer {
             started: now,
             needs_history: Revision::MAX,
             unsealed_at_sender: (!self.store.is_replica()).then_some(revision),
+            reused,
             written: None,
         };
+        job.check_reused(&chunk)?;
+        job.draft.push_chunk(&head, &chunk)?;
         job.awaits_sender()?;
         Ok(job)
+    }
+
+    /// The runs in which a snapshot at `revision` can leave the values that have not changed since.
+    fn runs_to_reuse(&self, revision: Revision) -> Option<Runs> {
+        let (store, runs) = (&self.store, self.store.checkpoint.runs());
+        let are_sound = !store.history.values().is_loading() && !store.checkpoint.is_damaged();
+        let are_behind = store.checkpoint.index() <= store.applied() && runs.through <= revision.0;
+        (self.reuses_runs && are_sound && are_behind).then_some(runs)
     }
 
     fn begin_own(&mut self, started: Duration) -> Result<Job, StorageError> {
@@ -606,6 +656,7 @@ impl Checkpointer {
             started,
             needs_history,
             unsealed_at_sender: None,
+            reused: None,
             written: None,
         })
     }
@@ -637,13 +688,14 @@ impl Checkpointer {
             index_bytes,
             run_bytes,
         } = job.draft.finish(&job.point)?;
-        let is_whole = !matches!(
-            job.source,
-            Source::Own {
-                is_whole: false,
-                ..
-            }
-        );
+        let is_whole = job.reused.is_none()
+            && !matches!(
+                job.source,
+                Source::Own {
+                    is_whole: false,
+                    ..
+                }
+            );
         // A merge may have ended while this was being written, and waits for the next.
         self.merged.take_if(|_| job.names_merged);
         let contents = Contents {
@@ -664,6 +716,7 @@ impl Checkpointer {
 
         let Source::Own { walk, is_warm, .. } = job.source else {
             (self.whole_live_bytes, self.last_written) = (None, None);
+            self.reuses_runs = false;
             return Ok(Progress::Fetched(job.point));
         };
         self.whole_live_bytes = is_whole.then(|| walk.state.live_bytes());
@@ -687,6 +740,23 @@ impl Job {
         Ok(self.unsealed_at_sender.is_some())
     }
 
+    /// A record that is no newer than the runs is in them, if this node's state has it too. It lacks
+    /// one only if its history is not the sender's.
+    fn check_reused(&self, chunk: &Chunk) -> io::Result<()> {
+        let Some((own, through)) = &self.reused else {
+            return Ok(());
+        };
+        let mut old = chunk
+            .records()
+            .filter(|record| record.mod_revision() <= *through);
+        match old.all(|record| own.get(record.key()) == Some(record)) {
+            true => Ok(()),
+            false => Err(io::Error::other(
+                "the snapshot has an old value that this node lacks",
+            )),
+        }
+    }
+
     /// False if nothing was left to write.
     fn write_some(&mut self, pace: Pace) -> Result<bool, Failure> {
         match &mut self.source {
@@ -698,7 +768,9 @@ impl Job {
                 self.draft.set_pace(Pace::Steady);
                 let chunk = ask_next(&mut **call, Question::NextChunk(()))?;
                 if !chunk.is_empty() {
-                    self.draft.push_chunk(&chunk, &decode_whole(&chunk)?)?;
+                    let decoded = decode_whole(&chunk)?;
+                    self.check_reused(&decoded)?;
+                    self.draft.push_chunk(&chunk, &decoded)?;
                 }
                 Ok(!chunk.is_empty())
             }

@@ -115,10 +115,12 @@ impl Runs {
         Some(&self.all[first.into_iter().chain(crowded).min()?..])
     }
 
-    /// The run that it frees most to write anew, of those whose live part fits in `room`.
-    pub fn most_wasteful(&self, room: u64) -> Option<&NamedRun> {
+    /// The run that it frees most to write anew, of those whose live part fits in `room`. However
+    /// large it is, over `enough` dead bytes make it worth that.
+    pub fn most_wasteful(&self, room: u64, enough: u64) -> Option<&NamedRun> {
         let dead = |run: &&NamedRun| run.record_bytes.saturating_sub(run.live_bytes);
-        let is_worth_it = |run: &&NamedRun| dead(run) > run.record_bytes / WASTEFUL_DIVISOR;
+        let is_worth_it =
+            |run: &&NamedRun| dead(run) > enough.min(run.record_bytes / WASTEFUL_DIVISOR);
         let fitting = self.all.iter().filter(|run| run.live_bytes < room);
         fitting.filter(is_worth_it).max_by_key(dead)
     }

@@ -13,6 +13,9 @@ use super::{
 };
 use crate::machine::store::Store;
 
+/// A step of shrinking in place takes at most this part of the reserve, and of the free room.
+const STEP_DIVISOR: u64 = 4;
+
 pub(crate) struct Merger {
     run: NewRun,
     walk: Walk,
@@ -50,6 +53,29 @@ impl Merger {
     /// the old file at once, so history must not be borrowing.
     pub fn shrink(store: &Store, state: &State, run: RunName) -> Result<Self, StorageError> {
         Self::of(store, state, run, true, true)
+    }
+
+    /// The same inside the run's own file, where even one copy would not fit. That writes every live
+    /// value twice.
+    pub fn shrink_in_place(
+        store: &Store,
+        state: &State,
+        name: RunName,
+    ) -> Result<Self, StorageError> {
+        let room = store
+            .disks
+            .data
+            .available_bytes()?
+            .min(store.tuning.reserve_bytes);
+        let folder = &store.checkpoint_store.checkpoints;
+        let shrinker = folder.shrink_run(name, (room / STEP_DIVISOR) as usize)?;
+        Ok(Self {
+            run: NewRun::in_place(name, shrinker),
+            walk: Walk::new(state.clone()),
+            name,
+            is_pressing: true,
+            is_shrinking: true,
+        })
     }
 
     fn of(

@@ -1,7 +1,9 @@
 //! Writing a checkpoint, which is a run and then an index, and writing a merged run.
 
 use tidewater_state::{Chunk, IndexEncoder, Record, State};
-use tidewater_storage::{CheckpointWriter, Checkpoints, Pace, RunName, RunWriter, StorageError};
+use tidewater_storage::{
+    CheckpointWriter, Checkpoints, Pace, RunName, RunShrinker, RunWriter, StorageError,
+};
 use tidewater_wire::Revision;
 
 use super::{
@@ -33,7 +35,12 @@ pub struct Written {
 /// A run under way.
 pub(crate) struct NewRun {
     named: NamedRun,
-    writer: RunWriter,
+    output: Output,
+}
+
+enum Output {
+    NewFile(RunWriter),
+    InPlace(RunShrinker),
 }
 
 /// Goes through a snapshot's records, a step at a time.
@@ -135,12 +142,21 @@ impl NewRun {
     pub fn create(folder: &Checkpoints, name: RunName) -> Result<Self, StorageError> {
         Ok(Self {
             named: NamedRun::empty(name),
-            writer: folder.create_run(name)?,
+            output: Output::NewFile(folder.create_run(name)?),
         })
     }
 
+    pub fn in_place(name: RunName, shrinker: RunShrinker) -> Self {
+        Self {
+            named: NamedRun::empty(name),
+            output: Output::InPlace(shrinker),
+        }
+    }
+
     pub fn set_pace(&mut self, pace: Pace) {
-        self.writer.set_pace(pace);
+        if let Output::NewFile(writer) = &mut self.output {
+            writer.set_pace(pace);
+        }
     }
 
     /// Writes the record if it belongs here, and returns how many bytes that took.
@@ -149,7 +165,10 @@ impl NewRun {
         if bytes == 0 || !self.named.name().holds(record) {
             return Ok(0);
         }
-        self.writer.push(record)?;
+        match &mut self.output {
+            Output::NewFile(writer) => writer.push(record)?,
+            Output::InPlace(shrinker) => shrinker.push(record)?,
+        }
         self.named.record_bytes += bytes as u64;
         Ok(bytes)
     }
@@ -160,7 +179,10 @@ impl NewRun {
             return Ok(None);
         }
         self.named.live_bytes = self.named.record_bytes;
-        self.named.file_bytes = self.writer.finish()?;
+        self.named.file_bytes = match self.output {
+            Output::NewFile(writer) => writer.finish()?,
+            Output::InPlace(shrinker) => shrinker.finish()?,
+        };
         Ok(Some(self.named))
     }
 }
