@@ -86,6 +86,8 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Recovery's loose ends](last-copies.md)
 - [Import and restore](import-and-restore.md)
 - [Continuous backup](continuous-backup.md)
+- [Uploaders under simulated faults](simulated-uploaders.md)
+- [The backup after a takeover](backup-after-a-takeover.md)
 - [Takeover](takeover.md)
 
 ## Overload

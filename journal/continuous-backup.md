@@ -12,7 +12,7 @@ A backup was a plain local file. Losing every disk lost everything since somebod
 | A watch on all keys | Not built. It has no leases, users or limits, so the result has no hash to compare |
 | The committed log, by a new read-only call | Chosen. Consensus and apply do not change, and each segment ends with the node's hash |
 
-The price is `replay_exported`, some 30 lines that must do to a state what `Applier` does. The hash catches a difference at a restore, and the simulator compares the two four times a simulated second. It runs the export and the replay, but not the uploader, which is asynchronous and is tested as a process.
+The price is `replay_exported`, some 30 lines that must do to a state what `Applier` does. The hash catches a difference at a restore, and the simulator compares the two four times a simulated second. The uploader itself was [simulated later](simulated-uploaders.md).
 
 The log holds the secret that signs login tokens. The node strips it, and hashes the state without it. A position carries its term's nonce, since a cluster whose disks all went back can use a term and an index twice.
 

@@ -61,10 +61,11 @@ impl<S: Source> Uploader<S> {
 
     async fn review(&self, progress: &watch::Sender<Saved>, reviews: &mut Reviews) -> Result<()> {
         let saved = *progress.borrow();
-        let publish = |all: &[FullBackup]| {
+        let publish = |full: FullBackup| {
             progress.send_if_modified(|saved| {
-                let of_chain = all.iter().filter(|full| full.segment >= saved.chain);
-                saved.full_seconds = of_chain.map(|full| full.seconds).min();
+                if full.segment >= saved.chain {
+                    saved.full_seconds.get_or_insert(full.seconds);
+                }
                 // Only a new segment calls for another review.
                 false
             })
@@ -77,7 +78,9 @@ impl<S: Source> Uploader<S> {
             reviews.checked = Some((newest, self.archive.is_sound(newest).await?));
         }
         let unsound = all.pop_if(|newest| reviews.checked == Some((*newest, false)));
-        publish(&all);
+        if let Some(&newest) = all.last().filter(|_| unsound.is_none()) {
+            publish(newest);
+        }
         // Deleting comes first, since a full backup may need the room.
         if let Some(keep) = self.schedule.keep {
             // One clock that is ahead must not delete everything.
@@ -104,8 +107,7 @@ impl<S: Source> Uploader<S> {
             info!("saved {}, of {} bytes", full.path(), full.bytes);
             reviews.covered_bytes = saved.log_bytes;
             reviews.checked = Some((full, true));
-            all.push(full);
-            publish(&all);
+            publish(full);
         }
         Ok(())
     }

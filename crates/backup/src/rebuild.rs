@@ -47,10 +47,9 @@ pub async fn rebuild(
     let oldest = all
         .first()
         .context("it holds no full backup: name a place that `tidewater backup --to` has filled")?;
-    let Some(chosen) = all
-        .iter()
-        .rposition(|full| until_seconds.is_none_or(|until| full.seconds <= until))
-    else {
+    // An uploader that was paused leaves a late full backup under an early number.
+    let is_in_time = |full: &FullBackup| until_seconds.is_none_or(|until| full.seconds <= until);
+    let Some(chosen) = all.iter().rposition(is_in_time) else {
         bail!(
             "the backup starts later, at {}",
             format_time(oldest.seconds)
@@ -67,7 +66,7 @@ pub async fn rebuild(
         outcome => return outcome,
     };
     let least_time = UNIX_EPOCH + Duration::from_secs(all[chosen].seconds);
-    for &earlier in all[..chosen].iter().rev() {
+    for earlier in all[..chosen].iter().copied().rev().filter(is_in_time) {
         match restore(earlier).await {
             Err(error) if is_damage(&error) => {}
             Ok(rebuilt) if rebuilt.contents.header.taken_at >= least_time => {

@@ -72,7 +72,7 @@ pub(crate) struct Saved {
     pub complete_seconds: u64,
     /// The size of the segments that this uploader has stored.
     pub log_bytes: u64,
-    /// When the chain's first full backup was taken, since 1970.
+    /// When the first full backup of the chain that this uploader relies on was taken, since 1970.
     pub full_seconds: Option<u64>,
 }
 
@@ -279,6 +279,11 @@ impl<S: Source> Uploader<S> {
             // After a long pause this number may be free only because its segment was pruned.
             let is_outdated = number > first && !self.archive.has_segment(number - 1).await?;
             if is_outdated || !self.archive.create(&segment_path(number), object).await? {
+                return Ok(None);
+            }
+            // The pause may also have come after that check. Pruning always leaves a later full backup.
+            let newest = self.archive.full_backups().await?.pop();
+            if newest.is_some_and(|full| full.segment >= number) {
                 return Ok(None);
             }
             seen.note(number);
