@@ -38,6 +38,8 @@ impl Luck {
 pub struct Bucket {
     pub objects: Arc<InMemory>,
     pub luck: Arc<Mutex<Luck>>,
+    /// What has been read in this turn.
+    pub reads: Arc<Mutex<Vec<Path>>>,
 }
 
 #[derive(Debug)]
@@ -107,7 +109,9 @@ impl ObjectStore for Bucket {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.request(self.objects.get_opts(path, options)).await
+        let read = self.objects.get_opts(path, options);
+        self.request(read.inspect(|_| self.reads.lock().push(path.clone())))
+            .await
     }
 
     /// As in S3, one deletion of a batch may fail while later ones succeed.

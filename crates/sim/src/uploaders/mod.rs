@@ -102,6 +102,7 @@ impl World {
         };
         let bucket = Bucket {
             objects: Arc::default(),
+            reads: Arc::default(),
             luck: Arc::new(luck.into()),
         };
         let runtime = Builder::new_current_thread()
@@ -153,9 +154,13 @@ impl World {
         // A node that crashes must be the last holder of its store.
         scene.stores.clear();
         let keep_seconds = uploaders.schedule.keep.unwrap_or_default().as_secs();
+        let oldest = scene.seconds.saturating_sub(keep_seconds);
         uploaders
             .restores
-            .check(&mut scene, keep_seconds, &mut self.coverage);
+            .note_reads(uploaders.bucket.reads.lock().drain(..), oldest);
+        uploaders
+            .restores
+            .check(&mut scene, oldest, &mut self.coverage);
         if uploaders.bucket.luck.lock().strikes(50) {
             uploaders
                 .restores

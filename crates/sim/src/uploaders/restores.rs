@@ -18,6 +18,8 @@ pub struct Restores {
     pub promised: BTreeSet<u64>,
     /// The full backups that were damaged after they had been stored.
     rotten: Vec<Path>,
+    /// Those that were read intact when they were old enough to replace earlier ones.
+    cleared: BTreeSet<Path>,
 }
 
 impl Restores {
@@ -30,19 +32,34 @@ impl Restores {
             objects,
             promised: BTreeSet::new(),
             rotten: Vec::new(),
+            cleared: BTreeSet::new(),
         }
     }
 
-    /// Restores the seconds that are newly reported, and the oldest that is kept.
-    pub fn check(&mut self, scene: &mut Scene, keep_seconds: u64, coverage: &mut Coverage) {
-        let oldest = scene.seconds.saturating_sub(keep_seconds);
+    /// `oldest` is the first second that `--keep` covers.
+    pub fn note_reads(&mut self, paths: impl Iterator<Item = Path>, oldest: u64) {
+        let seconds = |path: &Path| {
+            path.as_ref()
+                .strip_suffix(".backup")?
+                .split_once('-')?
+                .1
+                .parse()
+                .ok()
+        };
+        let old = paths.filter(|path| seconds(path).is_some_and(|taken: u64| taken <= oldest));
+        self.cleared
+            .extend(old.filter(|path| !self.rotten.contains(path)));
+    }
+
+    /// Restores the seconds that are newly reported, and the `oldest` that is kept.
+    pub fn check(&mut self, scene: &mut Scene, oldest: u64, coverage: &mut Coverage) {
         self.promised = self.promised.split_off(&oldest);
         let reported = std::mem::take(&mut scene.reported).split_off(&oldest);
         let mut due = &reported - &self.promised;
         due.extend(self.promised.first());
         for second in due {
             match self.restore(scene, second, coverage) {
-                Ok(()) => _ = self.promised.insert(second),
+                Ok(_) => _ = self.promised.insert(second),
                 Err(error) if !self.promised.contains(&second) && self.blames_rot(&error) => {}
                 Err(error) => {
                     panic!("P2: second {second} was backed up, and cannot be restored: {error:#}")
@@ -65,12 +82,13 @@ impl Restores {
         });
         rewritten.expect("it was just listed");
         tracing::info!(%path, "rots");
+        // The earlier ones may rightly be on their way out.
+        let has_no_spare = self.cleared.contains(&path);
         self.rotten.push(path);
         let mut promised = std::mem::take(&mut self.promised);
-        promised.retain(|second| {
-            !self
-                .restore(scene, *second, coverage)
-                .is_err_and(|error| self.blames_rot(&error))
+        promised.retain(|second| match self.restore(scene, *second, coverage) {
+            Ok(went_around) => !(went_around && has_no_spare),
+            Err(error) => !self.blames_rot(&error),
         });
         self.promised = promised;
     }
@@ -94,7 +112,8 @@ impl Restores {
                 .any(|path| self.rotten.contains(path))
     }
 
-    fn restore(&self, scene: &Scene, second: u64, coverage: &mut Coverage) -> anyhow::Result<()> {
+    /// Returns whether it had to go around a damaged full backup.
+    fn restore(&self, scene: &Scene, second: u64, coverage: &mut Coverage) -> anyhow::Result<bool> {
         let archive = Archive::in_bucket(self.objects.clone());
         let rebuilt =
             self.runtime
@@ -110,6 +129,6 @@ impl Restores {
             "uploader: a restore went around damage",
             rebuilt.damage.is_some().into(),
         );
-        Ok(())
+        Ok(rebuilt.damage.is_some())
     }
 }
