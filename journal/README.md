@@ -62,6 +62,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [What a node spends on keeping its copy](keeping-a-copy.md)
 - [One budget for the disk](disk-budget.md)
 - [Full disks and large deletions](full-disks.md)
+- [Freeing a full disk without a second copy](room-without-a-copy.md)
 - [A default quota that fits](default-quota.md)
 
 ## History and watches
@@ -299,6 +300,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [A file system that reports no size counted as full](bug-file-system-without-size.md)
 - [Faults in the first fixes for full disks](bug-full-disk-regressions.md)
 - [History was given up although it could have been kept](bug-history-that-could-be-kept.md)
+- [The log took the room of a checkpoint that would have fitted](bug-log-took-the-checkpoints-room.md)
 - [A disk that the store had filled left no way out](bug-no-way-out-of-a-full-disk.md)
 - [One node's disk or clock decided for history](bug-one-disk-decides-for-history.md)
 - [One full voter stopped every node's puts](bug-outgrown-voter.md)

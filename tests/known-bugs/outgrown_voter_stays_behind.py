@@ -1,6 +1,7 @@
 """The store fills one voter's disk, and shrinks to under half of it while that voter is down.
 
-The voter should catch up. Control: it runs during the deletion. It needs root, for a tmpfs.
+Every value that is left is then replaced. The voter should catch up. Control: it runs during the
+deletion. It needs root, for a tmpfs.
 """
 
 import atexit
@@ -31,8 +32,8 @@ if not CONTROL:
     small.stop()
 first.must("kv/deleterange", {"key": b64("key/150"), "range_end": b64("key0")})
 # The others trim their logs meanwhile.
-for _ in range(600):
-    assert takes_put("key/000", 30)
+for turn in range(600):
+    assert takes_put(f"key/{turn % 150:03}", 30)
     time.sleep(0.05)
 header = first.must("kv/range", {"key": b64("none")})["header"]
 first.call("kv/compaction", {"revision": header["revision"]})

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Disk, DiskFile,
+    Disk, DiskFile, Io,
     codec::{Decoder, Encode},
     error::{Result, StorageError},
     files::{self, Extent, PAGE_BYTES},
@@ -48,6 +48,8 @@ impl Patch {
 
     /// After an error the file may be missing until [`resume`] succeeds.
     pub fn apply(self, disk: &Arc<dyn Disk>, name: &str) -> Result<()> {
+        // Only a full disk is patched, and puts are refused until that is done.
+        let _io = Io::Awaited.enter();
         files::write_small_file(disk, &format!("{name}{PATCH_SUFFIX}"), &self.0)?;
         disk.rename(name, &format!("{name}{PATCHING_SUFFIX}"))?;
         disk.sync_folder()?;
