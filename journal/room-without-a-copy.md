@@ -18,7 +18,7 @@ Between steps the footer lists the hole as a block with the next block's first k
 
 The live part is written twice, and the room comes back only at the end. So this is the last resort, on a full disk where no copy fits. There a run now qualifies with 32 MiB dead, even if that is under an eighth.
 
-The first version kept to the disk's budget. On an overloaded machine it then missed the script's 30 s. Puts are refused meanwhile, so it no longer waits.
+The first version kept to the disk's budget. On an overloaded machine it then missed the script's 30 s. Puts are refused meanwhile, so it no longer waits. The script then passed 2 of 4 runs on four overloaded cores. The two misses were not traced, so storage-5 stays listed.
 
 ## A snapshot builds on the node's own runs
 
