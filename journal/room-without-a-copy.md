@@ -18,7 +18,9 @@ Between steps the footer lists the hole as a block with the next block's first k
 
 The live part is written twice, and the room comes back only at the end. So this is the last resort, on a full disk where no copy fits. There a run now qualifies with 32 MiB dead, even if that is under an eighth.
 
-The first version kept to the disk's budget. On an overloaded machine it then missed the script's 30 s. Puts are refused meanwhile, so it no longer waits. The script then passed 2 of 4 runs on four overloaded cores. The two misses were not traced, so storage-5 stays listed.
+Puts are refused meanwhile, so it does not wait for the disk's budget.
+
+The script deletes 80 MiB of a 400 MiB run, and wants puts to get 60. It passed 3 of 8 runs on four busy cores, so storage-5 stays listed. I first blamed slowness. But the run had shrunk to 320 MiB in all four runs that listed their files, and the three misses among them got 53, 54 and 59 MiB. In the one that I read, a fourth log segment and 11 MiB of history held the rest.
 
 ## A snapshot builds on the node's own runs
 
