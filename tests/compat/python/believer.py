@@ -1,5 +1,4 @@
-#!/usr/bin/env python3
-"""The package's subject in the test of beliefs, crates/tidewater/tests/beliefs.
+"""The package's subject in the test of beliefs, tests/go/beliefs.
 
 It stands for election, registers and follows both until SIGTERM, and prints its beliefs.
 """

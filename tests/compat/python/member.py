@@ -1,4 +1,4 @@
-"""Uses the Python package. tests/go/compat/member_test.go has its settings and its answers."""
+"""Uses the Python package. tests/go/beliefs/member_test.go has its settings and its answers."""
 
 import logging
 import os
@@ -9,7 +9,7 @@ from logging.handlers import BufferingHandler
 from pathlib import Path
 from threading import Thread
 
-from tidewater import Client, Grant, Session, TidewaterError, Tls
+from tidewater import Client, Grant, OutcomeUnknown, Session, TidewaterError, Tls
 
 if hosts := os.environ.get("HOSTS"):
     known = [line.split() for line in Path(hosts).read_text().splitlines()]
@@ -24,12 +24,14 @@ tls = None
 if folder := os.environ.get("TLS"):
     tls = Tls(f"{folder}/ca.pem", f"{folder}/cert.pem", f"{folder}/key.pem")
     print("loaded", flush=True)
+    sys.stdin.readline()
     if os.environ.get("AFTER_WARNING"):
         logging.getLogger("tidewater").addHandler(warnings := BufferingHandler(100))
         while tls.context() and not warnings.buffer:
             time.sleep(0.02)
 
-client = Client(sys.argv[1], tls=tls)
+password = os.environ.get("PASSWORD")
+client = Client(sys.argv[1], tls=tls, user=password and "root", password=password)
 names = os.environ.get("VIEWS", "").split()
 views = client.follow(names)
 grant: Grant | None = None
@@ -52,11 +54,22 @@ def lead(session: Session, election: str) -> None:
             time.sleep(0.02)
 
 
+def outcome(call: str) -> str:
+    try:
+        client.put("written", "") if call == "put" else client.get("written")
+    except TidewaterError as error:
+        return "unknown" if isinstance(error, OutcomeUnknown) else "failed"
+    return "done"
+
+
 if key := os.environ.get("KEY"):
     session = client.join(ttl=8, keys={key: "member", f"{key}2": "member"})
     if election := os.environ.get("ELECTION"):
         Thread(target=lead, args=[session, election], daemon=True).start()
 for question in sys.stdin:
+    if question.strip():
+        print(outcome(question.strip()), flush=True)
+        continue
     snapshots = [views[name].snapshot() for name in names]
     silence = int(max((each.age for each in snapshots), default=0) * 1000)
     keys = sum(len(each.kvs) for each in snapshots)

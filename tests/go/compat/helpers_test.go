@@ -43,12 +43,7 @@ func newRigFor(t *testing.T, size int, longest time.Duration) *rig {
 	return &rig{nodes, t, ctx}
 }
 
-func (r *rig) dial(endpoints ...string) *clientv3.Client {
-	client, err := cluster.Dial(endpoints...)
-	require.NoError(r.t, err)
-	r.t.Cleanup(func() { client.Close() })
-	return client
-}
+func (r *rig) dial(endpoints ...string) *clientv3.Client { return cluster.DialT(r.t, endpoints...) }
 
 func (r *rig) leaderAndFollowers() (*cluster.Node, []*cluster.Node) {
 	leader, err := r.Leader(r.ctx)

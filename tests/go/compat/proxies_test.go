@@ -8,10 +8,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -24,75 +21,16 @@ import (
 	"go.uber.org/zap"
 
 	"tidewater/tests/internal/cluster"
+	"tidewater/tests/internal/proxies"
 )
 
-const debian = "debian/usr"
-
-// proxies has the command line of each.
-func proxies() map[string][]string {
-	return map[string][]string{
-		"nginx":   {tool(debian + "/sbin/nginx"), "-e", "stderr", "-g", "daemon off;", "-p", ".", "-c", "nginx.conf"},
-		"HAProxy": {tool(debian + "/sbin/haproxy"), "-f", "haproxy.cfg"},
-		"Traefik": {tool("traefik/bin/traefik"), "--configFile", "traefik.yml"},
-	}
-}
-
 func TestBehindProxies(t *testing.T) {
-	for name, command := range proxies() {
+	for name, command := range proxies.Commands() {
 		t.Run(name, func(t *testing.T) {
 			r := newRigOf(t, 3)
-			r.rollBehind(r.startProxy(command, r.secure()))
+			r.rollBehind(proxies.Start(t, command, r.Nodes(), r.SecureT(t)))
 		})
 	}
-}
-
-// secure restarts the nodes with mutual TLS.
-func (r *rig) secure() cluster.Credentials {
-	cluster.Kill(r.Nodes()...)
-	files, err := r.RequireCertificates()
-	require.NoError(r.t, err)
-	require.NoError(r.t, r.StartAll())
-	require.NoError(r.t, r.WaitReady(r.ctx))
-	return files
-}
-
-// startProxy returns its address. It has its files from deploy/proxies, in which only addresses and
-// paths change.
-func (r *rig) startProxy(command []string, files cluster.Credentials) string {
-	libraries, err := filepath.Glob(tool(debian + "/lib/*-linux-gnu"))
-	require.NoError(r.t, err)
-	proxy := r.command(command[0], command[1:]...)
-	proxy.Env = append(os.Environ(), "LD_LIBRARY_PATH="+strings.Join(append(libraries, tool(debian+"/lib")), ":"))
-	read := func(path string) string {
-		text, err := os.ReadFile(path)
-		require.NoError(r.t, err)
-		return string(text)
-	}
-	proxy.Dir = r.t.TempDir()
-	write := func(name, text string) {
-		require.NoError(r.t, os.WriteFile(filepath.Join(proxy.Dir, name), []byte(text), 0o600))
-	}
-	write("client-ca.pem", read(files.CA))
-	write("proxy.pem", read(files.Cert))
-	write("proxy.key", read(files.Key))
-	write("proxy-and-key.pem", read(files.Cert)+read(files.Key))
-
-	host, _, _ := net.SplitHostPort(cluster.Address(r.Nodes()[0].ClientURL))
-	front := host + ":12443"
-	// Debian's nginx would make its temporary folders under /var/lib.
-	folders := "access_log off;"
-	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		folders += kind + "_temp_path temporary;"
-	}
-	changes := []string{"10.0.0.100:2379", front, "/etc/tidewater", proxy.Dir, "/run", proxy.Dir, "tidewater.internal", "app", "access_log off;", folders}
-	for i, node := range r.Nodes() {
-		changes = append(changes, fmt.Sprintf("10.0.0.%d:2379", i+1), cluster.Address(node.ClientURL))
-	}
-	for _, name := range []string{"nginx.conf", "haproxy.cfg", "traefik.yml", "traefik-routes.yml"} {
-		write(name, strings.NewReplacer(changes...).Replace(read("../../../deploy/proxies/"+name)))
-	}
-	r.start(proxy)
-	return front
 }
 
 // rollBehind restarts each node under a session and a watch that go through the proxy.

@@ -16,7 +16,7 @@ import tidewater.TidewaterException;
 import tidewater.TidewaterException.Kind;
 
 /**
- * The Java client's subject in crates/tidewater/tests/beliefs. It stands for election, registers
+ * The Java client's subject in tests/go/beliefs. It stands for election, registers
  * and follows both until SIGTERM, and prints its beliefs, one a line.
  */
 public class Believer {

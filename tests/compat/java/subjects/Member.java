@@ -17,11 +17,12 @@ import tidewater.Range;
 import tidewater.TidewaterException;
 import tidewater.View;
 
-/** Uses the Java client. tests/go/compat/member_test.go has its settings and its answers. */
+/** Uses the Java client. tests/go/beliefs/member_test.go has its settings and its answers. */
 public class Member {
   static final Map<String, String> SETTINGS = System.getenv();
   static final Logger LOG = Logger.getLogger("tidewater");
   static final AtomicInteger THROWN = new AtomicInteger();
+  static final Scanner QUESTIONS = new Scanner(System.in);
   static volatile Grant grant;
 
   public static void main(String[] args) throws InterruptedException {
@@ -34,7 +35,12 @@ public class Member {
     if (SETTINGS.containsKey("KEY")) {
       join(client, SETTINGS.get("KEY"), SETTINGS.get("ELECTION"));
     }
-    for (var questions = new Scanner(System.in); questions.hasNextLine(); questions.nextLine()) {
+    while (QUESTIONS.hasNextLine()) {
+ var question = QUESTIONS.nextLine();
+ if (!question.isEmpty()) {
+ System.out.println(outcome(client, question));
+ continue;
+}
       var last = grant;
       long token = last != null && last.isHeld() ? last.token() : 0;
       var shown = views.isEmpty() ? "0 0 0" : describe(views, names.get(0) + "x");
@@ -58,10 +64,24 @@ public class Member {
       return true;
     });
     System.out.println("loaded");
+QUESTIONS.nextLine();
     if (SETTINGS.containsKey("AFTER_WARNING")) {
       warned.await();
     }
     return client;
+  }
+
+  static String outcome(Client client, String call) throws InterruptedException {
+    try {
+      if (call.equals("put")) {
+        client.put("written", "");
+      } else {
+        client.get("written");
+      }
+      return "done";
+    } catch (TidewaterException failure) {
+      return failure.kind() == TidewaterException.Kind.OUTCOME_UNKNOWN ? "unknown" : "failed";
+    }
   }
 
   static String describe(List<View> views, String key) {

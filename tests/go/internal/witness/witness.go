@@ -1,7 +1,7 @@
-// Package witness checks what programs on the Rust client and the Go module were told against the
+// Package witness checks what programs on the client libraries were told against the
 // store's history. Every rule is one of safety, and holds however slow the machine is.
 //
-// The programs are cmd/witness and crates/tidewater/examples/witness.rs. Each takes its name, its
+// The programs are the witnesses of package beliefs. Each takes its name, its
 // endpoints, and the files of an authority, a certificate and a key. It prints one Report a line.
 package witness
 
@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// The Rust program has the same.
+// The other languages' programs have the same.
 const (
 	// Ranges is how many each program writes to, views and watches.
 	Ranges = 16

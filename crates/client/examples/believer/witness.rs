@@ -1,9 +1,8 @@
 //! Writes, views, watches and takes a lock through the client library, and reports all that it is
 //! told, until it is killed. `tests/go/internal/witness` describes the reports, and checks them.
 
-use std::{convert::Infallible, env, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
-use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 use tidewater_client::{
     Client, Config, Error, KeyRange, Plan, Result, Revision, View, WatchOptions,
@@ -14,18 +13,17 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
+use crate::belief::{self, TTL};
+
 const RANGES: usize = 16;
-const TTL: Duration = Duration::from_secs(3);
 const WRITERS: usize = 4;
 const STEP: Duration = Duration::from_millis(40);
 const STEPS_IN_A_HOLD: usize = 25;
 const VIEW_INTERVAL: Duration = Duration::from_millis(250);
 
-#[tokio::main(worker_threads = 2)]
-async fn main() -> anyhow::Result<()> {
-    let args: Vec<_> = env::args().skip(1).collect();
-    let [name, endpoints, ca, cert, key] = &args[..] else {
-        anyhow::bail!("usage: witness NAME ENDPOINTS CA CERT KEY");
+pub async fn run(args: &[String]) -> crate::Outcome {
+    let [name, endpoints, ca, cert, key] = args else {
+        return Err("usage: believer witness NAME ENDPOINTS CA CERT KEY".into());
     };
     let files = TlsFiles {
         ca: Some(ca.into()),
@@ -121,9 +119,8 @@ async fn hold(client: &Client) -> Result<Infallible> {
     }
 }
 
-fn now() -> i64 {
-    let time = clock_gettime(ClockId::Monotonic);
-    time.tv_sec * 1_000_000_000 + time.tv_nsec
+fn now() -> u64 {
+    belief::now().as_nanos() as u64
 }
 
 fn report(mut report: Value) {

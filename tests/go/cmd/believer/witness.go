@@ -1,41 +1,37 @@
-// Command witness writes, views, watches and takes a lock through the Go module, and reports all
-// that it is told, until it is killed. See package witness.
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
-	"os"
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tidewater"
+	"tidewater/tests/internal/belief"
 	"tidewater/tests/internal/witness"
 )
 
 const (
 	writers      = 4
-	step         = 40 * time.Millisecond
+	witnessStep  = 40 * time.Millisecond
 	stepsInAHold = 25
 	viewInterval = 250 * time.Millisecond
 )
 
-func main() {
-	name, ctx := os.Args[1], context.Background()
+// bearWitness writes, views, watches and takes a lock, and reports all that it is told.
+func bearWitness(args []string) {
+	name, ctx := args[0], context.Background()
 	client, err := tidewater.New(tidewater.Config{
-		Endpoints: strings.Split(os.Args[2], ","), FixedEndpoints: true, StaleAfter: witness.TTL,
-		CAFile: os.Args[3], CertFile: os.Args[4], KeyFile: os.Args[5],
+		Endpoints: strings.Split(args[1], ","), FixedEndpoints: true, StaleAfter: witness.TTL,
+		CAFile: args[2], CertFile: args[3], KeyFile: args[4],
 	})
 	if err != nil {
 		log.Fatal(err)
 	}
 	for writer := range writers {
-		go write(ctx, client, fmt.Sprint(name, "-", writer))
+		go keepWriting(ctx, client, fmt.Sprint(name, "-", writer))
 	}
 	var ranges []tidewater.Range
 	for index := range witness.Ranges {
@@ -43,12 +39,12 @@ func main() {
 		go watch(ctx, client, index, ranges[index])
 	}
 	go view(ctx, client, ranges)
-	for ; ; time.Sleep(step) {
+	for ; ; time.Sleep(witnessStep) {
 		log.Print(hold(ctx, client))
 	}
 }
 
-func write(ctx context.Context, client *tidewater.Client, writer string) {
+func keepWriting(ctx context.Context, client *tidewater.Client, writer string) {
 	for n := 0; ; n++ {
 		wrote := witness.Report{Kind: "wrote", Range: n % witness.Ranges, Value: fmt.Sprint(writer, "-", n)}
 		ctx, cancel := context.WithTimeout(ctx, witness.TTL)
@@ -58,8 +54,8 @@ func write(ctx context.Context, client *tidewater.Client, writer string) {
 			wrote.Revision = witness.Unknown
 		}
 		cancel()
-		report(wrote)
-		time.Sleep(step)
+		testify(wrote)
+		time.Sleep(witnessStep)
 	}
 }
 
@@ -69,7 +65,7 @@ func watch(ctx context.Context, client *tidewater.Client, index int, keys tidewa
 			log.Print("a watch has ended: ", err)
 		}
 		for _, event := range changes.Events {
-			report(witness.Report{Kind: "saw", Range: index, Revision: event.Kv.ModRevision})
+			testify(witness.Report{Kind: "saw", Range: index, Revision: event.Kv.ModRevision})
 		}
 	}
 }
@@ -81,13 +77,13 @@ func view(ctx context.Context, client *tidewater.Client, ranges []tidewater.Rang
 	}
 	for range time.Tick(viewInterval) {
 		for index, keys := range ranges {
-			showed := witness.Report{Kind: "showed", Range: index, Before: now()}
+			showed := witness.Report{Kind: "showed", Range: index, Before: belief.Now()}
 			snapshot := instance.View(keys).Snapshot()
 			showed.Revision, showed.Age, showed.IsFresh = snapshot.Revision, snapshot.Age, !snapshot.Stale
 			for _, kv := range snapshot.KVs {
 				showed.ModRevisions = append(showed.ModRevisions, kv.ModRevision)
 			}
-			report(showed)
+			testify(showed)
 		}
 	}
 }
@@ -105,10 +101,10 @@ func hold(ctx context.Context, client *tidewater.Client) error {
 			return err
 		}
 		for range stepsInAHold {
-			if before := now(); grant.Err() == nil {
-				report(witness.Report{Kind: "held", Revision: grant.Token(), Before: before})
+			if before := belief.Now(); grant.Err() == nil {
+				testify(witness.Report{Kind: "held", Revision: grant.Token(), Before: before})
 			}
-			time.Sleep(step)
+			time.Sleep(witnessStep)
 		}
 		if err := grant.Release(ctx); err != nil {
 			return err
@@ -116,17 +112,7 @@ func hold(ctx context.Context, client *tidewater.Client) error {
 	}
 }
 
-func now() time.Duration {
-	var t unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &t); err != nil {
-		log.Fatal(err)
-	}
-	return time.Duration(t.Nano())
-}
-
-func report(r witness.Report) {
-	r.After = now()
-	if err := json.NewEncoder(os.Stdout).Encode(r); err != nil {
-		log.Fatal(err)
-	}
+func testify(r witness.Report) {
+	r.After = belief.Now()
+	printJSON(r)
 }

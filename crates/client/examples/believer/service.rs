@@ -1,4 +1,4 @@
-//! The programs that the test runs as its children. Each prints its beliefs, one a line.
+//! Services and a job that stand for election. Each prints its beliefs, one a line.
 
 use std::{env, time::Duration};
 
@@ -11,7 +11,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::record::{Belief, Facts, LEADER, Scope, TTL, now};
+use crate::belief::{Belief, Facts, LEADER, Scope, TTL, now};
 
 pub const ELECTION: &str = "settlement";
 pub const SERVICE: &str = "workers";

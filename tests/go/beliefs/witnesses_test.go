@@ -1,11 +1,12 @@
 //go:build thirdparty
 
-package compat
+package beliefs
 
 import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,25 +18,26 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidewater/tests/internal/cluster"
+	"tidewater/tests/internal/proxies"
 	"tidewater/tests/internal/witness"
 )
 
-// Both clients write, view, watch and take a lock while nodes are killed and paused. Once they have
+// The clients write, view, watch and take a lock while nodes are killed and paused. Once they have
 // begun, nothing that they fail to get done is a fault: only a wrong answer is.
 func TestWitnessesAreToldNothingWrong(t *testing.T) {
 	t.Run("direct", func(t *testing.T) {
-		r := newRigFor(t, 3, 6*patience)
-		files := r.secure()
+		r := newRig(t, cluster.Config{Size: 3}, 6*patience)
+		files := r.SecureT(t)
 		r.hearWitnesses(strings.Join(r.Endpoints(), ","), files)
 	})
-	for name, command := range proxies() {
+	for name, command := range proxies.Commands() {
 		t.Run(name, func(t *testing.T) {
 			if _, err := os.Stat(command[0]); err != nil {
 				t.Skip("it is not installed")
 			}
-			r := newRigFor(t, 3, 6*patience)
-			files := r.secure()
-			r.hearWitnesses("https://"+r.startProxy(command, files), files)
+			r := newRig(t, cluster.Config{Size: 3}, 6*patience)
+			files := r.SecureT(t)
+			r.hearWitnesses("https://"+proxies.Start(t, command, r.Nodes(), files), files)
 		})
 	}
 }
@@ -87,32 +89,36 @@ func (h *hearing) pauseHolder(span time.Duration) {
 }
 
 func (r *rig) hearWitnesses(endpoints string, files cluster.Credentials) {
-	const kinds, warmUp = 4, 15 * time.Second
+	// Java and Python have no watch of single changes, so each makes one kind of report fewer.
+	const kinds, lacking, warmUp = 4, 2, 15 * time.Second
 	var (
 		h         hearing
 		witnesses []*process
+		names     []string
 		listeners sync.WaitGroup
 	)
-	for i, language := range []string{"go", "rust", "go", "rust"} {
+	for i, language := range append([]client{"go", "rust"}, clients...) {
 		name := fmt.Sprint(language, i)
-		p := r.start(r.command(tool("witness-"+language), name, endpoints, files.CA, files.Cert, files.Key))
-		witnesses = append(witnesses, p)
+		p := r.start(language.playing("witness", name, endpoints, files.CA, files.Cert, files.Key))
+		witnesses, names = append(witnesses, p), append(names, name)
 		listeners.Go(func() { h.listen(r.t, name, p) })
 	}
 	// On a crowded machine some may be slow to begin, so after a while one holder is enough.
 	began := time.Now()
 	r.until("they have begun", func() bool {
 		successes, _ := h.tally()
-		return len(successes) == kinds*len(witnesses) || time.Since(began) > warmUp && h.holder.Load() != nil
+		return len(successes) == kinds*len(witnesses)-lacking || time.Since(began) > warmUp && h.holder.Load() != nil
 	})
 	r.strike(&h)
+	r.until("each has written and viewed", func() bool {
+		successes, _ := h.tally()
+		return !slices.ContainsFunc(names, func(name string) bool { return successes[name+" wrote"] == 0 || successes[name+" showed"] == 0 })
+	})
 	for _, p := range witnesses {
-		require.NoError(r.t, p.Process.Kill())
+		p.kill()
+		require.Equal(r.t, "signal: killed", p.ProcessState.String(), "a witness ended by itself")
 	}
 	listeners.Wait()
-	for _, p := range witnesses {
-		require.EqualError(r.t, p.Wait(), "signal: killed", "a witness ended by itself")
-	}
 	successes, troubles := h.tally()
 	r.t.Log(successes, "and", troubles, "failed writes or stale showings")
 	require.NoError(r.t, witness.Check(h.reports, r.history()))
@@ -138,10 +144,7 @@ func (r *rig) strike(h *hearing) {
 		h.pauseHolder(fault)
 		time.Sleep(rest)
 	}
-	cluster.Kill(r.Nodes()...)
-	time.Sleep(fault)
-	require.NoError(r.t, r.StartAll())
-	require.NoError(r.t, r.WaitReady(r.ctx))
+	r.outage(func() { time.Sleep(fault) })
 	time.Sleep(fault)
 }
 

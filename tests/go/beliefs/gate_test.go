@@ -1,16 +1,20 @@
 //go:build thirdparty
 
-package compat
+package beliefs
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,7 +23,8 @@ import (
 )
 
 // gate is a proxy for gRPC and JSON alike, at which a test meddles with calls. A call's kind is
-// "grant", "keepalive", "txn", "range", "watch" or "authenticate".
+// "grant", "keepalive", "txn", "range", "put", "watch", "health" or "authenticate".
+// Each renewal counts as a call, even if it shares a stream with others.
 type gate struct {
 	*httptest.Server
 
@@ -43,9 +48,9 @@ func (r *rig) gate(streams int) *gate {
 	both.SetUnencryptedHTTP2(true)
 	both.SetHTTP1(true)
 	transports := map[int]*http.Transport{1: {}, 2: {Protocols: grpc}}
-	g.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
-		node, meddle := g.arrive(strings.TrimPrefix(strings.ToLower(path.Base(call.URL.Path)), "lease"))
-		forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address(node.ClientURL)})
+	serve := func(w http.ResponseWriter, call *http.Request) {
+		node, meddle := g.arrive(kindOf(call))
+		forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Address(node.ClientURL)})
 		forward.Transport, forward.ErrorLog = transports[call.ProtoMajor], log.New(io.Discard, "", 0)
 		if call.ProtoMajor == 1 {
 			// Or the server would close it under the proxy when the answer begins.
@@ -53,11 +58,57 @@ func (r *rig) gate(streams int) *gate {
 			call.Body = io.NopCloser(bytes.NewReader(body))
 		}
 		meddle(w, call, forward)
+	}
+	g.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
+		if call.ProtoMajor == 2 && kindOf(call) == "keepalive" {
+			serveEachMessage(w, call, serve)
+		} else {
+			serve(w, call)
+		}
 	}))
 	g.Config.Protocols, g.Config.HTTP2 = both, &http.HTTP2Config{MaxConcurrentStreams: streams}
 	g.Start()
 	r.t.Cleanup(func() { g.Config.Close() })
 	return g
+}
+
+func kindOf(call *http.Request) string {
+	if strings.HasPrefix(call.URL.Path, "/grpc.health.") {
+		return "health"
+	}
+	return strings.TrimPrefix(strings.ToLower(path.Base(call.URL.Path)), "lease")
+}
+
+// serveEachMessage makes a call of each message of a gRPC stream in turn, until one of them fails.
+func serveEachMessage(w http.ResponseWriter, stream *http.Request, serve http.HandlerFunc) {
+	for prefix, isFirst := make([]byte, 5), true; ; isFirst = false {
+		if _, err := io.ReadFull(stream.Body, prefix); err != nil {
+			return
+		}
+		message, _ := io.ReadAll(io.LimitReader(stream.Body, int64(binary.BigEndian.Uint32(prefix[1:]))))
+		call, recorder := stream.Clone(stream.Context()), httptest.NewRecorder()
+		call.Body = io.NopCloser(bytes.NewReader(slices.Concat(prefix, message)))
+		serve(recorder, call)
+		answer := recorder.Result()
+		if isFirst {
+			maps.Copy(w.Header(), answer.Header)
+			w.WriteHeader(answer.StatusCode)
+		} else if answer.StatusCode != http.StatusOK {
+			panic(http.ErrAbortHandler)
+		} else if recorder.Body.Len() == 0 && len(answer.Trailer) == 0 {
+			answer.Trailer = answer.Header
+		}
+		for name, values := range answer.Trailer {
+			w.Header()[http.TrailerPrefix+name] = values
+		}
+		if recorder.Body.Len() == 0 {
+			return
+		}
+		_, _ = w.Write(recorder.Body.Bytes())
+		if http.NewResponseController(w).Flush() != nil || answer.Trailer.Get("Grpc-Status") != "0" {
+			return
+		}
+	}
 }
 
 func (g *gate) arrive(kind string) (*cluster.Node, fault) {
@@ -101,6 +152,23 @@ func unanswered(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
 
 func badGateway(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 	w.WriteHeader(http.StatusBadGateway)
+}
+
+// answerLost has a call carried out, and then breaks it off.
+func answerLost(_ http.ResponseWriter, r *http.Request, forward http.Handler) {
+	forward.ServeHTTP(httptest.NewRecorder(), r)
+	panic(http.ErrAbortHandler)
+}
+
+// noLeader refuses a call as a node does during an election.
+func noLeader(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+	const unavailable, message = "14", "etcdserver: no leader"
+	if r.ProtoMajor == 2 {
+		maps.Copy(w.Header(), http.Header{"Content-Type": {"application/grpc"}, "Grpc-Status": {unavailable}, "Grpc-Message": {message}})
+		return
+	}
+	w.WriteHeader(http.StatusServiceUnavailable)
+	fmt.Fprintf(w, `{"code": %s, "message": %q}`, unavailable, message)
 }
 
 // answeredAfter passes a call on at once, and holds its answer back.

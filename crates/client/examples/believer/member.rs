@@ -1,0 +1,126 @@
+//! Answers questions about its state. `tests/go/beliefs/member_test.go` has its settings and answers.
+
+use std::{
+    env, io,
+    path::Path,
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
+};
+
+use tidewater_client::{
+    Client, Config, Credentials, Error, GrantState, Joined, KeyRange, Plan, Result,
+    transport::TlsFiles,
+};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader, stdin},
+    time::sleep,
+};
+
+const TTL: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+struct Candidacy {
+    grant: Weak<tidewater_client::Grant>,
+    failures: usize,
+}
+
+pub async fn run(endpoints: &str) -> crate::Outcome {
+    tracing_subscriber::fmt().with_writer(io::stderr).init();
+    let mut questions = BufReader::new(stdin()).lines();
+    let mut config = Config::new(endpoints.split(','))?;
+    config.credentials = env::var("PASSWORD").ok().map(|password| Credentials {
+        user: "root".into(),
+        password,
+    });
+    if let Ok(folder) = env::var("TLS") {
+        let file = |name| Path::new(&folder).join(name);
+        let files = TlsFiles {
+            ca: Some(file("ca.pem")),
+            identity: Some((file("cert.pem"), file("key.pem"))),
+        };
+        config.transport.tls = Some(files.load()?);
+        println!("loaded");
+        // The files are read again at each connection, and have changed by the next line.
+        questions.next_line().await?;
+    }
+    let client = Client::new(config)?;
+
+    let names = env::var("VIEWS").unwrap_or_default();
+    let ranges: Vec<_> = names
+        .split_whitespace()
+        .map(|name| KeyRange::prefix(name.to_owned().into()))
+        .collect();
+    let plan = Plan::new(TTL).only_given_endpoints();
+    let mut plan = ranges.iter().cloned().fold(plan, Plan::follow);
+    plan = match env::var("KEY") {
+        Ok(key) => plan.key(&key, "member").key(key + "2", "member"),
+        Err(_) => plan.standby(),
+    };
+    let election = env::var("ELECTION").ok();
+    if let Some(election) = &election {
+        plan = plan.elect(election, "");
+    }
+    let instance = Arc::new(client.join(plan).await?);
+    let candidacy = Arc::<Mutex<Candidacy>>::default();
+    if let Some(election) = election {
+        tokio::spawn(keep_leading(instance.clone(), election, candidacy.clone()));
+    }
+    while let Some(question) = questions.next_line().await? {
+        match question.as_str() {
+            "put" => println!("{}", outcome(client.put("written", "").await)),
+            "get" => println!("{}", outcome(client.get("written").await)),
+            _ => {
+                let candidacy = candidacy.lock().unwrap();
+                let grant = candidacy.grant.upgrade().filter(|grant| grant.is_held());
+                let token = grant.map_or(0, |grant| grant.token().0);
+                println!(
+                    "{token} {} {}",
+                    candidacy.failures,
+                    describe(&instance, &ranges)?
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+fn outcome<T>(result: Result<T>) -> &'static str {
+    match result {
+        Ok(_) => "done",
+        Err(Error::OutcomeUnknown(_)) => "unknown",
+        Err(_) => "failed",
+    }
+}
+
+fn describe(instance: &Joined, ranges: &[KeyRange]) -> Result<String> {
+    let (mut keys, mut x, mut age) = (0, None, Duration::ZERO);
+    for range in ranges {
+        let view = instance.view(range)?;
+        keys += view.entries().len();
+        age = age.max(view.age());
+        let found = view.entries().values().rfind(|kv| kv.key.ends_with(b"/x"));
+        x = x.or(found.map(|kv| kv.value.escape_ascii().to_string()));
+    }
+    Ok(format!(
+        "{keys} {} {}",
+        x.as_deref().unwrap_or("0"),
+        age.as_millis()
+    ))
+}
+
+async fn keep_leading(instance: Arc<Joined>, election: String, candidacy: Arc<Mutex<Candidacy>>) {
+    loop {
+        match instance.campaign(&election).await.map(Arc::new) {
+            Ok(grant) => {
+                candidacy.lock().unwrap().grant = Arc::downgrade(&grant);
+                while grant.changed_from(GrantState::InDoubt).await == GrantState::Held {
+                    grant.ended().await;
+                }
+            }
+            Err(_) => {
+                candidacy.lock().unwrap().failures += 1;
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//go:build thirdparty
+
+package beliefs
+
+// A member takes endpoints, and these variables: VIEWS, prefixes to follow; KEY, to register with a TTL
+// of 8 s; ELECTION, to stand in; PASSWORD, to log in as root; and TLS, a folder of PEM files, with which
+// it prints "loaded" and waits for a line. Java and Python also take HOSTS, a file of names, and
+// AFTER_WARNING, to connect only once the PEM files have failed to load.
+//
+// It answers an empty line with its memberState. At "put" or "get" it makes that call on the key
+// "written", and answers "done", "unknown" or "failed".
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/tests/internal/cluster"
+)
+
+// memberState has, as x, the number under the key "x" of the first view.
+type memberState struct {
+	token, thrown, keys, x int
+	silence                time.Duration
+}
+
+// memberSite is one node behind a gate, and one member.
+type memberSite struct {
+	*rig
+	admin  *clientv3.Client
+	front  *gate
+	client client
+	member *process
+}
+
+// scenario plays against every client.
+func scenario(t *testing.T, name string, play func(t *testing.T, member client)) {
+	for _, c := range clients {
+		t.Run(string(c)+"/"+name, func(t *testing.T) { play(t, c) })
+	}
+}
+
+func (c client) site(t *testing.T, flags ...string) *memberSite {
+	r := newRig(t, cluster.Config{Size: 1, Flags: flags}, 4*patience)
+	return &memberSite{rig: r, admin: r.dial(r.Endpoints()...), front: r.gate(0), client: c}
+}
+
+func (s *memberSite) join(settings ...string) { s.joinAt(s.front.URL, settings...) }
+
+func (s *memberSite) joinAt(endpoints string, settings ...string) {
+	s.member = s.start(s.client.playing("member", endpoints), settings...)
+}
+
+func (s *memberSite) state() (state memberState) {
+	_, err := fmt.Sscan(s.member.ask(""), &state.token, &state.thrown, &state.keys, &state.x, &state.silence)
+	require.NoError(s.t, err)
+	state.silence *= time.Millisecond
+	return state
+}
+
+func (s *memberSite) untilLeading(leads bool) {
+	s.until(fmt.Sprint("leading is ", leads), func() bool { return (s.state().token != 0) == leads })
+}
+
+func (s *memberSite) untilKeys(count int) {
+	s.until(fmt.Sprint("the views have ", count, " keys"), func() bool { return s.state().keys == count })
+}
+
+func (s *memberSite) untilMore(kind string, count int) {
+	count += s.front.count(kind)
+	s.until("more calls: "+kind, func() bool { return s.front.count(kind) >= count })
+}
+
+func (s *memberSite) do(op clientv3.Op) clientv3.OpResponse {
+	reply, err := s.admin.Do(s.ctx, op)
+	require.NoError(s.t, err)
+	return reply
+}

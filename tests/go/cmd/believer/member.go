@@ -1,0 +1,106 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tidewater"
+)
+
+// member answers questions about its state. beliefs/member_test.go has its settings and its answers.
+type member struct {
+	views    []*tidewater.View
+	grant    atomic.Pointer[tidewater.Grant]
+	failures atomic.Int64
+}
+
+func answer(args []string) {
+	ctx, questions := context.Background(), bufio.NewScanner(os.Stdin)
+	config := tidewater.Config{Endpoints: strings.Split(args[0], ","), FixedEndpoints: true}
+	if config.Password = os.Getenv("PASSWORD"); config.Password != "" {
+		config.Username = "root"
+	}
+	if folder := os.Getenv("TLS"); folder != "" {
+		config.CAFile, config.CertFile, config.KeyFile = folder+"/ca.pem", folder+"/cert.pem", folder+"/key.pem"
+	}
+	client := must(tidewater.New(config))
+	if config.CAFile != "" {
+		fmt.Println("loaded")
+		// The files are read again at each connection, and have changed by the next line.
+		questions.Scan()
+	}
+	m := joinMember(ctx, client)
+	for questions.Scan() {
+		switch questions.Text() {
+		case "put":
+			fmt.Println(outcome(client.Put(ctx, "written", "")))
+		case "get":
+			fmt.Println(outcome(client.Get(ctx, "written")))
+		default:
+			fmt.Println(m.state())
+		}
+	}
+}
+
+func joinMember(ctx context.Context, client *tidewater.Client) *member {
+	plan, election := tidewater.Plan{Follow: rangesNamed(os.Getenv("VIEWS"))}, os.Getenv("ELECTION")
+	if key := os.Getenv("KEY"); key != "" {
+		plan.TTL, plan.Keys = 8*time.Second, map[string]string{key: "member", key + "2": "member"}
+	}
+	if election != "" {
+		plan.Elections = map[string]string{election: ""}
+	}
+	instance, m := must(client.Join(ctx, plan)), &member{}
+	for _, keys := range plan.Follow {
+		m.views = append(m.views, instance.View(keys))
+	}
+	if election != "" {
+		go m.keepLeading(ctx, instance.Candidacy(election))
+	}
+	return m
+}
+
+func (m *member) keepLeading(ctx context.Context, candidacy *tidewater.Candidacy) {
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		if candidacy.Lead(ctx, func(leading context.Context, grant *tidewater.Grant) error {
+			m.grant.Store(grant)
+			<-leading.Done()
+			return nil
+		}) != nil {
+			m.failures.Add(1)
+		}
+	}
+}
+
+func (m *member) state() (token, failures int64, keys int, x string, ageMillis int64) {
+	if grant := m.grant.Load(); grant != nil && grant.Err() == nil {
+		token = grant.Token()
+	}
+	x = "0"
+	for i, view := range m.views {
+		snapshot := view.Snapshot()
+		keys, ageMillis = keys+len(snapshot.KVs), max(ageMillis, snapshot.Age.Milliseconds())
+		for _, kv := range snapshot.KVs {
+			if i == 0 && strings.HasSuffix(string(kv.Key), "/x") {
+				x = string(kv.Value)
+			}
+		}
+	}
+	return token, m.failures.Load(), keys, x, ageMillis
+}
+
+func outcome(_ any, err error) string {
+	switch {
+	case err == nil:
+		return "done"
+	case errors.Is(err, tidewater.ErrOutcomeUnknown):
+		return "unknown"
+	}
+	return "failed"
+}
