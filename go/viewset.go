@@ -52,7 +52,7 @@ func (s *viewSet) run() {
 			s.listed.Set(nil)
 			err = s.client.feed.Follow(s.ctx, group)
 		}
-		if errors.Is(err, ErrCompacted) || errors.Is(err, ErrReplaced) {
+		if errors.Is(err, ErrCompacted) || errors.Is(err, ErrReplaced) || errors.Is(err, feed.ErrMute) {
 			s.client.log.Info("listing the views again", "cause", err)
 			continue
 		}
@@ -78,7 +78,7 @@ func (s *viewSet) list() (*feed.Group, error) {
 		// The parts may be of different clusters.
 		return s.list()
 	}
-	group := &feed.Group{From: from, Created: func() { s.watched.Finish(nil) }}
+	group := &feed.Group{From: from, MuteLimit: s.client.staleAfter, Created: func() { s.watched.Finish(nil) }}
 	// A callback for an earlier listing may still be on its way.
 	ifCurrent := func(change func()) {
 		s.mu.Lock()

@@ -26,6 +26,12 @@ const (
 
 var errSilentStream = errors.New("a request went unanswered")
 
+// IsSilence reports whether a stream ended because the client gave up waiting for an answer on it.
+func IsSilence(err error) bool {
+	var failed *failure
+	return errors.As(err, &failed) && failed.err == errSilentStream
+}
+
 func (l *Link) noteHeader(header metadata.MD) {
 	l.router.generation.learnFrom(header)
 	if len(header.Get("server"))+len(header.Get("via")) > 0 {

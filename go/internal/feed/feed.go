@@ -27,6 +27,8 @@ const pauseBeforeReopening = 50 * time.Millisecond
 var (
 	// ErrGap ends a group that does not resume.
 	ErrGap = errors.New("the watch stream broke")
+	// ErrMute ends a group that has a MuteLimit.
+	ErrMute = errors.New("watches are accepted, but bring nothing")
 	// ErrReplaced is documented in the package tidewater.
 	ErrReplaced = errors.New("tidewater: the cluster has been replaced by one with another history")
 )
@@ -73,11 +75,16 @@ type Group struct {
 	Vouch func(clock.Moment)
 	// Created, if set, is called each time a node has accepted all the watches.
 	Created func()
+	// MuteLimit, if set, ends the group once stream after stream has been mute for this long. A mute
+	// stream accepts its watches, and then answers nothing.
+	MuteLimit time.Duration
 
 	ctx context.Context
 	end context.CancelCauseFunc
 	// isUnopened means that it has been on no stream yet.
 	isUnopened bool
+	// muteSince is when the first mute stream was given up, or zero if the group has advanced since.
+	muteSince clock.Moment
 }
 
 // Feed opens its stream when it first has a watch.

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/conn"
 )
 
@@ -61,6 +62,9 @@ func (f *Feed) serve(link *conn.Link, retry *conn.Retry) error {
 		select {
 		case reply, ok := <-s.Replies:
 			if !ok {
+				if conn.IsSilence(s.Err()) && len(s.creations) == 0 {
+					s.noteMute()
+				}
 				return s.Err()
 			}
 			s.Answered()
@@ -86,6 +90,16 @@ func (f *Feed) serve(link *conn.Link, retry *conn.Retry) error {
 			s.continueConfirming()
 		}
 		s.settle()
+	}
+}
+
+func (s *stream) noteMute() {
+	for _, w := range s.watches {
+		if g := w.group; g.muteSince == 0 {
+			g.muteSince = clock.Now()
+		} else if g.MuteLimit > 0 && g.muteSince.Elapsed() >= g.MuteLimit {
+			g.end(ErrMute)
+		}
 	}
 }
 
@@ -197,7 +211,7 @@ func (w *Watch) advance(reply *pb.WatchResponse, through int64) {
 	if through > w.through && w.group.ctx.Err() == nil {
 		isOld := func(event *mvccpb.Event) bool { return event.Kv.GetModRevision() <= w.through }
 		events := slices.DeleteFunc(reply.GetEvents(), isOld)
-		w.through = through
+		w.through, w.group.muteSince = through, 0
 		w.Deliver(events, through)
 	}
 }

@@ -33,8 +33,8 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 pub(crate) type Entries = BTreeMap<Bytes, KeyValue>;
 
-/// If it falls behind compaction, or finds that the cluster has been replaced, it lists all its
-/// ranges again.
+/// If it falls behind compaction, finds that the cluster has been replaced, or gets nothing from
+/// its watches, it lists all its ranges again.
 pub(crate) struct Mirror {
     client: Client,
     ranges: Vec<KeyRange>,
@@ -160,18 +160,21 @@ impl Mirror {
             None
         };
         tokio::select! {
-            answer = errand_is_due => self.continue_errand(answer)?,
-            changes = watches.advance() => match changes {
-                Ok(Some((place, changes))) => return Ok(Update::Apply(place, changes.events)),
-                Ok(None) => self.ask_for_progress(),
-                Err(error) if error.needs_listing() => self.list_again(&error),
-                Err(error) => return Err(error),
-            },
+                    answer = errand_is_due => self.continue_errand(answer)?,
+                    changes = watches.advance() => match changes {
+                        Ok(Some((place, changes))) => return Ok(Update::Apply(place, changes.events)),
+        Ok(None) if self.watches.mute_for() >= self.client.stale_after => {
+        self.list_again(&"watches are accepted, but bring nothing");
         }
+        Ok(None) => self.ask_for_progress(),
+                        Err(error) if error.needs_listing() => self.list_again(&error),
+                        Err(error) => return Err(error),
+                    },
+                }
         Ok(Update::Nothing)
     }
 
-    fn list_again(&mut self, cause: &crate::Error) {
+    fn list_again(&mut self, cause: &dyn std::fmt::Display) {
         tracing::info!(ranges = ?self.ranges, %cause, "listing the view again");
         let (client, ranges) = (self.client.clone(), self.ranges.clone());
         let listing = async move { Self::start(&client, &ranges, || {}).await };

@@ -7,13 +7,14 @@
 //! An instance's own watches [share a stream](crate::routing::trunk). Any other has its own, so one that is not read holds up no other, and buffers at most
 //! [`Options::stream_window_bytes`](crate::transport::Options::stream_window_bytes).
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tidewater_wire::{Code, Status, errors, pb};
 
 use crate::{
     Event, KeyRange, KeyValue, Revision,
     client::calls::{Client, revision_of},
+    clock::Moment,
     error::{Error, Result},
     kv::keys::Listing,
     routing::{
@@ -24,6 +25,7 @@ use crate::{
         vigil::{Limits, Twin, hedged},
     },
     task::Task,
+    transport::SILENT_STREAM,
     watch::landmark::{Landmark, Sighting},
 };
 
@@ -41,6 +43,9 @@ pub(crate) struct Watches {
     group: Group,
     phase: Phase,
     backoff: Backoff,
+    /// When the first mute stream in a row was given up, and how much later the last one was. A mute
+    /// stream accepts its watches, and then answers nothing.
+    mute: Option<(Moment, Duration)>,
 }
 
 #[derive(Clone)]
@@ -137,6 +142,7 @@ impl Client {
             client: self.patient(),
             group,
             backoff,
+            mute: None,
         })
     }
 
@@ -214,12 +220,16 @@ impl Watches {
                     };
                     match reply {
                         Ok(reply) => {
-                            self.backoff = Backoff::default();
+                            (self.backoff, self.mute) = (Backoff::default(), None);
                             if let Some(changes) = self.group.pass(reply) {
                                 return Ok(Some(changes));
                             }
                         }
                         Err(status) => {
+                            if status.is(&SILENT_STREAM) {
+                                let since = self.mute.map_or_else(Moment::now, |(since, _)| since);
+                                self.mute = Some((since, since.elapsed()));
+                            }
                             let route = route.clone();
                             self.phase = Phase::Broken;
                             self.backoff
@@ -245,6 +255,11 @@ impl Watches {
                 }
             }
         }
+    }
+
+    /// For how long one stream after another has accepted the watches, and then answered nothing.
+    pub fn mute_for(&self) -> Duration {
+        self.mute.map_or(Duration::ZERO, |(_, span)| span)
     }
 
     pub fn is_open(&self) -> bool {
