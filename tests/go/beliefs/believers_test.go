@@ -39,6 +39,7 @@ type trial struct {
 }
 
 func TestBelieversAreNeverWrongWithoutSayingSo(t *testing.T) {
+	t.Parallel()
 	victims := []kind{withoutJoin, elect}
 	for _, c := range clients {
 		victims = append(victims, kind(c))

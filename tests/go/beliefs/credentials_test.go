@@ -13,6 +13,7 @@ import (
 )
 
 func TestRuleOfCertificates(t *testing.T) {
+	t.Parallel()
 	// A folder maps each file's name to the files that it is joined from.
 	type folder map[string][]string
 	plain := func(files cluster.Credentials) folder {
@@ -67,6 +68,7 @@ func TestRuleOfCertificates(t *testing.T) {
 }
 
 func TestRuleOfLogins(t *testing.T) {
+	t.Parallel()
 	withLogin := func(t *testing.T, member client) *memberSite {
 		s := member.site(t, "--auth-token=jwt,ttl=5s")
 		_, err := s.admin.UserAdd(s.ctx, "root", "secret")

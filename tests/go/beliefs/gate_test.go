@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/tests/internal/cluster"
@@ -27,6 +28,8 @@ import (
 // Each renewal counts as a call, even if it shares a stream with others.
 type gate struct {
 	*httptest.Server
+	// showsItself adds a Via header to the answers.
+	showsItself atomic.Bool
 
 	mu     sync.Mutex
 	node   *cluster.Node
@@ -60,6 +63,9 @@ func (r *rig) gate(streams int) *gate {
 		meddle(w, call, forward)
 	}
 	g.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
+		if g.showsItself.Load() {
+			w.Header().Set("Via", "2 gate")
+		}
 		if call.ProtoMajor == 2 && kindOf(call) == "keepalive" {
 			serveEachMessage(w, call, serve)
 		} else {

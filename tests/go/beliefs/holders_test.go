@@ -18,6 +18,7 @@ func leading(t *testing.T, member client) *memberSite {
 }
 
 func TestRuleOfHolders(t *testing.T) {
+	t.Parallel()
 	scenario(t, "deposed while writes are refused", func(t *testing.T, member client) {
 		s := leading(t, member)
 		s.run(tidewater("limit", "set", "--prefix", "e/", "--writes", "0"))

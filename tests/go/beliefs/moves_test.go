@@ -31,6 +31,7 @@ func (s *memberSite) followPastEachPause() {
 }
 
 func TestRuleOfMoves(t *testing.T) {
+	t.Parallel()
 	scenario(t, "silent node is not watched again", func(t *testing.T, member client) {
 		s := member.site(t)
 		gates, silent := []*gate{s.front, s.gate(0)}, make(chan *gate, 1)

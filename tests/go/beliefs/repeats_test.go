@@ -32,6 +32,7 @@ func (s *memberSite) once(meddle fault) {
 }
 
 func TestRuleOfRepeats(t *testing.T) {
+	t.Parallel()
 	// call returns the outcome that the member reports, and how often its key was written.
 	call := func(t *testing.T, member client, name string, meddle fault) (outcome string, writes int64) {
 		s := member.site(t)
@@ -69,7 +70,7 @@ func TestRuleOfRepeats(t *testing.T) {
 		require.Len(t, s.do(clientv3.OpGet("e/", clientv3.WithPrefix())).Get().Kvs, 1)
 	})
 	scenario(t, "renewal beside a late one", func(t *testing.T, member client) {
-		s := member.site(t)
+		s := member.knownProxySite(t)
 		s.join("KEY=instance")
 		var waiting atomic.Int32
 		s.front.set("keepalive", func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
@@ -85,7 +86,7 @@ func TestRuleOfRepeats(t *testing.T) {
 		s.until("three are out at once", func() bool { return waiting.Load() >= 3 })
 	})
 	scenario(t, "late renewal is heard out", func(t *testing.T, member client) {
-		s := member.site(t)
+		s := member.knownProxySite(t)
 		s.join("KEY=instance")
 		var renewals, waiting atomic.Int32
 		var overlapped atomic.Bool

@@ -16,6 +16,7 @@ import (
 )
 
 func TestRuleOfViews(t *testing.T) {
+	t.Parallel()
 	scenario(t, "large revision", func(t *testing.T, member client) {
 		s := member.site(t)
 		for n := range 5 {
@@ -27,7 +28,7 @@ func TestRuleOfViews(t *testing.T) {
 		s.untilKeys(0)
 	})
 	scenario(t, "watch that brings nothing", func(t *testing.T, member client) {
-		s := member.site(t)
+		s := member.knownProxySite(t)
 		s.front.set("watch", onlyCreated)
 		s.join("VIEWS=v/")
 		s.untilKeys(0)

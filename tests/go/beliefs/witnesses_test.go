@@ -25,6 +25,7 @@ import (
 // The clients write, view, watch and take a lock while nodes are killed and paused. Once they have
 // begun, nothing that they fail to get done is a fault: only a wrong answer is.
 func TestWitnessesAreToldNothingWrong(t *testing.T) {
+	t.Parallel()
 	t.Run("direct", func(t *testing.T) {
 		r := newRig(t, cluster.Config{Size: 3}, 6*patience)
 		files := r.SecureT(t)
