@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 from typing import Self
 
-from ._store import Answer, Call, Store
+from ._store import Answer, Call, Exchange, Store
 from ._waiting import Signal, Tasks, log, now
 from ._wire import Origin
 from .errors import TidewaterError
@@ -64,10 +64,18 @@ class Lease:
             await asyncio.sleep(min(wait, 1))
         # The short timeout leaves time for two silent nodes, unless the link is slow.
         timeout = min(max(self.ttl / 8, self._round_trip * 1.5), self.ttl * 0.4)
-        call = Call(timeout, self.ttl, is_urgent=True)
+        call = Call(timeout, self.ttl, is_urgent=True, hear_out=self._hear_out)
         answer = await self.store.call("lease/keepalive", {"ID": self.id}, call)
         self._round_trip = now() - answer[1].sent
-        self._note_renewal(answer)
+
+    def _hear_out(self, exchange: Exchange) -> asyncio.Task[Answer]:
+        """Counts a renewal even if it is answered after the next was sent, as on a slow link."""
+
+        async def renew() -> Answer:
+            self._note_renewal(answer := await exchange())
+            return answer
+
+        return self.tasks.start(renew())
 
     async def _rescue(self) -> None:
         """Renews beside an attempt that is late, ever sooner as the work is about to stop.

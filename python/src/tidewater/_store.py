@@ -3,9 +3,10 @@
 import asyncio
 import json
 import random
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass
+from functools import partial
 
 from ._failures import EXPIRED_LOGINS, Failure, parse_reply
 from ._http import BROKEN, Connection
@@ -16,6 +17,7 @@ from .errors import Closed, OutcomeUnknown, Rejected, TimedOut
 
 Password = str | Callable[[], str]
 Answer = tuple[Json, Origin]
+Exchange = Callable[[], Awaitable[Answer]]
 
 # The header in which a restored cluster names its generation, as text that sorts by age.
 GENERATION = "tidewater-generation"
@@ -34,6 +36,8 @@ class Call:
     is_repeatable: bool = True
     # An urgent call does not wait in line behind the client's other calls.
     is_urgent: bool = False
+    # If set, this runs each attempt as a task, which outlives its turn by up to `longest_timeout`.
+    hear_out: Callable[[Exchange], asyncio.Task[Answer]] | None = None
     # The caller sets this to have the attempt in flight heard out, and no other made.
     is_abandoned: bool = False
     # The number of attempts that were sent and not answered. Each may yet be applied.
@@ -110,7 +114,7 @@ class Store:
                 raise Closed("the call was abandoned")
             try:
                 async with self._login(node, timeout) as token:
-                    answer = await self._exchange(node, path, request, token, call, timeout)
+                    answer = await self._take_turn(node, path, request, token, call, timeout)
             except Failure as failure:
                 self._note(path, node, failure)
                 if not (failure.is_everywhere or failure.hint and stays_if_busy):
@@ -193,6 +197,18 @@ class Store:
                 return ""
             raise
         return str(reply["token"])
+
+    async def _take_turn(
+        self, node: Node, path: str, request: Json, token: str, call: Call, timeout: float
+    ) -> Answer:
+        exchange = partial(self._exchange, node, path, request, token, call)
+        if not call.hear_out:
+            return await exchange(timeout)
+        task = call.hear_out(partial(exchange, call.longest_timeout))
+        await asyncio.wait([task], timeout=timeout)
+        if not task.done():
+            raise Failure("no answer")
+        return task.result()
 
     async def _exchange(
         self, node: Node, path: str, request: Json, token: str, call: Call, timeout: float
