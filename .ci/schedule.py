@@ -16,8 +16,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 LOGS = Path("target/ci-logs")
-# How cargo test, go test, h2spec and the beliefs trials sum up. Runs of no tests are left out.
-CLOSING_LINE = re.compile(r"test result: (?!ok\. 0 passed)|ok\s|\d+ tests, |beliefs, ")
+# How cargo test, go test and h2spec sum up. Runs of no tests are left out.
+CLOSING_LINE = re.compile(r"test result: (?!ok\. 0 passed)|ok\s|\d+ tests, ")
 
 
 @dataclass

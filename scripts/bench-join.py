@@ -71,14 +71,18 @@ def cluster(binary: str) -> Iterator[str]:
 def play(command: list[str], lines: list[str], ramp: float) -> list[float]:
     """Starts a fleet in a new process, kills it once it is ready, and returns each join's ms."""
     with (
-        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as fleet,
+        subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        ) as fleet,
         ThreadPoolExecutor(1) as reader,
     ):
         try:
             output = fleet.stdout
             if not output or output.readline() != "started\n":
                 raise SystemExit(f"{command} did not start")
-            times = reader.submit(lambda: [int(ns) / 1e6 for ns in itertools.islice(output, len(lines))])
+            times = reader.submit(
+                lambda: [int(ns) / 1e6 for ns in itertools.islice(output, len(lines))]
+            )
             began = time.monotonic()
             for number, line in enumerate(lines):
                 time.sleep(max(0, began + ramp * number / len(lines) - time.monotonic()))
@@ -91,7 +95,9 @@ def play(command: list[str], lines: list[str], ramp: float) -> list[float]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("binary", help="the path of tidewater")
     parser.add_argument("--instances", type=int, default=100)
     parser.add_argument("--ramp", type=float, default=10, help="seconds over which a fleet starts")

@@ -39,7 +39,15 @@ def view() -> None:
     while True:
         for index, prefix in enumerate(PREFIXES):
             before, shown = time.monotonic_ns(), views[prefix].snapshot()
-            report("showed", Range=index, Before=before, Revision=shown.revision, ModRevisions=[kv.mod_revision for kv in shown.kvs.values()], Age=round(shown.age * 1e9), IsFresh=not shown.is_stale)
+            report(
+                "showed",
+                Range=index,
+                Before=before,
+                Revision=shown.revision,
+                ModRevisions=[kv.mod_revision for kv in shown.kvs.values()],
+                Age=round(shown.age * 1e9),
+                IsFresh=not shown.is_stale,
+            )
         time.sleep(VIEW_INTERVAL)
 
 

@@ -37,10 +37,12 @@ func TestRuleOfRepeats(t *testing.T) {
 	call := func(t *testing.T, member client, name string, meddle fault) (outcome string, writes int64) {
 		s := member.site(t)
 		s.join()
-		s.state()
+		read := func() { s.until("it reads", func() bool { return s.member.ask("get") == "done" }) }
+		// The call's time limit must not be spent on connecting.
+		read()
 		s.once(meddle)
 		outcome = s.member.ask(name)
-		require.Equal(t, "done", s.member.ask("get"))
+		read()
 		for _, kv := range s.do(clientv3.OpGet("written")).Get().Kvs {
 			writes = kv.Version
 		}
@@ -58,7 +60,7 @@ func TestRuleOfRepeats(t *testing.T) {
 	} {
 		scenario(t, want.scenario, func(t *testing.T, member client) {
 			outcome, writes := call(t, member, want.call, want.meddle)
-			require.Equal(t, want.outcome, outcome)
+			require.Equal(t, want.outcome, outcome, "with %d writes", writes)
 			require.Equal(t, want.writes, writes)
 		})
 	}

@@ -36,11 +36,11 @@ public class Member {
       join(client, SETTINGS.get("KEY"), SETTINGS.get("ELECTION"));
     }
     while (QUESTIONS.hasNextLine()) {
- var question = QUESTIONS.nextLine();
- if (!question.isEmpty()) {
- System.out.println(outcome(client, question));
- continue;
-}
+      var question = QUESTIONS.nextLine();
+      if (!question.isEmpty()) {
+        System.out.println(outcome(client, question));
+        continue;
+      }
       var last = grant;
       long token = last != null && last.isHeld() ? last.token() : 0;
       var shown = views.isEmpty() ? "0 0 0" : describe(views, names.get(0) + "x");
@@ -64,7 +64,7 @@ public class Member {
       return true;
     });
     System.out.println("loaded");
-QUESTIONS.nextLine();
+    QUESTIONS.nextLine();
     if (SETTINGS.containsKey("AFTER_WARNING")) {
       warned.await();
     }

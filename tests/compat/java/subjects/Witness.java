@@ -20,7 +20,8 @@ public class Witness {
   public static void main(String[] args) throws InterruptedException {
     var config = new Config(args[1]).staleAfter(TTL).timeout(TTL).ca(Path.of(args[2]));
     var client = new Client(config.certificate(Path.of(args[3]), Path.of(args[4])));
-    IntStream.range(0, WRITERS).forEach(n -> Believer.inBackground(() -> write(client, args[0] + "-" + n)));
+    IntStream.range(0, WRITERS)
+        .forEach(n -> Believer.inBackground(() -> write(client, args[0] + "-" + n)));
     var ranges = IntStream.range(0, RANGES).mapToObj(index -> Range.prefix(prefix(index)));
     var instance = client.join(new Plan(TTL).follow(ranges.toArray(Range[] ::new)));
     Believer.inBackground(() -> view(instance));
@@ -61,7 +62,9 @@ public class Witness {
         long before = System.nanoTime();
         var shown = instance.view(Range.prefix(prefix(index))).snapshot();
         var revisions = shown.entries().values().stream().map(Entry::modRevision).toList();
-        report("showed", Map.of("Range", index, "Before", before, "Revision", shown.revision(), "ModRevisions", revisions, "Age", shown.age().toNanos(), "IsFresh", !shown.isStale()));
+        report("showed",
+            Map.of("Range", index, "Before", before, "Revision", shown.revision(), "ModRevisions",
+                revisions, "Age", shown.age().toNanos(), "IsFresh", !shown.isStale()));
       }
     }
   }
