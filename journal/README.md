@@ -136,6 +136,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 
 - [The client: when to retry, when to move, and who holds a lock](client.md)
 - [The client: what it believes, and saying when it does not know](client-beliefs.md)
+- [One specification for four clients](client-specification.md)
 - [`join` in the Rust client](rust-join.md)
 - [The Go module](go-module.md)
 - [The Java client](java-client.md)
