@@ -1,6 +1,7 @@
 """Records what a Linux machine and some of its processes do, as one line of JSON a second.
 
-All counters are cumulative, so a late or missing sample loses no work.
+All counters are cumulative, so a late or missing sample loses no work. To keep the files small, a
+line has only the values that have changed; `read_samples` fills in the rest.
 """
 
 import contextlib
@@ -13,7 +14,11 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
+Sample = dict[str, Any]
+
+GROUPS = ("machine", "threads", "metrics")
 TCP_COUNTERS = ("RetransSegs", "ListenOverflows", "TCPTimeouts", "TCPMemoryPressures")
 
 
@@ -21,18 +26,28 @@ def read_rows(path: str) -> list[list[str]]:
     return [line.replace(":", " ").split() for line in Path(path).read_text().splitlines()]
 
 
-def read_machine(data: Path) -> dict[str, float]:
-    """Returns the machine's CPU, network, disk and memory counters."""
+def read_cpu() -> dict[str, float]:
+    """Returns the seconds for which all cores together were busy, awaited a disk or were stolen."""
     ticks = read_rows("/proc/stat")[0][1:9]
     user, nice, system, _idle, iowait, irq, softirq, steal = (
         int(count) / os.sysconf("SC_CLK_TCK") for count in ticks
     )
+    busy = round(user + nice + system + irq + softirq, 2)
+    return {"busy_s": busy, "iowait_s": iowait, "steal_s": steal}
+
+
+def withheld_share(before: dict[str, float], after: dict[str, float]) -> float:
+    """Returns steal as a share of steal and busy time, between two readings."""
+    steal, busy = (after[name] - before[name] for name in ("steal_s", "busy_s"))
+    return steal / (steal + busy) if steal else 0.0
+
+
+def read_machine(data: Path) -> dict[str, float]:
+    """Returns the machine's CPU, network, disk and memory counters."""
     memory = {row[0]: int(row[1]) for row in read_rows("/proc/meminfo") + read_rows("/proc/vmstat")}
     counters = {
         "cores": os.cpu_count() or 0,
-        "busy_s": round(user + nice + system + irq + softirq, 2),
-        "iowait_s": iowait,
-        "steal_s": steal,
+        **read_cpu(),
         "memory_available_bytes": memory["MemAvailable"] * 1024,
         "disk_written_bytes": memory["pgpgout"] * 1024,
         "disk_free_bytes": shutil.disk_usage(data).free,
@@ -65,23 +80,27 @@ def read_threads(pids: list[int]) -> dict[str, list[float]]:
 @contextlib.contextmanager
 def sampling(
     path: Path,
-    origin: int,
     pids: list[int],
     data: Path,
     read_metrics: Callable[[], dict[str, float]] = dict,
 ) -> Iterator[None]:
-    """Writes gzipped samples to `path` during the block, timed from the Unix time `origin`."""
+    """Writes gzipped samples to `path` during the block, each with its Unix time."""
     stop = threading.Event()
 
     def record() -> None:
+        written: Sample = {group: {} for group in GROUPS}
         with gzip.open(path, "wt") as file:
             while not stop.wait(math.floor(time.time() + 1) - time.time()):
-                sample = {
-                    "at_s": round(time.time() - origin, 3),
+                sample: Sample = {
+                    "at_s": round(time.time(), 3),
                     "machine": read_machine(data),
                     "threads": read_threads(pids),
                     "metrics": read_metrics(),
                 }
+                for group, known in written.items():
+                    values = sample[group].items()
+                    sample[group] = {name: it for name, it in values if known.get(name) != it}
+                    known.update(values)
                 print(json.dumps(sample), file=file, flush=True)
 
     recorder = threading.Thread(target=record)
@@ -91,3 +110,14 @@ def sampling(
     finally:
         stop.set()
         recorder.join()
+
+
+def read_samples(path: Path) -> list[Sample]:
+    samples: list[Sample] = []
+    # The file of a run that was interrupted has no gzip trailer.
+    with gzip.open(path, "rt") as file, contextlib.suppress(EOFError):
+        for sample in map(json.loads, file):
+            if samples:
+                sample.update({group: samples[-1][group] | sample[group] for group in GROUPS})
+            samples.append(sample)
+    return samples

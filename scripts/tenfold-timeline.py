@@ -3,19 +3,18 @@
 
 A cell is the median and the maximum over the role's machines. "thread" is the share of a core that
 a machine's busiest thread used, and "waited" is the share for which that thread waited for a core.
+Seconds count from the blip, or from the start of the first fleet if the run had no blip.
 """
 
 import argparse
-import contextlib
-import gzip
 import itertools
 import json
 import statistics
 from collections import Counter, defaultdict
 from pathlib import Path
-from typing import Any
 
-Sample = dict[str, Any]
+from machine_sampler import Sample, read_samples, withheld_share
+from run_progress import describe_steal
 
 ROLES = ("voter", "replica", "coordinator", "generators")
 DEFAULT_METRICS = [
@@ -28,12 +27,8 @@ DEFAULT_METRICS = [
 ]
 
 
-def read_samples(path: Path) -> list[Sample]:
-    samples: list[Sample] = []
-    # The file of a run that was interrupted has no gzip trailer.
-    with gzip.open(path, "rt") as file, contextlib.suppress(EOFError):
-        samples.extend(map(json.loads, file))
-    return samples
+def find(folders: list[Path], pattern: str) -> list[Path]:
+    return [path for folder in folders for path in folder.rglob(pattern)]
 
 
 def measure(before: Sample, after: Sample, metrics: list[str]) -> tuple[dict[str, float], str]:
@@ -74,12 +69,12 @@ def format_cell(values: list[float]) -> str:
     return "/".join(f"{value:.{0 if value >= 10 or value == 0 else 2}f}" for value in pair)
 
 
-def print_role(role: str, args: argparse.Namespace) -> None:
+def print_role(role: str, machines: list[list[Sample]], origin: float, args: argparse.Namespace) -> None:
     columns: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
     busiest: dict[int, Counter[str]] = defaultdict(Counter)
-    for path in (path for top in args.folders for path in top.rglob(f"{role}-*.jsonl.gz")):
-        for before, after in itertools.pairwise(read_samples(path)):
-            if (second := int(before["at_s"] // 1)) >= args.since:
+    for samples in machines:
+        for before, after in itertools.pairwise(samples):
+            if (second := int(before["at_s"]) - round(origin)) >= args.since:
                 figures, thread = measure(before, after, args.metrics)
                 busiest[second][thread] += 1
                 for name, value in figures.items():
@@ -101,10 +96,18 @@ def main() -> None:
     add("--since", type=int, default=-3, help="the first second to show, counted from the blip")
     add("--metrics", nargs="+", default=DEFAULT_METRICS, help="series to show; counters as rates")
     args = parser.parse_args()
-    if not any(any(folder.rglob("*.jsonl.gz")) for folder in args.folders):
-        parser.error("those folders hold no samples")
+    times_files = find(args.folders, "times.json")
+    if len(times_files) != 1:
+        parser.error("those folders must hold the coordinator's times.json of exactly one run")
+    times = json.loads(times_files[0].read_text())
+    shares = defaultdict(list)
     for role in ROLES:
-        print_role(role, args)
+        machines = [read_samples(path) for path in find(args.folders, f"{role}-*.jsonl.gz")]
+        print_role(role, machines, times.get("blip", times["first_fleet"]), args)
+        for samples in machines:
+            if loaded := [it["machine"] for it in samples if it["at_s"] >= times["first_fleet"]]:
+                shares[role].append(withheld_share(loaded[0], loaded[-1]))
+    print(describe_steal(shares))
 
 
 if __name__ == "__main__":

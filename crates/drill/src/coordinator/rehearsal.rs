@@ -60,6 +60,10 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
         // Most of it now, so that a blackout's outage is not spent on it.
         empty_page_cache(run)?;
         let origin = choose_origin(run)?;
+        if !run.site.is_own() {
+            let (workload, unix_time) = (shape.workload, origin.seconds_after(Moment(0)));
+            (run.status).announce(format!("{workload} is due at Unix time {unix_time:.3}"));
+        }
         clock.sleep_until(origin - CUE_LEAD).await;
         crew.cue(&Cue::Measure(origin)).await?;
         if shape.workload == Workload::SlowWatchers {
