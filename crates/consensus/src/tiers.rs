@@ -10,9 +10,12 @@
 //!
 //! A replica keeps its place if it can. A gap is filled first by one that has lost its source, and
 //! then by one that feeds nobody. One that is not fit keeps its place too, but feeds nobody.
+//! One that holds messages up [changes places](swaps) with a prompter one further down.
 //!
 //! Each site has a tree of its own, under its own members. A site without a fit member gets two copies
 //! of the log from elsewhere, and passes them on. Replicas that name no site go under all the followers.
+
+mod swaps;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -57,9 +60,10 @@ pub fn arrange(topology: &mut [Listing], leader: NodeId) {
         }
         places.extend(tree.places);
     }
-    for listing in topology {
+    for listing in &mut *topology {
         listing.assigned_source = places.get(&listing.id).copied();
     }
+    swaps::demote_slow_relays(topology);
 }
 
 /// The fit members among `nodes`. The leader is one only if there is no other.

@@ -63,6 +63,10 @@ pub struct HealthTiming {
     pub read_probe_gap: Duration,
     /// How long a node serves after the last confirmed read that it has applied: 3 s.
     pub current_for: Duration,
+    /// A replica that has stopped serving begins again once it is less than this far behind: 1 s.
+    pub resume_within: Duration,
+    /// Once it has not served for this long, being current is enough: 10 s.
+    pub resume_anyway_after: Duration,
     /// The least wait for a sync, or for a follower's acknowledgement, that counts as a stall: 1 s.
     pub log_stalled_after: Duration,
     /// The most that slow syncs may add to the wait between elections: 20 s.
@@ -83,6 +87,15 @@ pub struct HealthTiming {
     pub slow_for: Duration,
     /// How long a node that has lagged at all is no place to send clients to: 2 s.
     pub strained_for: Duration,
+}
+
+impl HealthTiming {
+    /// Whether a replica that is this far `behind` may serve, if it has not since `lapsed_for` ago.
+    /// One that began again just within [`current_for`](Self::current_for) would take clients in, keep
+    /// their renewals waiting, and send them all away again.
+    pub fn lets_replica_serve(&self, behind: Duration, lapsed_for: Option<Duration>) -> bool {
+        behind < self.resume_within || lapsed_for.is_none_or(|it| it >= self.resume_anyway_after)
+    }
 }
 
 /// How leadership moves away from a leader that is up.
@@ -178,6 +191,8 @@ pub struct ReplicaTiming {
     pub source_silent_after: Duration,
     /// How long a source gets to make its replica current: 2 s.
     pub source_timeout: Duration,
+    /// How long a relay that the leader chose gets to bring a committed entry: 0.75 s.
+    pub relay_timeout: Duration,
     /// The longest that a replica stays put after a move that soon failed: 10 s.
     pub move_cooldown: Duration,
     /// How long a source that fed too slowly is shunned the first time: 20 s.
@@ -230,6 +245,8 @@ impl Timing {
                 follower_timeout: patience,
                 read_probe_gap,
                 current_for: patience * 3,
+                resume_within: patience,
+                resume_anyway_after: patience * 10,
                 log_stalled_after: patience,
                 max_wait_for_syncs: patience * 20,
                 apply_stuck_after: patience * 2,
@@ -285,6 +302,7 @@ impl Timing {
                 feed_lapse: patience,
                 source_silent_after: silent_after + read_probe_gap,
                 source_timeout: patience * 2,
+                relay_timeout: patience * 3 / 4,
                 move_cooldown: patience * 10,
                 min_shun: patience * 20,
                 max_shun: patience * 640,

@@ -75,6 +75,15 @@ pub struct Listing {
     /// When a replica took its source. Absent from older builds, and if the leader or a relay runs one.
     #[prost(message, optional, tag = "50")]
     pub last_move: Option<Move>,
+    /// How long a replica's machine has lately held messages up, in milliseconds. Zero from older builds.
+    #[prost(uint32, tag = "22")]
+    pub transit_delay_ms: u32,
+    /// The replica that this one has lately left, for feeding it too slowly.
+    #[prost(fixed64, optional, tag = "23")]
+    pub shunned_relay: Option<u64>,
+    /// New clients need not stand in line there. False from older builds.
+    #[prost(bool, tag = "24")]
+    pub admits_at_once: bool,
 }
 
 /// What a node's own flags, memory and disk allow.
@@ -145,6 +154,15 @@ impl Listing {
             nodes: with_room.count() as u32,
             slow_nodes: 1 + others.filter(|it| it.is_slow).count() as u32,
         })
+    }
+
+    /// Whether a client in this replica's line would probably start sooner on another of its site.
+    pub fn others_admit_at_once(&self, topology: &[Self]) -> bool {
+        let others = (topology.iter())
+            .filter(|it| it.is_replica && it.id != self.id && it.site() == self.site());
+        let prompt =
+            (others.clone()).filter(|it| it.is_serving && it.admits_at_once && !it.has_lagged());
+        self.is_replica && prompt.count() * 2 > others.count()
     }
 
     /// How much this node writes, beside all the nodes together.

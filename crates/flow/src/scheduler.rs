@@ -168,7 +168,7 @@ impl<C: Clone, D> Scheduler<C, D> {
     /// When a new client that checks health as it waits should come back, if it had better leave.
     pub fn retry_after(&mut self, now: Instant) -> Option<Duration> {
         // It will go to another node, so a place in this one's timetable would only keep it idle.
-        if self.starts.is_outdone() {
+        if self.starts.is_outdone() || self.starts.is_line_shorter_elsewhere(now) {
             return Some(self.tuning.patience);
         }
         let is_worth_leaving = self.starts.is_worth_leaving(now);

@@ -54,6 +54,8 @@ pub fn shows_a_start_elsewhere(
 pub struct Starts<T> {
     /// Another node's links are much better. Lost packets make no queue, so no delay shows this.
     pub is_badly_linked: bool,
+    /// Most other replicas have no line, and keep up.
+    pub others_admit_at_once: bool,
     pub shedder: Shedder,
     tuning: Tuning,
     tickets: Tickets,
@@ -88,6 +90,7 @@ impl<T: Clone> Starts<T> {
     pub(crate) fn new(tuning: Tuning) -> Self {
         Self {
             is_badly_linked: false,
+            others_admit_at_once: false,
             shedder: Shedder::new(&tuning),
             tuning,
             tickets: Tickets::default(),
@@ -133,9 +136,17 @@ impl<T: Clone> Starts<T> {
     /// Thousands of those fill a link by themselves, and a node that is behind the log may be the
     /// only one. A line that is long only because the shard is busy moves as fast as any other.
     pub fn is_worth_leaving(&self, now: Instant) -> bool {
+        self.is_line_long(now) && self.delays.link.max(self.delays.apply) > self.tuning.tolerated
+    }
+
+    /// Whether such a client had better go to another node, whatever makes the line long here.
+    pub fn is_line_shorter_elsewhere(&self, now: Instant) -> bool {
+        self.others_admit_at_once && self.is_line_long(now)
+    }
+
+    fn is_line_long(&self, now: Instant) -> bool {
         let first = line::first(&self.lines[Waiting::WithCall as usize]);
         first.is_some_and(|first| first.age(now) > self.tuning.patience)
-            && self.delays.link.max(self.delays.apply) > self.tuning.tolerated
     }
 
     /// Whether calls that wait here had better be made on another node. The window of a node that

@@ -409,7 +409,8 @@ impl Node {
     }
 
     /// Says how many streams of renewals the front end serves, for the topology.
-    pub fn report_sessions(&self, sessions: u32) {
+    pub fn report_sessions(&self, sessions: u32, has_line: bool) {
+        self.shared.front_end.has_line.store(has_line, Relaxed);
         self.shared.front_end.sessions.store(sessions, Relaxed);
     }
 

@@ -29,6 +29,7 @@ pub struct TopologyGossip {
     /// A node without one is not listed.
     profile: Option<Profile>,
     sessions: u32,
+    has_line: bool,
     bounds: Option<Bounds>,
     next_listing: Duration,
     listed_at: Option<NodeId>,
@@ -54,8 +55,14 @@ impl Core {
         self.gossip.profile = Some(profile);
     }
 
-    pub fn report_sessions(&mut self, sessions: u32) {
-        self.gossip.sessions = sessions;
+    /// Takes how many sessions this node serves, and whether new clients stand in line.
+    pub fn report_sessions(&mut self, sessions: u32, has_line: bool) {
+        (self.gossip.sessions, self.gossip.has_line) = (sessions, has_line);
+    }
+
+    /// Takes how long this machine's packets now stand in a queue.
+    pub fn report_network_queue(&mut self, queue: Duration) {
+        self.monitors.transit.network_queue = queue;
     }
 
     pub fn report_bounds(&mut self, bounds: Bounds) {
@@ -152,11 +159,14 @@ impl Core {
             is_slow: self.config.replica && self.monitors.lag.is_slow(self.now),
             is_badly_linked: self.monitors.links.are_late,
             sessions: self.gossip.sessions,
+            admits_at_once: !self.gossip.has_line,
             bounds: self.gossip.bounds,
             last_move: source.and_then(|source| source.peer()).map(|_| Move {
                 boot: self.config.boot,
                 at_ms: self.gossip.moved_at.as_millis() as u64,
             }),
+            transit_delay_ms: self.monitors.transit.delay_ms(),
+            shunned_relay: source.and_then(|source| Some(source.shunned_relay(self.now)?.0)),
             write_demand: self.grants.meter.demand(self.now),
             // One that is starting lags too, and says nothing of the load.
             is_strained: self.config.replica

@@ -98,6 +98,8 @@ pub struct Core {
     loads: Loads,
     grants: Grants,
     feeds: BTreeMap<NodeId, Feed>,
+    /// When it may next take in a replica that flees a slow relay.
+    next_guest: Duration,
     gossip: TopologyGossip,
     status: Status,
     events: BTreeMap<Event, u64>,
@@ -189,6 +191,7 @@ impl Core {
             loads: Loads::new(&timing),
             grants: Grants::default(),
             feeds: BTreeMap::new(),
+            next_guest: Duration::ZERO,
             gossip: TopologyGossip::default(),
             status: Status::default(),
             events: BTreeMap::new(),
@@ -369,6 +372,9 @@ impl Core {
         if !self.deadline.is_zero() {
             let lateness = (self.now + passed).saturating_sub(self.deadline);
             (self.monitors.leader).note_own_lateness(self.now, lateness, &self.timing.election);
+            if self.config.replica {
+                self.monitors.transit.observe(self.now, passed, lateness);
+            }
         }
         self.now += passed.min(self.config.heartbeat * 2);
     }

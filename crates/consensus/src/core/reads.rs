@@ -197,7 +197,13 @@ impl Core {
             .unapplied_probes
             .pop_front_if(|probe| probe.needs_applied <= applied)
         {
-            reads.current_at = Some(probe.confirmed);
+            let (now, timing) = (self.now, &self.timing.health);
+            let lapsed_for =
+                (reads.current_at).and_then(|at| now.checked_sub(at + timing.current_for));
+            if !self.config.replica || timing.lets_replica_serve(now - probe.confirmed, lapsed_for)
+            {
+                reads.current_at = Some(probe.confirmed);
+            }
             reads.complete_at = probe.began;
         }
     }

@@ -23,11 +23,17 @@ use crate::flow::Window;
 use crate::log::{Unreadable, weight};
 use crate::proto::{self, Body, Pull};
 
+/// A new feed has one part in this many of the window, and gains whatever is acknowledged. What was
+/// sent to a replica that moves or rewinds still crosses both links, and holds up its next feed.
+const FIRST_WINDOW_DIVISOR: usize = 64;
+
 /// A source's side, for one replica.
 pub struct Feed {
     acknowledged: LogIndex,
     sent: LogIndex,
     in_flight: Window,
+    /// How many bytes may be in flight.
+    window: usize,
     heard_at: Duration,
     owes_reply: bool,
 }
@@ -35,6 +41,16 @@ pub struct Feed {
 impl Feed {
     pub fn needs(&self) -> LogIndex {
         self.acknowledged.next()
+    }
+
+    /// How many of `entries` it takes to fill the window.
+    fn room_for(&self, entries: &[Entry]) -> usize {
+        let mut bytes = self.in_flight.bytes();
+        let fills = |entry: &Entry| {
+            bytes += weight(&entry.data);
+            bytes >= self.window
+        };
+        (entries.iter().position(fills)).map_or(entries.len(), |last| last + 1)
     }
 }
 
@@ -112,10 +128,12 @@ impl Core {
             return self.answer_enquiry(from);
         }
         let after = LogIndex(pull.after);
+        let window = self.first_feed_window();
         let fresh = || Feed {
             acknowledged: after,
             sent: after,
             in_flight: Window::default(),
+            window,
             heard_at: self.now,
             owes_reply: true,
         };
@@ -124,17 +142,27 @@ impl Core {
             *feed = fresh();
         }
         (feed.acknowledged, feed.heard_at, feed.owes_reply) = (after, self.now, true);
+        let in_flight = feed.in_flight.bytes();
         feed.in_flight.release(after);
+        let acknowledged = in_flight - feed.in_flight.bytes();
+        feed.window = (feed.window + acknowledged).min(self.config.limits.window);
+    }
+
+    fn first_feed_window(&self) -> usize {
+        self.config.limits.window.div_ceil(FIRST_WINDOW_DIVISOR)
     }
 
     pub(super) fn poll_feeds(&mut self) {
         let mut feeds = std::mem::take(&mut self.feeds);
         feeds.retain(|_, feed| self.now < feed.heard_at + self.timing.replica.feed_lapse);
         for (replica, feed) in &mut feeds {
-            while feed.sent < self.committed() && feed.in_flight.bytes() < self.config.limits.window
+            while feed.sent < self.committed() && feed.in_flight.bytes() < feed.window
             {
                 match self.raft.log().read(feed.sent.next(), self.committed()) {
-                    Ok(entries) => self.feed(*replica, feed, entries),
+                    Ok(mut entries) => {
+                        entries.truncate(feed.room_for(&entries));
+                        self.feed(*replica, feed, entries);
+                    }
                     Err(Unreadable::Trimmed) if feed.owes_reply => {
                         self.send(*replica, self.trimmed());
                         break;

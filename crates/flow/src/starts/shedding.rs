@@ -112,15 +112,21 @@ impl Shedder {
         if self.renew(told).is_none() || told.prompt_refusals == PROMPT_REFUSALS {
             return false;
         }
-        if told.prompt_refusals == 0 {
-            let spent = self.departures_until.map_or(now, |until| until.max(now));
-            if spent >= now + self.patience {
-                return false;
-            }
-            self.departures_until = Some(spent + DEPARTURE_SPACING);
+        if told.prompt_refusals == 0 && !self.allows_departure(now) {
+            return false;
         }
         told.prompt_refusals += 1;
         true
+    }
+
+    /// Whether one more client may be told to leave at once. It is counted if so.
+    pub fn allows_departure(&mut self, now: Instant) -> bool {
+        let spent = self.departures_until.map_or(now, |until| until.max(now));
+        let is_allowed = spent < now + self.patience;
+        if is_allowed {
+            self.departures_until = Some(spent + DEPARTURE_SPACING);
+        }
+        is_allowed
     }
 
     /// Forgets what the connection was told in an earlier trouble.

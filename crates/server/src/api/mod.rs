@@ -133,7 +133,10 @@ fn hint_to_move(call: &Call, status: &Status) -> Option<Duration> {
     if !is_refusal && !status.is(&errors::NO_LEADER) {
         return None;
     }
-    let hint = call.connection.hint_to_move()?;
+    let hint = match call.method == Method::LeaseKeepAlive && is_refusal && call.shard().is_behind() {
+        true => call.connection.hint_to_move_session()?,
+        false => call.connection.hint_to_move()?,
+    };
     call.shard().load().refusals.add(is_refusal.into());
     // Released clients take any longer hint for overload, and would then stay past a session's end.
     Some(if is_refusal { hint } else { Duration::ZERO })

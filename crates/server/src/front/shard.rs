@@ -150,6 +150,11 @@ impl Shard {
             && (self.is_starting() || self.node().health().borrow().leader.is_some())
     }
 
+    /// The node has served, and has stopped although it knows of a leader.
+    pub fn is_behind(&self) -> bool {
+        self.is_recovering() && !self.is_starting()
+    }
+
     /// Whether clients that were greeted earlier should dial again, and so be held like new ones. The
     /// leader keeps its own, so that nodes which all fall behind do not all send theirs away.
     pub(super) fn should_leave_rotation(&self) -> bool {

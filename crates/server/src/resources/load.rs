@@ -108,6 +108,12 @@ impl Load {
         self.now_ms() < self.max(|shard| &shard.holders_until_ms)
     }
 
+    /// Whether more new clients wait for admission than one on each shard.
+    pub fn has_line(&self) -> bool {
+        let waiting = self.shards.iter().map(|shard| shard.flow.lock().waiting);
+        waiting.sum::<usize>() > self.shards.len()
+    }
+
     pub fn beat(&self, shard: usize) {
         let (shard, now_ms) = (&self.shards[shard], self.now_ms());
         let late_ms = now_ms.saturating_sub(shard.beat_due_ms.get());

@@ -6,7 +6,7 @@
 //! ends, so a place in a lock's queue is kept.
 
 use std::{
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -29,6 +29,7 @@ pub(crate) struct Sessions {
     to_move: AtomicU32,
     /// How many more may be sent away in this second because the node is slow.
     to_evacuate: AtomicU32,
+    others_admit_at_once: AtomicBool,
 }
 
 impl Default for Sessions {
@@ -37,6 +38,7 @@ impl Default for Sessions {
             streams: 0.into(),
             to_move: 0.into(),
             to_evacuate: u32::MAX.into(),
+            others_admit_at_once: false.into(),
         }
     }
 }
@@ -50,6 +52,10 @@ impl Sessions {
         Seat(self)
     }
 
+    pub fn others_admit_at_once(&self) -> bool {
+        self.others_admit_at_once.load(Relaxed)
+    }
+
     /// Decides each second how many sessions may be moved. Never returns.
     pub async fn keep_balanced(&self, node: &Node, load: &Load) {
         let (mut rebalancer, mut allowed) = (Rebalancer::default(), 0);
@@ -59,13 +65,15 @@ impl Sessions {
             if moved > 0 {
                 tracing::info!(moved, "sent sessions to less busy nodes");
             }
-            node.report_sessions(self.streams.load(Relaxed));
+            node.report_sessions(self.streams.load(Relaxed), load.has_line());
             // This node's count is taken from the topology too, or it would be newer than the rest.
             let topology = node.topology();
             let own =
                 (topology.iter()).find(|it| it.is_serving && it.profile.member == node.id().0);
             let room = own.and_then(|own| own.room_elsewhere(&topology));
             (self.to_evacuate).store(room.map_or(u32::MAX, Room::moves_per_second), Relaxed);
+            let others_admit = own.is_some_and(|own| own.others_admit_at_once(&topology));
+            self.others_admit_at_once.store(others_admit, Relaxed);
             let standing = own.and_then(|own| own.standing(&topology));
             // A move would wait in line behind a fleet that is starting, or for an election.
             let is_calm = !load.is_crowded() && node.health().borrow().leader.is_some();

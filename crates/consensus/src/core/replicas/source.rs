@@ -6,6 +6,7 @@
 //!
 //! One that feeds a replica too slowly is left for any follower or replica that is ready, and is then
 //! shunned for a while. So a replica whose own link is at fault tries each of them once, and stays.
+//! A relay that the leader chose is left much sooner, and the leader is told.
 //!
 //! The best of all is the place that the leader has given it in the [tiers](crate::tiers). No link
 //! to that node may be open yet, so a replica whose source fails goes there by way of a member.
@@ -26,6 +27,8 @@ use crate::{Event, Listing};
 /// A pull after this index only asks whether its receiver would make a good source. No log gets
 /// so far.
 pub const ENQUIRY: u64 = 1 << 62;
+/// A link whose packets stand in a queue for this long has no room for another copy of the log.
+const FULL_LINK_QUEUE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Source {
@@ -42,6 +45,7 @@ pub struct Source {
     rests_from: Option<NodeId>,
     /// Until when, and for how long. Each is remembered for as long again.
     shunned: BTreeMap<NodeId, (Duration, Duration)>,
+    last_shunned_relay: Option<NodeId>,
 }
 
 pub(super) struct Link {
@@ -65,6 +69,8 @@ pub(super) struct Link {
     pub rewind: bool,
     pub next_rewind: Duration,
     pub unacknowledged_bytes: usize,
+    /// How many bytes the source now lets be in flight.
+    window: usize,
 }
 
 /// An entry that was known to be committed at this time, when the replica lacked so many.
@@ -87,6 +93,14 @@ enum Rank {
 impl Source {
     pub fn peer(&self) -> Option<NodeId> {
         self.link.as_ref().map(|link| link.peer)
+    }
+
+    pub fn shunned_relay(&self, now: Duration) -> Option<NodeId> {
+        self.last_shunned_relay.filter(|&id| self.shuns(id, now))
+    }
+
+    fn shuns(&self, peer: NodeId, now: Duration) -> bool {
+        (self.shunned.get(&peer)).is_some_and(|(until, _)| now < *until)
     }
 
     pub fn note_snapshot_offer(&mut self, peer: NodeId, now: Duration) {
@@ -158,8 +172,12 @@ impl Core {
         if (source.link.as_ref()).is_none_or(|link| self.has_failed(link)) {
             self.replace_source(&mut source);
         }
+        let timeout = match source.peer() {
+            Some(peer) if self.is_relay(&source, peer) => self.timing.replica.relay_timeout,
+            _ => self.timing.replica.source_timeout,
+        };
         if let Some(link) = &mut source.link {
-            self.time_feed(link);
+            self.time_feed(link, timeout);
         }
         if self.now >= source.next_enquiry
             && let Some(&peer) = self.better_sources(&source).choose(&mut self.rng)
@@ -169,9 +187,12 @@ impl Core {
             self.pull(peer, ENQUIRY, false);
         }
         if let Some(link) = &mut source.link
-            && (self.is_due(link.next_pull)
-                || link.unacknowledged_bytes >= self.config.limits.window / 4)
+            && (self.is_due(link.next_pull) || link.unacknowledged_bytes > link.window / 4)
         {
+            link.window = (link.window + link.unacknowledged_bytes).min(self.config.limits.window);
+            if link.rewind {
+                link.window = self.first_feed_window();
+            }
             link.next_pull = self.now + self.config.heartbeat;
             link.unacknowledged_bytes = 0;
             let rewind = std::mem::take(&mut link.rewind);
@@ -196,7 +217,8 @@ impl Core {
         } else {
             self.timing.replica.source_silent_after
         };
-        let heard_at = link.heard_at.unwrap_or(link.since);
+        // The first message of a backlog is large, and can take longer than that to arrive whole.
+        let heard_at = link.heard_at.unwrap_or(link.since).max(link.fed_at);
         // A replica that is catching up stays put, since only this source keeps the log for it.
         let fed_at = link.fed_at.max(self.reads.current_at.unwrap_or_default());
         let useful_at = fed_at.min(link.since.max(self.reads.confirmed_at));
@@ -211,7 +233,12 @@ impl Core {
         via.len() >= MAX_TIERS || via.contains(&self.config.id.0)
     }
 
-    fn time_feed(&self, link: &mut Link) {
+    /// Whether `id` is a replica, and no choice of the operator's.
+    fn is_relay(&self, source: &Source, id: NodeId) -> bool {
+        source.wants_assignment && self.members.current.member_of(id).is_none()
+    }
+
+    fn time_feed(&self, link: &mut Link, timeout: Duration) {
         let (index, committed) = (self.reads.confirmed_index, self.committed());
         let next = Awaited {
             index,
@@ -223,7 +250,7 @@ impl Core {
         (link.awaited).retain(|it| committed < it.index && !is_own_fault);
         link.is_too_slow &= link.awaited.len() == timed;
         if let Some(oldest) = link.awaited.first()
-            && self.now >= oldest.since + self.timing.replica.source_timeout
+            && self.now >= oldest.since + timeout
         {
             link.is_too_slow = next.lacking >= oldest.lacking;
             link.awaited.clear();
@@ -247,6 +274,9 @@ impl Core {
             .unwrap_or_default()
             .clamp(timing.min_shun, timing.max_shun);
         source.shunned.insert(peer, (now + span, span));
+        if self.is_relay(source, peer) {
+            source.last_shunned_relay = Some(peer);
+        }
     }
 
     fn replace_source(&mut self, source: &mut Source) {
@@ -294,12 +324,13 @@ impl Core {
             rewind: true,
             next_rewind: self.now + self.config.heartbeat,
             unacknowledged_bytes: 0,
+            window: self.first_feed_window(),
         }
     }
 
     fn rank(&self, source: &Source, id: NodeId) -> Rank {
         // A replica that fed it until now will do, until its new place is ready.
-        let was_place = source.wants_assignment && self.members.current.member_of(id).is_none();
+        let was_place = self.is_relay(source, id);
         if Some(id) == source.assigned_source {
             Rank::Assigned
         } else if Some(id) == self.leader() {
@@ -331,6 +362,12 @@ impl Core {
             .map_or(Rank::Preferred, |_| Rank::Assigned);
         let rests = self.now < source.rests_until
             && (source.assigned_source.is_none() || source.assigned_source == source.rests_from);
+        // A relay has clients, and so less to spare for a backlog than the source that is sending it.
+        let is_catching_up = (link.awaited.first())
+            .is_some_and(|oldest| self.now >= oldest.since + self.config.heartbeat * 2)
+            || self.read_lag() >= self.timing.replica.relay_timeout
+            || !self.is_current();
+        let stays_off_relays = is_catching_up && !link.is_too_slow && !link.unready;
         let must_beat = match link.unready || is_late {
             _ if link.is_too_slow => Rank::Leader,
             true if self.is_current() => Rank::Leader,
@@ -343,14 +380,36 @@ impl Core {
         };
         let ranked = self.ranked_sources(source).into_iter();
         let better = ranked.filter(|(rank, id)| *rank < must_beat && *id != link.peer);
-        // A source that is not ready is worse than a slow one.
-        let is_shunned = |id: &NodeId| {
-            !link.unready && (source.shunned.get(id)).is_some_and(|(until, _)| self.now < *until)
-        };
+        // A source that is not ready is worse than a slow one, and a slow relay than a slow member.
+        let leaves_relay = link.is_too_slow && self.is_relay(source, link.peer);
+        let is_shunned = |id| !link.unready && source.shuns(id, self.now);
         better
-            .filter(|(_, id)| !is_shunned(id))
+            .filter(|&(_, id)| match self.is_relay(source, id) {
+                true => !stays_off_relays && !is_shunned(id),
+                false => leaves_relay || !is_shunned(id),
+            })
             .map(|(_, id)| id)
             .collect()
+    }
+
+    /// Whether `replica` would leave a relay for this node, which is not its place.
+    fn is_guest(&self, replica: NodeId) -> bool {
+        let is_relay = |id| self.members.current.member_of(NodeId(id)).is_none();
+        Listing::find(self.topology(), replica).is_some_and(|listing| {
+            (listing.assigned_source).is_some_and(|place| place != self.config.id.0)
+                && listing.source.is_some_and(is_relay)
+        })
+    }
+
+    /// When most relays are slow, their replicas would together fill the followers' links, and stall
+    /// the first tier too. So a node takes them one at a time, and only while its link has no queue.
+    fn takes_guest(&mut self) -> bool {
+        let has_room =
+            self.now >= self.next_guest && self.monitors.transit.network_queue < FULL_LINK_QUEUE;
+        if has_room {
+            self.next_guest = self.now + self.config.heartbeat * 2;
+        }
+        has_room
     }
 
     pub(super) fn answer_enquiry(&mut self, from: NodeId) {
@@ -363,7 +422,8 @@ impl Core {
             link.heard_at.and(Some(link.since))
         });
         let is_ready = self.status.serving
-            && linked_at.is_some_and(|at| self.reads.current_at > Some(lately.max(at)));
+            && linked_at.is_some_and(|at| self.reads.current_at > Some(lately.max(at)))
+            && (!self.is_guest(from) || self.takes_guest());
         let answer = proto::Feed {
             after: ENQUIRY,
             unready: !is_ready,

@@ -83,11 +83,23 @@ impl Connection {
         let (mut told, mut flow) = (self.shedding.told.get(), self.shard.scheduling.flow());
         let hurries = flow.starts.shedder.hurries(&mut told, Instant::now());
         self.shedding.told.set(told);
+        hurries.then(|| self.hint_to_leave())
+    }
+
+    /// The same for a renewal that a node refuses because it is behind. The usual hold and hint take
+    /// up to 2.5 s, so a few such nodes in a row would use up the session's TTL.
+    pub fn hint_to_move_session(&self) -> Option<Duration> {
+        let shedder = &mut self.shard.scheduling.flow().starts.shedder;
+        (self.moves_unnoticed() && shedder.allows_departure(Instant::now()))
+            .then(|| self.hint_to_leave())
+    }
+
+    fn hint_to_leave(&self) -> Duration {
         // A client that tests a node before it calls takes a long hint as a reason to choose another.
-        hurries.then(|| match self.start.has_tested_node() {
+        match self.start.has_tested_node() {
             true => Tuning::DEFAULT.patience,
             false => Duration::from_millis(rand::random_range(SHORT_HINT_MS)),
-        })
+        }
     }
 
     /// Ends what had better go on at another node, each kind once at most. Says whether it ended streams.

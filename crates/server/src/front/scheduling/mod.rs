@@ -157,6 +157,10 @@ impl Scheduling {
         self.to_join().starts.shedder.set_trouble(trouble, now);
     }
 
+    pub fn set_others_admit_at_once(&self, they_do: bool) {
+        self.flow().starts.others_admit_at_once = they_do;
+    }
+
     pub fn gauges(&self) -> Gauges {
         self.flow().gauges(Instant::now())
     }
