@@ -25,7 +25,7 @@ use tidewater_wire::NodeId;
 use crate::Listing;
 
 /// No node sends more copies of the log than the leader of five voters does.
-const MEMBER_FAN_OUT: usize = 4;
+pub const MEMBER_FAN_OUT: usize = 4;
 /// A replica's link is mostly its clients'. At 400,000 instances they take as much as one copy.
 const REPLICA_FAN_OUT: usize = 2;
 /// The replicas of a site without members that copy from another site. One may then fail.

@@ -5,12 +5,12 @@
 use rayon::prelude::*;
 use tidewater_storm::{
     Policy,
-    replicas::{Setting, play, scenarios},
+    replicas::{Relief, Setting, play, scenarios},
 };
 
 type Change = fn(&mut Setting);
 
-const VARIANTS: [(&str, Change); 5] = [
+const VARIANTS: [(&str, Change); 12] = [
     ("shipping", |_| {}),
     ("logging every repeat", |it| it.looks_up_repeats = false),
     ("with equal shares", |it| it.shares_by_demand = false),
@@ -22,6 +22,21 @@ const VARIANTS: [(&str, Change); 5] = [
             it.sheds_towards_room,
         ) = (false, false, false)
     }),
+    ("keeping slow relays", |it| {
+        it.relief.demotes_slow_relays = false
+    }),
+    ("leaving relays late", |it| {
+        it.relief.leaves_relays_early = false
+    }),
+    ("feeding all alike", |it| {
+        it.relief.feeds_own_replicas_first = false
+    }),
+    ("resuming at once", |it| it.relief.resumes_late = false),
+    ("refusing sessions slowly", |it| {
+        it.relief.hurries_sessions = false
+    }),
+    ("staying in line", |it| it.relief.leaves_long_lines = false),
+    ("with all six", |it| it.relief = Relief::NONE),
 ];
 
 fn main() -> Result<(), String> {

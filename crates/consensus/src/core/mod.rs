@@ -98,8 +98,7 @@ pub struct Core {
     loads: Loads,
     grants: Grants,
     feeds: BTreeMap<NodeId, Feed>,
-    /// When it may next take in a replica that flees a slow relay.
-    next_guest: Duration,
+    triage: replicas::Triage,
     gossip: TopologyGossip,
     status: Status,
     events: BTreeMap<Event, u64>,
@@ -191,7 +190,7 @@ impl Core {
             loads: Loads::new(&timing),
             grants: Grants::default(),
             feeds: BTreeMap::new(),
-            next_guest: Duration::ZERO,
+            triage: replicas::Triage::default(),
             gossip: TopologyGossip::default(),
             status: Status::default(),
             events: BTreeMap::new(),

@@ -7,9 +7,10 @@
 //!
 //! A replica pulls about once a heartbeat, and in between its source pushes entries as they
 //! commit, within a window. Committed entries are the same everywhere, so any source will do and
-//! nobody waits for a replica. [`source`] says which it takes.
+//! nobody waits for a replica. [`source`] says which it takes, and [`triage`] whom a source feeds first.
 
 mod source;
+mod triage;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 
 use self::source::ENQUIRY;
 pub use self::source::Source;
+pub use self::triage::Triage;
 use super::Core;
 use crate::Entry;
 use crate::flow::Window;
@@ -34,6 +36,9 @@ pub struct Feed {
     in_flight: Window,
     /// How many bytes may be in flight.
     window: usize,
+    /// An entry in flight and when it was sent, and how long the last such took to be acknowledged.
+    timed: Option<(LogIndex, Duration)>,
+    last_delay: Duration,
     heard_at: Duration,
     owes_reply: bool,
 }
@@ -41,6 +46,12 @@ pub struct Feed {
 impl Feed {
     pub fn needs(&self) -> LogIndex {
         self.acknowledged.next()
+    }
+
+    /// How long entries now take to be acknowledged.
+    fn delay(&self, now: Duration) -> Duration {
+        let waited = self.timed.map(|(_, sent_at)| now - sent_at);
+        self.last_delay.max(waited.unwrap_or_default())
     }
 
     /// How many of `entries` it takes to fill the window.
@@ -134,6 +145,8 @@ impl Core {
             sent: after,
             in_flight: Window::default(),
             window,
+            timed: None,
+            last_delay: Duration::ZERO,
             heard_at: self.now,
             owes_reply: true,
         };
@@ -142,6 +155,9 @@ impl Core {
             *feed = fresh();
         }
         (feed.acknowledged, feed.heard_at, feed.owes_reply) = (after, self.now, true);
+        if let Some((_, sent_at)) = feed.timed.take_if(|(index, _)| *index <= after) {
+            feed.last_delay = self.now - sent_at;
+        }
         let in_flight = feed.in_flight.bytes();
         feed.in_flight.release(after);
         let acknowledged = in_flight - feed.in_flight.bytes();
@@ -153,10 +169,14 @@ impl Core {
     }
 
     pub(super) fn poll_feeds(&mut self) {
+        self.poll_triage();
         let mut feeds = std::mem::take(&mut self.feeds);
         feeds.retain(|_, feed| self.now < feed.heard_at + self.timing.replica.feed_lapse);
         for (replica, feed) in &mut feeds {
-            while feed.sent < self.committed() && feed.in_flight.bytes() < feed.window
+            let is_deferred = self.triage.deferred.contains(replica);
+            while !is_deferred
+                && feed.sent < self.committed()
+                && feed.in_flight.bytes() < feed.window
             {
                 match self.raft.log().read(feed.sent.next(), self.committed()) {
                     Ok(mut entries) => {
@@ -181,6 +201,7 @@ impl Core {
         let after = feed.sent.0;
         if let Some(last) = entries.last() {
             feed.sent = last.index;
+            feed.timed.get_or_insert((last.index, self.now));
             feed.in_flight.push(
                 last.index,
                 entries.iter().map(|entry| weight(&entry.data)).sum(),
@@ -196,6 +217,7 @@ impl Core {
                 after,
                 entries: entries.collect(),
                 mark,
+                unready: !self.status.serving || self.triage.deferred.contains(&replica),
                 is_unheard: self.misses_writes_of(replica),
                 ..self.empty_feed()
             }),

@@ -12,6 +12,8 @@ const AVERAGED_OVER: Duration = Duration::from_secs(1);
 /// The worst average is kept for between once and twice this long. A relay recovers once it is
 /// relieved, and must not get its job back for that.
 const MEMORY: Duration = Duration::from_secs(10);
+/// A link whose packets stand in a queue for this long has no room for another copy of the log.
+const FULL_LINK_QUEUE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct TransitMonitor {
@@ -28,6 +30,10 @@ impl TransitMonitor {
         let delay = self.network_queue + lateness;
         self.average = self.average.mul_f64(1.0 - weight) + delay.mul_f64(weight);
         self.worst.record(now, self.average, MEMORY);
+    }
+
+    pub fn is_link_full(&self) -> bool {
+        self.network_queue >= FULL_LINK_QUEUE
     }
 
     pub fn delay_ms(&self) -> u32 {

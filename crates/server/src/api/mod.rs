@@ -133,7 +133,8 @@ fn hint_to_move(call: &Call, status: &Status) -> Option<Duration> {
     if !is_refusal && !status.is(&errors::NO_LEADER) {
         return None;
     }
-    let hint = match call.method == Method::LeaseKeepAlive && is_refusal && call.shard().is_behind() {
+    let hint = match call.method == Method::LeaseKeepAlive && is_refusal && call.shard().is_behind()
+    {
         true => call.connection.hint_to_move_session()?,
         false => call.connection.hint_to_move()?,
     };

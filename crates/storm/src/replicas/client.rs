@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewater_flow::{
     Ticket,
-    freshness::AckDeadline,
+    freshness::{AckDeadline, LEAST_SLACK},
     repeats::{Handling, doubled},
     starts::Waiting,
 };
@@ -22,6 +22,8 @@ const WRITES: u8 = 5;
 const OVERDUE: Duration = Duration::from_millis(500);
 const LEAST_BACKOFF: Duration = Duration::from_millis(50);
 const MOST_BACKOFF: Duration = Duration::from_secs(1);
+/// A refusal's usual hold and retry hint together, in milliseconds.
+const REFUSAL_PAUSE_MS: std::ops::Range<u64> = 150..1150;
 
 /// Names a client's connection. Whatever names an earlier one is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,11 +57,23 @@ pub struct Client {
     /// Its lease lasts until a TTL after this.
     slack_ends: Duration,
     backoff: Duration,
+    /// When its lease runs out by the lease clock, and whether it has done so before.
+    lease_ends: Duration,
+    has_lapsed: bool,
 }
 
 impl Client {
     pub fn is_starting(&self) -> bool {
         self.writes_done < WRITES || !self.is_watching
+    }
+
+    pub fn has_lost_session(&self, lease_time: Duration) -> bool {
+        self.has_lapsed || self.has_lease() && lease_time > self.lease_ends
+    }
+
+    fn extend_lease(&mut self, lease_time: Duration) {
+        self.has_lapsed = self.has_lost_session(lease_time);
+        self.lease_ends = lease_time + TTL + LEAST_SLACK;
     }
 
     fn has_lease(&self) -> bool {
@@ -105,7 +119,14 @@ impl World {
             &mut self.nodes[index],
         );
         if !node.is_serving {
-            return self.redial(connection, Duration::ZERO);
+            let is_prompt =
+                node.is_dead || client.has_lease() && self.setting.relief.hurries_sessions;
+            let pause_ms = if is_prompt {
+                0
+            } else {
+                self.random.random_range(REFUSAL_PAUSE_MS)
+            };
+            return self.redial(connection, Duration::from_millis(pause_ms));
         }
         let starts = &mut node.shards[connection.shard()].starts;
         let ticket = starts.ticket(instant);
@@ -180,6 +201,7 @@ impl World {
         client.ticket = None;
         if client.writes_done >= WRITES - 1 && !client.is_watching {
             let work = client.ready_at.map_or(costs::START, |_| costs::RESUME);
+            node.link.owed += client.ready_at.map_or(costs::LIST_BYTES, |_| 0.0);
             node.read(connection, self.log.len(), work);
         } else if client.writes_done < WRITES {
             node.write(Some(connection), instant);
@@ -201,6 +223,9 @@ impl World {
             return;
         };
         let client = &mut self.clients[connection.index()];
+        if !client.has_lease() {
+            client.extend_lease(self.lease_time);
+        }
         client.writes_done += 1;
         if client.writes_done == 1 {
             self.nodes[node].sessions += 1;
@@ -226,6 +251,7 @@ impl World {
             return self.disconnect(connection, Duration::ZERO);
         }
         client.unanswered_renewals += 1;
+        client.extend_lease(self.lease_time);
         self.nodes[node].renewals.push(connection);
         self.renew_after(OVERDUE, connection);
     }

@@ -27,5 +27,14 @@ pub const APPLY_CONTENTION: f64 = 0.73;
 pub const MEAN_STEAL: f64 = 0.11;
 pub const STEAL_SECONDS: u32 = 3;
 
+/// What a node can send if its host withholds nothing. The network takes CPU, so this is what steal cuts.
+pub const LINK_BYTES_PER_SECOND: f64 = 130e6;
+/// The log's bytes for each second that applying its writes and renewals takes.
+pub const LOG_BYTES_PER_APPLY_SECOND: f64 = 40e6;
+/// The lists that one start reads.
+pub const LIST_BYTES: f64 = 150e3;
+/// The events that each running client gets for each write of another's start, on average.
+pub const EVENT_BYTES: f64 = 0.15;
+
 /// The encoded size of a write, for its weight.
 pub const WRITE_BYTES: usize = 256;

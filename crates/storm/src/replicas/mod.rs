@@ -9,6 +9,8 @@
 //!      ^------------------------------------------------------------------------'
 //! ```
 //!
+//! Where hosts withhold CPU, it also keeps each node's link, and the tiers through which the log passes.
+//!
 //! The decisions are the shipped code's. Admission, write credit and its shares, the fair queue, slack,
 //! repeated renewals and rebalancing come from `tidewater-flow`. The lag monitor, the table of health,
 //! the verdicts on slow replicas and the lease clock come from `tidewater-consensus`. The model only
@@ -16,6 +18,7 @@
 
 mod client;
 mod costs;
+mod links;
 mod node;
 pub mod scenarios;
 mod world;
@@ -42,7 +45,41 @@ pub struct Setting {
     pub shares_by_demand: bool,
     /// Whether replicas move sessions only as fast as others have room for them.
     pub sheds_towards_room: bool,
+    /// The least and the most of its link that a replica's host withholds. `None` makes links unlimited.
+    pub withheld: Option<(f64, f64)>,
+    pub relief: Relief,
     pub seed: u64,
+}
+
+/// The rules that keep a fleet going behind starved replicas, so that each can be left out.
+#[derive(Clone, Copy, Debug)]
+pub struct Relief {
+    pub demotes_slow_relays: bool,
+    /// Replicas leave a slow relay early, and catch up before they go to another.
+    pub leaves_relays_early: bool,
+    pub feeds_own_replicas_first: bool,
+    /// A replica that has stopped serving catches up well before it begins again.
+    pub resumes_late: bool,
+    /// A replica that does not serve tells sessions to try another at once.
+    pub hurries_sessions: bool,
+    /// New clients leave a long line while most other replicas have none.
+    pub leaves_long_lines: bool,
+}
+
+impl Relief {
+    pub const ALL: Self = Self::with_each(true);
+    pub const NONE: Self = Self::with_each(false);
+
+    const fn with_each(is_on: bool) -> Self {
+        Self {
+            demotes_slow_relays: is_on,
+            leaves_relays_early: is_on,
+            feeds_own_replicas_first: is_on,
+            resumes_late: is_on,
+            hurries_sessions: is_on,
+            leaves_long_lines: is_on,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -51,6 +88,10 @@ pub struct Outcome {
     pub ready_p50: Duration,
     pub ready_p99: Duration,
     pub never_ready: usize,
+    /// Live instances whose lease ran out.
+    pub sessions_lost: usize,
+    /// Times that a replica left a relay for feeding it too slowly.
+    pub relays_left: u64,
     /// How long after the TTL the last dead lease's end was committed, if it was.
     pub expiry_late: Option<Duration>,
     /// Times that a replica stopped serving and sent all its clients away.
@@ -67,8 +108,8 @@ impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "ready p50 {:.2?}, p99 {:.2?}, {} never ready, ",
-            self.ready_p50, self.ready_p99, self.never_ready
+            "ready p50 {:.2?}, p99 {:.2?}, {} never ready, {} sessions lost, {} relays left, ",
+            self.ready_p50, self.ready_p99, self.never_ready, self.sessions_lost, self.relays_left
         )?;
         match self.expiry_late {
             Some(late) => write!(f, "expiry {late:.1?} late, ")?,

@@ -19,6 +19,7 @@ use tidewater_flow::{
 use super::{
     client::Connection,
     costs,
+    links::Link,
     world::{STEP, VOTERS},
 };
 use crate::Policy;
@@ -34,6 +35,14 @@ pub struct Entry {
     /// The part of that cost which ends leases, and how far the entry moves the lease clock.
     pub expiry_cost: Duration,
     pub advance: Duration,
+    /// How many of its writes are from starts, and so cause events.
+    pub start_writes: u32,
+}
+
+impl Entry {
+    pub fn bytes(&self) -> f64 {
+        (self.apply_cost - self.expiry_cost).as_secs_f64() * costs::LOG_BYTES_PER_APPLY_SECOND
+    }
 }
 
 /// Something that is answered once the node has applied an entry.
@@ -50,6 +59,9 @@ pub struct Node {
     speed: f64,
     pub is_dead: bool,
     pub is_serving: bool,
+    /// When it stopped being current, unless it is so again.
+    lapsed_at: Option<Duration>,
+    pub link: Link,
     /// The connections since it last closed them all, and how many are still open.
     pub accepted: Vec<Connection>,
     pub clients: usize,
@@ -91,6 +103,8 @@ impl Node {
             speed,
             is_dead: false,
             is_serving: true,
+            lapsed_at: None,
+            link: Link::default(),
             accepted: Vec::new(),
             clients: 0,
             sessions: 0,
@@ -136,18 +150,25 @@ impl Node {
         self.rounds.push_back((index, Round::Read(from)));
     }
 
-    /// Sends the writes that have credit for entry `index`. Returns what they cost every node to apply.
-    pub fn propose_writes(&mut self, index: usize, now: Duration, instant: Instant) -> Duration {
-        let mut cost = Duration::ZERO;
+    /// Sends the writes that have credit for entry `index`. Returns what they cost every node to apply,
+    /// and how many are from starts.
+    pub fn propose_writes(
+        &mut self,
+        index: usize,
+        now: Duration,
+        instant: Instant,
+    ) -> (Duration, u32) {
+        let (mut cost, mut all_starts) = (Duration::ZERO, 0);
         while let Some((loan, writes)) = self.credit.take_round(0, &mut self.writes, instant) {
             let starts = writes.iter().flatten().count() as u32;
+            all_starts += starts;
             cost += costs::APPLY_START_WRITE * starts
                 + costs::APPLY_PUT * (writes.len() as u32 - starts);
             let weight = credit::weight(costs::WRITE_BYTES, 0) * writes.len() as u64;
             self.meter.record(now, weight);
             self.rounds.push_back((index, Round::Writes(loan, writes)));
         }
-        cost
+        (cost, all_starts)
     }
 
     /// Sends a round of renewals for entry `index`, if one is due. Returns how many it logs.
@@ -183,6 +204,8 @@ impl Node {
         self.apply_progress +=
             STEP.mul_f64(self.speed / (1.0 + costs::APPLY_CONTENTION * self.utilization.powi(3)));
         let mut time = ApplyTime::default();
+        let (log, unreceived) = log.split_at(self.link.received);
+        self.lag.link = (unreceived.first()).map_or(Duration::ZERO, |it| now - it.committed_at);
         while let Some(entry) = log.get(self.applied)
             && entry.apply_cost <= self.apply_progress
         {
@@ -194,11 +217,14 @@ impl Node {
         }
         self.loads.report_apply(now, time);
         match log.get(self.applied) {
-            Some(entry) => self.lag.apply = now - entry.committed_at,
+            Some(entry) => self.lag.apply = now - entry.committed_at - self.lag.link,
             None => (self.lag.apply, self.apply_progress) = (Duration::ZERO, Duration::ZERO),
         }
         while let Some((_, round)) = self.rounds.pop_front_if(|(index, _)| *index < self.applied) {
-            self.answers.push_back((now + self.lag.front_end, round));
+            self.answers.push_back((
+                now + self.lag.front_end + self.link.transit.network_queue,
+                round,
+            ));
         }
     }
 
@@ -209,11 +235,17 @@ impl Node {
     }
 
     /// Gives the node's lags to the shipped monitors, and takes their report.
-    pub fn examine(&mut self, log: &[Entry], now: Duration, timing: &Timing) {
+    pub fn examine(&mut self, log: &[Entry], now: Duration, timing: &Timing, resumes_late: bool) {
         let newest = log[..self.applied].last();
         let confirmed_at = newest.map_or(Duration::ZERO, |entry| entry.committed_at);
-        let is_current = now < confirmed_at + timing.health.current_for;
-        let delay = (self.lag.front_end).max(self.lag.apply * u32::from(is_current));
+        let lapsed_for = self.lapsed_at.filter(|_| resumes_late).map(|at| now - at);
+        let is_current = now < confirmed_at + timing.health.current_for
+            && timing
+                .health
+                .lets_replica_serve(now - confirmed_at, lapsed_for);
+        self.lapsed_at = (!is_current).then(|| self.lapsed_at.unwrap_or(now));
+        let delay =
+            (self.lag.front_end).max((self.lag.apply + self.lag.link) * u32::from(is_current));
         self.lag.note_renewal_delay(now, delay, &timing.health);
         self.lag.observe(now, is_current, &timing.health);
         if self.sessions > 0 {
@@ -233,7 +265,8 @@ impl Node {
     }
 
     /// What the node tells the leader of itself.
-    pub fn listing(&self, index: usize, now: Duration) -> Listing {
+    pub fn listing(&self, index: usize, now: Duration, instant: Instant) -> Listing {
+        let waiting = self.shards.iter().map(|it| it.gauges(instant).waiting);
         let is_replica = index >= VOTERS;
         Listing {
             id: index as u64,
@@ -243,6 +276,12 @@ impl Node {
             is_slow: is_replica && self.lag.is_slow(now),
             is_strained: is_replica && self.lag.is_strained(now),
             sessions: self.sessions,
+            source: self.link.source.map(|it| it as u64),
+            wants_assignment: is_replica,
+            assigned_source: self.link.place.map(|it| it as u64),
+            transit_delay_ms: self.link.transit.delay_ms(),
+            shunned_relay: self.link.shunned(now).map(|it| it as u64),
+            admits_at_once: waiting.sum::<usize>() <= SHARDS,
             ..Listing::default()
         }
     }

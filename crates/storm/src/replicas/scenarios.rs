@@ -4,20 +4,22 @@
 
 use std::time::Duration;
 
-use super::{Outcome, Setting, costs};
+use super::{Outcome, Relief, Setting, costs};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
     pub name: &'static str,
     pub setting: Setting,
-    /// With a bound, the expiry must also finish. `None` asks only that every instance gets ready.
+    /// With a bound, the expiry must also finish. `None` asks only that every instance gets ready and keeps its session.
     pub max_ready_p99: Option<Duration>,
 }
 
 impl Scenario {
     pub fn is_met_by(&self, outcome: &Outcome) -> bool {
         let is_within = |bound| outcome.ready_p99 <= bound && outcome.expiry_late.is_some();
-        outcome.never_ready == 0 && self.max_ready_p99.is_none_or(is_within)
+        outcome.never_ready == 0
+            && outcome.sessions_lost == 0
+            && self.max_ready_p99.is_none_or(is_within)
     }
 }
 
@@ -34,6 +36,8 @@ const fn fleet(instances: usize, failover_at: Option<Duration>) -> Setting {
         looks_up_repeats: true,
         shares_by_demand: true,
         sheds_towards_room: true,
+        withheld: None,
+        relief: Relief::ALL,
         seed: 1,
     }
 }
@@ -72,10 +76,21 @@ pub const TENFOLD_ALL_SLOW: Scenario = Scenario {
     max_ready_p99: None,
 };
 
-pub const ALL: [Scenario; 5] = [
+/// Hosts withhold far more from some replicas than from others.
+pub const STARVED: Scenario = Scenario {
+    name: "200,000, failover, starved",
+    setting: Setting {
+        withheld: Some((0.3, 0.85)),
+        ..FAILOVER.setting
+    },
+    max_ready_p99: None,
+};
+
+pub const ALL: [Scenario; 6] = [
     BLIP,
     FAILOVER,
     TENFOLD_BLIP,
     TENFOLD_FAILOVER,
     TENFOLD_ALL_SLOW,
+    STARVED,
 ];

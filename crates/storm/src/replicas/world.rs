@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_consensus::{LeaseClock, Listing, Serve, Timing};
+use tidewater_consensus::{LeaseClock, Listing, Serve, Timing, arrange_tiers};
 use tidewater_flow::{Turn, credit::Grant, rebalance::Room};
 use tidewater_wire::NodeId;
 
@@ -39,16 +39,17 @@ pub struct World {
     pub log: Vec<Entry>,
     pub outcome: Outcome,
     epoch: Instant,
-    timing: Timing,
+    pub timing: Timing,
     /// The clients' timers, by the step in which they fire.
     timers: Vec<Vec<(Connection, Timer)>>,
     /// What the proposals for the next entry will cost to apply.
     proposed: Duration,
+    proposed_start_writes: u32,
     leaderless_until: Duration,
-    leader: usize,
+    pub leader: usize,
     /// The leader's side of the lease clock, and the sum of the advances in the log.
     lease_clock: LeaseClock,
-    lease_time: Duration,
+    pub lease_time: Duration,
     dead_leases: usize,
     puts: usize,
 }
@@ -68,6 +69,9 @@ pub fn play(setting: Setting, policy: Policy) -> Outcome {
             .clients
             .iter()
             .filter(|client| client.ready_at.is_none())
+            .count(),
+        sessions_lost: (world.clients.iter())
+            .filter(|it| it.has_lost_session(world.lease_time))
             .count(),
         ..world.outcome
     }
@@ -105,6 +109,7 @@ impl World {
             timing,
             timers: vec![Vec::new(); steps_in(LONGEST_RUN) + 1],
             proposed: Duration::ZERO,
+            proposed_start_writes: 0,
             leaderless_until: Duration::ZERO,
             dead_leases: setting.instances,
             puts: 0,
@@ -120,6 +125,11 @@ impl World {
                 },
                 Timer::Dial,
             );
+        }
+        if let Some(withheld) = setting.withheld {
+            world.starve_links(withheld);
+            world.share_topology();
+            (world.nodes.iter_mut()).for_each(|node| node.link.source = node.link.place);
         }
         world
     }
@@ -170,7 +180,13 @@ impl World {
             .filter(|&node| !self.nodes[node].is_dead)
             .collect();
         let writers = live.len() as u32;
+        let is_choosing_sources =
+            self.setting.withheld.is_some() && step.is_multiple_of(steps_in(HEARTBEAT));
         for node in live {
+            if is_choosing_sources && node >= VOTERS {
+                self.choose_source(node);
+            }
+            self.carry(node);
             self.nodes[node].work(&self.log, self.now);
             self.judge_health(node);
             self.answer(node);
@@ -247,12 +263,18 @@ impl World {
             apply_cost: std::mem::take(&mut self.proposed) + expiry_cost,
             expiry_cost,
             advance,
+            start_writes: std::mem::take(&mut self.proposed_start_writes),
         });
     }
 
     fn judge_health(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        node.examine(&self.log, self.now, &self.timing);
+        node.examine(
+            &self.log,
+            self.now,
+            &self.timing,
+            self.setting.relief.resumes_late,
+        );
         node.is_serving = node.health.serves() > Serve::StaleReads;
         if index != self.leader {
             let load = node.loads.sum(self.now, node.health);
@@ -270,8 +292,15 @@ impl World {
     fn share_topology(&mut self) {
         let (now, instant) = (self.now, self.instant());
         let live = (0..self.nodes.len()).filter(|&index| !self.nodes[index].is_dead);
-        let mut topology = Vec::from_iter(live.map(|index| self.nodes[index].listing(index, now)));
+        let mut topology =
+            Vec::from_iter(live.map(|index| self.nodes[index].listing(index, now, instant)));
         let is_crowded = Listing::judge_slowness(&mut topology);
+        let relief = self.setting.relief;
+        if !relief.demotes_slow_relays {
+            (topology.iter_mut())
+                .for_each(|it| (it.transit_delay_ms, it.shunned_relay) = (0, None));
+        }
+        arrange_tiers(&mut topology, NodeId(self.leader as u64));
         let is_bounded = self.setting.sheds_towards_room;
         (topology.iter_mut()).for_each(|listing| listing.is_strained &= is_bounded);
         for own in &topology {
@@ -280,6 +309,9 @@ impl World {
                 node.lag.forgive(now);
             }
             node.lag.is_slow_replica = own.is_slow;
+            node.link.place = own.assigned_source.map(|id| id as usize);
+            let others_admit = relief.leaves_long_lines && own.others_admit_at_once(&topology);
+            (node.shards.iter_mut()).for_each(|it| it.starts.others_admit_at_once = others_admit);
             if self.setting.shares_by_demand {
                 node.demand = own.demand(&topology);
             }
@@ -325,7 +357,13 @@ impl World {
             let late = instant.checked_duration_since(shard.tick_due());
             if let Some(late) = late.filter(|&late| late >= node.lag.front_end) {
                 let busy = (self.policy.flow.tick + late).mul_f64(node.utilization);
-                shard.tick(instant, Duration::ZERO, node.lag.apply, busy, is_busy);
+                shard.tick(
+                    instant,
+                    node.link.transit.network_queue,
+                    node.lag.apply,
+                    busy,
+                    is_busy,
+                );
             }
             while shard.pass(instant, &mut turns).is_none() {}
         }
@@ -352,7 +390,9 @@ impl World {
             rate: None,
             fleet_size: self.setting.instances as u64,
         });
-        self.proposed += node.propose_writes(index, self.now, instant);
+        let (cost, start_writes) = node.propose_writes(index, self.now, instant);
+        self.proposed += cost;
+        self.proposed_start_writes += start_writes;
         let logged = node.propose_renewals(index, self.now, self.setting.looks_up_repeats);
         self.proposed += self.setting.renewal_cost * logged;
         self.outcome.renewals_logged += u64::from(logged);

@@ -27,8 +27,6 @@ use crate::{Event, Listing};
 /// A pull after this index only asks whether its receiver would make a good source. No log gets
 /// so far.
 pub const ENQUIRY: u64 = 1 << 62;
-/// A link whose packets stand in a queue for this long has no room for another copy of the log.
-const FULL_LINK_QUEUE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Source {
@@ -392,26 +390,6 @@ impl Core {
             .collect()
     }
 
-    /// Whether `replica` would leave a relay for this node, which is not its place.
-    fn is_guest(&self, replica: NodeId) -> bool {
-        let is_relay = |id| self.members.current.member_of(NodeId(id)).is_none();
-        Listing::find(self.topology(), replica).is_some_and(|listing| {
-            (listing.assigned_source).is_some_and(|place| place != self.config.id.0)
-                && listing.source.is_some_and(is_relay)
-        })
-    }
-
-    /// When most relays are slow, their replicas would together fill the followers' links, and stall
-    /// the first tier too. So a node takes them one at a time, and only while its link has no queue.
-    fn takes_guest(&mut self) -> bool {
-        let has_room =
-            self.now >= self.next_guest && self.monitors.transit.network_queue < FULL_LINK_QUEUE;
-        if has_room {
-            self.next_guest = self.now + self.config.heartbeat * 2;
-        }
-        has_room
-    }
-
     pub(super) fn answer_enquiry(&mut self, from: NodeId) {
         let lately = self
             .now
@@ -423,7 +401,7 @@ impl Core {
         });
         let is_ready = self.status.serving
             && linked_at.is_some_and(|at| self.reads.current_at > Some(lately.max(at)))
-            && (!self.is_guest(from) || self.takes_guest());
+            && self.accepts(from);
         let answer = proto::Feed {
             after: ENQUIRY,
             unready: !is_ready,
