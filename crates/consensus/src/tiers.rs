@@ -274,6 +274,34 @@ mod tests {
     }
 
     #[test]
+    fn whatever_the_delays_swaps_end_and_keep_the_tiers_even() {
+        for seed in 0..100 {
+            let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+            let mut topology = arranged(rng.random_range(17..120));
+            let shape = tiers(&topology);
+            for replica in &mut topology[5..] {
+                replica.transit_delay_ms = 1 << rng.random_range(0..11);
+            }
+            assert!((0..30).any(|_| rearrange(&mut topology) == 0), "{seed}");
+            assert_eq!(tiers(&topology), shape, "{seed}");
+        }
+    }
+
+    #[test]
+    fn a_relay_is_demoted_only_on_the_word_of_a_replica_that_keeps_up() {
+        let mut topology = arranged(25);
+        let fed = (topology.iter())
+            .position(|node| node.assigned_source > Some(5))
+            .unwrap();
+        (topology[fed].shunned_relay, topology[fed].is_strained) =
+            (topology[fed].assigned_source, true);
+        assert_eq!(rearrange(&mut topology), 0);
+        topology[fed].is_strained = false;
+        rearrange(&mut topology);
+        assert!((topology.iter()).all(|node| node.assigned_source != topology[fed].shunned_relay));
+    }
+
+    #[test]
     fn replicas_that_name_their_source_use_up_its_room() {
         let mut topology = arranged(16);
         for replica in &mut topology[5..9] {

@@ -245,6 +245,18 @@ mod tests {
     }
 
     #[test]
+    fn a_long_line_is_left_only_for_nodes_that_have_none() {
+        let (now, patience) = (Instant::now(), Tuning::DEFAULT.patience);
+        let mut scheduler = Scheduler::<(), ()>::new(Tuning::DEFAULT, now);
+        let ticket = scheduler.starts.ticket(now);
+        (scheduler.starts).join(ticket, crate::starts::Waiting::WithCall, ());
+        assert_eq!(scheduler.retry_after(now + 2 * patience), None);
+        scheduler.starts.others_admit_at_once = true;
+        assert_eq!(scheduler.retry_after(now), None);
+        assert_eq!(scheduler.retry_after(now + 2 * patience), Some(patience));
+    }
+
+    #[test]
     fn whatever_they_cost_neither_requests_nor_deliveries_starve_the_other() {
         for requests in [50, 2_000, 20_000] {
             for delivery in [5, 25, 250] {

@@ -3,8 +3,8 @@
 use tidewater_storm::{
     Policy,
     replicas::{
-        APPLY_RENEWAL_AS_FITTED, Setting, play,
-        scenarios::{BLIP, FAILOVER, TENFOLD_ALL_SLOW, TENFOLD_FAILOVER},
+        APPLY_RENEWAL_AS_FITTED, Relief, Setting, play,
+        scenarios::{BLIP, FAILOVER, STARVED, TENFOLD_ALL_SLOW, TENFOLD_FAILOVER},
     },
 };
 
@@ -49,6 +49,26 @@ fn the_real_collapse_comes_from_logging_every_repeated_renewal() {
     assert!(has_collapsed, "{before}");
     let after = with_look_ups(true);
     assert!(TENFOLD_FAILOVER.is_met_by(&after), "{after}");
+}
+
+#[test]
+fn a_fleet_behind_starved_replicas_gets_through() {
+    let outcome = play(STARVED.setting, Policy::SHIPPING);
+    assert!(STARVED.is_met_by(&outcome), "{outcome}");
+}
+
+/// The real runs that lost sessions (`journal/starved-replicas.md`).
+#[test]
+fn without_relief_starved_relays_keep_a_fleet_from_starting_and_cost_it_sessions() {
+    let setting = Setting {
+        relief: Relief::NONE,
+        ..STARVED.setting
+    };
+    let outcome = play(setting, Policy::SHIPPING);
+    assert!(
+        outcome.never_ready > 0 && outcome.sessions_lost > 0,
+        "{outcome}"
+    );
 }
 
 const SMALL: Setting = Setting {

@@ -20,6 +20,7 @@ mod pipes;
 mod reads;
 mod reboots;
 mod recovery;
+mod relays;
 mod replicas;
 mod sites;
 mod spares;

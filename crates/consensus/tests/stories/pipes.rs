@@ -16,6 +16,8 @@ const REDIAL: Duration = Duration::from_millis(3500);
 pub enum Pipe {
     Perfect,
     BytesPerSecond(u32),
+    /// So many bytes a second, shared by all the sender's bulk connections that are busy.
+    Shared(u32),
     Late(Duration),
     /// A message of more bytes blocks the connection, and is lost with all that follows it.
     Narrow(usize),
@@ -63,6 +65,12 @@ impl<F: Fn(u64, u64) -> Pipe> Pipes<F> {
 
     fn send(&mut self, from: u64, to: u64, bytes: Bytes, now: Duration) {
         let lane = Message::decode(bytes.clone()).unwrap().lane();
+        let others =
+            (self.connections).range((from, 0, Lane::Control)..=(from, u64::MAX, Lane::Bulk));
+        let is_busy = |it: &Connection| it.queue.back().is_some_and(|(_, last, _)| *last > now);
+        let sharers = 1 + others
+            .filter(|(key, it)| key.1 != to && is_busy(it))
+            .count() as u32;
         let connection = self.connections.entry((from, to, lane)).or_default();
         let free_at = connection.queue.back().map_or(now, |(_, last, _)| *last);
         let (first, last) = match (self.between)(from, to) {
@@ -71,6 +79,11 @@ impl<F: Fn(u64, u64) -> Pipe> Pipes<F> {
                 return connection.blocked_until = now + REDIAL;
             }
             Pipe::Perfect | Pipe::Narrow(_) => (now, now),
+            Pipe::Shared(_) if lane == Lane::Control => (now, now),
+            Pipe::Shared(rate) => (
+                free_at,
+                free_at + SECOND * bytes.len() as u32 * sharers / rate,
+            ),
             Pipe::Late(delay) => (now + delay, now + delay),
             Pipe::BytesPerSecond(rate) => (free_at, free_at + SECOND * bytes.len() as u32 / rate),
         };

@@ -22,21 +22,21 @@ impl Cluster {
         cluster
     }
 
-    fn source(&self, id: u64) -> Option<u64> {
+    pub fn source(&self, id: u64) -> Option<u64> {
         Some(self.nodes.get(&id)?.core.source()?.0)
     }
 
-    fn replicas(&self) -> impl Iterator<Item = u64> {
+    pub fn replicas(&self) -> impl Iterator<Item = u64> {
         self.nodes.range(REPLICA..).map(|(id, _)| *id)
     }
 
-    fn fed_by(&self, source: u64) -> usize {
+    pub fn fed_by(&self, source: u64) -> usize {
         let fed = |id: &u64| self.source(*id) == Some(source);
         self.replicas().filter(fed).count()
     }
 
     /// The size of each tier, if no node feeds more than four and the leader feeds none.
-    fn tiers(&self) -> Vec<usize> {
+    pub fn tiers(&self) -> Vec<usize> {
         let most = |id| if Some(id) == self.leader() { 0 } else { 4 };
         if self.nodes.keys().any(|&id| self.fed_by(id) > most(id)) {
             return Vec::new();
@@ -49,7 +49,7 @@ impl Cluster {
         sizes.into_values().collect()
     }
 
-    fn moves(&self) -> u64 {
+    pub fn moves(&self) -> u64 {
         let events = self.nodes.values().map(|node| node.core.events());
         events.flat_map(|all| all.get(&Event::SourceChanged)).sum()
     }

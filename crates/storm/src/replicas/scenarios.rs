@@ -80,7 +80,7 @@ pub const TENFOLD_ALL_SLOW: Scenario = Scenario {
 pub const STARVED: Scenario = Scenario {
     name: "200,000, failover, starved",
     setting: Setting {
-        withheld: Some((0.3, 0.85)),
+        withheld: Some((0.45, 0.85)),
         ..FAILOVER.setting
     },
     max_ready_p99: None,
