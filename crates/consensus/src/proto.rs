@@ -702,6 +702,9 @@ pub struct Feed {
     /// As in a heartbeat.
     #[prost(bool, tag = "20")]
     pub is_unheard: bool,
+    /// The sender's link is full, and it feeds other replicas first. Older builds see only `unready`.
+    #[prost(bool, tag = "70")]
+    pub is_deferred: bool,
 }
 
 impl From<crate::Entry> for Entry {

@@ -41,6 +41,7 @@ pub struct Feed {
     last_delay: Duration,
     heard_at: Duration,
     owes_reply: bool,
+    is_new: bool,
 }
 
 impl Feed {
@@ -149,6 +150,7 @@ impl Core {
             last_delay: Duration::ZERO,
             heard_at: self.now,
             owes_reply: true,
+            is_new: true,
         };
         let feed = self.feeds.entry(from).or_insert_with(fresh);
         if pull.rewind || after > feed.sent {
@@ -173,6 +175,11 @@ impl Core {
         let mut feeds = std::mem::take(&mut self.feeds);
         feeds.retain(|_, feed| self.now < feed.heard_at + self.timing.replica.feed_lapse);
         for (replica, feed) in &mut feeds {
+            // A replica that had to wait for the backlog's first message would look for another source.
+            if std::mem::take(&mut feed.is_new) && feed.sent < self.committed() {
+                self.feed(*replica, feed, Vec::new());
+                feed.owes_reply = true;
+            }
             let is_deferred = self.triage.deferred.contains(replica);
             while !is_deferred
                 && feed.sent < self.committed()
@@ -209,7 +216,7 @@ impl Core {
         }
         feed.owes_reply = false;
         let entries = entries.into_iter().map(proto::Entry::from);
-        let committed = self.committed();
+        let (committed, is_deferred) = (self.committed(), self.triage.deferred.contains(&replica));
         let mark = (self.mark(committed.min(LogIndex(after)))).or_else(|| self.mark(committed));
         self.send(
             replica,
@@ -217,7 +224,8 @@ impl Core {
                 after,
                 entries: entries.collect(),
                 mark,
-                unready: !self.status.serving || self.triage.deferred.contains(&replica),
+                unready: !self.status.serving || is_deferred,
+                is_deferred,
                 is_unheard: self.misses_writes_of(replica),
                 ..self.empty_feed()
             }),

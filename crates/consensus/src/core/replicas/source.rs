@@ -125,7 +125,8 @@ impl Link {
         (self.heard_at, self.doubted, self.unready) = (Some(now), false, feed.unready);
         self.via.clone_from(&feed.via);
         self.hears_no_writes = feed.is_unheard;
-        if !feed.entries.is_empty() {
+        // A replica that gave up on each full follower in turn would end up on the leader.
+        if !feed.entries.is_empty() || feed.is_deferred {
             self.fed_at = now;
         }
     }
@@ -353,7 +354,7 @@ impl Core {
         let Some(link) = &source.link else {
             return Vec::new();
         };
-        let is_late = link.heard_at.is_none() && self.now >= link.since + self.config.heartbeat;
+        let is_late = link.heard_at.is_none() && self.now >= link.fed_at + self.config.heartbeat;
         let present = self.rank(source, link.peer);
         let best = source
             .assigned_source

@@ -42,9 +42,10 @@ impl Core {
         if self.is_place_of(replica) {
             return true;
         }
-        let is_relay = |id| self.members.current.member_of(NodeId(id)).is_none();
-        let is_guest = Listing::find(self.topology(), replica)
-            .is_some_and(|it| it.wants_assignment && it.source.is_some_and(is_relay));
+        let is_guest = self.feeds.len() >= MEMBER_FAN_OUT
+            && Listing::find(self.topology(), replica).is_some_and(|it| {
+                it.wants_assignment && it.source != self.leader().map(|leader| leader.0)
+            });
         if !is_guest {
             return self.triage.deferred.is_empty();
         }
