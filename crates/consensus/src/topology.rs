@@ -12,6 +12,8 @@ use crate::{Move, Placement};
 pub const MAX_LISTINGS: usize = 1024;
 /// If more than one replica in this many lags, it is load, and moving clients about would not help.
 const FEW: usize = 4;
+/// Another line must be this many times shorter to be worth a move.
+const SHORTER_LINE_DIVISOR: u32 = 4;
 
 /// In order of id. It is only advice, and may be a second or two old, or older without a leader.
 pub type Topology = Arc<[Listing]>;
@@ -81,9 +83,9 @@ pub struct Listing {
     /// The replica that this one has lately left, for feeding it too slowly.
     #[prost(fixed64, optional, tag = "23")]
     pub shunned_relay: Option<u64>,
-    /// New clients need not stand in line there. False from older builds.
-    #[prost(bool, tag = "24")]
-    pub admits_at_once: bool,
+    /// How many clients wait for admission. Absent from older builds.
+    #[prost(uint32, optional, tag = "24")]
+    pub waiting: Option<u32>,
 }
 
 /// What a node's own flags, memory and disk allow.
@@ -157,11 +159,12 @@ impl Listing {
     }
 
     /// Whether a client in this replica's line would probably start sooner on another of its site.
-    pub fn others_admit_at_once(&self, topology: &[Self]) -> bool {
+    pub fn others_have_shorter_lines(&self, topology: &[Self]) -> bool {
         let others = (topology.iter())
             .filter(|it| it.is_replica && it.id != self.id && it.site() == self.site());
+        let is_shorter = |line: u32| line < self.waiting.unwrap_or(0) / SHORTER_LINE_DIVISOR;
         let prompt =
-            (others.clone()).filter(|it| it.is_serving && it.admits_at_once && !it.has_lagged());
+            (others.clone()).filter(|it| it.is_fit() && it.waiting.is_some_and(is_shorter));
         self.is_replica && prompt.count() * 2 > others.count()
     }
 
@@ -223,6 +226,18 @@ mod tests {
         assert!(topology[0].standing(&topology).is_some());
         topology[2].is_strained = true;
         assert!(topology[0].standing(&topology).is_none());
+    }
+
+    #[test]
+    fn a_line_is_worth_leaving_only_if_most_others_are_known_to_be_much_shorter() {
+        let is_worth_leaving = |lines: [Option<u32>; 4]| {
+            let mut topology = serving(&[0; 4], true);
+            (topology.iter_mut().zip(lines)).for_each(|(it, line)| it.waiting = line);
+            topology[0].others_have_shorter_lines(&topology)
+        };
+        assert!(is_worth_leaving([800, 0, 100, 800].map(Some)));
+        assert!(!is_worth_leaving([800, 0, 400, 800].map(Some)));
+        assert!(!is_worth_leaving([Some(800), Some(0), None, None]));
     }
 
     #[test]

@@ -168,7 +168,7 @@ impl<C: Clone, D> Scheduler<C, D> {
     /// When a new client that checks health as it waits should come back, if it had better leave.
     pub fn retry_after(&mut self, now: Instant) -> Option<Duration> {
         // It will go to another node, so a place in this one's timetable would only keep it idle.
-        if self.starts.is_outdone() || self.starts.is_line_shorter_elsewhere(now) {
+        if self.starts.is_outdone() || self.starts.is_worth_changing_lines(now) {
             return Some(self.tuning.patience);
         }
         let is_worth_leaving = self.starts.is_worth_leaving(now);
@@ -245,13 +245,16 @@ mod tests {
     }
 
     #[test]
-    fn a_long_line_is_left_only_for_nodes_that_have_none() {
+    fn a_long_line_is_left_only_for_shorter_ones() {
         let (now, patience) = (Instant::now(), Tuning::DEFAULT.patience);
         let mut scheduler = Scheduler::<(), ()>::new(Tuning::DEFAULT, now);
         let ticket = scheduler.starts.ticket(now);
         (scheduler.starts).join(ticket, crate::starts::Waiting::WithCall, ());
         assert_eq!(scheduler.retry_after(now + 2 * patience), None);
-        scheduler.starts.others_admit_at_once = true;
+        assert!(!(scheduler.starts).sends_session_on(ticket, now + 3 * patience));
+        scheduler.starts.others_have_shorter_lines = true;
+        assert!(!scheduler.starts.sends_session_on(ticket, now + patience));
+        assert!((scheduler.starts).sends_session_on(ticket, now + 3 * patience));
         assert_eq!(scheduler.retry_after(now), None);
         assert_eq!(scheduler.retry_after(now + 2 * patience), Some(patience));
     }

@@ -54,8 +54,8 @@ pub fn shows_a_start_elsewhere(
 pub struct Starts<T> {
     /// Another node's links are much better. Lost packets make no queue, so no delay shows this.
     pub is_badly_linked: bool,
-    /// Most other replicas have no line, and keep up.
-    pub others_admit_at_once: bool,
+    /// Most other replicas have much shorter lines.
+    pub others_have_shorter_lines: bool,
     pub shedder: Shedder,
     tuning: Tuning,
     tickets: Tickets,
@@ -90,7 +90,7 @@ impl<T: Clone> Starts<T> {
     pub(crate) fn new(tuning: Tuning) -> Self {
         Self {
             is_badly_linked: false,
-            others_admit_at_once: false,
+            others_have_shorter_lines: false,
             shedder: Shedder::new(&tuning),
             tuning,
             tickets: Tickets::default(),
@@ -140,8 +140,16 @@ impl<T: Clone> Starts<T> {
     }
 
     /// Whether such a client had better go to another node, whatever makes the line long here.
-    pub fn is_line_shorter_elsewhere(&self, now: Instant) -> bool {
-        self.others_admit_at_once && self.is_line_long(now)
+    pub fn is_worth_changing_lines(&self, now: Instant) -> bool {
+        self.others_have_shorter_lines && self.is_line_long(now)
+    }
+
+    /// Whether a session that has waited in line with `ticket` should be moved, now that a renewal
+    /// has been answered. Those of a failed node may be more than a starved one can ever admit.
+    pub fn sends_session_on(&mut self, ticket: Ticket, now: Instant) -> bool {
+        self.others_have_shorter_lines
+            && ticket.age(now) > self.tuning.longest_start
+            && self.shedder.allows_departure(now)
     }
 
     fn is_line_long(&self, now: Instant) -> bool {

@@ -408,9 +408,9 @@ impl Node {
         (sites.map(|(NodeId(member), site)| pb::MemberSite { member, site })).collect()
     }
 
-    /// Says how many streams of renewals the front end serves, for the topology.
-    pub fn report_sessions(&self, sessions: u32, has_line: bool) {
-        self.shared.front_end.has_line.store(has_line, Relaxed);
+    /// Says how many streams of renewals the front end serves, and how many clients wait for admission.
+    pub fn report_sessions(&self, sessions: u32, waiting: u32) {
+        self.shared.front_end.waiting.store(waiting, Relaxed);
         self.shared.front_end.sessions.store(sessions, Relaxed);
     }
 

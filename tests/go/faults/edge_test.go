@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/trial"
@@ -35,6 +38,37 @@ func TestReplicasKeepThePromisesWhileTheirTiersChange(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		s.must(s.Mend())
 	}
+}
+
+// The usual refusal is held, and has a random hint. A few of those in a row would outlast a session.
+func TestReplicaThatIsBehindTellsSessionsToMoveAtOnce(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 1, Replicas: 1, PlainDisks: true})
+	replica := s.Replicas[0]
+	conn, err := grpc.NewClient(cluster.Address(replica.ClientURL), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	s.must(err)
+	defer conn.Close()
+	leases := pb.NewLeaseClient(conn)
+	renewals, err := leases.LeaseKeepAlive(s.ctx)
+	s.must(err)
+	s.must(renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	_, err = renewals.Recv()
+	s.must(err)
+
+	s.SetLinks(s.Voters, s.Replicas, cluster.Link{BytesPerSecond: 100_000})
+	for range 3 {
+		_, err = s.On(s.Voters[0]).Etcd.Put(s.ctx, bulkKey(0), strings.Repeat("x", 1<<20))
+		s.must(err)
+	}
+	_, err = renewals.Recv()
+	require.ErrorContains(t, err, "lost touch")
+	renewals, err = leases.LeaseKeepAlive(s.ctx)
+	s.must(err)
+	_, err = renewals.Recv()
+	require.ErrorContains(t, err, "there is no connection available")
+	// A client that waited for its greeting takes this hint as a reason to choose another node.
+	require.Equal(t, []string{"1000"}, renewals.Trailer().Get("grpc-retry-pushback-ms"))
+	s.must(s.Mend())
 }
 
 // These clients know only one node, so those that it sends away come back to it.

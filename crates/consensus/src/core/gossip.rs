@@ -29,7 +29,7 @@ pub struct TopologyGossip {
     /// A node without one is not listed.
     profile: Option<Profile>,
     sessions: u32,
-    has_line: bool,
+    waiting: u32,
     bounds: Option<Bounds>,
     next_listing: Duration,
     listed_at: Option<NodeId>,
@@ -55,9 +55,9 @@ impl Core {
         self.gossip.profile = Some(profile);
     }
 
-    /// Takes how many sessions this node serves, and whether new clients stand in line.
-    pub fn report_sessions(&mut self, sessions: u32, has_line: bool) {
-        (self.gossip.sessions, self.gossip.has_line) = (sessions, has_line);
+    /// Takes how many sessions this node serves, and how many clients wait for admission.
+    pub fn report_sessions(&mut self, sessions: u32, waiting: u32) {
+        (self.gossip.sessions, self.gossip.waiting) = (sessions, waiting);
     }
 
     /// Takes how long this machine's packets now stand in a queue.
@@ -159,7 +159,7 @@ impl Core {
             is_slow: self.config.replica && self.monitors.lag.is_slow(self.now),
             is_badly_linked: self.monitors.links.are_late,
             sessions: self.gossip.sessions,
-            admits_at_once: !self.gossip.has_line,
+            waiting: self.config.replica.then_some(self.gossip.waiting),
             bounds: self.gossip.bounds,
             last_move: source.and_then(|source| source.peer()).map(|_| Move {
                 boot: self.config.boot,

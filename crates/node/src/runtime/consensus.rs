@@ -195,11 +195,11 @@ impl Consensus {
     fn round(&mut self, now: Duration) -> Result<(), Fatal> {
         if let Some((lag, has_clients)) = self.shared.front_end.lag.lock().take() {
             self.driver.core.report_front_end(lag, has_clients);
-            let (sessions, has_line) = (
+            let (sessions, waiting) = (
                 &self.shared.front_end.sessions,
-                &self.shared.front_end.has_line,
+                &self.shared.front_end.waiting,
             );
-            (self.driver.core).report_sessions(sessions.load(Relaxed), has_line.load(Relaxed));
+            (self.driver.core).report_sessions(sessions.load(Relaxed), waiting.load(Relaxed));
             let queue = (self.shared.metrics.queueing).standing(std::time::Instant::now());
             self.driver.core.report_network_queue(queue);
         }

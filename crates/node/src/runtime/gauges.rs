@@ -47,8 +47,8 @@ pub struct FrontEndGauges {
     pub lag: Mutex<Option<(Duration, bool)>>,
     /// How many streams of renewals are open.
     pub sessions: AtomicU32,
-    /// Whether new clients wait for admission.
-    pub has_line: AtomicBool,
+    /// How many clients wait for admission.
+    pub waiting: AtomicU32,
     /// Whether many clients are starting, or waiting to.
     pub is_crowded: AtomicBool,
 }

@@ -162,8 +162,10 @@ pub(super) async fn keep_alive(
                 if reading && is_answered && call.shard().health().badly_linked && seat.may_evacuate() {
                     return Err(errors::BADLY_LINKED);
                 }
-                let can_move = call.is_movable && answered.is_some() && call.connection.is_quiet();
-                if reading && is_answered && can_move && seat.must_move(least_ttl) {
+                let is_rebalanced = || call.connection.is_quiet() && seat.must_move(least_ttl);
+                let changes_lines = || call.connection.start.should_change_lines() && seat.may_change_lines(least_ttl);
+                let can_move = call.is_movable && answered.is_some();
+                if reading && is_answered && can_move && (is_rebalanced() || changes_lines()) {
                     call.connection.send_elsewhere();
                     return Err(MOVED);
                 }

@@ -108,10 +108,10 @@ impl Load {
         self.now_ms() < self.max(|shard| &shard.holders_until_ms)
     }
 
-    /// Whether more new clients wait for admission than one on each shard.
-    pub fn has_line(&self) -> bool {
+    /// How many clients wait for admission.
+    pub fn waiting(&self) -> u32 {
         let waiting = self.shards.iter().map(|shard| shard.flow.lock().waiting);
-        waiting.sum::<usize>() > self.shards.len()
+        waiting.sum::<usize>() as u32
     }
 
     pub fn beat(&self, shard: usize) {

@@ -29,7 +29,7 @@ pub(crate) struct Sessions {
     to_move: AtomicU32,
     /// How many more may be sent away in this second because the node is slow.
     to_evacuate: AtomicU32,
-    others_admit_at_once: AtomicBool,
+    others_have_shorter_lines: AtomicBool,
 }
 
 impl Default for Sessions {
@@ -38,7 +38,7 @@ impl Default for Sessions {
             streams: 0.into(),
             to_move: 0.into(),
             to_evacuate: u32::MAX.into(),
-            others_admit_at_once: false.into(),
+            others_have_shorter_lines: false.into(),
         }
     }
 }
@@ -52,8 +52,8 @@ impl Sessions {
         Seat(self)
     }
 
-    pub fn others_admit_at_once(&self) -> bool {
-        self.others_admit_at_once.load(Relaxed)
+    pub fn others_have_shorter_lines(&self) -> bool {
+        self.others_have_shorter_lines.load(Relaxed)
     }
 
     /// Decides each second how many sessions may be moved. Never returns.
@@ -65,15 +65,15 @@ impl Sessions {
             if moved > 0 {
                 tracing::info!(moved, "sent sessions to less busy nodes");
             }
-            node.report_sessions(self.streams.load(Relaxed), load.has_line());
+            node.report_sessions(self.streams.load(Relaxed), load.waiting());
             // This node's count is taken from the topology too, or it would be newer than the rest.
             let topology = node.topology();
             let own =
                 (topology.iter()).find(|it| it.is_serving && it.profile.member == node.id().0);
             let room = own.and_then(|own| own.room_elsewhere(&topology));
             (self.to_evacuate).store(room.map_or(u32::MAX, Room::moves_per_second), Relaxed);
-            let others_admit = own.is_some_and(|own| own.others_admit_at_once(&topology));
-            self.others_admit_at_once.store(others_admit, Relaxed);
+            let are_shorter = own.is_some_and(|own| own.others_have_shorter_lines(&topology));
+            self.others_have_shorter_lines.store(are_shorter, Relaxed);
             let standing = own.and_then(|own| own.standing(&topology));
             // A move would wait in line behind a fleet that is starting, or for an election.
             let is_calm = !load.is_crowded() && node.health().borrow().leader.is_some();
@@ -90,6 +90,11 @@ impl Seat<'_> {
     /// Whether this stream is one of those to move. `ttl` is the shortest that it has renewed.
     pub fn must_move(&self, ttl: i64) -> bool {
         ttl >= LEAST_TTL && take_one(&self.0.to_move)
+    }
+
+    /// For a session that has long waited here to resume its watches: whether it may try another line.
+    pub fn may_change_lines(&self, ttl: i64) -> bool {
+        ttl >= LEAST_TTL && self.may_evacuate()
     }
 
     /// On a node that sends all its sessions away: whether the others have room for this one yet.

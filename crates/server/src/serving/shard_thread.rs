@@ -99,7 +99,8 @@ async fn beat(shard: Rc<Shard>) {
         pinning.iter_mut().for_each(Pinning::beat);
         let load = shard.load();
         load.watches.set(shard.hub.borrow().total_watches() as u64);
-        (shard.scheduling).set_others_admit_at_once(shard.server.sessions.others_admit_at_once());
+        (shard.scheduling)
+            .set_others_have_shorter_lines(shard.server.sessions.others_have_shorter_lines());
         let mut gauges = shard.scheduling.gauges();
         let straggling = Duration::from_millis(load.straggler_lag_ms.get());
         gauges.delivery_lag = gauges.delivery_lag.max(straggling);

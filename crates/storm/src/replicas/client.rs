@@ -300,7 +300,10 @@ impl World {
             client.renewal_sent_at = None;
             self.renew_after((sent_at + TTL / 3).saturating_sub(self.now), connection);
         }
-        if self.nodes[node].sends_session_away(is_quiet) {
+        let (ticket, instant) = (self.clients[connection.index()].ticket, self.instant());
+        let starts = &mut self.nodes[node].shards[connection.shard()].starts;
+        let changes_lines = ticket.is_some_and(|it| starts.sends_session_on(it, instant));
+        if changes_lines || self.nodes[node].sends_session_away(is_quiet) {
             self.outcome.moves += 1;
             self.disconnect(connection, Duration::ZERO);
         }

@@ -62,7 +62,7 @@ pub struct Relief {
     pub resumes_late: bool,
     /// A replica that does not serve tells sessions to try another at once.
     pub hurries_sessions: bool,
-    /// New clients leave a long line while most other replicas have none.
+    /// Clients leave a long line while most other replicas have much shorter ones.
     pub leaves_long_lines: bool,
 }
 

@@ -281,7 +281,7 @@ impl Node {
             assigned_source: self.link.place.map(|it| it as u64),
             transit_delay_ms: self.link.transit.delay_ms(),
             shunned_relay: self.link.shunned(now).map(|it| it as u64),
-            admits_at_once: waiting.sum::<usize>() <= SHARDS,
+            waiting: Some(waiting.sum::<usize>() as u32),
             ..Listing::default()
         }
     }

@@ -310,8 +310,9 @@ impl World {
             }
             node.lag.is_slow_replica = own.is_slow;
             node.link.place = own.assigned_source.map(|id| id as usize);
-            let others_admit = relief.leaves_long_lines && own.others_admit_at_once(&topology);
-            (node.shards.iter_mut()).for_each(|it| it.starts.others_admit_at_once = others_admit);
+            let are_shorter = relief.leaves_long_lines && own.others_have_shorter_lines(&topology);
+            (node.shards.iter_mut())
+                .for_each(|it| it.starts.others_have_shorter_lines = are_shorter);
             if self.setting.shares_by_demand {
                 node.demand = own.demand(&topology);
             }

@@ -144,6 +144,13 @@ impl Start {
         }
     }
 
+    /// Whether the connection's session should try another node's line. Ask just after a renewal.
+    pub fn should_change_lines(&self) -> bool {
+        let ticket = self.ticket.get().filter(|_| self.is_in_line());
+        ticket
+            .is_some_and(|&it| (self.scheduling.flow().starts).sends_session_on(it, Instant::now()))
+    }
+
     pub fn note_health_check(&self) {
         self.has_checked_health.set(true);
         if !self.is_in_line() || self.has_begun.get() {

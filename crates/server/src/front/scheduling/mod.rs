@@ -157,8 +157,8 @@ impl Scheduling {
         self.to_join().starts.shedder.set_trouble(trouble, now);
     }
 
-    pub fn set_others_admit_at_once(&self, they_do: bool) {
-        self.flow().starts.others_admit_at_once = they_do;
+    pub fn set_others_have_shorter_lines(&self, they_do: bool) {
+        self.flow().starts.others_have_shorter_lines = they_do;
     }
 
     pub fn gauges(&self) -> Gauges {
