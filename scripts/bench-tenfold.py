@@ -116,7 +116,12 @@ def update_metrics(host: str, metrics: dict[str, float]) -> None:
 
 def serve_command(args: argparse.Namespace, data: str) -> list[str]:
     host = args.hosts[args.index]
-    command = [args.server or args.tidewater, "serve", f"--name=n{args.index}", f"--data-dir={data}"]
+    command = [
+        args.server or args.tidewater,
+        "serve",
+        f"--name=n{args.index}",
+        f"--data-dir={data}",
+    ]
     for flag in "listen-client-urls", "advertise-client-urls":
         command.append(f"--{flag}={url(host, CLIENT_PORT)}")
     for flag in "listen-peer-urls", "initial-advertise-peer-urls":

@@ -69,7 +69,9 @@ def format_cell(values: list[float]) -> str:
     return "/".join(f"{value:.{0 if value >= 10 or value == 0 else 2}f}" for value in pair)
 
 
-def print_role(role: str, machines: list[list[Sample]], origin: float, args: argparse.Namespace) -> None:
+def print_role(
+    role: str, machines: list[list[Sample]], origin: float, args: argparse.Namespace
+) -> None:
     columns: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
     busiest: dict[int, Counter[str]] = defaultdict(Counter)
     for samples in machines:
