@@ -130,4 +130,4 @@ Mistakes:
 - The voters' results from 400,000 were too large to fetch along with the others', and were lost.
 - In both runs of 200,000 one generators' machine joined 20 to 28 s late. With a fixed time for the blip, that cost 0.3.0 its report.
 
-The two clusters took 280 core-hours. Next to try: send a lagging replica's clients away gradually, and only while others have room; and keep slow replicas from being relays.
+The two clusters took 280 core-hours. [starved-replicas.md](starved-replicas.md) has the causes and the fix.
