@@ -24,6 +24,7 @@
 //! | Follow changes, across nodes | [`Client::watch`], [`Client::view`] |
 //! | Stay alive, and know when that is in doubt | [`Client::session`] |
 //! | Take a lock or a leadership | [`Session::lock`], [`Session::campaign`], [`Grant`] |
+//! | Share a lock, or divide partitions among workers | [`Session::lock_shared`], [`Session::assign`] |
 //! | Announce and find instances | [`Client::register`], [`Client::discover`] |
 //! | Use sites, weights, tags, health and drains | [`discovery`], [`Client::catalog`] |
 //! | Know whether the cluster is in reach | [`Client::connection_state`], [`View::is_stale`] |
@@ -62,8 +63,10 @@ pub use error::{Error, Result};
 pub use join::joined::Joined;
 pub use join::plan::Plan;
 pub use kv::keys::{Listing, Scan};
+pub use recipes::assignment::{AssignOptions, Assignment, Partition};
 pub use recipes::grant::{Grant, GrantState};
 pub use recipes::leaders::{Leaders, leader_among};
+pub use recipes::shared::Share;
 pub use registry::registration::{Registration, RegistrationState};
 pub use registry::service::{Instance, Service};
 pub use routing::connection::ConnectionState;

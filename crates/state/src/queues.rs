@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use bytes::Bytes;
 use tidewater_wire::{
     KeyRange, LeaseId, Revision,
+    claim_keys::{Kind, count_other_holders, partition_owner},
     operatorpb::{Contender, Queue},
 };
 
@@ -62,13 +63,32 @@ impl State {
                 return (queues, true);
             }
             let under = Bytes::copy_from_slice(under);
+            let (other_holders, waiting) = self.count_behind(holder, &under);
             queues.push(Queue {
                 name: under.slice(..under.len() - 1),
-                waiting: self.count(&KeyRange::prefix(under)) as u64 - 1,
+                waiting: waiting as u64,
+                other_holders: other_holders as u64,
                 contenders,
             });
         }
         (queues, has_more)
+    }
+
+    /// How many keys share a name with its `first`, and how many wait. A worker's partitions do neither.
+    fn count_behind(&self, first: &Record, prefix: &Bytes) -> (usize, usize) {
+        let queue = KeyRange::prefix(prefix.clone());
+        if Kind::split(&first.key()[prefix.len()..]).is_none() {
+            return (0, self.count(&queue) - 1);
+        }
+        let keys = self
+            .records(&queue)
+            .map(|it| (it.create_revision(), &it.key()[prefix.len()..]));
+        let mut line: Vec<_> = keys
+            .filter(|(_, key)| partition_owner(key).is_none())
+            .collect();
+        line.sort_unstable();
+        let others = count_other_holders(line.iter().map(|&(_, key)| key));
+        (others, line.len() - 1 - others)
     }
 
     fn contender(&self, record: &Record) -> Contender {

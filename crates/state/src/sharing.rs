@@ -7,16 +7,15 @@
 
 mod assignment;
 mod balance;
-mod kind;
 
 use bytes::Bytes;
 use tidewater_wire::{
     Code, KeyRange, LeaseId, Revision, Status,
+    claim_keys::{Kind, split_partition},
     sharingpb::{self, Standing},
 };
 
 pub use self::assignment::{Assignment, Worker};
-use self::{assignment::split_partition, kind::Kind};
 use crate::{Caller, Record, State, validate::require};
 
 /// A transaction names a claim's key in each partition that it takes, and must stay small.

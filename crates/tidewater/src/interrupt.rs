@@ -41,6 +41,11 @@ impl Interrupts {
 }
 
 impl Interrupt {
+    pub const TERMINATE: Self = Self {
+        number: libc::SIGTERM,
+        from_terminal: false,
+    };
+
     pub fn signal(self) -> Signal {
         Signal::try_from(self.number).expect("one of those that are caught")
     }

@@ -25,8 +25,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    Admin, access, backup, completions, dev, discover, drain, fleet, found, history, keys, kick,
-    limit, lock, locks, member, register, render, resolver, revoke, rotate_secret, status,
+    Admin, access, assign, backup, completions, dev, discover, drain, fleet, found, history, keys,
+    kick, limit, lock, locks, member, register, render, resolver, revoke, rotate_secret, status,
     takeover, top, vouch, watch,
 };
 
@@ -55,10 +55,12 @@ enum Command {
     Watch(watch::WatchArgs),
     /// Print past changes with their times, and whether keys were deleted, revoked or expired
     History(history::HistoryArgs),
-    /// Take a lock, and run a command while it is held
-    Lock(lock::LockArgs),
+    /// Take a lock or a share of one, and run a command while it is held
+    Lock(lock::ShareArgs),
     /// Stand in an election, or observe one
     Elect(lock::ElectArgs),
+    /// Divide partitions among workers, and run a command for each of ours
+    Assign(assign::AssignArgs),
     /// List an instance of a service while it runs and is healthy
     Register(Box<register::RegisterArgs>),
     /// Print the instances of a service
@@ -128,6 +130,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::History(args) => block_on(history::run(args)),
         Command::Lock(args) => block_on(lock::lock(args)),
         Command::Elect(args) => block_on(lock::elect(args)),
+        Command::Assign(args) => block_on(assign::run(args)),
         Command::Register(args) => block_on(register::run(*args)),
         Command::Discover(args) => block_on(discover::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),

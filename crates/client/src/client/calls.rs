@@ -173,6 +173,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn with_more_time(&self, more: Duration) -> Self {
+        self.with_timeout(self.timeout.saturating_add(more))
+    }
+
     /// For the calls inside a wait that has no time limit.
     pub(crate) fn patient(&self) -> Self {
         self.with_timeout(FOREVER)

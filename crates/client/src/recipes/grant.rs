@@ -78,7 +78,9 @@ impl Session {
     ) -> Result<Option<Grant>> {
         let client = &self.lease().client;
         loop {
-            let claim = Claim::join(client, self, name.as_ref(), value.as_ref()).await?;
+            let claim = Claim::new(self, name.as_ref())
+                .send(client, value.as_ref())
+                .await?;
             let mut candidate = Candidate::new(claim);
             candidate.look(client).await?;
             return match candidate.turn {
@@ -119,7 +121,7 @@ impl Session {
                 let candidate = match slot {
                     Some(candidate) => candidate,
                     None => slot.insert(Candidate::new(
-                        Claim::join(client, self, name, value).await?,
+                        Claim::new(self, name).send(client, value).await?,
                     )),
                 };
                 let won = candidate.wait(client).await?;
@@ -129,10 +131,14 @@ impl Session {
                 }
             }
         };
+        self.unless_lost(std::pin::pin!(wait)).await
+    }
+
+    pub(super) async fn unless_lost<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             biased;
             () = self.lost() => Err(Error::SessionLost),
-            grant = wait => grant,
+            outcome = work => outcome,
         }
     }
 }
@@ -208,6 +214,20 @@ impl Grant {
             _counted: claim.session.lease().count_grant(),
             tenure,
             claim,
+        }
+    }
+
+    /// For a claim that held at revision `seen`, in a call made after the renewal `before`. It gives the
+    /// claim back if the answer was so long on its way that the lease may have ended since.
+    pub(super) fn of(
+        claim: Claim,
+        before: Renewal,
+        seen: Revision,
+    ) -> std::result::Result<Self, Box<Claim>> {
+        let tenure = Tenure::begin(claim.session.lease(), claim.fence.clone(), before, seen);
+        match tenure.state() {
+            SessionState::Alive => Ok(Self::new(tenure, claim)),
+            SessionState::InDoubt | SessionState::Lost => Err(Box::new(claim)),
         }
     }
 

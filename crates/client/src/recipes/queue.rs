@@ -14,12 +14,14 @@ use std::pin::pin;
 use bytes::Bytes;
 use tidewater_wire::{
     Method,
+    claim_keys::Kind,
     pb::{
         self,
         compare::CompareResult,
         range_request::{SortOrder, SortTarget},
         request_op::Request,
     },
+    sharingpb,
 };
 use tokio::sync::oneshot;
 
@@ -72,6 +74,35 @@ impl Claim {
         }
     }
 
+    /// As [`Self::new`], for a claim that shares its name. Only a node can say where it stands.
+    pub fn of_kind(session: &Session, name: &[u8], kind: Kind) -> Self {
+        let mut claim = Self::new(session, name);
+        claim.fence.key = [&claim.fence.key, format!("+{kind}").as_bytes()]
+            .concat()
+            .into();
+        claim
+    }
+
+    /// A key that a node has put for the session, and that holds its name.
+    pub fn given(session: &Session, fence: Fence) -> Self {
+        Self {
+            session: session.clone(),
+            queue: KeyRange::Key(fence.key.clone()),
+            fence,
+            may_reappear: false,
+            exists: true,
+            has_seen_queue: true,
+        }
+    }
+
+    pub fn to_wire(&self) -> sharingpb::Claim {
+        sharingpb::Claim {
+            key: self.fence.key.clone(),
+            token: self.fence.token.0,
+            lease: self.session.id().0,
+        }
+    }
+
     /// Creates the key, once however often it is sent. It can look at the queue just before.
     pub fn entry(&self, value: Bytes, looks: bool) -> Txn {
         let key = &self.fence.key;
@@ -101,18 +132,12 @@ impl Claim {
     ///
     /// If the wait is cancelled, nothing more is sent, but an attempt in flight is still heard out.
     /// Otherwise every cancellation would leave a key that may turn up at any time.
-    pub async fn join(
-        client: &Client,
-        session: &Session,
-        name: &[u8],
-        value: &[u8],
-    ) -> Result<Self> {
-        let mut claim = Self::new(session, name);
+    pub async fn send(mut self, client: &Client, value: &[u8]) -> Result<Self> {
         let (mut joined, outcome) = oneshot::channel();
         let (client, value) = (client.clone(), Bytes::copy_from_slice(value));
         tokio::spawn(async move {
-            let created = claim.create(&client, value, joined.closed()).await;
-            let _ = joined.send(created.map(|()| claim));
+            let created = self.create(&client, value, joined.closed()).await;
+            let _ = joined.send(created.map(|()| self));
         });
         outcome.await.unwrap_or(Err(Error::SessionLost))
     }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidewater_wire::{
     Code, KeyRange, Status,
+    claim_keys::{Kind, owner_suffix, partition_owner, split_partition},
     pb::{
         self,
         compare::{CompareTarget, TargetUnion},
@@ -18,11 +19,7 @@ use tidewater_wire::{
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{
-    Claim,
-    balance::quotas,
-    kind::{Kind, parse_number, split_at_first},
-};
+use super::{Claim, balance::quotas};
 use crate::{Caller, Limits, Op, Record, State, has, validate::require};
 
 /// The most partitions that one transaction takes.
@@ -151,7 +148,7 @@ impl Worker {
     /// there. `nonce` must be fresh, so that a late deletion of an earlier tenure's key misses this one.
     pub fn take(&self, due: &[u32], nonce: u64, limits: &Limits) -> Op {
         let claim = &self.claim;
-        let suffix = format!("+of={}.{nonce:x}", self.count);
+        let suffix = owner_suffix(self.count, nonce);
         let op = |request| pb::RequestOp {
             request: Some(request),
         };
@@ -200,16 +197,12 @@ impl Assignment {
 
 impl<'a> Occupant<'a> {
     fn of(record: &'a Record, prefix: &[u8]) -> Option<Self> {
-        let (number, rest) = split_partition(&record.key()[prefix.len()..])?;
-        let worker = || {
-            let (id, suffix) = split_at_first(rest, b'+')?;
-            let (count, _nonce) = split_at_first(suffix.strip_prefix(b"of=")?, b'.')?;
-            Some((id, parse_number(count)?))
-        };
+        let text = &record.key()[prefix.len()..];
+        let (number, _) = split_partition(text)?;
         (record.lease().0 != 0).then(|| Self {
             number,
             record,
-            worker: worker(),
+            worker: partition_owner(text),
         })
     }
 
@@ -217,12 +210,6 @@ impl<'a> Occupant<'a> {
     fn owner(&self) -> Option<(&'a [u8], i64)> {
         self.worker.map(|(id, _)| (id, self.record.lease().0))
     }
-}
-
-/// Reads `NUMBER/REST`.
-pub(super) fn split_partition(text: &[u8]) -> Option<(u32, &[u8])> {
-    let (digits, rest) = split_at_first(text, b'/')?;
-    Some((parse_number(digits)?, rest))
 }
 
 /// A `lease` of 0 stands for none, and then an empty range passes too.

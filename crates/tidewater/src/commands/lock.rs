@@ -1,17 +1,10 @@
 //! `lock` and `elect`.
 
-use std::{
-    ffi::{OsStr, OsString},
-    future::pending,
-    os::unix::ffi::OsStrExt,
-    process::ExitCode,
-    time::Duration,
-};
+use std::{ffi::OsString, future::pending, process::ExitCode, time::Duration};
 
-use anyhow::Context;
 use serde_json::json;
-use tidewater_client::{Client, Error, Fence, Grant, Session, SessionState};
-use tokio::time::{Instant, interval, sleep, sleep_until};
+use tidewater_client::{Client, Error, Fence, Grant, Session, SessionState, Share};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Ttl, Wait, bytes, revoke,
@@ -22,17 +15,17 @@ use crate::{
     connect::{ConnectArgs, parse_duration},
     exit,
     interrupt::{Interrupt, Interrupts},
-    job::{Deadline, Job, Outcome},
+    job::{
+        Outcome,
+        held::{HeldJob, RENEWALS_PER_TTL},
+    },
     output::{Format, entry_json, escape, with_bytes},
 };
 
-/// How often the job's supervisor is told of renewals, and a waiter whose time is up looks again.
+/// How often a waiter whose time is up looks again.
 const POLL: Duration = Duration::from_millis(50);
 /// When `--wait` has run out, the cluster gets this long to say who holds the lock.
 const LAST_LOOK: Duration = Duration::from_secs(2);
-/// A job must outlast an outage of 0.45 TTL, and doubt begins at 0.8. If the outage begins as a renewal
-/// is due, this leaves 0.15 TTL for finding a node, renewing and reading the key.
-const RENEWALS_PER_TTL: u32 = 5;
 
 #[derive(clap::Args)]
 pub struct LockArgs {
@@ -78,13 +71,37 @@ pub struct ElectArgs {
     lock: LockArgs,
 }
 
-pub async fn lock(args: LockArgs) -> anyhow::Result<ExitCode> {
-    args.contend(OsString::new()).await
+#[derive(clap::Args)]
+pub struct ShareArgs {
+    /// Hold it together with other readers. A lock without this flag is the writer
+    #[arg(short, long, conflicts_with = "limit")]
+    shared: bool,
+    /// Hold it as one of at most N. All must give the same number
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    limit: Option<u32>,
+    #[command(flatten)]
+    lock: LockArgs,
+}
+
+/// What is asked for under the name.
+enum Want {
+    /// The name alone, with this value.
+    Exclusive(OsString),
+    Shared(Share),
+}
+
+pub async fn lock(args: ShareArgs) -> anyhow::Result<ExitCode> {
+    let share = args
+        .limit
+        .map(Share::Limit)
+        .or(args.shared.then_some(Share::Read));
+    let want = share.map_or(Want::Exclusive(OsString::new()), Want::Shared);
+    args.lock.contend(want).await
 }
 
 pub async fn elect(args: ElectArgs) -> anyhow::Result<ExitCode> {
     match args.value {
-        Some(value) => args.lock.contend(value).await,
+        Some(value) => args.lock.contend(Want::Exclusive(value)).await,
         None => args.lock.observe(args.limit.stale_after).await,
     }
 }
@@ -96,11 +113,11 @@ enum End {
 }
 
 impl LockArgs {
-    async fn contend(&self, value: OsString) -> anyhow::Result<ExitCode> {
+    async fn contend(&self, want: Want) -> anyhow::Result<ExitCode> {
         let mut session = None;
-        let end = self.acquire_and_hold(&mut session, &value).await;
+        let end = self.acquire_and_hold(&mut session, &want).await;
         if let Some(session) = session {
-            self.close(&session).await;
+            revoke::close(&session, &self.connect).await;
         }
         Ok(match end {
             Ok(End::Code(code)) => code,
@@ -115,7 +132,7 @@ impl LockArgs {
     async fn acquire_and_hold(
         &self,
         session: &mut Option<Session>,
-        value: &OsString,
+        want: &Want,
     ) -> anyhow::Result<End> {
         let client = self
             .connect
@@ -123,7 +140,7 @@ impl LockArgs {
             .with_renewals_per_ttl(RENEWALS_PER_TTL);
         let mut interrupts = Interrupts::catch()?;
         let grant = tokio::select! {
-            grant = self.acquire(&client, session, value) => grant?,
+            grant = self.acquire(&client, session, want) => grant?,
             interrupt = interrupts.next() => return Ok(End::By(interrupt)),
         };
         let Some(grant) = grant else {
@@ -153,12 +170,19 @@ impl LockArgs {
         &self,
         client: &Client,
         session: &mut Option<Session>,
-        value: &OsString,
+        want: &Want,
     ) -> anyhow::Result<Option<Grant>> {
         let ttl = self.ttl.ttl;
         if self.wait == Some(Duration::ZERO) {
             let session = session.insert(client.session(ttl).await?);
-            return Ok(session.try_campaign(&self.name, bytes(value)).await?);
+            return Ok(match want {
+                Want::Exclusive(value) => session.try_campaign(&self.name, bytes(value)).await?,
+                Want::Shared(share) => {
+                    session
+                        .try_lock_shared(&self.name, *share, Duration::ZERO)
+                        .await?
+                }
+            });
         }
         let started = Instant::now();
         let time_is_up = self.wait.and_then(|wait| started.checked_add(wait));
@@ -169,10 +193,16 @@ impl LockArgs {
         loop {
             let opened = when_available(give_up, async || client.session(ttl).await);
             let session = session.insert(opened.await?);
-            let outcome = tokio::select! {
-                grant = session.campaign(&self.name, bytes(value)) => grant.map(Some),
-                seen = self.held_by_another(client, session, time_is_up, give_up) => {
-                    seen.map(|()| None)
+            let outcome = match want {
+                Want::Exclusive(value) => tokio::select! {
+                    grant = session.campaign(&self.name, bytes(value)) => grant.map(Some),
+                    seen = self.held_by_another(client, session, time_is_up, give_up) => {
+                        seen.map(|()| None)
+                    }
+                },
+                Want::Shared(share) => {
+                    let left = time_is_up.map_or(Duration::MAX, |up| up - Instant::now());
+                    session.try_lock_shared(&self.name, *share, left).await
                 }
             };
             // A waiter has nothing to lose with its session but its place.
@@ -209,49 +239,23 @@ impl LockArgs {
     }
 
     async fn run_job(&self, grant: &Grant, interrupts: &mut Interrupts) -> anyhow::Result<End> {
-        let Fence { key, token } = grant.fence();
-        let mut fence = OsString::from(format!("{token}:"));
-        fence.push(OsStr::from_bytes(key));
-        let mut variables = self.connect.variables()?;
-        variables.push(("TIDEWATER_TOKEN", token.to_string().into()));
-        variables.push(("TIDEWATER_FENCE", fence));
-
-        let warning = grant.session().warning();
-        let deadline = || Some(Deadline::new(grant.valid_until()?, warning));
-        let Some(first) = deadline() else {
+        let started = HeldJob::start(&self.command, self.connect.variables()?, grant);
+        let Some(mut job) = started.await? else {
             return Ok(End::Code(self.report_loss(grant)));
         };
-        let job = Job::start(&self.command, variables, first).await;
-        let mut job = job.context("cannot start the command's supervisor")?;
-        let mut ended = std::pin::pin!(grant.ended());
-        let mut renewals = interval(POLL);
-        let mut told = first;
         let mut interrupted: Option<Interrupt> = None;
         let outcome = loop {
             tokio::select! {
-                // If both happened while we were paused, the lock may have ended under the job.
                 biased;
-                () = &mut ended => {
-                    job.stop().await;
-                    break Some(Outcome::Stopped);
-                }
                 interrupt = interrupts.next() => {
                     interrupted = Some(interrupt);
                     job.forward(interrupt).await;
                 }
                 outcome = job.outcome() => break outcome,
-                _ = renewals.tick() => {
-                    if let Some(next) = deadline().filter(|next| next.is_after(told)) {
-                        told = next;
-                        job.set_deadline(next).await;
-                    }
-                }
             }
         };
         job.finish().await;
-        let outcome =
-            outcome.context("the command's supervisor was killed, and so was the command")?;
-        Ok(match (outcome, interrupted) {
+        Ok(match (outcome?, interrupted) {
             (_, Some(by)) if by.from_terminal => End::By(by),
             (Outcome::Signalled(number), Some(by)) if by.signal() as i32 == number => End::By(by),
             (Outcome::Signalled(number), _) => End::Code(exit::signalled(number)),
@@ -268,18 +272,6 @@ impl LockArgs {
         };
         eprintln!("error: lost {}: {cause}", escape(self.name.as_bytes()));
         self.lost_exit_code.into()
-    }
-
-    async fn close(&self, session: &Session) {
-        // A session in doubt has just shown that the cluster is out of reach.
-        let is_closed = match session.state() {
-            SessionState::Alive => session.close().await.is_ok(),
-            SessionState::InDoubt => false,
-            SessionState::Lost => true,
-        };
-        if !is_closed && let Err(error) = revoke::in_background(session, &self.connect) {
-            eprintln!("warning: the session is left to expire: {error}");
-        }
     }
 
     async fn observe(&self, stale_after: Duration) -> anyhow::Result<ExitCode> {

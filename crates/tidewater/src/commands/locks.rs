@@ -66,11 +66,14 @@ pub async fn run(args: LocksArgs) -> anyhow::Result<ExitCode> {
     let mut printer = args.format.printer();
     let mut rows = vec![HEADINGS.map(String::from).to_vec()];
     for queue in &locks.queues {
+        let others = queue.other_holders as usize;
         if args.format.json {
             let mut all = queue.contenders.iter().map(|one| object(one, holder(one)));
             let object = json!({
                 "type": "lock",
                 "holder": all.next(),
+                "other_holders": all.by_ref().take(others).collect::<Vec<_>>(),
+                "holding": others + 1,
                 "waiters": all.collect::<Vec<_>>(),
                 "waiting": queue.waiting,
             });
@@ -78,11 +81,12 @@ pub async fn run(args: LocksArgs) -> anyhow::Result<ExitCode> {
             continue;
         }
         for (place, contender) in queue.contenders.iter().enumerate() {
-            let state = if place == 0 { "holds" } else { "waits" };
+            let state = if place <= others { "holds" } else { "waits" };
             let first = vec![escape(&queue.name), state.into()];
             rows.push([first, cells(contender, holder(contender))].concat());
         }
-        let hidden = (queue.waiting + 1).saturating_sub(queue.contenders.len() as u64);
+        let hidden =
+            (queue.waiting + queue.other_holders + 1).saturating_sub(queue.contenders.len() as u64);
         if hidden > 0 {
             rows.push(vec![escape(&queue.name), format!("and {hidden} more")]);
         }

@@ -2,6 +2,7 @@
 
 pub mod access;
 mod archive;
+pub mod assign;
 pub mod backup;
 mod clients;
 pub mod completions;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tidewater_client::{
-    Error, LeaseId, Session,
+    Error, LeaseId, Session, SessionState,
     wire::{Method, errors, pb},
 };
 
@@ -43,7 +43,7 @@ pub async fn run(args: RevokeArgs) -> anyhow::Result<ExitCode> {
 }
 
 /// Leaves a process behind that keeps trying. Call it only once the session's work has stopped.
-pub fn in_background(session: &Session, connect: &ConnectArgs) -> io::Result<()> {
+fn in_background(session: &Session, connect: &ConnectArgs) -> io::Result<()> {
     let patience = session.ttl() * PATIENCE_IN_TTLS;
     this_program()
         .args(["revoke", &session.id().to_string()])
@@ -56,4 +56,17 @@ pub fn in_background(session: &Session, connect: &ConnectArgs) -> io::Result<()>
         .stderr(Stdio::null())
         .spawn()
         .map(drop)
+}
+
+/// Ends a command's own session, in the background if the cluster is out of reach.
+pub async fn close(session: &Session, connect: &ConnectArgs) {
+    // A session in doubt has just shown that the cluster is out of reach.
+    let is_closed = match session.state() {
+        SessionState::Alive => session.close().await.is_ok(),
+        SessionState::InDoubt => false,
+        SessionState::Lost => true,
+    };
+    if !is_closed && let Err(error) = in_background(session, connect) {
+        eprintln!("warning: the session is left to expire: {error}");
+    }
 }

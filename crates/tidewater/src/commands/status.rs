@@ -8,10 +8,11 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::{
-    Client, Error, LeaseId,
+    Client, Error, KeyValue, LeaseId,
     transport::Endpoint,
     wire::{
         ClusterId, Code, Method, NodeId, Status,
+        claim_keys::{count_other_holders, partition_owner},
         errors::{self, LOST_MAJORITY_CURE},
         pb,
     },
@@ -453,42 +454,63 @@ impl Node {
 }
 
 async fn show_queue(client: &Client, name: &str, format: Format) -> anyhow::Result<ExitCode> {
-    let mut contenders = client.contenders(name).await?;
+    let (mut contenders, mut name) = (client.contenders(name).await?, name);
     // A name may end with a slash, but more likely it was copied from one of the lock's keys.
-    if let Some(name) = name.strip_suffix('/').filter(|_| contenders.is_empty()) {
-        contenders = client.contenders(name).await?;
+    if let Some(bare) = name.strip_suffix('/').filter(|_| contenders.is_empty()) {
+        (contenders, name) = (client.contenders(bare).await?, bare);
     }
+    let (partitions, contenders): (Vec<_>, Vec<_>) = contenders
+        .into_iter()
+        .partition(|it| partition_owner(&it.key[name.len() + 1..]).is_some());
     let mut rows = vec![
         ["STATE", "TOKEN", "LEASE", "KEY", "VALUE"]
             .map(String::from)
             .to_vec(),
     ];
     let holder = tidewater_client::leader_among(&contenders);
-    rows.extend(contenders.iter().map(|entry| {
-        let state = match entry.lease {
-            0 => "blocks",
-            _ if Some(entry) == holder => "holds",
-            _ => "waits",
-        };
-        vec![
-            state.into(),
-            entry.create_revision.to_string(),
-            LeaseId(entry.lease).to_string(),
-            escape(&entry.key),
-            escape(&entry.value),
-        ]
-    }));
+    let others = holder.map_or(0, |_| {
+        count_other_holders(contenders.iter().map(|it| &it.key[name.len() + 1..]))
+    });
+    let waiting = holder.iter().len() + others..contenders.len();
+    rows.extend(
+        contenders
+            .iter()
+            .chain(&partitions)
+            .enumerate()
+            .map(|(place, entry)| {
+                let state = match entry.lease {
+                    0 => "blocks",
+                    _ if waiting.contains(&place) => "waits",
+                    _ => "holds",
+                };
+                vec![
+                    state.into(),
+                    entry.create_revision.to_string(),
+                    LeaseId(entry.lease).to_string(),
+                    escape(&entry.key),
+                    escape(&entry.value),
+                ]
+            }),
+    );
     format.print(
         || {
-            if contenders.is_empty() {
+            if contenders.is_empty() && partitions.is_empty() {
                 "nobody holds it".into()
             } else {
                 table(&rows)
             }
         },
         || {
-            let waiters = contenders.iter().skip(holder.iter().len()).map(entry_json);
-            json!({ "holder": holder.map(entry_json), "waiters": waiters.collect::<Vec<_>>() })
+            let list = |entries: &[KeyValue]| Vec::from_iter(entries.iter().map(entry_json));
+            let waiters = list(&contenders[waiting.clone()]);
+            let mut object = json!({ "holder": holder.map(entry_json), "waiters": waiters });
+            if others > 0 {
+                object["other_holders"] = list(&contenders[1..=others]).into();
+            }
+            if !partitions.is_empty() {
+                object["partitions"] = list(&partitions).into();
+            }
+            object
         },
     )?;
     Ok(ExitCode::SUCCESS)

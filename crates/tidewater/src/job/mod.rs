@@ -1,4 +1,4 @@
-//! The command that runs under `lock` or `watch`, together with everything that it starts.
+//! The command that runs under `lock`, `assign` or `watch`, together with everything that it starts.
 //!
 //! ```text
 //! tidewater lock ──orders──▶ supervisor ──▶ the command ──▶ its children, and theirs
@@ -17,6 +17,7 @@
 //! job asks a daemon to do.
 
 mod descendants;
+pub mod held;
 pub mod supervisor;
 mod tether;
 
@@ -56,6 +57,8 @@ pub struct Job {
     supervisor: Child,
     channel: Channel,
     deadline: Deadline,
+    /// The supervisor has said how the job ended.
+    has_reported: bool,
     /// Children that are not the job's, such as the `tee` of a shell that became us by `exec`.
     strangers: Vec<Pid>,
 }
@@ -124,10 +127,13 @@ impl Job {
             .args([&theirs.as_raw_fd().to_string(), "--"])
             .args(command)
             .spawn()?;
+        // Another job's supervisor must not inherit it.
+        drop(theirs);
         let mut job = Self {
             supervisor,
             channel: Channel::new(ours)?,
             deadline,
+            has_reported: false,
             strangers,
         };
         job.set_deadline(deadline).await;
@@ -145,7 +151,9 @@ impl Job {
 
     /// Waits until the supervisor reports or dies. Cancelling the wait loses nothing.
     pub async fn outcome(&mut self) -> Option<Outcome> {
-        self.channel.receive().await
+        let outcome = self.channel.receive().await;
+        self.has_reported |= outcome.is_some();
+        outcome
     }
 
     /// Asks the job to stop, and waits for that as long as the lease allows.
@@ -190,9 +198,10 @@ impl Deadline {
         }
     }
 
-    /// Two readings of one deadline differ by the time between the clocks, which this ignores.
-    pub fn is_after(self, other: Self) -> bool {
-        self.kill > other.kill + KILL_MARGIN
+    /// Two readings of one deadline differ by the time between the clocks, which this ignores. Nothing
+    /// extends a deadline that has been brought forward.
+    fn extends(self, other: Self) -> bool {
+        !other.terminate.is_zero() && self.kill > other.kill + KILL_MARGIN
     }
 
     fn brought_forward(self) -> Self {

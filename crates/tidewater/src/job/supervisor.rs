@@ -55,7 +55,7 @@ pub async fn run(args: SuperviseArgs) -> anyhow::Result<ExitCode> {
     fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
     let mut channel = Channel::new(socket)?;
     let Some(Order::Deadline(deadline)) = channel.receive().await else {
-        anyhow::bail!("only `lock`, `elect` and `watch` can start this");
+        anyhow::bail!("only `lock`, `elect`, `assign` and `watch` can start this");
     };
     let outcome = supervise(&args, deadline, &mut channel).await?;
     channel.send(&outcome).await;

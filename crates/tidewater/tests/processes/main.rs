@@ -35,6 +35,7 @@ mod resolver;
 mod runbook;
 mod serve;
 mod service;
+mod sharing;
 mod shortcuts;
 mod signals;
 mod sites;

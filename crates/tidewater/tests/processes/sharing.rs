@@ -1,0 +1,265 @@
+//! Read-write locks, semaphores and partitions, through the library and the commands.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use tidewater_client::{
+    AssignOptions, Assignment, Client, Error, KeyRange, Partition, Session, Share,
+    wire::{Code, Method, lockpb},
+};
+
+use crate::support::*;
+
+async fn queue_reaches(client: &Client, length: usize) {
+    eventually(async || client.contenders("s").await.unwrap().len() == length).await;
+}
+
+async fn is_free(session: &Session, share: Share) -> bool {
+    let grant = session.try_lock_shared("s", share, Duration::ZERO).await;
+    grant.unwrap().is_some()
+}
+
+async fn join(session: &Session, partitions: u32, gather: Duration) -> Assignment {
+    let options = AssignOptions {
+        gather,
+        value: "here".into(),
+        ..AssignOptions::new(partitions)
+    };
+    session.assign("s", options).await.unwrap()
+}
+
+async fn take(assignment: &mut Assignment, count: usize) -> Vec<Partition> {
+    let mut partitions = Vec::new();
+    while partitions.len() < count {
+        partitions.push(soon(assignment.next()).await.unwrap());
+    }
+    partitions
+}
+
+fn worker(cluster: &TestCluster, flags: &[&str], script: &str) -> Background {
+    let mut command = cluster.tidewater(&["assign", "s", "--partitions=2", "--gather=0"]);
+    command
+        .args(flags)
+        .args(["--", "sh", "-c", script, BINARY])
+        .current_dir(cluster.dir());
+    Background::start(command)
+}
+
+#[tokio::test]
+async fn a_semaphore_admits_its_waiters_in_order_across_the_loss_of_their_node() {
+    let mut cluster = TestCluster::start(3).await;
+    let (client, two) = (cluster.client(), Share::Limit(2));
+    let session = client.session(LONG_TTL).await.unwrap();
+    let mut claims = Vec::new();
+    for length in 1..=4 {
+        let session = session.clone();
+        claims.push(tokio::spawn(async move {
+            session.lock_shared("s", two).await.unwrap()
+        }));
+        queue_reaches(&client, length).await;
+    }
+    let first = soon(claims.remove(0)).await.unwrap();
+    let second = soon(claims.remove(0)).await.unwrap();
+    let node = cluster.node_of(&client).await;
+    cluster.kill(node).unwrap();
+    second.release().await.unwrap();
+    let third = soon(claims.remove(0)).await.unwrap();
+    assert!(third.token() > first.token() && !claims[0].is_finished());
+    assert!(!is_free(&session, two).await);
+    let other = session.lock_shared("s", Share::Limit(9)).await;
+    assert!(matches!(other, Err(Error::Rejected(it)) if it.code == Code::FailedPrecondition));
+
+    client
+        .delete(KeyRange::Key(first.fence().key.clone()))
+        .await
+        .unwrap();
+    soon(claims.remove(0))
+        .await
+        .unwrap()
+        .put("k", "v")
+        .await
+        .unwrap();
+    assert_eq!(first.put("k", "stale").await, Err(Error::Fenced));
+}
+
+#[tokio::test]
+async fn etcds_lock_call_is_the_writer_among_readers() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    let read = async || session.lock_shared("s", Share::Read).await.unwrap();
+    let (first, second) = (read().await, read().await);
+    let request = lockpb::LockRequest {
+        name: "s".into(),
+        lease: session.id().0,
+    };
+    let caller = client.clone();
+    let writer = tokio::spawn(async move { caller.write(Method::Lock, &request).await });
+    queue_reaches(&client, 3).await;
+    second.release().await.unwrap();
+    assert!(!is_free(&session, Share::Read).await && !writer.is_finished());
+    first.release().await.unwrap();
+    let held: lockpb::LockResponse = soon(writer).await.unwrap().unwrap();
+    assert!(!is_free(&session, Share::Read).await);
+    let unlock = async {
+        queue_reaches(&client, 2).await;
+        client.delete(KeyRange::Key(held.key)).await.unwrap();
+    };
+    assert!(tokio::join!(soon(read()), unlock).0.token().0 > held.fencing_token);
+}
+
+#[tokio::test]
+async fn a_partition_moves_only_once_it_is_released() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    let mut first = join(&session, 130, Duration::ZERO).await;
+    let mut kept = take(&mut first, 130).await;
+    let mut second = join(&session, 130, Duration::ZERO).await;
+    let moving = kept.pop().unwrap();
+    soon(moving.recalled()).await;
+    moving.put("position", "saved").await.unwrap();
+    assert!(second.next().now_or_never().is_none() && !kept[64].is_recalled());
+    let token = moving.token();
+    moving.release().await.unwrap();
+    let moved = soon(second.next()).await.unwrap();
+    assert!(moved.number() == 129 && moved.token() > token);
+    assert_eq!(client.contenders("s/129").await.unwrap()[0].value, "here");
+
+    drop(first);
+    soon(kept[0].recalled()).await;
+    drop(kept);
+    drop((take(&mut second, 129).await, moved, second));
+    queue_reaches(&client, 0).await;
+}
+
+#[tokio::test]
+async fn workers_gather_until_one_has_waited_long_enough() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    let mut workers = Vec::new();
+    for gather in [LONG_TTL, LONG_TTL, Duration::from_millis(100)] {
+        workers.push(join(&session, 3, gather).await);
+    }
+    let mut owned = Vec::new();
+    for worker in &mut workers {
+        owned.extend(take(worker, 1).await);
+    }
+    let last_joined = &client.contenders("s").await.unwrap()[2];
+    assert!(last_joined.key.ends_with(b"+partitions=3"));
+    assert!(owned.iter().map(Partition::number).eq(0..3));
+    session.close().await.unwrap();
+    assert_eq!(
+        soon(workers[0].next()).await.unwrap_err(),
+        Error::SessionLost
+    );
+}
+
+#[tokio::test]
+async fn a_worker_outlasts_a_tenants_limit_and_the_deletion_of_its_claim() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    cluster.run(&["limit", "set", "--prefix=s/", "--bytes=10000"]);
+    let mut worker = join(&session, 128, Duration::ZERO).await;
+    let mut owned = take(&mut worker, 64).await;
+    let hits = || {
+        json_lines(&cluster.run(&["limit", "list", "--json"]))[0]["hits"]
+            .as_u64()
+            .unwrap()
+    };
+    eventually(async || hits() > 0).await;
+    let keys = client.contenders("s").await.unwrap();
+    assert_eq!(keys.len(), 1 + 64);
+    cluster.run(&["limit", "remove", "--prefix=s/"]);
+    owned.extend(take(&mut worker, 64).await);
+
+    client
+        .delete(KeyRange::Key(keys[0].key.clone()))
+        .await
+        .unwrap();
+    soon(owned[0].recalled()).await;
+    drop(owned);
+    take(&mut worker, 128).await;
+}
+
+#[tokio::test]
+async fn the_commands_share_a_lock_and_show_who_holds_it() {
+    let cluster = TestCluster::start(1).await;
+    let start = || Background::start(cluster.tidewater(&["lock", "s", "--limit=2"]));
+    let holders = [start(), start()];
+    holders.iter().for_each(|holder| drop(holder.line()));
+    for flags in [
+        ["--limit=2", "--wait=0"],
+        ["--limit=2", "--wait=50ms"],
+        ["--shared", "--wait=0"],
+    ] {
+        fail(cluster.tidewater(&["lock", "s"]).args(flags), 3);
+    }
+    assert!(
+        fail(&mut cluster.tidewater(&["lock", "s", "--limit=3"]), 1)
+            .contains("limit=2, not limit=3")
+    );
+    fail(&mut cluster.tidewater(&["lock", "s", "--limit=0"]), 2);
+    let waiter = start();
+    queue_reaches(&cluster.client(), 3).await;
+    for command in ["status", "locks"] {
+        let table = cluster.run(&[command, "s"]);
+        assert_eq!(
+            ["holds", "waits"].map(|state| table.matches(state).count()),
+            [2, 1],
+            "{table}"
+        );
+        let shown = json_lines(&cluster.run(&[command, "s", "--json"])).remove(0);
+        assert_eq!(
+            ["other_holders", "waiters"].map(|list| shown[list].as_array().unwrap().len()),
+            [1, 1]
+        );
+    }
+    holders[1].signal(Signal::SIGTERM);
+    assert!(waiter.line().starts_with("holding"));
+    cluster.run(&[
+        "lock", "r", "--shared", "--", BINARY, "lock", "r", "--shared", "--wait=0", "--", "true",
+    ]);
+}
+
+#[tokio::test]
+async fn a_partitions_command_ends_before_the_next_owners_starts() {
+    let cluster = TestCluster::start(1).await;
+    // The command ignores SIGTERM, and fails if another has its partition.
+    let script = r#"trap '' TERM; exec 9>$TIDEWATER_PARTITION; flock -n 9 && echo $TIDEWATER_PARTITION && sleep 600"#;
+    let first = worker(&cluster, &["--grace=100ms"], script);
+    assert_ne!(first.line(), first.line());
+    let second = worker(&cluster, &["--grace=100ms"], script);
+    assert_eq!(second.line(), "1");
+    let shown = json_lines(&cluster.run(&["status", "s", "--json"])).remove(0);
+    assert_eq!(shown["partitions"].as_array().unwrap().len(), 2);
+    first.signal(Signal::SIGTERM);
+    assert_eq!(second.line(), "0");
+    assert_eq!(first.finish(), Some(0));
+
+    let lease = cluster.client().contenders("s").await.unwrap()[0].lease;
+    cluster.run(&["revoke", &format!("{lease:x}")]);
+    assert_ne!(second.line(), second.line());
+}
+
+#[tokio::test]
+async fn a_worker_leaves_when_a_command_or_its_supervisor_ends() {
+    let cluster = TestCluster::start(1).await;
+    let failing = worker(
+        &cluster,
+        &[],
+        "test $TIDEWATER_PARTITION = 0 || exit 42; sleep 600",
+    );
+    assert_eq!(failing.finish(), Some(42));
+    queue_reaches(&cluster.client(), 0).await;
+    let orphaned = worker(&cluster, &[], "echo $PPID; setsid sleep 600");
+    let [_, supervisor] = [(); 2].map(|()| Pid::from_raw(orphaned.line().parse().unwrap()));
+    kill(supervisor, Signal::SIGKILL).unwrap();
+    assert_eq!(orphaned.finish(), Some(1));
+}
