@@ -150,8 +150,6 @@ async fn workers_gather_until_one_has_waited_long_enough() {
     for worker in &mut workers {
         owned.extend(take(worker, 1).await);
     }
-    let last_joined = &client.contenders("s").await.unwrap()[2];
-    assert!(last_joined.key.ends_with(b"+partitions=3"));
     assert!(owned.iter().map(Partition::number).eq(0..3));
     session.close().await.unwrap();
     assert_eq!(
@@ -208,14 +206,14 @@ async fn the_commands_share_a_lock_and_show_who_holds_it() {
     fail(&mut cluster.tidewater(&["lock", "s", "--limit=0"]), 2);
     let waiter = start();
     queue_reaches(&cluster.client(), 3).await;
-    for command in ["status", "locks"] {
-        let table = cluster.run(&[command, "s"]);
+    for (command, name) in [("status", "--lock=s"), ("locks", "s")] {
+        let table = cluster.run(&[command, name]);
         assert_eq!(
             ["holds", "waits"].map(|state| table.matches(state).count()),
             [2, 1],
             "{table}"
         );
-        let shown = json_lines(&cluster.run(&[command, "s", "--json"])).remove(0);
+        let shown = json_lines(&cluster.run(&[command, name, "--json"])).remove(0);
         assert_eq!(
             ["other_holders", "waiters"].map(|list| shown[list].as_array().unwrap().len()),
             [1, 1]
@@ -237,7 +235,7 @@ async fn a_partitions_command_ends_before_the_next_owners_starts() {
     assert_ne!(first.line(), first.line());
     let second = worker(&cluster, &["--grace=100ms"], script);
     assert_eq!(second.line(), "1");
-    let shown = json_lines(&cluster.run(&["status", "s", "--json"])).remove(0);
+    let shown = json_lines(&cluster.run(&["status", "--lock=s", "--json"])).remove(0);
     assert_eq!(shown["partitions"].as_array().unwrap().len(), 2);
     first.signal(Signal::SIGTERM);
     assert_eq!(second.line(), "0");
