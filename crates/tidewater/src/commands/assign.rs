@@ -16,7 +16,7 @@ use crate::{
     exit,
     interrupt::{Interrupt, Interrupts},
     job::{
-        Outcome,
+        Outcome, Strangers,
         held::{HeldJob, RENEWALS_PER_TTL},
     },
     output::{Format, with_bytes},
@@ -101,6 +101,7 @@ impl AssignArgs {
 
     /// Returns once every partition's command has ended.
     async fn work(&self, mut assignment: Assignment, interrupts: &mut Interrupts) -> End {
+        let strangers = Strangers::find();
         let mut owned = FuturesUnordered::new();
         let mut end = loop {
             tokio::select! {
@@ -110,7 +111,7 @@ impl AssignArgs {
                     break Some(end);
                 },
                 partition = assignment.next() => match partition {
-                    Ok(partition) => owned.push(self.own(partition)),
+                    Ok(partition) => owned.push(self.own(partition, &strangers)),
                     Err(error) => break end_after(error),
                 },
             }
@@ -123,21 +124,30 @@ impl AssignArgs {
     }
 
     /// Releases the partition by returning. An exit code is that of a command which ended by itself.
-    async fn own(&self, partition: Partition) -> anyhow::Result<Option<ExitCode>> {
+    async fn own(
+        &self,
+        partition: Partition,
+        strangers: &Strangers,
+    ) -> anyhow::Result<Option<ExitCode>> {
         self.announce("assigned", &partition)?;
         let mut code = None;
         match self.command.is_empty() {
             true => partition.recalled().await,
-            false => code = self.run_job(&partition).await?,
+            false => code = self.run_job(&partition, strangers.clone()).await?,
         }
         self.announce("released", &partition)?;
         Ok(code)
     }
 
-    async fn run_job(&self, partition: &Partition) -> anyhow::Result<Option<ExitCode>> {
+    async fn run_job(
+        &self,
+        partition: &Partition,
+        strangers: Strangers,
+    ) -> anyhow::Result<Option<ExitCode>> {
         let mut variables = self.connect.variables()?;
         variables.push(("TIDEWATER_PARTITION", partition.number().to_string().into()));
-        let Some(mut job) = HeldJob::start(&self.command, variables, partition).await? else {
+        let Some(mut job) = HeldJob::start(&self.command, variables, partition, strangers).await?
+        else {
             return Ok(None);
         };
         let outcome = tokio::select! {

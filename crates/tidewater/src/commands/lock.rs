@@ -16,7 +16,7 @@ use crate::{
     exit,
     interrupt::{Interrupt, Interrupts},
     job::{
-        Outcome,
+        Outcome, Strangers,
         held::{HeldJob, RENEWALS_PER_TTL},
     },
     output::{Format, entry_json, escape, with_bytes},
@@ -239,7 +239,12 @@ impl LockArgs {
     }
 
     async fn run_job(&self, grant: &Grant, interrupts: &mut Interrupts) -> anyhow::Result<End> {
-        let started = HeldJob::start(&self.command, self.connect.variables()?, grant);
+        let started = HeldJob::start(
+            &self.command,
+            self.connect.variables()?,
+            grant,
+            Strangers::find(),
+        );
         let Some(mut job) = started.await? else {
             return Ok(End::Code(self.report_loss(grant)));
         };

@@ -8,9 +8,9 @@ use std::{
 
 use anyhow::Context;
 use tidewater_client::{Fence, Grant};
-use tokio::time::{interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::{Deadline, Job, LONGEST_GRACE, Outcome, descendants};
+use super::{Deadline, Job, LONGEST_GRACE, Outcome, Strangers, descendants};
 use crate::interrupt::Interrupt;
 
 /// A job must outlast an outage of 0.45 TTL, and doubt begins at 0.8. If the outage begins as a renewal
@@ -30,6 +30,7 @@ impl<'a> HeldJob<'a> {
         command: &[OsString],
         mut variables: Vec<(&str, OsString)>,
         grant: &'a Grant,
+        strangers: Strangers,
     ) -> anyhow::Result<Option<Self>> {
         let Fence { key, token } = grant.fence();
         let mut fence = OsString::from(format!("{token}:"));
@@ -39,7 +40,7 @@ impl<'a> HeldJob<'a> {
         let Some(deadline) = deadline_of(grant) else {
             return Ok(None);
         };
-        let job = Job::start(command, variables, deadline).await;
+        let job = Job::start(command, variables, deadline, strangers).await;
         let job = job.context("cannot start the command's supervisor")?;
         Ok(Some(Self { job, grant }))
     }
@@ -48,6 +49,8 @@ impl<'a> HeldJob<'a> {
     /// moves only while this is awaited. Cancelling the wait loses nothing.
     pub async fn outcome(&mut self) -> anyhow::Result<Outcome> {
         let mut renewals = interval(POLL);
+        // Among many jobs, those that made up for missed ticks would crowd out the rest.
+        renewals.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 // If both happened while we were paused, the lock may have ended under the job.

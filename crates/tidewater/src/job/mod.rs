@@ -59,8 +59,21 @@ pub struct Job {
     deadline: Deadline,
     /// The supervisor has said how the job ended.
     has_reported: bool,
-    /// Children that are not the job's, such as the `tee` of a shell that became us by `exec`.
-    strangers: Vec<Pid>,
+    strangers: Strangers,
+}
+
+/// Children that are no job's, such as the `tee` of a shell that became us by `exec`.
+#[derive(Clone)]
+pub struct Strangers(Vec<Pid>);
+
+impl Strangers {
+    /// Call it while no job runs. If there are children, it reads every process of the machine.
+    pub fn find() -> Self {
+        Self(match descendants::reap(|_, _| {}) {
+            true => descendants::ids(),
+            false => Vec::new(),
+        })
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,10 +103,11 @@ impl Job {
         command: &[OsString],
         variables: Vec<(&str, OsString)>,
         deadline: Deadline,
+        strangers: Strangers,
     ) -> io::Result<Self> {
         let mut supervisor = this_program();
         supervisor.arg("supervise").envs(variables);
-        Self::start_under(supervisor, command, deadline).await
+        Self::start_under(supervisor, command, deadline, strangers).await
     }
 
     /// Starts one of a series of commands, which has no deadline. If it succeeds, it may leave
@@ -108,18 +122,15 @@ impl Job {
             .args(["supervise", "--step"])
             .envs(variables)
             .stdin(input);
-        Self::start_under(supervisor, command, Deadline::NEVER).await
+        Self::start_under(supervisor, command, Deadline::NEVER, Strangers::find()).await
     }
 
     async fn start_under(
         mut supervisor: Command,
         command: &[OsString],
         deadline: Deadline,
+        strangers: Strangers,
     ) -> io::Result<Self> {
-        let strangers = match descendants::reap(|_, _| {}) {
-            true => descendants::ids(),
-            false => Vec::new(),
-        };
         descendants::adopt_orphans(true)?;
         let (ours, theirs) = net::UnixStream::pair()?;
         fcntl_setfd(&theirs, FdFlags::empty())?;
@@ -173,7 +184,7 @@ impl Job {
 
     /// Kills whatever is left, and waits until it has gone.
     pub async fn finish(self) {
-        descendants::kill_all(&self.strangers).await;
+        descendants::kill_all(&self.strangers.0).await;
     }
 }
 
