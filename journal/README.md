@@ -47,6 +47,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [A waiter claims its key before its grant](claims.md)
 - [Taking a candidate out of the line](withdrawals.md)
 - [A lock's job](jobs.md)
+- [Semaphores, read-write locks and partitions](sharing.md)
 
 ## Storage and starting
 
