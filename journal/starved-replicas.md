@@ -29,10 +29,14 @@ A token bucket with a queue of 256 KB drops packets: above 5 MB/s that a voter s
 
 7,000 instances start over 12 s, and the drill gives up after 72 s. Builds without link-time optimization, in turn. Other work shared the cores, so times are rough.
 
-| Build | Seed | Fleet up | Sessions lost | Times that a replica sent all its clients away |
-|---|---|---|---|---|
-| 0.4.0 before | 3 | No: 1,934 ready | 2,150 | 62 |
-| Now | 3 | In 45 s | 0 | 1 |
+| Seeds 3 and 4 | Fleet up | Sessions lost by the end | Times that a replica sent all its clients away |
+|---|---|---|---|
+| 0.3.0 | No: 4,389; 4,049 ready | 940; 0 | 59; 55 |
+| 0.4.0 before | No: 1,934; 3,734 ready | 2,150; 186 | 62; 47 |
+| **Now** | In 45; 38 s | 0; 0 | 1; 5 |
+
+**0.3.0 collapses too, but less badly.** It lost fewer sessions in all three pairs; with 9,000 instances, 1 against 4,193. The likely reason is that 0.4.0 finds a source slow sooner, so more replicas
+flee to the followers. The model shows that effect below, but the builds were not bisected.
 
 ## Each change in the model
 
