@@ -131,3 +131,8 @@ Mistakes:
 - In both runs of 200,000 one generators' machine joined 20 to 28 s late. With a fixed time for the blip, that cost 0.3.0 its report.
 
 The two clusters took 280 core-hours. [starved-replicas.md](starved-replicas.md) has the causes and the fix.
+
+## The question after the fix
+
+**Do 400,000 clients now finish starting behind real relays, and keep their sessions through a failover?** One machine showed the cause with 7,000 instances and paused processes, and cannot hold more.
+The cluster is the one of 988 cores above. Steal is measured first, and one run with the kills comes before any other. A second run, calm, follows only if the first fleet comes up.
