@@ -11,14 +11,14 @@ import sys
 import tempfile
 from contextlib import ExitStack
 
-from drill_cluster import running_blip
+from drill_cluster import running_drill
 
 FIGURES = re.compile(r"  (ready p\d+|CPU, all nodes|leadership lag|steal)  |PASSED|FAILED")
 
 
 def main(binary: str, is_watched: bool, flags: list[str]) -> int:
     with tempfile.TemporaryFile("w+") as log:
-        with running_blip(binary, flags) as (drill, endpoints), ExitStack() as stack:
+        with running_drill(binary, ["blip", *flags]) as (drill, endpoints), ExitStack() as stack:
             if is_watched:
                 command = [binary, "fleet", "--watch", f"--endpoints={endpoints}"]
                 fleet = stack.enter_context(subprocess.Popen(command, stdout=log))

@@ -20,9 +20,9 @@ def client_urls_of_children(pid: int) -> set[str]:
 
 
 @contextmanager
-def running_blip(binary: str, flags: list[str]) -> Iterator[tuple[subprocess.Popen[str], str]]:
+def running_drill(binary: str, words: list[str]) -> Iterator[tuple[subprocess.Popen[str], str]]:
     """Gives the drill, whose progress and report are on its `stdout`, and its five endpoints."""
-    command = [binary, "drill", "blip", "--nodes=5", *flags]
+    command = [binary, "drill", "--nodes=5", *words]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     ) as drill:
