@@ -23,6 +23,18 @@ so cancelling on a majority alone could stop both clusters. A leader that resume
 
 Since a plan can now wait for long, the command also refuses one that a survivor has outgrown by following the old cluster again.
 
+### The wait was unsafe
+
+An independent test let the founder see one node of a serving old cluster for 25 s, with the command long dead.
+
+| Then | Result |
+|---|---|
+| That node restarted | The founder opened in the gap, and later stopped all three old voters |
+| The old cluster was killed | The hold of 10 s had run out in the wait. A lock was granted 1.0 s after its old holder had renewed for 10 s |
+
+The founder now asks once. On any sign of life short of serving, it restarts in place and so needs the command again. Its lease clock does not tick until it opens,
+since each attempt would otherwise use up part of the hold. A time limit on the wait was not built: it would only have shortened both windows.
+
 ## A clone passed for a survivor, and a survivor for a copy (takeover-2, takeover-7, names-5)
 
 **Cause.** The command guessed, from one mark. A block-level clone never got the mark, and a moved replica lost it only some time after it had begun to serve.
@@ -40,6 +52,8 @@ The file `whereabouts` has the incarnation, the advertised URLs, and a hash of t
 each sync of the log takes that file's lock, and every reboot would have held up the first commits. Only a move waits for it to be saved.
 
 **Cost.** One small file is written in the background after each reboot. A real survivor that was rebooted in the outage needs `--no-rehearsal`.
+A voter that moved away from a hung address served after 4.2 s, where it had taken 0.6 s. That wait is what finds an original. A power cut, an upgrade from 0.3.0,
+and a missing or damaged file blocked no start, and showed no cost beyond a busy machine's noise.
 
 **Left.** A copy that has served, or that has its original's memory, shows no sign. Only `--rehearsal`, or an original that is running, protects production then.
 

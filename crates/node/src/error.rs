@@ -111,6 +111,11 @@ pub enum Fatal {
          survivors once with --ignore-successor {0}"
     )]
     TakeoverIsCancelled(ClusterId),
+    #[error(
+        "takeover {0} is suspended, since the old cluster may be back. This node restarts, and waits \
+         for `tidewater takeover`"
+    )]
+    TakeoverIsSuspended(ClusterId),
 }
 
 impl Fatal {

@@ -47,7 +47,9 @@ pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
     let program = env::current_exe();
     let outcome = configure_and_run(&args);
     let fatal = (outcome.as_ref().err()).and_then(|error| error.downcast_ref::<Arc<Fatal>>());
-    if let Some(Fatal::PledgedToTakeover(_)) = fatal.map(Arc::as_ref) {
+    if let Some(Fatal::PledgedToTakeover(_) | Fatal::TakeoverIsSuspended(_)) =
+        fatal.map(Arc::as_ref)
+    {
         logging::finish(false);
         return restart_in_place(&program?);
     }

@@ -1,10 +1,13 @@
 package faults
 
 import (
+	"context"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidewater/tests/internal/cluster"
 )
@@ -57,6 +60,22 @@ func TestFounderThatHasNeverServed(t *testing.T) {
 		s.stops(founder)
 		require.Contains(t, founder.LogTail(), takeoverCancelled)
 		s.serve(s.nodes...)
+	})
+	t.Run("needs the command again once it has seen the old cluster", func(t *testing.T) {
+		s := openSite(t, 3)
+		founder := s.startUnopenedFounder()
+		s.awaitLog(founder, "is suspended")
+		cluster.Kill(s.nodes...)
+		require.Empty(t, s.tempt(founder))
+
+		repeated := time.Now()
+		_, err := s.takeOver([]*cluster.Node{founder})
+		s.must(err)
+		s.insist(founder, func(ctx context.Context, client *clientv3.Client) error {
+			_, err := client.Grant(ctx, int64(lockTTL.Seconds()))
+			return err
+		})
+		require.GreaterOrEqual(t, time.Since(repeated), lockTTL, "the hold on grants was cut short")
 	})
 	t.Run("serves once the command is repeated", func(t *testing.T) {
 		s := openSite(t, 3)

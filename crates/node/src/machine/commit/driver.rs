@@ -46,7 +46,7 @@ pub struct Driver<W, R> {
     outputs: Vec<Output>,
     effects: Vec<Effect<W, R>>,
     /// As last reported to the core.
-    applied: Option<LogIndex>,
+    applied: Option<(LogIndex, bool)>,
     /// The core's status says that it answers clients, and the last [`Effect::Status`] did not.
     is_status_withheld: bool,
     next_sweep: Duration,
@@ -264,7 +264,9 @@ impl<W, R> Driver<W, R> {
         if let Some(time) = time {
             self.core.report_apply(time, now);
         }
-        if self.applied.replace(applied) != Some(applied) {
+        // A takeover's hold on grants must not run out while the old cluster may still renew leases.
+        let needs_ticks = needs_ticks && !self.store.view.is_unopened();
+        if self.applied.replace((applied, needs_ticks)) != Some((applied, needs_ticks)) {
             self.core.handle_applied(applied, needs_ticks);
         }
     }

@@ -4,6 +4,9 @@
 //! leader, and calls no lost member. It opens only in a process that a coordinator has told to found, and
 //! only after it has found the old majority gone once more. So a takeover that never served cannot stop
 //! an old cluster that came back meanwhile, however long the founder was down or paused.
+//!
+//! It asks only once. A founder that kept asking would open at the first gap in the answers of an old
+//! cluster that serves.
 
 use super::record::{Phase, Plan, Record};
 use crate::{
@@ -15,7 +18,7 @@ use crate::{
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum OldCluster {
     Gone,
-    /// A majority answers, or a node claims a leader, but not both. It may yet stop for the successor.
+    /// A majority answers, or a node claims a leader, but not both. It may be serving out of sight.
     Stirring,
     Serving,
 }
@@ -43,7 +46,7 @@ impl OldCluster {
 }
 
 impl Store {
-    /// Opens an unopened founder once it could serve, or fails if its takeover is cancelled. Returns
+    /// Opens an unopened founder once it could serve, or fails if the old cluster shows life. Returns
     /// whether it has just opened, so that the [`Driver`](crate::machine::Driver) needs a round.
     /// `describe` gives the answers that come from some URLs.
     pub fn open_successor(
@@ -55,7 +58,7 @@ impl Store {
         }
         let mut record = Record::load_existing(&self.disks.data)?;
         match OldCluster::ask(&record.plan, describe) {
-            OldCluster::Stirring => Ok(false),
+            OldCluster::Stirring => Err(Fatal::TakeoverIsSuspended(self.cluster)),
             OldCluster::Serving => {
                 record.advance(Phase::Cancelled, &self.disks.data)?;
                 Err(Fatal::TakeoverIsCancelled(self.cluster))

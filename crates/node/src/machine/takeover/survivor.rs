@@ -233,6 +233,14 @@ impl PledgedNode {
         describe: impl Fn(&[String]) -> Vec<Description>,
         mut entropy: impl FnMut() -> u64,
     ) -> Result<Option<String>, StartError> {
+        // A founder that started now would only be suspended again.
+        let record = self.record.lock().clone();
+        if record.phase() == Phase::Converted
+            && self.is_told_to_found.load(SeqCst)
+            && OldCluster::ask(&record.plan, &describe) != OldCluster::Gone
+        {
+            self.is_told_to_found.store(false, SeqCst);
+        }
         loop {
             let mut record = self.record.lock().clone();
             let next = match record.phase() {
