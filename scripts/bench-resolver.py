@@ -137,7 +137,10 @@ def resolver_command(binary: str, cores: str, endpoints: str, folder: str) -> li
 
 def measure_in_blip(binary: str, cores: str, flags: list[str]) -> None:
     """The drill's values are no addresses, so 40,000 valid instances change beside its own."""
-    with tempfile.TemporaryDirectory() as folder, running_drill(binary, ["blip", *flags]) as (drill, endpoints):
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        running_drill(binary, ["blip", *flags]) as (drill, endpoints),
+    ):
         assert drill.stdout
         next(line for line in drill.stdout if "instances over" in line)
         store = endpoints.split(",")[0]
