@@ -40,17 +40,29 @@ func (c *Candidacy) Lead(ctx context.Context, work func(context.Context, *Grant)
 	defer c.endTurn()
 	c.setResigned(false)
 	defer c.setResigned(true)
+	return c.instance.keepClaiming(ctx, "cannot enter the election", c.enter, func(claim *claim) (bool, error) {
+		return claim.workWhileHeld(ctx, work, func(cause error) {
+			claim.session.log.Warn("no longer the leader", "election", c.name, "cause", cause)
+		})
+	})
+}
+
+// keepClaiming makes one claim after another until serve says that it is over, or ctx ends. It outlasts
+// the loss of a session, and logs the complaint while a limit or a lack of space refuses the claim.
+func (i *Instance) keepClaiming(
+	ctx context.Context, complaint string, enter func(context.Context) (*claim, error), serve func(*claim) (isOver bool, err error),
+) error {
 	for {
-		claim, err := c.enter(ctx)
+		claim, err := enter(ctx)
 		if err == nil {
 			var isOver bool
-			if isOver, err = c.leadBy(ctx, claim, work); !isOver {
+			if isOver, err = serve(claim); !isOver {
 				continue
 			}
 		} else if errors.Is(err, ErrSessionLost) && ctx.Err() == nil {
 			continue
 		} else if isOutOfRoom(err) && ctx.Err() == nil {
-			c.instance.client.rejected(ctx, "cannot enter the election", err)
+			i.client.rejected(ctx, complaint, err)
 			continue
 		}
 		if ctx.Err() != nil {
@@ -68,10 +80,7 @@ func (c *Candidacy) enter(ctx context.Context) (*claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := wake.Either(ctx, session.ctx)
-	defer cancel()
-	claim, err := session.enter(ctx, c.name, c.value)
-	return claim, session.explain(err)
+	return session.enterWhileAlive(ctx, c.name, "", c.value)
 }
 
 func (c *Candidacy) stands() bool {
@@ -108,25 +117,6 @@ func (c *Candidacy) takeEntered() (claim *claim) {
 	defer c.mu.Unlock()
 	claim, c.entered = c.entered, nil
 	return claim
-}
-
-// leadBy leads for as long as one claim lasts, and gives it up. Unless isOver, Lead stands again.
-func (c *Candidacy) leadBy(ctx context.Context, claim *claim, work func(context.Context, *Grant) error) (isOver bool, err error) {
-	defer claim.withdraw()
-	for at := claim.first; ctx.Err() == nil; at = nil {
-		grant, err := claim.await(ctx, at, true)
-		if err != nil {
-			return !errors.Is(err, ErrFenced), err
-		}
-		working, cancel := wake.Either(ctx, grant.ctx)
-		err = work(working, grant)
-		cancel()
-		if grant.Err() == nil {
-			return true, err
-		}
-		claim.session.log.Warn("no longer the leader", "election", c.name, "cause", grant.Err())
-	}
-	return true, nil
 }
 
 // takeTurn fails only if ctx ends while Lead is running.

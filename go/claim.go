@@ -30,6 +30,10 @@ var errReleased = fmt.Errorf("%w: it was released", ErrFenced)
 type claim struct {
 	session           *Session
 	queue, key, value string
+	// isShared is set for a reader's or a semaphore's claim, whose turn the store decides.
+	isShared bool
+	// isAdmitted means that the store has said that the claim holds. It then does while its key lasts.
+	isAdmitted bool
 	// ctx ends when the place is given up, or known to be gone.
 	ctx      context.Context
 	end      context.CancelCauseFunc
@@ -55,8 +59,15 @@ func newPlace(ahead []*mvccpb.KeyValue, from feed.Origin, before *run) *place {
 }
 
 // newClaim picks a key that no other claim has, so two goroutines of one session queue like strangers.
-func (s *Session) newClaim(name, value string) *claim {
-	c := &claim{session: s, queue: name + "/", key: fmt.Sprintf("%s/%x-%d", name, int64(s.id), s.claims.Add(1)-1), value: value}
+// The key's suffix tells the store with whom the claim shares the name, and is empty for nobody.
+func (s *Session) newClaim(name, suffix, value string) *claim {
+	c := s.claimOf(fmt.Sprintf("%s/%x-%d%s", name, int64(s.id), s.claims.Add(1)-1, suffix))
+	c.queue, c.value, c.isShared = name+"/", value, suffix != ""
+	return c
+}
+
+func (s *Session) claimOf(key string) *claim {
+	c := &claim{session: s, key: key}
 	c.ctx, c.end = context.WithCancelCause(s.ctx)
 	c.withdraw = sync.OnceValue(func() *wake.Outcome {
 		c.end(errReleased)
@@ -92,13 +103,13 @@ func (c *claim) created(call *conn.Call, answer answer, before *run) {
 
 // enter joins a queue. If ctx ends, nothing more is sent, but an attempt in flight is still heard
 // out. Otherwise every cancellation would leave a key that may turn up at any time.
-func (s *Session) enter(ctx context.Context, name, value string) (*claim, error) {
+func (s *Session) enter(ctx context.Context, name, suffix, value string) (*claim, error) {
 	select {
 	case s.roomForClaim <- struct{}{}:
 	case <-ctx.Done():
 		return nil, s.client.router.GaveUp(ctx)
 	}
-	c, outcome := s.newClaim(name, value), make(chan error)
+	c, outcome := s.newClaim(name, suffix, value), make(chan error)
 	go func() {
 		defer func() { <-s.roomForClaim }()
 		call, before := s.client.router.Insist(), s.run.Load()
@@ -130,6 +141,14 @@ func (s *Session) enter(ctx context.Context, name, value string) (*claim, error)
 	}
 }
 
+// enterWhileAlive is enter for a context that outlasts the session.
+func (s *Session) enterWhileAlive(ctx context.Context, name, suffix, value string) (*claim, error) {
+	ctx, cancel := wake.Either(ctx, s.ctx)
+	defer cancel()
+	claim, err := s.enter(ctx, name, suffix, value)
+	return claim, s.explain(err)
+}
+
 // look fails with ErrFenced if the key is gone. It gives up one that shares its revision with another
 // in the queue, since neither would be ahead and no fence could tell them apart.
 func (c *claim) look(ctx context.Context) (*place, error) {
@@ -137,10 +156,14 @@ func (c *claim) look(ctx context.Context) (*place, error) {
 	if err != nil {
 		return nil, err
 	}
+	read := clientv3.OpGet(c.key)
+	if !c.isAdmitted {
+		read = clientv3.OpGet(c.queue, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(c.token), clientv3.WithLimit(2))...)
+	}
 	call := c.session.client.router.Insist()
 	reply, err := conn.KV(call).Txn(ctx).
 		If(c.fence().Cmp(), clientv3.Compare(clientv3.LeaseValue(c.key), "=", c.session.id)).
-		Then(clientv3.OpGet(c.queue, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(c.token), clientv3.WithLimit(2))...)).
+		Then(read).
 		Commit()
 	if err != nil {
 		return nil, err
@@ -163,6 +186,11 @@ func (c *claim) await(ctx context.Context, at *place, mayQueue bool) (grant *Gra
 	waiting, cancel := wake.Either(ctx, c.ctx)
 	defer cancel()
 	for ; c.ctx.Err() == nil; at = nil {
+		if c.isShared && !c.isAdmitted {
+			if at, err = c.awaitAdmission(waiting, mayQueue); err != nil {
+				break
+			}
+		}
 		if at == nil || len(at.ahead) == 0 && at.from.Sent.Elapsed() > freshFor {
 			if at, err = c.look(waiting); err != nil {
 				break
@@ -193,6 +221,26 @@ func (c *claim) await(ctx context.Context, at *place, mayQueue bool) (grant *Gra
 		return nil, fenced(context.Cause(c.ctx))
 	}
 	return nil, err
+}
+
+// workWhileHeld runs work under each grant of the claim, and then gives the claim up. It tells onLoss
+// why a grant ended under its work. Unless isOver, the claim was lost, and its owner may make another.
+func (c *claim) workWhileHeld(ctx context.Context, work func(context.Context, *Grant) error, onLoss func(error)) (isOver bool, err error) {
+	defer c.withdraw()
+	for at := c.first; ctx.Err() == nil; at = nil {
+		grant, err := c.await(ctx, at, true)
+		if err != nil {
+			return !errors.Is(err, ErrFenced), err
+		}
+		working, cancel := wake.Either(ctx, grant.ctx)
+		err = work(working, grant)
+		cancel()
+		if grant.Err() == nil {
+			return true, err
+		}
+		onLoss(grant.Err())
+	}
+	return true, nil
 }
 
 func (c *claim) fence() Fence { return Fence{Key: c.key, Token: c.token} }

@@ -25,6 +25,8 @@ type Instance struct {
 	saving      sync.WaitGroup
 	registrar   *registrar
 	candidacies map[string]*Candidacy
+	// workers has the name for each Assign that is running, under a *wake.Outcome that it sets on return.
+	workers sync.Map
 	// standing ends when the instance resigns.
 	standing context.Context
 	resign   context.CancelCauseFunc

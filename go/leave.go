@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"tidewater/internal/wake"
 )
 
 // Leave undoes [Client.Join], in order:
@@ -12,10 +14,10 @@ import (
 //  1. It deletes the instance's keys, so that no new work is sent to it. In an outage it waits for
 //     that for a TTL, or half of the time until ctx's deadline if that is less.
 //  2. It calls drain, if that is not nil. Views, the session and leaderships go on meanwhile.
-//  3. It resigns: it ends the work of each [Candidacy.Lead], and waits for that to return.
+//  3. It resigns: it ends the work of each [Candidacy.Lead] and [Instance.Assign], and waits for that to return.
 //  4. It revokes the session, which passes its leaderships on.
 //
-// If a leader's work has not returned when ctx ends, the session is left to expire. Later calls
+// If that work has not returned when ctx ends, the session is left to expire. Later calls
 // wait for the first, and return [ErrClosed].
 func (i *Instance) Leave(ctx context.Context, drain func(context.Context) error) error {
 	err := ErrClosed
@@ -54,6 +56,12 @@ func (i *Instance) leave(ctx context.Context, drain func(context.Context) error)
 			return errors.Join(err, fmt.Errorf("tidewater: the leader of %q has not stopped: %w", candidacy.name, context.Cause(ctx)))
 		}
 		candidacy.endTurn()
+	}
+	for stopped, name := range i.workers.Range {
+		if cause := stopped.(*wake.Outcome).Wait(ctx); cause != nil {
+			session.end(ErrSessionLost)
+			return errors.Join(err, fmt.Errorf("tidewater: the work on %q has not stopped: %w", name, cause))
+		}
 	}
 	return errors.Join(err, session.Close(ctx))
 }

@@ -12,27 +12,27 @@ import (
 //
 // Locks are not re-entrant. Names must not nest: "a" also waits for the holders of "a/b".
 func (s *Session) Lock(ctx context.Context, name string) (*Grant, error) {
-	return s.acquire(ctx, name, "", true)
+	return s.acquire(ctx, name, "", "", true)
 }
 
 // TryLock takes a lock if nobody holds it, and otherwise fails with [ErrLocked].
 func (s *Session) TryLock(ctx context.Context, name string) (*Grant, error) {
-	return s.acquire(ctx, name, "", false)
+	return s.acquire(ctx, name, "", "", false)
 }
 
 // Campaign is [Session.Lock] with a value, which those who follow the [Election] see.
 func (s *Session) Campaign(ctx context.Context, name, value string) (*Grant, error) {
-	return s.acquire(ctx, name, value, true)
+	return s.acquire(ctx, name, "", value, true)
 }
 
-func (s *Session) acquire(ctx context.Context, name, value string, mayQueue bool) (*Grant, error) {
+func (s *Session) acquire(ctx context.Context, name, suffix, value string, mayQueue bool) (*Grant, error) {
 	if name == "" {
 		return nil, invalid("a lock needs a name")
 	}
 	ctx, cancel := wake.Either(ctx, s.ctx)
 	defer cancel()
 	for {
-		claim, err := s.enter(ctx, name, value)
+		claim, err := s.enter(ctx, name, suffix, value)
 		if err != nil {
 			return nil, s.explain(err)
 		}

@@ -147,7 +147,7 @@ func (r *registrar) putAll() (first *reading, err error) {
 	standing := slices.DeleteFunc(slices.Clone(r.candidacies), func(c *Candidacy) bool { return !c.stands() })
 	var claims []*claim
 	for _, candidacy := range standing {
-		claims = append(claims, session.newClaim(candidacy.name, candidacy.value))
+		claims = append(claims, session.newClaim(candidacy.name, "", candidacy.value))
 	}
 	call, before := r.client.router.Insist(), session.run.Load()
 	answers, err := session.transact(ctx, call, len(r.keys)+len(claims), func(i int) clientv3.Op {

@@ -48,6 +48,7 @@ type Session struct {
 
 	claims       atomic.Int64
 	roomForClaim chan struct{}
+	waiters      waiters
 }
 
 // NewSession opens a session that lasts until it is lost or closed; ctx bounds only the wait for

@@ -98,7 +98,8 @@ func (l *Link) invoke(ctx context.Context, repeats *Retry, method string, reques
 
 // send sends a request once. Only one that has repeats is given up for its silence.
 func (l *Link) send(ctx context.Context, repeats *Retry, method string, request, reply any, options ...grpc.CallOption) *failure {
-	defer l.Expect()()
+	wait := longPollWait(options)
+	defer l.expectAfter(wait)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stream, err := l.conn.NewStream(l.router.generation.addTo(ctx), &grpc.StreamDesc{}, method, options...)
@@ -112,7 +113,7 @@ func (l *Link) send(ctx context.Context, repeats *Retry, method string, request,
 	stream.Context()
 	answered := func() {}
 	if repeats != nil {
-		answered = l.AfterSilence(Patience(repeats.silences), func() { cancel(errSilentStream) })
+		answered = l.AfterSilence(wait+Patience(repeats.silences), func() { cancel(errSilentStream) })
 	}
 	// Any failure of the stream shows in RecvMsg.
 	if err = stream.SendMsg(request); err == nil {

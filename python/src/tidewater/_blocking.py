@@ -14,8 +14,10 @@ from ._keys import TIMEOUT, Fence
 from ._loop import Loop
 from ._registrar import Registration
 from ._store import Password
+from ._threads import WorkThreads
 from ._tls import Tls
 from ._views import Snapshot
+from ._worker import GATHER
 from .errors import Closed, Stopped
 
 log = logging.getLogger("tidewater")
@@ -140,39 +142,68 @@ class Session:
         name: str,
         value: str | None = None,
         *,
+        shared: bool = False,
+        limit: int | None = None,
         timeout: float | None = None,
         stop: Event | None = None,
     ) -> Grant:
-        """Waits for a lock, in order of arrival and through any outage. Release the grant."""
+        """Waits for a lock, in order of arrival and through any outage. Release the grant.
+
+        It is a reader's lock if it is `shared`, and a semaphore if it has a `limit`.
+        """
         grant = self._loop.run(
-            lambda: self._inner.acquire(name, value, timeout=timeout), stop, _release
+            lambda: self._inner.acquire(name, value, shared=shared, limit=limit, timeout=timeout),
+            stop,
+            _release,
         )
         return Grant(self._loop, grant)
 
     def try_acquire(
-        self, name: str, value: str | None = None, *, timeout: float | None = TIMEOUT
+        self,
+        name: str,
+        value: str | None = None,
+        *,
+        shared: bool = False,
+        limit: int | None = None,
+        timeout: float | None = TIMEOUT,
     ) -> Grant | None:
         """Takes a lock unless somebody holds it. `timeout` limits the wait for the store."""
         grant = self._loop.run(
-            lambda: self._inner.try_acquire(name, value, timeout=timeout), undo=_release
+            lambda: self._inner.try_acquire(
+                name, value, shared=shared, limit=limit, timeout=timeout
+            ),
+            undo=_release,
         )
         return Grant(self._loop, grant) if grant else None
 
     @contextmanager
     def lock(
-        self, name: str, *, timeout: float | None = None, stop: Event | None = None
+        self,
+        name: str,
+        *,
+        shared: bool = False,
+        limit: int | None = None,
+        timeout: float | None = None,
+        stop: Event | None = None,
     ) -> Iterator[Grant]:
         """Is `acquire` for a block."""
-        grant = self.acquire(name, timeout=timeout, stop=stop)
+        grant = self.acquire(name, shared=shared, limit=limit, timeout=timeout, stop=stop)
         try:
             yield grant
         finally:
             grant.release()
 
     @contextmanager
-    def try_lock(self, name: str, *, timeout: float | None = TIMEOUT) -> Iterator[Grant | None]:
+    def try_lock(
+        self,
+        name: str,
+        *,
+        shared: bool = False,
+        limit: int | None = None,
+        timeout: float | None = TIMEOUT,
+    ) -> Iterator[Grant | None]:
         """Is `try_acquire` for a block, which gets None if somebody holds the lock."""
-        grant = self.try_acquire(name, timeout=timeout)
+        grant = self.try_acquire(name, shared=shared, limit=limit, timeout=timeout)
         try:
             yield grant
         finally:
@@ -214,12 +245,41 @@ class Session:
             with suppress(Closed):
                 loop.call(lambda: inner._stand_down(candidacy))
 
+    def assign(
+        self,
+        name: str,
+        partitions: int,
+        work: Callable[[int, Grant, Event], object],
+        *,
+        value: str = "",
+        gather: float = GATHER,
+        stop: Event | None = None,
+    ) -> None:
+        """Calls `work(number, grant, stopping)` on a thread for each partition that it owns.
+
+        `work` must return once `stopping` is set or the grant has ended, and the partition moves
+        only then. The first worker waits `gather` seconds for others.
+
+        If some work returns unasked or raises, `stop` is set, or the session is closed, `assign`
+        stops the rest, waits for it, and returns or raises the same.
+        """
+        _check_blocking(work)
+        loop, inner = self._loop, self._inner
+        with suppress(Stopped, Closed), WorkThreads(loop) as threads:
+
+            async def on_thread(number: int, grant: aio.Grant) -> None:
+                await threads.run(lambda stopping: work(number, Grant(loop, grant), stopping))
+
+            loop.run(
+                lambda: inner.assign(name, partitions, on_thread, value=value, gather=gather), stop
+            )
+
     def deregister(self, *, timeout: float | None = TIMEOUT) -> None:
         """Deletes the keys, so that no new work is sent here. Views and locks go on."""
         self._loop.run(lambda: self._inner.deregister(timeout=timeout))
 
     def close(self) -> None:
-        """Ends the work of each `lead`, and then removes the keys and passes every lock on."""
+        """Ends the work of `lead` and `assign`, then removes the keys and passes every lock on."""
         with suppress(Closed):
             self._loop.run(self._inner.close)
 

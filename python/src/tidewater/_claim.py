@@ -6,17 +6,21 @@ that created it is the fencing token. Tidewater's other clients and etcd's Go cl
 
 import asyncio
 import itertools
+from typing import Self
 
 from ._roll import Roll, Sighting
 from ._store import Answer, Call
 from ._waiting import log, now, pause
 from ._wire import (
+    FAILED_PRECONDITION,
     NOT_FOUND,
+    UNIMPLEMENTED,
     Json,
     KeyValue,
     Origin,
     created_at,
     delete_op,
+    encode,
     get_op,
     if_op,
     key_in,
@@ -29,20 +33,32 @@ from .errors import Fenced, PlainKey, Rejected
 
 # Seconds for which the reply that created a key may stand in for a new read of the queue.
 FRESH_FOR = 1
+# Seconds for which a node may put off its answer to a waiter or a worker.
+LONGEST_POLL = 2
 
 _numbers = itertools.count()
 
 
 class Claim:
-    def __init__(self, roll: Roll, name: str, value: str) -> None:
-        self.lease, self._roll = roll.lease, roll
+    def __init__(self, roll: Roll, name: str, value: str, suffix: str = "") -> None:
+        self.lease, self.roll, self.entered_at = roll.lease, roll, 0.0
         self._queue, self._value = f"{name}/", value
         # No other claim has this key, so two tasks of one session queue like strangers.
-        self._key = f"{name}/{self.lease.id:x}-{next(_numbers)}"
+        self._key = f"{name}/{self.lease.id:x}-{next(_numbers)}{suffix}"
+        # The store decides the turn of a shared claim, which then holds while its key lasts.
+        self._is_shared, self._is_admitted = bool(suffix), False
         self._token = 0
         self._call = Call()
         self._creating: asyncio.Task[None] | None = None
         self._first_look: tuple[list[KeyValue], Origin] | None = None
+
+    @classmethod
+    def given(cls, roll: Roll, name: str, key: str, token: int, origin: Origin) -> Self:
+        """Returns the claim for a partition's key, which the store has put."""
+        claim = cls(roll, name, "")
+        claim._key, claim._token = key, token
+        claim._note_admission(origin)
+        return claim
 
     def creation(self) -> Json:
         """Creates the key once, however often it is sent, and reads the key ahead of it."""
@@ -53,17 +69,43 @@ class Claim:
         response, origin = answer
         self.lease.check_cluster(origin)
         found = keys_in(response)
-        self._call, self._token = call, found[0].create_revision
+        self._call, self._token, self.entered_at = call, found[0].create_revision, now()
         if response["response_txn"].get("succeeded"):
             self._first_look = found, origin
 
-    async def take_turn(self, may_wait: bool) -> Sighting | None:
-        """Returns the claim's key once it is first. Raises Fenced if that key is gone."""
+    async def enter(self) -> None:
+        """Creates the key, unless that has been done."""
         if not self._token:
             # If it were not heard out, each cancellation would leave a key that may yet turn up.
             self._creating = self.lease.tasks.start(self._create())
             await asyncio.wait([self._creating])
             self._creating.result()
+
+    def long_poll(self) -> Call:
+        """Its wait is so short that the answer still counts as a recent sight of a key."""
+        return Call(LONGEST_POLL, is_urgent=True, wait=min(self.lease.ttl / 2, LONGEST_POLL))
+
+    async def ask(self, method: str, request: Json, call: Call) -> Answer:
+        """Makes a call of the sharing service about this claim."""
+        claim = {"key": encode(self._key), "token": self._token, "lease": self.lease.id}
+        request = request | {"claim": claim, "wait_ms": int(call.wait * 1000)}
+        try:
+            reply, origin = await self.lease.store.call(f"sharing/{method}", request, call)
+        except Rejected as error:
+            if error.code in (NOT_FOUND, UNIMPLEMENTED):
+                needs = f"this call needs Tidewater 0.4 on every node: {error}"
+                raise Rejected(UNIMPLEMENTED, needs) from None
+            if error.code == FAILED_PRECONDITION and "has no lease" in error.message:
+                raise PlainKey(error.message) from None
+            raise
+        self.lease.check_cluster(origin)
+        return reply, origin
+
+    async def take_turn(self, may_wait: bool) -> Sighting | None:
+        """Returns the claim's key once it holds the name. Raises Fenced if that key is gone."""
+        await self.enter()
+        if self._is_shared and not self._is_admitted and not await self._await_admission(may_wait):
+            return None
         while True:
             found, origin = await self._look()
             ahead = next((kv for kv in found if kv.key != self._key), None)
@@ -75,7 +117,7 @@ class Claim:
             elif not ahead.lease:
                 raise PlainKey(f"{ahead.key} has no lease, and blocks the queue until deleted")
             elif may_wait:
-                await self._roll.until_outdated([Sighting(self.lease, ahead, origin)], True)
+                await self.roll.until_outdated([Sighting(self.lease, ahead, origin)], True)
             else:
                 return None
 
@@ -91,6 +133,25 @@ class Claim:
             await asyncio.sleep(self.lease.ttl / 2)
             if key_in(await self._insist(get_op(self._key))):
                 await self._insist(delete_op(self._key))
+
+    async def _await_admission(self, may_wait: bool) -> bool:
+        call = Call()
+        with self.lease.waiters.including(self._queue, self._token):
+            while True:
+                reply, origin = await self.ask("turn", {}, call)
+                if reply.get("standing") == "GONE":
+                    raise Fenced(f"{self._key} is gone")
+                if reply.get("standing") == "HOLDING":
+                    self._note_admission(origin)
+                if self._is_admitted or not may_wait:
+                    return self._is_admitted
+                await self.lease.waiters.until_oldest(self._queue, self._token)
+                call = self.long_poll()
+
+    def _note_admission(self, origin: Origin) -> None:
+        """The store's word that the claim holds counts as a read that found nobody ahead."""
+        own = KeyValue(self._key, self._value, self._token, self._token, self.lease.id)
+        self._is_admitted, self._first_look = True, ([own], origin)
 
     async def _insist(self, operation: Json) -> Json:
         while True:
@@ -117,7 +178,7 @@ class Claim:
         if first and now() < first[1].sent + FRESH_FOR:
             return first
         is_there = [created_at(self._key, self._token), leased_by(self._key, self.lease.id)]
-        look = if_op(is_there, [self._read_last_two()])
+        look = if_op(is_there, [get_op(self._key) if self._is_admitted else self._read_last_two()])
         [(response, origin)] = await self.lease.store.transact([look])
         self.lease.check_cluster(origin)
         if not response["response_txn"].get("succeeded"):

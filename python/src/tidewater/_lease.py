@@ -5,6 +5,7 @@ from contextlib import suppress
 from typing import Self
 
 from ._store import Answer, Call, Exchange, Store
+from ._sharing import Waiters
 from ._waiting import Signal, Tasks, log, now
 from ._wire import Origin
 from .errors import TidewaterError
@@ -16,6 +17,7 @@ class Lease:
         self.has_ended = False
         # These are cancelled when the lease ends.
         self.tasks = Tasks()
+        self.waiters = Waiters()
         # Counted from the send, since an answer may be delayed by any amount.
         self._renewed_at = granted.sent
         self._round_trip = 0.0

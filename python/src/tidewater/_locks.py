@@ -1,7 +1,7 @@
 """Grants, and the candidacies that win them."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -13,6 +13,9 @@ from ._roll import Roll, Sighting
 from ._waiting import log, pause
 from ._wire import EXHAUSTED, NOT_FOUND, Json, check_name, encode, put_op
 from .errors import Fenced, OutcomeUnknown, Rejected, TimedOut
+
+# The failures of a call that may end work which is to stop in any case.
+EXCUSED = (Fenced, OutcomeUnknown, TimedOut)
 
 
 class Grant:
@@ -69,7 +72,7 @@ class Grant:
         """Lets a leader's work end with a failed call, if the grant has ended too."""
         try:
             yield
-        except (Fenced, OutcomeUnknown, TimedOut):
+        except EXCUSED:
             if self.is_held():
                 raise
 
@@ -88,9 +91,11 @@ class Grant:
 class Candidacy:
     """Stands for a name, and queues again whenever its key or its lease is lost."""
 
-    def __init__(self, registrar: Registrar, name: str, value: str | None) -> None:
+    def __init__(
+        self, registrar: Registrar, name: str, value: str | None, suffix: str = ""
+    ) -> None:
         check_name(name)
-        self._registrar, self._name = registrar, name
+        self._registrar, self._name, self._suffix = registrar, name, suffix
         planned = registrar.elections.get(name)
         self._value = planned or "" if value is None else value
         encode(self._value)
@@ -105,7 +110,7 @@ class Candidacy:
         while True:
             roll = await self._registrar.current_roll()
             if not self._claim or self._claim.lease is not roll.lease:
-                self._claim = Claim(roll, self._name, self._value)
+                self._claim = Claim(roll, self._name, self._value, self._suffix)
             turn = roll.lease.tasks.start(self._claim.take_turn(may_wait))
             ends: list[asyncio.Future[Any]] = [turn, self._registrar.closing]
             try:
@@ -141,3 +146,23 @@ class Candidacy:
     async def resign(self) -> None:
         if ends := self.withdraw():
             await asyncio.wait(ends, timeout=self._registrar.ttl, return_when="FIRST_COMPLETED")
+
+
+async def work_while_held(work: Callable[[Grant], Awaitable[object]], grant: Grant) -> None:
+    """Runs the work in the caller's own task, so the lock cannot pass on before it has stopped."""
+
+    async def cancel_at_end() -> None:
+        await grant.wait_ended()
+        tenure.reschedule(0)
+
+    try:
+        async with asyncio.timeout(None) as tenure:
+            watcher = asyncio.create_task(cancel_at_end())
+            try:
+                with grant._excusing_its_end():
+                    await work(grant)
+            finally:
+                watcher.cancel()
+    except TimeoutError:
+        if not tenure.expired():
+            raise

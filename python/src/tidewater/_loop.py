@@ -20,7 +20,7 @@ class Loop:
         # Callbacks have a thread of their own, so that a slow one delays no renewal.
         self.callbacks = ThreadPoolExecutor(1, "tidewater-callbacks")
         self._loop, self._process = asyncio.new_event_loop(), os.getpid()
-        self._mutex, self._is_closed = threading.RLock(), False
+        self._mutex, self.is_closed = threading.RLock(), False
         self._thread = threading.Thread(target=self._serve, name="tidewater", daemon=True)
         self._thread.start()
 
@@ -79,14 +79,14 @@ class Loop:
         with suppress(Closed):
             with self._mutex:
                 self._soon(self._loop.stop)
-                self._is_closed = True
+                self.is_closed = True
             self._thread.join()
 
     def _soon(self, function: Callable[[], object]) -> None:
         if os.getpid() != self._process:
             raise Closed("a client does not survive a fork: make one in the child process")
         with self._mutex:
-            if self._is_closed:
+            if self.is_closed:
                 raise Closed("the client is closed")
             self._loop.call_soon_threadsafe(function)
 

@@ -6,10 +6,12 @@ from contextlib import asynccontextmanager
 from typing import Self
 
 from ._keys import TIMEOUT
-from ._locks import Candidacy, Grant
+from ._locks import Candidacy, Grant, work_while_held
 from ._registrar import Registrar, Registration
+from ._sharing import suffix_for
 from ._views import Views
 from ._waiting import Signal, log
+from ._worker import GATHER, Assignment
 from .errors import Closed, OutcomeUnknown, TimedOut
 
 
@@ -20,7 +22,8 @@ class Session:
         self.views = views
         self._registrar, self._store, self._open_ones = registrar, registrar.store, open_ones
         self._leaders: set[Candidacy] = set()
-        self._leader_left = Signal()
+        self._workers = 0
+        self._work_ended = Signal()
         open_ones.add(self)
 
     def registration(self) -> Registration:
@@ -28,26 +31,48 @@ class Session:
         return self._registrar.registration()
 
     async def acquire(
-        self, name: str, value: str | None = None, *, timeout: float | None = None
+        self,
+        name: str,
+        value: str | None = None,
+        *,
+        shared: bool = False,
+        limit: int | None = None,
+        timeout: float | None = None,
     ) -> Grant:
         """Waits for a lock, in order of arrival and through any outage. Release the grant.
 
+        Any number hold a `shared` lock at once, as readers whose writer is the plain lock. With a
+        `limit` it is a semaphore. Such holders overlap, so refuse none for a lower token.
+
         Locks are not re-entrant. Names must not nest: "a" also waits for the holders of "a/b".
         """
-        grant = await self._acquire(name, value, timeout, may_wait=True)
+        grant = await self._acquire(name, value, suffix_for(shared, limit), timeout, may_wait=True)
         assert grant
         return grant
 
     async def try_acquire(
-        self, name: str, value: str | None = None, *, timeout: float | None = TIMEOUT
+        self,
+        name: str,
+        value: str | None = None,
+        *,
+        shared: bool = False,
+        limit: int | None = None,
+        timeout: float | None = TIMEOUT,
     ) -> Grant | None:
         """Takes a lock unless somebody holds it. `timeout` limits the wait for the store."""
-        return await self._acquire(name, value, timeout, may_wait=False)
+        return await self._acquire(name, value, suffix_for(shared, limit), timeout, may_wait=False)
 
     @asynccontextmanager
-    async def lock(self, name: str, *, timeout: float | None = None) -> AsyncIterator[Grant]:
+    async def lock(
+        self,
+        name: str,
+        *,
+        shared: bool = False,
+        limit: int | None = None,
+        timeout: float | None = None,
+    ) -> AsyncIterator[Grant]:
         """Is `acquire` for a block."""
-        grant = await self.acquire(name, timeout=timeout)
+        grant = await self.acquire(name, shared=shared, limit=limit, timeout=timeout)
         try:
             yield grant
         finally:
@@ -55,10 +80,15 @@ class Session:
 
     @asynccontextmanager
     async def try_lock(
-        self, name: str, *, timeout: float | None = TIMEOUT
+        self,
+        name: str,
+        *,
+        shared: bool = False,
+        limit: int | None = None,
+        timeout: float | None = TIMEOUT,
     ) -> AsyncIterator[Grant | None]:
         """Is `try_acquire` for a block, which gets None if somebody holds the lock."""
-        grant = await self.try_acquire(name, timeout=timeout)
+        grant = await self.try_acquire(name, shared=shared, limit=limit, timeout=timeout)
         try:
             yield grant
         finally:
@@ -75,12 +105,37 @@ class Session:
         candidacy = self._stand(name, value)
         try:
             while grant := await self._next_tenure(candidacy):
-                await _work_while_held(work, grant)
+                await work_while_held(work, grant)
                 if grant._ends_leading():
                     await candidacy.resign()
                     return
         finally:
             self._stand_down(candidacy)
+
+    async def assign(
+        self,
+        name: str,
+        partitions: int,
+        work: Callable[[int, Grant], Awaitable[object]],
+        *,
+        value: str = "",
+        gather: float = GATHER,
+    ) -> None:
+        """Runs `work(number, grant)` in a task for each partition that the session owns.
+
+        The task is cancelled when the partition is to move or its grant ends. The partition moves
+        only once the task has ended. The first worker waits `gather` seconds for others.
+
+        If some work returns unasked or raises, or the session is closed, `assign` stops the rest,
+        waits for it, and does the same.
+        """
+        assignment = Assignment(name, partitions, work, value, gather)
+        self._workers += 1
+        try:
+            await assignment.serve(self._registrar)
+        finally:
+            self._workers -= 1
+            self._work_ended.notify()
 
     async def deregister(self, *, timeout: float | None = TIMEOUT) -> None:
         """Deletes the keys, so that no new work is sent here. Views and locks go on."""
@@ -91,7 +146,7 @@ class Session:
             raise OutcomeUnknown(f"the keys may still be there: {error}") from None
 
     async def close(self) -> None:
-        """Ends the work of each `lead`, and then removes the keys and passes every lock on.
+        """Ends the work of `lead` and `assign`, then removes the keys and passes every lock on.
 
         If that work has not returned within a TTL, the lease is left to expire instead.
         """
@@ -100,15 +155,15 @@ class Session:
             candidacy.end_grant()
         try:
             async with asyncio.timeout(self._registrar.ttl):
-                while self._leaders:
-                    await self._leader_left.wait()
+                while self._leaders or self._workers:
+                    await self._work_ended.wait()
         except TimeoutError:
-            log.warning("a leader's work has not stopped, so its session is left to expire")
+            log.warning("some work has not stopped, so its session is left to expire")
         finally:
             lease = self._registrar.end_lease()
             self._open_ones.discard(self)
             await self.views.close()
-        if lease and not self._leaders:
+        if lease and not (self._leaders or self._workers):
             await lease.revoke()
 
     async def __aenter__(self) -> Self:
@@ -118,9 +173,9 @@ class Session:
         await self.close()
 
     async def _acquire(
-        self, name: str, value: str | None, timeout: float | None, may_wait: bool
+        self, name: str, value: str | None, suffix: str, timeout: float | None, may_wait: bool
     ) -> Grant | None:
-        candidacy = Candidacy(self._registrar, name, value)
+        candidacy = Candidacy(self._registrar, name, value, suffix)
         try:
             async with self._store.limit(timeout):
                 grant = await candidacy.win(may_wait)
@@ -146,24 +201,4 @@ class Session:
     def _stand_down(self, candidacy: Candidacy) -> None:
         candidacy.withdraw()
         self._leaders.discard(candidacy)
-        self._leader_left.notify()
-
-
-async def _work_while_held(work: Callable[[Grant], Awaitable[object]], grant: Grant) -> None:
-    """Runs the work in the caller's own task, so the lock cannot pass on before it has stopped."""
-
-    async def cancel_at_end() -> None:
-        await grant.wait_ended()
-        tenure.reschedule(0)
-
-    try:
-        async with asyncio.timeout(None) as tenure:
-            watcher = asyncio.create_task(cancel_at_end())
-            try:
-                with grant._excusing_its_end():
-                    await work(grant)
-            finally:
-                watcher.cancel()
-    except TimeoutError:
-        if not tenure.expired():
-            raise
+        self._work_ended.notify()

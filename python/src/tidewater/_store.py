@@ -38,6 +38,8 @@ class Call:
     is_urgent: bool = False
     # If set, this runs each attempt as a task, which outlives its turn by up to `longest_timeout`.
     hear_out: Callable[[Exchange], asyncio.Task[Answer]] | None = None
+    # Seconds for which the node may put off its answer, before its silence counts.
+    wait: float = 0
     # The caller sets this to have the attempt in flight heard out, and no other made.
     is_abandoned: bool = False
     # The number of attempts that were sent and not answered. Each may yet be applied.
@@ -214,9 +216,11 @@ class Store:
         self, node: Node, path: str, request: Json, token: str, call: Call, timeout: float
     ) -> Answer:
         body, connection = json.dumps(request), None
-        suspicion = asyncio.get_running_loop().call_later(SUSPECT_AFTER, self._nodes.suspect, node)
+        suspicion = asyncio.get_running_loop().call_later(
+            call.wait + SUSPECT_AFTER, self._nodes.suspect, node
+        )
         try:
-            async with asyncio.timeout(timeout):
+            async with asyncio.timeout(call.wait + timeout):
                 connection = await node.connect()
                 sent = now()
                 call.unanswered += 1

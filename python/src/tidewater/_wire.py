@@ -8,6 +8,7 @@ Json = dict[str, Any]
 
 # gRPC's codes for a lease that has ended, and for a tenant's limit or a lack of space.
 NOT_FOUND, EXHAUSTED = 5, 8
+FAILED_PRECONDITION, UNIMPLEMENTED = 9, 12
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,7 +1,10 @@
 package tidewater;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import tidewater.TidewaterException.Kind;
 import tidewater.internal.Claim;
 import tidewater.internal.Lease;
@@ -14,6 +17,7 @@ final class Acquisition {
   private final Client client;
   private final Lease lease;
   private final ByteString name;
+  private final String suffix;
   private final ByteString value;
   private Scope scope;
   private CompletableFuture<Grant> result;
@@ -21,10 +25,11 @@ final class Acquisition {
   private Scope patience;
   private Claim claim;
 
-  Acquisition(Client client, Lease lease, ByteString name, ByteString value) {
+  Acquisition(Client client, Lease lease, ByteString name, String suffix, ByteString value) {
     this.client = client;
     this.lease = lease;
     this.name = name;
+    this.suffix = suffix;
     this.value = value;
   }
 
@@ -32,8 +37,27 @@ final class Acquisition {
     return start(() -> {});
   }
 
+  /** As {@link #untilGranted}, but what depends on the result does not run on the loop. */
+  CompletableFuture<Grant> forCallbacks() {
+    var granted = untilGranted();
+    var result = new CompletableFuture<Grant>();
+    result.whenComplete((grant, failure) -> granted.cancel(false));
+    granted.whenCompleteAsync((grant, failure) -> {
+      if (failure != null) {
+        result.completeExceptionally(failure);
+      } else if (!result.complete(grant)) {
+        grant.close();
+      }
+    }, Loop.CALLBACKS);
+    return result;
+  }
+
+  Optional<Grant> within(Duration wait) throws InterruptedException {
+    return Optional.ofNullable(Loop.await(within(TimeUnit.NANOSECONDS.convert(wait))));
+  }
+
   /** The result is null if another is still ahead after the wait. */
-  CompletableFuture<Grant> within(long waitNanos) {
+  private CompletableFuture<Grant> within(long waitNanos) {
     return start(() -> scope.after(waitNanos, () -> {
       scope.after(client.timeoutNanos, () -> result.completeExceptionally(client.gaveUp(false)));
       patience.end();
@@ -57,7 +81,7 @@ final class Acquisition {
   }
 
   private void enter() {
-    claim = new Claim(lease, name, value);
+    claim = new Claim(lease, name, suffix, value);
     claim.await(scope, patience, this::finish, this::failed);
   }
 

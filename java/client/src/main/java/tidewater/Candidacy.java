@@ -18,7 +18,7 @@ public final class Candidacy {
     void run(Grant grant) throws E, InterruptedException;
   }
 
-  private static final long OUT_OF_ROOM_PAUSE_MILLIS = 1000;
+  static final long OUT_OF_ROOM_PAUSE_MILLIS = 1000;
 
   private final Client client;
   private final Registrar registrar;

@@ -5,7 +5,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import tidewater.TidewaterException.Kind;
 import tidewater.internal.Follower;
 import tidewater.internal.Loop;
@@ -25,6 +29,8 @@ public final class Instance implements AutoCloseable {
   private final List<Mirror> mirrors = new ArrayList<>();
   private final Map<Range, View> views = new HashMap<>();
   private final Map<ByteString, Candidacy> candidacies = new HashMap<>();
+  /** Each running {@link #assign} has a latch here, which opens when it returns. */
+  private final Set<CountDownLatch> shifts = ConcurrentHashMap.newKeySet();
   private boolean hasLeft;
 
   Instance(Client client, Scope scope, Plan plan) {
@@ -68,6 +74,26 @@ public final class Instance implements AutoCloseable {
     return planned(candidacies.get(Text.bytes(election)), "has no election " + election);
   }
 
+  /**
+   * Makes the instance a worker, and runs the work on another thread for each partition that it
+   * owns. A partition moves only after its work has returned. After a mere doubt, the work is run
+   * again with the same token.
+   *
+   * <p>This ends when the instance leaves, the thread is interrupted, or some work returns unasked
+   * or throws. It then stops all the work, waits for it, and throws what that work threw.
+   */
+  public <E extends Exception> void assign(Assignment assignment, Partition.Work<E> work)
+      throws E, InterruptedException {
+    var returned = new CountDownLatch(1);
+    shifts.add(returned);
+    try {
+      new Shift<>(client, assignment.terms(), work).run(registrar, standing);
+    } finally {
+      shifts.remove(returned);
+      returned.countDown();
+    }
+  }
+
   /** It reads the clock, so it is right even just after a pause. */
   public Registration registration() {
     return registrar.state();
@@ -85,9 +111,9 @@ public final class Instance implements AutoCloseable {
   }
 
   /**
-   * Deletes the instance's keys, runs the drain, ends the leaders' grants, waits for their work,
-   * and revokes the session. Each wait lasts a TTL at most. If a leader's work has not returned by
-   * then, the session is left to expire.
+   * Deletes the instance's keys, runs the drain, stops the work of leaders and partitions, waits
+   * for it, and revokes the session. Each wait lasts a TTL at most. If that work has not returned
+   * by then, the session is left to expire.
    */
   public synchronized void leave(Runnable drain) {
     if (hasLeft) {
@@ -99,7 +125,7 @@ public final class Instance implements AutoCloseable {
       drain.run();
     } finally {
       client.loop.execute(standing::end);
-      boolean haveStopped = awaitLeaders();
+      boolean haveStopped = awaitWork();
       client.loop.cleanUp(ttlNanos, () -> end(haveStopped));
     }
   }
@@ -114,7 +140,7 @@ public final class Instance implements AutoCloseable {
     return new TidewaterException(Kind.CLOSED, "the instance has left");
   }
 
-  private boolean awaitLeaders() {
+  private boolean awaitWork() {
     long deadline = System.nanoTime() + ttlNanos;
     // A program that is shutting down has often been interrupted already.
     boolean wasInterrupted = Thread.interrupted();
@@ -122,6 +148,12 @@ public final class Instance implements AutoCloseable {
       for (var candidacy : candidacies.values()) {
         if (!candidacy.awaitIdle(deadline)) {
           Loop.LOG.warning("a leader's work has not stopped, so the session is left to expire");
+          return false;
+        }
+      }
+      for (var returned : shifts) {
+        if (!returned.await(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+          Loop.LOG.warning("a partition's work has not stopped, so the session is left to expire");
           return false;
         }
       }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import tidewater.internal.Lease;
 import tidewater.internal.Loop;
 import tidewater.internal.Ops;
@@ -34,22 +33,12 @@ public final class Session implements AutoCloseable {
   /** As {@link #lock}, with a value that those who follow the {@link Range#election} see. */
   public Grant campaign(String name, String value) throws InterruptedException {
     return Loop.await(
-        new Acquisition(client, lease, Text.key(name), Text.bytes(value)).untilGranted());
+        new Acquisition(client, lease, Text.key(name), "", Text.bytes(value)).untilGranted());
   }
 
   /** As {@link #lock}, with no thread waiting. Cancel the result to give up the place. */
   public CompletableFuture<Grant> lockAsync(String name) {
-    var granted = new Acquisition(client, lease, Text.key(name), ByteString.EMPTY).untilGranted();
-    var result = new CompletableFuture<Grant>();
-    result.whenComplete((grant, failure) -> granted.cancel(false));
-    granted.whenCompleteAsync((grant, failure) -> {
-      if (failure != null) {
-        result.completeExceptionally(failure);
-      } else if (!result.complete(grant)) {
-        grant.close();
-      }
-    }, Loop.CALLBACKS);
-    return result;
+    return claimsOn(name, "").acquireAsync();
   }
 
   /** Takes a lock if nobody holds it. It fails as UNAVAILABLE after {@link Config#timeout}. */
@@ -62,8 +51,23 @@ public final class Session implements AutoCloseable {
    * is.
    */
   public Optional<Grant> tryLock(String name, Duration wait) throws InterruptedException {
-    var acquisition = new Acquisition(client, lease, Text.key(name), ByteString.EMPTY);
-    return Optional.ofNullable(Loop.await(acquisition.within(TimeUnit.NANOSECONDS.convert(wait))));
+    return claimsOn(name, "").tryAcquire(wait);
+  }
+
+  /**
+   * A lock that any number may hold at once. The writer's is {@link #lock} of the same name. A
+   * reader waits behind a waiting writer.
+   */
+  public SharedLock readLock(String name) {
+    return claimsOn(name, "+shared");
+  }
+
+  /** A lock with at most so many holders. The cluster rejects a limit other than that in use. */
+  public SharedLock semaphore(String name, int limit) {
+    if (limit < 1) {
+      throw new IllegalArgumentException("a limit must be at least 1, not " + limit);
+    }
+    return claimsOn(name, "+limit=" + limit);
   }
 
   /** Puts a key that is deleted when the session ends. Returns the revision of the write. */
@@ -88,5 +92,10 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     client.loop.cleanUp(lease.ttl, lease::revoke);
+  }
+
+  private SharedLock claimsOn(String name, String suffix) {
+    var checked = Text.key(name);
+    return new SharedLock(() -> new Acquisition(client, lease, checked, suffix, ByteString.EMPTY));
   }
 }

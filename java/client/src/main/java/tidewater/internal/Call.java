@@ -24,6 +24,7 @@ public final class Call<Q, R> {
   private LongSupplier patience =
       () -> Time.doubled(5 * Time.SECOND, lateAttempts, 600 * Time.SECOND);
   private boolean mayRepeat = true;
+  private long owedAfter;
   /** The attempts that were sent, and neither answered nor refused. */
   private int unanswered;
   private Consumer<Answer<R>> onAnswer;
@@ -40,6 +41,12 @@ public final class Call<Q, R> {
   /** Sets how long an attempt may take on a node that still answers probes. */
   public Call<Q, R> patience(LongSupplier patience) {
     this.patience = patience;
+    return this;
+  }
+
+  /** Lets the node put off its answer for so long, before its silence counts. */
+  Call<Q, R> longPoll(long wait) {
+    owedAfter = wait;
     return this;
   }
 
@@ -82,7 +89,7 @@ public final class Call<Q, R> {
           scope.after(0, Call.this::attempt);
         }
       });
-      turn.after(patience.getAsLong(), () -> {
+      turn.after(owedAfter + patience.getAsLong(), () -> {
         lateAttempts++;
         router.seekOther(link, "a call is unanswered", () -> !turn.hasEnded());
       });
@@ -99,7 +106,7 @@ public final class Call<Q, R> {
         scope.end();
         onAnswer.accept(new Answer<>(reply, sentAt, link));
       };
-      link.send(scope, method, request, token, answered, this::failed);
+      link.send(scope, method, request, token, owedAfter, answered, this::failed);
     }
 
     private void failed(Failure failure) {

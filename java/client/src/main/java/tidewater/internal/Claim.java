@@ -11,6 +11,7 @@ import tidewater.wire.Compare;
 import tidewater.wire.KeyValue;
 import tidewater.wire.RangeRequest;
 import tidewater.wire.RequestOp;
+import tidewater.wire.TurnRequest;
 
 /**
  * A place in the queue of a lock or an election.
@@ -32,22 +33,46 @@ public final class Claim {
 
   private final RangeRequest queue;
   private final ByteString value;
+  /** The store decides the turn of a reader's or a semaphore's claim. */
+  private final boolean isShared;
   private final CompletableFuture<Void> removed = new CompletableFuture<>();
   /** The transaction that creates the key, if this claim has one of its own in progress. */
   private Batch entering;
   private Scope entry;
   private boolean mayReturn;
   private boolean isWithdrawn;
+  /** The store has said that the claim holds. It then does while its key lasts. */
+  private boolean isAdmitted;
   private volatile long token;
   /** What the key's creation showed, until it is used. */
   private Sighting first;
 
+  /** A claim that shares the name with nobody. */
   public Claim(Lease lease, ByteString name, ByteString value) {
+    this(lease, name, "", value);
+  }
+
+  /** A partition's key, which the store has put. */
+  Claim(Lease lease, ByteString key, long token, Sighting given) {
+    this.lease = lease;
+    this.key = key;
+    this.token = token;
+    life = lease.life.child();
+    queue = RangeRequest.getDefaultInstance();
+    value = ByteString.EMPTY;
+    isShared = false;
+    isAdmitted = true;
+    first = given;
+  }
+
+  /** The key's suffix tells the store with whom the claim shares the name. */
+  public Claim(Lease lease, ByteString name, String suffix, ByteString value) {
+    isShared = !suffix.isEmpty();
     this.lease = lease;
     this.value = value;
     life = lease.life.child();
-    key =
-        name.concat(Text.bytes("/" + Long.toHexString(lease.id) + "-" + SERIAL.getAndIncrement()));
+    key = name.concat(
+        Text.bytes("/" + Long.toHexString(lease.id) + "-" + SERIAL.getAndIncrement() + suffix));
     queue = RangeRequest.newBuilder()
                 .setKey(name.concat(Text.bytes("/")))
                 .setRangeEnd(name.concat(Text.bytes("0"))) // The character after the slash.
@@ -86,6 +111,38 @@ public final class Claim {
     first = result.succeeded() ? result : null;
     token = result.succeeded() ? result.from().revision()
                                : Ops.keyIn(result.response()).getCreateRevision();
+  }
+
+  tidewater.wire.Claim onWire() {
+    return tidewater.wire.Claim.newBuilder().setKey(key).setToken(token).setLease(lease.id).build();
+  }
+
+  /** Creates the key if need be. An attempt in flight is heard out even if the scope ends. */
+  void enter(Scope scope, Runnable onEntered, Consumer<TidewaterException> onFailure) {
+    if (scope.hasEnded()) {
+      return;
+    }
+    if (token != 0) {
+      onEntered.run();
+      return;
+    }
+    entry = lease.life.child();
+    Consumer<List<Sighting>> entered = results -> {
+      created(results.get(0), entering.hasLooseCopy());
+      finishEntry();
+      if (!scope.hasEnded()) {
+        onEntered.run();
+      }
+    };
+    entering = lease.transact(entry, List.of(creation()), entered, failure -> {
+      finishEntry();
+      onFailure.accept(failure);
+    });
+    entry.onEnd(() -> {
+      if (entering != null) {
+        finishEntry();
+      }
+    });
   }
 
   /**
@@ -139,47 +196,54 @@ public final class Claim {
 
     void begin() {
       scope.onOutliving(life, () -> fail(fenced()));
-      if (scope.hasEnded()) {
-        return;
-      }
-      if (token != 0) {
-        proceed();
-        return;
-      }
-      entry = lease.life.child();
-      entering = lease.transact(entry, List.of(creation()), this::entered, failure -> {
-        finishEntry();
-        fail(failure);
-      });
-      entry.onEnd(() -> {
-        if (entering != null) {
-          finishEntry();
-        }
-      });
-    }
-
-    private void entered(List<Sighting> results) {
-      created(results.get(0), entering.hasLooseCopy());
-      finishEntry();
-      if (!scope.hasEnded()) {
-        proceed();
-      }
+      enter(scope, this::proceed, this::fail);
     }
 
     private void proceed() {
       var known = first;
       first = null;
-      if (known != null && Time.since(known.from().sentAt()) < FRESH_FOR) {
+      if (isShared && !isAdmitted) {
+        lease.waiters.add(queue.getKey(), token, scope);
+        askForTurn(scope.child(), 0, this::awaitAdmission);
+      } else if (known != null && Time.since(known.from().sentAt()) < FRESH_FOR) {
         judge(known);
       } else {
         look();
       }
     }
 
+    /** The store's answer HOLDING ends the asking. */
+    private void askForTurn(Scope asking, long wait, Runnable onWaiting) {
+      var request = TurnRequest.newBuilder().setClaim(onWire()).setWaitMs(Time.millis(wait));
+      var before = lease.run();
+      lease.call(asking, Methods.TURN, request.build()).longPoll(wait).start(answer -> {
+        switch (answer.reply().getStanding()) {
+          case HOLDING -> {
+            asking.end();
+            isAdmitted = true;
+            first = Sighting.ofAdmission(answer.reply().getHeader(), answer.sentAt(), before);
+            proceed();
+          }
+          case GONE -> withdraw();
+          default -> onWaiting.run();
+        }
+      }, this::fail);
+    }
+
+    private void awaitAdmission() {
+      var behind = scope.child();
+      lease.waiters.whenOldest(queue.getKey(), token, behind, () -> poll(behind));
+      giveUpWithPatience(behind);
+    }
+
+    private void poll(Scope behind) {
+      askForTurn(behind, lease.pollWait(), () -> poll(behind));
+    }
+
     /** Learns in one step who is ahead and that its own key is still there. */
     private void look() {
       var nearest = Ops.get(queue.toBuilder().setMaxCreateRevision(token).setLimit(2));
-      var read = Ops.when(fence(), List.of(nearest)).toBuilder();
+      var read = Ops.when(fence(), List.of(isAdmitted ? Ops.get(key) : nearest)).toBuilder();
       read.getRequestTxnBuilder().addCompare(Ops.leasedTo(key, lease.id));
       lease.transact(scope, List.of(read.build()), results -> judge(results.get(0)), this::fail);
     }
@@ -214,6 +278,10 @@ public final class Claim {
             behind.end();
             look();
           });
+      giveUpWithPatience(behind);
+    }
+
+    private void giveUpWithPatience(Scope behind) {
       behind.onOutliving(patience, () -> {
         scope.end();
         onTurn.accept(null);

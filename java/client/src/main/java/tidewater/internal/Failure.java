@@ -79,6 +79,14 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
     if ("etcdserver: requested lease not found".equals(status.getDescription())) {
       return new TidewaterException(Kind.SESSION_LOST, toString());
     }
+    if (status.getCode() == Status.Code.UNIMPLEMENTED) {
+      return new TidewaterException(
+          Kind.REJECTED, "this call needs Tidewater 0.4 on every node: " + this);
+    }
+    if (status.getCode() == Status.Code.FAILED_PRECONDITION
+        && toString().contains("has no lease")) {
+      return new TidewaterException(Kind.PLAIN_KEY, toString());
+    }
     boolean isFull = toString().equals("etcdserver: mvcc: database space exceeded")
         || toString().startsWith("tidewater: over the limit of ");
     return new TidewaterException(isFull ? Kind.OUT_OF_ROOM : Kind.REJECTED, toString());

@@ -1,6 +1,7 @@
 package tidewater.internal;
 
 import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ import tidewater.wire.RequestOp;
  */
 public final class Lease {
   private static final long LEAST_PATIENCE = 300 * Time.MILLISECOND;
+  private static final long LONGEST_POLL = 2 * Time.SECOND;
 
   public final long id;
   public final long ttl;
@@ -29,6 +31,7 @@ public final class Lease {
   /** A revision that the cluster had reached by the grant. */
   final long grantedAt;
   final Roll roll;
+  final Waiters waiters = new Waiters();
   final Signal renewed = new Signal();
 
   private final Router router;
@@ -84,6 +87,17 @@ public final class Lease {
 
   Run run() {
     return run;
+  }
+
+  /**
+   * For how long a node may put off an answer, which must still count as a recent sight of a key.
+   */
+  long pollWait() {
+    return Math.min(ttl / 2, LONGEST_POLL);
+  }
+
+  <Q, R> Call<Q, R> call(Scope scope, MethodDescriptor<Q, R> method, Q request) {
+    return new Call<>(router, scope, method, request);
   }
 
   boolean owns(KeyValue kv) {

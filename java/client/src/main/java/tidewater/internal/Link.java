@@ -129,14 +129,16 @@ public final class Link {
     return call;
   }
 
-  /** Makes one attempt at a call. */
+  /** Makes one attempt at a call, whose answer the node may put off for a time. */
   <Q, R> void send(Scope scope, MethodDescriptor<Q, R> method, Q request, String token,
-      Consumer<R> onReply, Consumer<Failure> onFailure) {
+      long owedAfter, Consumer<R> onReply, Consumer<Failure> onFailure) {
     if (scope.hasEnded()) {
       return;
     }
     var attempt = scope.child();
-    if (method != Methods.PROBE) {
+    if (owedAfter > 0) {
+      attempt.after(owedAfter, () -> expectAnswer(attempt));
+    } else if (method != Methods.PROBE) {
       expectAnswer(attempt);
     }
     // The reply is held until the stream has ended, since acting on it would reset the stream.
@@ -184,7 +186,7 @@ public final class Link {
   }
 
   private void probe(Scope scope, Consumer<String> onOutcome) {
-    send(scope, Methods.PROBE, Empty.getDefaultInstance(), "",
+    send(scope, Methods.PROBE, Empty.getDefaultInstance(), "", 0,
         reply
         -> onOutcome.accept("a dial failed"),
         failure -> onOutcome.accept(failure.toString()));

@@ -5,6 +5,8 @@ import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.protobuf.ProtoUtils;
+import tidewater.wire.AssignRequest;
+import tidewater.wire.AssignResponse;
 import tidewater.wire.AuthenticateRequest;
 import tidewater.wire.AuthenticateResponse;
 import tidewater.wire.LeaseGrantRequest;
@@ -14,6 +16,8 @@ import tidewater.wire.LeaseKeepAliveResponse;
 import tidewater.wire.LeaseRevokeRequest;
 import tidewater.wire.RangeRequest;
 import tidewater.wire.RangeResponse;
+import tidewater.wire.TurnRequest;
+import tidewater.wire.TurnResponse;
 import tidewater.wire.TxnRequest;
 import tidewater.wire.TxnResponse;
 import tidewater.wire.WatchRequest;
@@ -36,6 +40,11 @@ public final class Methods {
   public static final MethodDescriptor<LeaseRevokeRequest, Empty> REVOKE =
       unary("etcdserverpb.Lease/LeaseRevoke", LeaseRevokeRequest.getDefaultInstance(),
           Empty.getDefaultInstance());
+  static final MethodDescriptor<TurnRequest, TurnResponse> TURN = unary("tidewaterpb.Sharing/Turn",
+      TurnRequest.getDefaultInstance(), TurnResponse.getDefaultInstance());
+  static final MethodDescriptor<AssignRequest, AssignResponse> ASSIGN =
+      unary("tidewaterpb.Sharing/Assign", AssignRequest.getDefaultInstance(),
+          AssignResponse.getDefaultInstance());
   static final MethodDescriptor<AuthenticateRequest, AuthenticateResponse> LOG_IN =
       unary("etcdserverpb.Auth/Authenticate", AuthenticateRequest.getDefaultInstance(),
           AuthenticateResponse.getDefaultInstance());

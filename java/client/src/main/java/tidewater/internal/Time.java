@@ -13,6 +13,10 @@ public final class Time {
     return System.nanoTime() - moment;
   }
 
+  static int millis(long span) {
+    return Math.toIntExact(span / MILLISECOND);
+  }
+
   /** From three quarters of the span to all of it, so that a fleet does not act in step. */
   public static long jitter(long span) {
     return span - ThreadLocalRandom.current().nextLong(span / 4 + 1);

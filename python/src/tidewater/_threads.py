@@ -1,0 +1,62 @@
+"""Blocking work that tasks on the client's loop start and stop."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import Future
+from threading import Event, Thread
+from typing import Self
+
+from ._loop import Loop
+from .errors import TidewaterError
+
+
+class _Escape(Exception):
+    """Carries what a thread raised past the event loop, which a SystemExit would stop."""
+
+
+class WorkThreads:
+    """Leaving its block waits for the threads, and raises what one of them did."""
+
+    def __init__(self, loop: Loop) -> None:
+        self._loop = loop
+        self._threads: set[Thread] = set()
+
+    async def run(self, work: Callable[[Event], object]) -> None:
+        """Runs work on a new thread. A cancellation sets its event, and waits for it to return."""
+        stopping = Event()
+        outcome: Future[BaseException | None] = Future()
+
+        def perform() -> None:
+            try:
+                work(stopping)
+                outcome.set_result(None)
+            except BaseException as error:  # noqa: BLE001 - `assign` raises it again.
+                outcome.set_result(error)
+
+        thread = Thread(target=perform, name="tidewater-work", daemon=True)
+        thread.start()
+        self._threads.add(thread)
+        returned = asyncio.wrap_future(outcome)
+        while not returned.done():
+            try:
+                await asyncio.wait([returned])
+            except asyncio.CancelledError:
+                stopping.set()
+                # A closed client releases nothing more, and must not hang on work that is stuck.
+                if self._loop.is_closed:
+                    raise
+        self._threads.discard(thread)
+        if isinstance(error := returned.result(), TidewaterError):
+            raise error
+        if error:
+            raise _Escape(error)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        for thread in self._threads.copy():
+            thread.join()
+        if isinstance(error, _Escape):
+            raised: BaseException = error.args[0]
+            raise raised from raised.__cause__
