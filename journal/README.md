@@ -141,6 +141,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [`join` in the Rust client](rust-join.md)
 - [The Go module](go-module.md)
 - [The Java client](java-client.md)
+- [Shared names in Go, Java and Python, and their check under faults](sharing-libraries.md)
 - [A Python package in place of the recipes](python-package.md)
 - [Dialling through a slow resolver and past dead addresses](dialling.md)
 - [Clients that leave a silent node](silent-nodes.md)

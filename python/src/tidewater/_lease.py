@@ -4,8 +4,8 @@ import asyncio
 from contextlib import suppress
 from typing import Self
 
-from ._store import Answer, Call, Exchange, Store
 from ._sharing import Waiters
+from ._store import Answer, Call, Exchange, Store
 from ._waiting import Signal, Tasks, log, now
 from ._wire import Origin
 from .errors import TidewaterError
