@@ -22,7 +22,7 @@ using it, to a user who shares no key with its own.
 **A lease that has never had a key (K39).** Any writer could still end it, and any user could if its id was chosen. Guarding only
 revocation would not do, since a stranger could attach a key first, which is just what the receiver of a lease does. So 0.4.0 gives up
 that hand-over, and applies the rule for used leases from the grant on. Folders of format 4 already existed, so the rule has its own mark
-in the log, `Rules::PrivateLeases`. It changes only what a grant notes, and older leases keep their rights.
+in the log, `Rules::Format5`. It changes only what a grant notes, and older leases keep their rights.
 
 **What is left.** Root shares a key with every writer, so its lease without keys is open to them. A lease that was granted while
 authentication was off, or whose user has been deleted, has no user to guard it. A filler that shares its user with the fleet, or runs with

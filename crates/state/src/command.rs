@@ -41,8 +41,8 @@ pub enum Rules {
     Format3,
     /// Those of format 4, which a node of format 3 cannot read.
     Format4,
-    /// Those of format 4 as released: a lease is closed to strangers from its grant on.
-    PrivateLeases,
+    /// Those of format 5: a lease is closed to strangers from its grant on, and waiters claim their keys.
+    Format5,
 }
 
 impl Rules {
@@ -51,7 +51,8 @@ impl Rules {
         match format {
             ..=2 => Self::Original,
             3 => Self::Format3,
-            4.. => Self::PrivateLeases,
+            4 => Self::Format4,
+            5.. => Self::Format5,
         }
     }
 }
@@ -117,7 +118,7 @@ pub enum Op {
     /// Build with [`crate::Withdrawal::op`].
     #[prost(message, tag = "22")]
     Withdraw(crate::Withdraw),
-    /// Build with [`crate::Place::claim`]. A node of an older format than 4 cannot read it.
+    /// Build with [`crate::Place::claim`]. A node of an older format than 5 cannot read it.
     #[prost(message, tag = "30")]
     Claim(crate::KeyClaim),
 }
@@ -230,7 +231,7 @@ const RULES_OF_FORMAT_4: u32 = 20;
 const JOIN: u32 = 21;
 const WITHDRAW: u32 = 22;
 const CLAIM: u32 = 30;
-const RULES_OF_PRIVATE_LEASES: u32 = 23;
+const RULES_OF_FORMAT_5: u32 = 23;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -273,7 +274,7 @@ impl Proposal {
             Rules::Original => {}
             Rules::Format3 => encoding::uint64::encode(RULES_OF_FORMAT_3, &1, &mut out),
             Rules::Format4 => encoding::uint64::encode(RULES_OF_FORMAT_4, &1, &mut out),
-            Rules::PrivateLeases => encoding::uint64::encode(RULES_OF_PRIVATE_LEASES, &1, &mut out),
+            Rules::Format5 => encoding::uint64::encode(RULES_OF_FORMAT_5, &1, &mut out),
         }
         let renewals: Vec<i64> = self.renewals.iter().map(|id| id.0).collect();
         encoding::sfixed64::encode_packed(RENEWALS, &renewals, &mut out);
@@ -318,12 +319,12 @@ impl Proposal {
                 }
                 QUOTA_BYTES => proposal.quota_bytes = number(kind, input)?,
                 RESERVE_BYTES => proposal.reserve_bytes = number(kind, input)?,
-                RULES_OF_FORMAT_3 | RULES_OF_FORMAT_4 | RULES_OF_PRIVATE_LEASES => {
+                RULES_OF_FORMAT_3 | RULES_OF_FORMAT_4 | RULES_OF_FORMAT_5 => {
                     number(kind, input)?;
                     proposal.rules = proposal.rules.max(match field {
                         RULES_OF_FORMAT_3 => Rules::Format3,
                         RULES_OF_FORMAT_4 => Rules::Format4,
-                        _ => Rules::PrivateLeases,
+                        _ => Rules::Format5,
                     });
                 }
                 CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,

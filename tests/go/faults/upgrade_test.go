@@ -19,7 +19,7 @@ import (
 const releaseEnv = "TIDEWATER_RELEASE_BIN"
 
 // The newest formats that the last release and this build know.
-const releaseFormat, newestFormat = 3, 4
+const releaseFormat, newestFormat = 3, 5
 
 func lastRelease(t *testing.T) string {
 	path := os.Getenv(releaseEnv)

@@ -12,8 +12,7 @@ use futures_util::FutureExt;
 use tidewater_flow::credit;
 use tidewater_host::uptime;
 use tidewater_state::{
-    CallId, Caller, Command, Join, Op, Place, Record, Release, Rules, State, Withdrawal,
-    still_there,
+    CallId, Caller, Command, Join, Op, Place, Record, Release, State, Withdrawal, still_there,
 };
 use tidewater_wire::{KeyRange, LeaseId, Revision, Status, errors, lockpb, pb};
 use tokio::{sync::oneshot, task::spawn_local};
@@ -113,7 +112,6 @@ pub(super) async fn acquire(
         lease: lease.0,
         // Resign names its tenure's token, so only a Lock's key has to.
         names_token: value.is_none(),
-        will_claim: true,
         value: value.clone().unwrap_or_default(),
         ..Join::default()
     };
@@ -302,7 +300,6 @@ impl Attendants {
                 join.condition = Some(node.read(ahead).await.ok_or(Place::LOST)?);
             }
             // Limits, rights and pacing are those of the transaction that the command stands for.
-            // Before format 4 that transaction is also what is logged.
             let txn = Op::Txn(join.txn(join.lease_key()));
             let caller = call.admit_write(&txn).await?;
             // A call that rejoins has waited for long by design, and its condition guards it.
@@ -315,10 +312,7 @@ impl Attendants {
             let audited = AuditedWrite::begin(call, &caller, &txn);
             let (weight, (joined, place)) = (call.weigh(&txn), oneshot::channel());
             let rules = node.rules();
-            let op = match rules >= Rules::Format4 {
-                true => Op::Join(join.clone()),
-                false => txn,
-            };
+            let op = join.op(rules);
             spawn_local(attend(
                 join,
                 Rc::clone(&call.connection),

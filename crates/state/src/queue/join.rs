@@ -14,7 +14,7 @@ use tidewater_wire::{
 };
 
 use super::{CallId, KeyOwner, Withdrawal, has, is_key_of};
-use crate::{Caller, Past, Record, Reply, State, queues::parse_lease};
+use crate::{Caller, Op, Past, Record, Reply, Rules, State, queues::parse_lease};
 
 const TIED: Status = Status::constant(
     Code::FailedPrecondition,
@@ -43,7 +43,8 @@ pub struct Join {
     pub names_token: bool,
     #[prost(message, required, tag = "7")]
     pub call: CallId,
-    /// The call makes a [claim](super::KeyClaim) before its grant, if it has to wait.
+    /// The call makes a [claim](super::KeyClaim) before its grant, if it has to wait. A node of format 4
+    /// would ignore this, and compute another state.
     #[prost(bool, tag = "8")]
     pub will_claim: bool,
 }
@@ -69,6 +70,17 @@ pub struct Position {
 }
 
 impl Join {
+    /// The command in the newest form that every node knows, if all know `rules`.
+    pub fn op(&self, rules: Rules) -> Op {
+        if rules < Rules::Format4 {
+            return Op::Txn(self.txn(self.lease_key()));
+        }
+        Op::Join(Box::new(Self {
+            will_claim: rules >= Rules::Format5,
+            ..self.clone()
+        }))
+    }
+
     /// `<name>/<lease in hex>`, which every key of the call starts with.
     pub fn lease_key(&self) -> Bytes {
         let lease = LeaseId(self.lease).to_string();

@@ -29,11 +29,11 @@ pub(crate) struct Grantees {
 pub(crate) struct Grantee {
     #[prost(string, tag = "1")]
     user: String,
-    /// Any user may use it. Before [`Rules::PrivateLeases`], that held if the client chose the id.
+    /// Any user may use it. Before [`Rules::Format5`], that held if the client chose the id.
     #[prost(bool, tag = "2")]
     is_open: bool,
     /// Only users who share a writable key with this one may use it. Before
-    /// [`Rules::PrivateLeases`], that held only once this user had put a key under it.
+    /// [`Rules::Format5`], that held only once this user had put a key under it.
     #[prost(bool, tag = "3")]
     is_private: bool,
     /// The bytes that the lease and its keys have added beyond the quota.
@@ -151,7 +151,7 @@ impl State {
         terms: Terms,
     ) {
         if let Some(user) = self.noted_user(caller, terms) {
-            let is_private = terms.rules >= Rules::PrivateLeases;
+            let is_private = terms.rules >= Rules::Format5;
             let grantee = Grantee {
                 user: user.to_string(),
                 is_open: is_chosen && !is_private,

@@ -294,15 +294,15 @@ pub fn add_user(
 #[test]
 fn a_lease_without_keys_is_guarded_by_its_user() {
     for (rules, id) in [
-        (Rules::PrivateLeases, 0),
-        (Rules::PrivateLeases, 9),
+        (Rules::Format5, 0),
+        (Rules::Format5, 9),
         (Rules::Format4, 0),
         (Rules::Format4, 9),
         (Rules::Format3, 0),
         (Rules::Format3, 9),
         (Rules::Original, 0),
     ] {
-        let is_private = rules == Rules::PrivateLeases;
+        let is_private = rules == Rules::Format5;
         let is_open = rules == Rules::Original || (id != 0 && !is_private);
         let (mut store, ann) = secured();
         store.terms.rules = rules;

@@ -57,7 +57,7 @@ impl RandomLog {
                 Rules::Original,
                 Rules::Format3,
                 Rules::Format4,
-                Rules::PrivateLeases,
+                Rules::Format5,
             ][random.random_range(0..4)],
             last_lease: 1 << 60,
             random,

@@ -254,6 +254,20 @@ fn a_silent_nodes_waiters_stay_until_their_turn_and_then_go_together() {
 }
 
 #[test]
+fn a_waiter_needs_no_claim_until_the_cluster_is_in_format_5() {
+    for format in 3..=5 {
+        let rules = Rules::of_format(format);
+        let mut store = store(rules);
+        let [_, waiter] = [lock(1, 1), lock(2, 1)].map(|join| {
+            let reply = store.apply(join.op(rules)).unwrap();
+            join.place(reply, &store).unwrap().0
+        });
+        let position = waiter.position(&store.state, &Caller::Anonymous);
+        assert_eq!(position.unwrap().unwrap().is_unclaimed, format == 5);
+    }
+}
+
+#[test]
 fn a_claim_disarms_a_late_withdrawal_unless_it_was_given_back_before_its_turn() {
     for is_given_back_in_time in [false, true] {
         let mut store = store(Rules::Format4);
