@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     os::fd::{AsFd, BorrowedFd},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use socket2::{Socket, TcpKeepalive};
@@ -33,6 +33,8 @@ pub(crate) struct Listener {
     pub tls: Option<TlsAcceptor>,
     /// Accepted before the node had started.
     pub early: VecDeque<(std::net::TcpStream, SocketAddr)>,
+    /// When the first connection was accepted since the listen queue was last empty.
+    backlog_began: Option<Instant>,
 }
 
 impl Listener {
@@ -59,7 +61,13 @@ impl Listener {
             socket: AsyncFd::with_interest(socket, Interest::READABLE)?,
             tls: tls.map(TlsAcceptor::from),
             early: VecDeque::new(),
+            backlog_began: None,
         })
+    }
+
+    /// Since when the listener has been working through the queue that held its latest connection.
+    pub fn backlog_began(&self) -> Option<Instant> {
+        self.backlog_began
     }
 
     /// The next connection, beginning with those that came early.
@@ -68,15 +76,17 @@ impl Listener {
             return early;
         }
         let nonblocking = rustix::net::SocketFlags::NONBLOCK | rustix::net::SocketFlags::CLOEXEC;
-        let accept = |socket: &Socket| {
+        let mut accept = |socket: &Socket| {
+            let began = self.backlog_began.take();
             let (stream, address) = rustix::net::acceptfrom_with(socket, nonblocking)?;
+            self.backlog_began = began.or_else(|| Some(Instant::now()));
             let mut address = SocketAddr::try_from(address.ok_or(io::ErrorKind::NotConnected)?)?;
             // A dual-stack socket gives an IPv4 client as `::ffff:A.B.C.D`.
             address.set_ip(address.ip().to_canonical());
             Ok((stream, address))
         };
         loop {
-            match self.socket.async_io(Interest::READABLE, accept).await {
+            match self.socket.async_io(Interest::READABLE, &mut accept).await {
                 Ok((stream, address)) => return (stream.into(), address),
                 Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
             }
@@ -92,7 +102,26 @@ impl AsFd for Listener {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn connections_that_queued_together_are_dated_alike() {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let address = listener.socket.get_ref().local_addr().unwrap();
+        let dial = || std::net::TcpStream::connect(address.as_socket().unwrap()).unwrap();
+        let _queued = [dial(), dial()];
+        listener.next().await;
+        let began = listener.backlog_began();
+        listener.next().await;
+        assert!(began.is_some() && listener.backlog_began() == began);
+
+        assert!(listener.next().now_or_never().is_none());
+        let _later = dial();
+        listener.next().await;
+        assert!(listener.backlog_began() > began);
+    }
 
     #[tokio::test]
     async fn an_accepted_socket_repeats_a_lost_packet_without_backing_off() {

@@ -53,7 +53,7 @@ pub(crate) struct Call {
     /// When the client stops waiting. One that is paused or cut off cannot say so itself.
     pub deadline: Option<Instant>,
     /// By [`Node::write_clock`].
-    read_at: Duration,
+    came_at: Duration,
     /// Looked for only on a Watch call.
     pub resumption: Resumption,
     /// A stream of renewals whose client is known to take up its session and watches on another node.
@@ -83,7 +83,7 @@ impl Call {
         connection.open_calls.update(|calls| calls + 1);
         connection.usage.count(|it| it.calls += 1);
         Ok(Self {
-            read_at: connection.shard.node().write_clock(),
+            came_at: (connection.arrival).date(connection.shard.node().write_clock()),
             connection,
             method,
             token: token.map(|value| Bytes::copy_from_slice(value.as_bytes())),
@@ -110,7 +110,7 @@ impl Call {
     /// Otherwise returns the time of the check, by [`Node::write_clock`].
     pub fn require_timely(&self) -> Result<Duration, Status> {
         let now = self.node().write_clock();
-        match self.shard().pauses.may_have_delayed(self.read_at, now) {
+        match self.shard().pauses.may_have_delayed(self.came_at, now) {
             true => Err(self.never_denying_a_write(errors::REFUSED)),
             false if self.is_overdue() => Err(OVERDUE),
             false => Ok(now),

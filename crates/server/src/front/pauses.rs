@@ -13,8 +13,29 @@ use super::scheduling::work_line::WorkLine;
 
 /// Shorter than the time-outs that clients commonly have.
 const LONG_PAUSE: Duration = Duration::from_secs(3);
-/// How often the shard notes that it runs. It also lets the listen queue empty after a pause.
+/// How often the shard notes that it runs. It also lets the listener wake after a pause.
 const TICK: Duration = Duration::from_millis(200);
+
+/// When a shard began to read a connection, and how long that had waited to be accepted and read.
+pub(crate) struct Arrival {
+    opened_at: Duration,
+    waited: Duration,
+}
+
+impl Arrival {
+    pub fn new(opened_at: Duration, waited: Duration) -> Self {
+        Self { opened_at, waited }
+    }
+
+    /// When a request that is read `now` counts as having come. The first ones may have waited with
+    /// their connection, and a long queue of connections takes more than a tick to work through.
+    pub fn date(&self, now: Duration) -> Duration {
+        match now < self.opened_at + TICK {
+            true => self.opened_at.saturating_sub(self.waited),
+            false => now,
+        }
+    }
+}
 
 pub(crate) struct Pauses {
     ran_at: Cell<Duration>,
@@ -30,9 +51,9 @@ impl Pauses {
         }
     }
 
-    /// Whether a request that was read at `read_at` may have been sent before the end of a long pause.
-    pub fn may_have_delayed(&self, read_at: Duration, now: Duration) -> bool {
-        self.has_just_woken(now) || read_at < self.drained_at.get()
+    /// Whether a request that came at `came_at` may have been sent before the end of a long pause.
+    pub fn may_have_delayed(&self, came_at: Duration, now: Duration) -> bool {
+        self.has_just_woken(now) || came_at < self.drained_at.get()
     }
 
     fn has_just_woken(&self, now: Duration) -> bool {
@@ -56,5 +77,24 @@ impl Pauses {
             }
             self.ran_at.set(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_requests_of_a_connection_that_queued_in_a_pause_count_as_delayed() {
+        let seconds = Duration::from_secs;
+        let pauses = Pauses::new(seconds(12));
+        pauses.drained_at.set(seconds(10));
+        let is_delayed = |waited, now| {
+            let arrival = Arrival::new(seconds(12), seconds(waited));
+            pauses.may_have_delayed(arrival.date(seconds(now)), seconds(now))
+        };
+        assert!(is_delayed(3, 12));
+        assert!(!is_delayed(1, 12));
+        assert!(!is_delayed(3, 13));
     }
 }

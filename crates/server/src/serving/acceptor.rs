@@ -1,6 +1,6 @@
 //! Accepts client connections and deals them out to the shards.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Instant};
 
 use tokio::sync::mpsc;
 use tokio_rustls::TlsAcceptor;
@@ -13,6 +13,8 @@ pub(super) struct AcceptedSocket {
     pub address: SocketAddr,
     pub tls: Option<TlsAcceptor>,
     pub permit: Permit,
+    /// See [`Listener::backlog_began`].
+    pub queued_at: Option<Instant>,
 }
 
 /// Accepts as fast as connections come, however busy the shards are: a full backlog would
@@ -31,6 +33,7 @@ pub(super) async fn run(
                 address,
                 tls: listener.tls.clone(),
                 permit,
+                queued_at: listener.backlog_began(),
             };
             queue.try_send(socket).is_ok()
         });

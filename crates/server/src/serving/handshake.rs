@@ -20,6 +20,7 @@ use crate::{
             socket::{Io, Socket, UnderTls},
             usage::Usage,
         },
+        pauses::Arrival,
         scheduling::connection_admission::Start,
         shard::{Service, Shard},
     },
@@ -80,6 +81,7 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
         address,
         tls,
         permit,
+        queued_at,
     } = socket;
     let is_tls = tls.is_some();
     let start = Start::new(Rc::clone(&shard.scheduling));
@@ -134,11 +136,14 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
     {
         return;
     }
+    // A client can send no request before its TLS handshake has been answered.
+    let waited = queued_at.filter(|_| !is_tls).map(|at| at.elapsed());
     let connection = Rc::new(Connection::new(
         Rc::clone(&shard),
         start,
         credentials,
         Usage::new(address, &clients.leases),
+        Arrival::new(shard.node().write_clock(), waited.unwrap_or_default()),
         is_tls,
         http2,
     ));

@@ -41,6 +41,7 @@ use tokio::sync::{Notify, Semaphore};
 use self::send_backlog::{Backlogs, Chunk};
 use self::{http2_session::Link, read_backpressure::Intake, shedding::ShedState, usage::Usage};
 use super::{
+    pauses::Arrival,
     scheduling::{connection_admission::Start, event_outbox::Outbox, memory_grants::Grants},
     shard::Shard,
 };
@@ -62,6 +63,7 @@ pub(crate) struct Connection {
     pub shard: Rc<Shard>,
     pub credentials: Credentials,
     pub usage: Usage,
+    pub arrival: Arrival,
     pub is_tls: bool,
     pub start: Start,
     pub intake: Intake,
@@ -113,6 +115,7 @@ impl Connection {
         start: Start,
         credentials: Credentials,
         usage: Usage,
+        arrival: Arrival,
         is_tls: bool,
         pingable: bool,
     ) -> Self {
@@ -120,6 +123,7 @@ impl Connection {
         Self {
             credentials,
             usage,
+            arrival,
             is_tls,
             intake: Intake::new(Rc::clone(&memory), Rc::clone(&shard.calls_in_progress)),
             start,
