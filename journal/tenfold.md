@@ -136,3 +136,27 @@ The two clusters took 280 core-hours. [starved-replicas.md](starved-replicas.md)
 
 **Do 400,000 clients now finish starting behind real relays, and keep their sessions through a failover?** One machine showed the cause with 7,000 instances and paused processes, and cannot hold more.
 The cluster is the one of 988 cores above. Steal is measured first, and one run with the kills comes before any other. A second run, calm, follows only if the first fleet comes up.
+
+**No. The run failed, with far less steal than before, so the hosts do not explain it.** Build `6376942f`, without link-time optimization, with 2 GB, once. Steal was printed during the run instead of before it.
+After 120 s, 398,110 instances had been ready and 81,626 sessions were lost. By the end of the checks 324,460 were. No blip came, so nobody was killed. No check found a wrong answer. The cluster took 115 core-hours.
+
+| Seconds into the ramp | A replica's connections: median; most | Its retransmissions a second | Its apply lag |
+|---|---|---|---|
+| 18 | 3,410; 3,466 | 46; 501 | 0; 0.9 s |
+| 30, the ramp's end | 5,680; 6,162 | 68; 2,897 | 0.02; 2.1 s |
+| 42 | 4,720; 10,895 | 70; 10,976 | 0.02; 2.0 s |
+| 66 | 3,124; 14,867 | 517; 24,816 | 0.01; 1.8 s |
+| 114 | 1,306; 18,535 | 62; 9,570 | 0.01; 1.1 s |
+
+- The hosts withheld 10 to 15% of the median replica's CPU, and 47 to 68% of the worst one's.
+- **The voters were not full.** Their busiest thread ran for about half of the time, and the median voter's link queued for at most about 10 ms. Replicas sent all their clients away 165 times, where it had been 1,027.
+- **The clients moved by themselves, and never settled.** They gave up on a node's health check 2.6 million times, and on an attempt to connect 3.0 million times. Retransmissions rose on the worst replicas before the crowding did.
+- **Moves were dear.** The disks have 8 GiB, so history was cut short 77 times. Watches were refused as compacted 2.8 million times, and the fleet listed 27 GB.
+
+A likely loop, not shown: the slowest replicas drop packets, their clients move, each move lists again, and that fills the next replica's link. Neither the storm model nor the runs on one machine cut history short.
+Next to try: add that to the model; find why a live watch's position is older than the history; and hold back a moved client's lists until its renewal is through.
+
+## The question that this leaves
+
+**Does the documented size of 200,000 hold with the fix?** The docs cannot recommend it otherwise. The cluster is the one of 498 cores. It runs the failover with 2 GB, as the failed run did,
+and with 0.2 GB, which leaves more room for history and so tests the loop above.
