@@ -60,7 +60,14 @@ Fifty workers that started together made 256 grants, so nothing moved.
 ## Tests
 
 `crates/state/tests/state/sharing.rs`, `crates/tidewater/tests/processes/sharing.rs`, the fuzz target `claims`, and the simulator's `--scenario sharing`.
-The simulator runs the decisions, but not the calls' waiting.
+The simulator runs the decisions, but not the calls' waiting. 1,000 seeds from 85,000,000 passed. With one rule broken at a time:
+
+| Broken rule | Seeds of 100 that fail |
+|---|---|
+| A semaphore admits one more | 71 |
+| A claim passes over a plain lock | 96 |
+| A partition is taken without checking at commit that it is free | 76 |
+| A new count does not wait for the old one's partitions | 5 |
 
 ## What is left
 
