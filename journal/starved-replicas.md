@@ -64,7 +64,7 @@ Leaving early **costs** 3 s here, and without the followers' rule the changes ar
 
 ## What is left
 
-- No run on separate machines has the fix. The voters' samples from the real collapse were lost, so cause 2 is shown only on one machine.
+- On separate machines the fix [gets 200,000 through, but not 400,000](tenfold.md#the-question-after-the-fix). The voters' samples from the real collapse were lost, so cause 2 is shown only on one machine.
 - On a link that drops packets, a start that is quiet or 2 s old gives up its place in the window. So many are half started at once, and all finish late. 9,000 instances kept every session, but were not up after 52 s.
 - Between a quarter and a half of the replicas can lag with none counted as slow, and with the clock held only by its budget.
 

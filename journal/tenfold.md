@@ -1,6 +1,6 @@
 # 400,000 instances, through a failover
 
-**Not achieved, and [0.4.0's runs](#the-runs-of-040) lost sessions on hosts that were short of CPU.** Before them, a blip of 400,000 kept every session, but had a ready p99 of 20 s and failed one check. With the leader and a fifth of the replicas killed,
+**Not achieved. 0.4.0 [loses sessions at 400,000](#the-question-after-the-fix), and [gets 200,000 through slowly](#the-question-that-this-leaves).** Before 0.4.0, a blip of 400,000 kept every session, but had a ready p99 of 20 s and failed one check. With the leader and a fifth of the replicas killed,
 the fleet **had not got through after 65 s**. The limit is still that every node applies every write on one thread. [separate-machines.md](separate-machines.md) has 0.1.0's runs.
 
 ## The runs
@@ -160,3 +160,13 @@ Next to try: add that to the model; find why a live watch's position is older th
 
 **Does the documented size of 200,000 hold with the fix?** The docs cannot recommend it otherwise. The cluster is the one of 498 cores. It runs the failover with 2 GB, as the failed run did,
 and with 0.2 GB, which leaves more room for history and so tests the loop above.
+
+**It holds, slowly.** Both runs of `6376942f` passed all 15 checks and lost no session. The cluster took 56 core-hours.
+
+| Data | Ready p50; p99 | Leadership lag | Writes resumed after the kills | CPU withheld from the median voter; median replica; worst replica |
+|---|---|---|---|---|
+| 2 GB | 1.4; 10.6 s | 12.2 s | 0.11 s | 20 to 40%; 9 to 12%; 45 to 65% |
+| 0.2 GB | 1.2; 13.3 s | 20.5 s | 0.08 s | 19 to 34%; 9 to 18%; 40 to 70% |
+
+These runs do not prove that the fix made the difference: the run that failed at this size lost 60% of the median replica's CPU, and no other build ran on these machines.
+Nor do they test the loop, since neither had a watch refused as compacted. `29d4149` had a p99 of 2.5 s on other machines, and that gap is not explained.
