@@ -38,8 +38,10 @@ impl Luck {
 pub struct Bucket {
     pub objects: Arc<InMemory>,
     pub luck: Arc<Mutex<Luck>>,
-    /// What has been read in this turn.
+    /// What has been read in this turn, of the objects that had arrived intact.
     pub reads: Arc<Mutex<Vec<Path>>>,
+    /// The objects that were damaged on their way here.
+    pub garbled: Arc<Mutex<Vec<Path>>>,
 }
 
 #[derive(Debug)]
@@ -110,8 +112,12 @@ impl ObjectStore for Bucket {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let read = self.objects.get_opts(path, options);
-        self.request(read.inspect(|_| self.reads.lock().push(path.clone())))
-            .await
+        let note = |_: &GetResult| {
+            if !self.garbled.lock().contains(path) {
+                self.reads.lock().push(path.clone());
+            }
+        };
+        self.request(read.inspect_ok(note)).await
     }
 
     /// As in S3, one deletion of a batch may fail while later ones succeed.
@@ -169,6 +175,7 @@ impl MultipartUpload for Upload {
     async fn complete(&mut self) -> Result<PutResult> {
         let mut bytes = std::mem::take(&mut self.bytes);
         if self.bucket.luck.lock().strikes(10) {
+            self.bucket.garbled.lock().push(self.path.clone());
             damage(&mut bytes, &mut self.bucket.luck.lock().dice);
         }
         self.bucket.put(&self.path, bytes.into()).await

@@ -103,6 +103,7 @@ impl World {
         let bucket = Bucket {
             objects: Arc::default(),
             reads: Arc::default(),
+            garbled: Arc::default(),
             luck: Arc::new(luck.into()),
         };
         let runtime = Builder::new_current_thread()
