@@ -2,6 +2,9 @@
 //!
 //! The change is saved as `NAME.patch`, and the file is called `NAME.patching` while it is applied.
 //! So under its own name the file is always whole, and [`resume`] can finish after a crash.
+//!
+//! A file that must grow does so before any of it is overwritten. If the disk has filled up
+//! meanwhile, the change is given up, so that a start does not depend on free room.
 
 use std::sync::Arc;
 
@@ -9,20 +12,21 @@ use crate::{
     Disk, DiskFile, Io,
     codec::{Decoder, Encode},
     error::{Result, StorageError},
-    files::{self, Extent, PAGE_BYTES},
+    files::{self, PAGE_BYTES},
 };
 
 const PATCH_SUFFIX: &str = ".patch";
 const PATCHING_SUFFIX: &str = ".patching";
 
-/// The file's new size, and then each write's offset and bytes.
+/// The file's new size, the offset and bytes of its old last page, and then those of each write.
 pub(crate) struct Patch(Vec<u8>);
 
 impl Patch {
-    pub fn to_size(size: u64) -> Self {
-        let mut encoded = Vec::new();
-        encoded.varint(size);
-        Self(encoded)
+    pub fn to_size(file: &dyn DiskFile, size: u64) -> Result<Self> {
+        let mut patch = Self(Vec::new());
+        patch.0.varint(size);
+        patch.write(file, file.size()?, &[], 0)?;
+        Ok(patch)
     }
 
     /// Adds a write to `file`. A power cut can spoil a whole page, so the patch also holds the rest of
@@ -34,9 +38,9 @@ impl Patch {
         bytes: &[u8],
         limit: u64,
     ) -> Result<()> {
-        let read = |offset, end: u64| {
-            let (mut bytes, len) = (Vec::new(), end.saturating_sub(offset));
-            files::read_what_is_left(file, Extent { offset, len }, &mut bytes).map(|_| bytes)
+        let read = |offset, end: u64| match end.saturating_sub(offset) {
+            0 => Ok(Vec::new()),
+            len => file.read(offset, len as usize),
         };
         let (start, end) = (offset - offset % PAGE_BYTES, offset + bytes.len() as u64);
         let after = read(end, end.next_multiple_of(PAGE_BYTES).min(limit))?;
@@ -53,7 +57,10 @@ impl Patch {
         files::write_small_file(disk, &format!("{name}{PATCH_SUFFIX}"), &self.0)?;
         disk.rename(name, &format!("{name}{PATCHING_SUFFIX}"))?;
         disk.sync_folder()?;
-        finish(&**disk, name, &self.0)
+        match finish(&**disk, name, &self.0)? {
+            true => Ok(()),
+            false => Err(StorageError::Full(name.into())),
+        }
     }
 }
 
@@ -66,8 +73,12 @@ pub(crate) fn resume(disk: &Arc<dyn Disk>, names: &[String]) -> Result<()> {
             continue;
         }
         let encoded = match files::read_small_file(disk, &format!("{name}{PATCH_SUFFIX}")) {
+            Err(error) if error.may_pass() => {
+                tracing::warn!(%error, "{name} counts as missing until its patch can be read");
+                continue;
+            }
             // The file's own checksums will tell what is left of it.
-            Err(damage @ StorageError::Damaged { .. }) if !damage.may_pass() => None,
+            Err(StorageError::Damaged { .. }) => None,
             read => read?,
         };
         finish(&**disk, name, &encoded.unwrap_or_default())?;
@@ -91,17 +102,39 @@ pub(crate) fn discard(disk: &dyn Disk, name: &str) -> Result<()> {
     files::remove_gently(disk, &format!("{name}{PATCH_SUFFIX}"))
 }
 
-fn finish(disk: &dyn Disk, name: &str, encoded: &[u8]) -> Result<()> {
+/// Gives the file its own name back, and returns whether it was changed.
+fn finish(disk: &dyn Disk, name: &str, encoded: &[u8]) -> Result<bool> {
     let patching = format!("{name}{PATCHING_SUFFIX}");
-    let (file, mut rest) = (disk.open(&patching)?, Decoder(encoded));
-    if let Some(size) = rest.varint() {
-        while let Some((offset, bytes)) = rest.varint().zip(rest.sized()) {
-            file.write(offset, bytes)?;
-        }
-        file.truncate(size)?;
-        file.sync()?;
-    }
+    let is_changed = change(&*disk.open(&patching)?, Decoder(encoded))?;
     disk.rename(&patching, name)?;
     disk.sync_folder()?;
-    discard(disk, name)
+    discard(disk, name)?;
+    Ok(is_changed)
+}
+
+/// Returns false if the patch is empty, or the file has no room to grow.
+fn change(file: &dyn DiskFile, mut patch: Decoder) -> Result<bool> {
+    let size = patch.varint();
+    let mut writes = std::iter::from_fn(|| patch.varint().zip(patch.sized()));
+    let Some((size, (last_offset, last_page))) = size.zip(writes.next()) else {
+        return Ok(false);
+    };
+    let old_size = last_offset + last_page.len() as u64;
+    if file.size()? < size {
+        match file.write(old_size, &vec![0; size.saturating_sub(old_size) as usize]) {
+            Err(StorageError::Full(_)) => {
+                // A power cut during an earlier try may have spoilt that page.
+                file.write(last_offset, last_page)?;
+                file.truncate(old_size)?;
+                return file.sync().map(|()| false);
+            }
+            grown => grown?,
+        }
+    }
+    if old_size < size {
+        file.sync()?;
+    }
+    writes.try_for_each(|(offset, bytes)| file.write(offset, bytes))?;
+    file.truncate(size)?;
+    file.sync().map(|()| true)
 }

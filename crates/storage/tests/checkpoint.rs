@@ -185,8 +185,16 @@ fn assert_run_holds(folder: &Checkpoints, live: &[Record]) {
     }
 }
 
-#[test]
-fn a_run_shrinks_in_place_and_a_crash_at_any_step_loses_no_live_value() {
+/// With an even seed, each page that was being written is lost whole.
+fn cut_power(disk: &MemDisk, seed: u64) {
+    for (path, _) in disk.files().iter().filter(|_| seed.is_multiple_of(2)) {
+        disk.spoil_unsynced_blocks(path, 4096);
+    }
+    disk.power_loss(seed);
+}
+
+/// A disk with one run of 0.6 MB, and the run's records.
+fn disk_with_a_run() -> (MemDisk, Vec<Record>) {
     let all = Vec::from_iter((0..100).map(|key: u8| {
         let value = vec![key; 1 + usize::from(key) * 7919 % 12_000];
         Record::new(&[key], &value, RUN.through, RUN.through, 1, LeaseId(0))
@@ -197,7 +205,14 @@ fn a_run_shrinks_in_place_and_a_crash_at_any_step_loses_no_live_value() {
         .create_run(RUN)
         .unwrap();
     all.iter().for_each(|record| writer.push(record).unwrap());
-    let capacity = writer.finish().unwrap() + 130_000;
+    writer.finish().unwrap();
+    (whole, all)
+}
+
+#[test]
+fn a_run_shrinks_in_place_and_a_crash_at_any_step_loses_no_live_value() {
+    let (whole, all) = disk_with_a_run();
+    let capacity = whole.used_bytes() + 130_000;
 
     let patterns: [fn(u8) -> bool; 4] =
         [|key| key % 5 > 0, |key| key > 30, |key| key < 70, |_| true];
@@ -210,10 +225,7 @@ fn a_run_shrinks_in_place_and_a_crash_at_any_step_loses_no_live_value() {
             let folder = Checkpoints::open(disk.disk()).unwrap();
             disk.crash_after(Some(steps));
             let has_finished = shrink(&folder, &live).is_ok();
-            for (path, _) in disk.files().iter().filter(|_| seed.is_multiple_of(2)) {
-                disk.spoil_unsynced_blocks(path, 4096);
-            }
-            disk.power_loss(seed + steps);
+            cut_power(&disk, seed + steps);
             // The next start is interrupted too.
             disk.crash_after(Some(seed));
             drop(Checkpoints::open(disk.disk()));
@@ -228,4 +240,66 @@ fn a_run_shrinks_in_place_and_a_crash_at_any_step_loses_no_live_value() {
         };
         assert!((0..300).any(|steps| (0..8).filter(|seed| survives(steps, *seed)).count() > 0));
     }
+}
+
+/// A copy of `whole` for each point at which the process can die while it shrinks the run.
+fn killed_while_shrinking(whole: &MemDisk, live: &[Record]) -> impl Iterator<Item = MemDisk> {
+    (0..).map_while(|steps| {
+        let disk = whole.image();
+        let folder = Checkpoints::open(disk.disk()).unwrap();
+        disk.crash_after(Some(steps));
+        shrink(&folder, live).err()?;
+        disk.crash_after(None);
+        Some(disk)
+    })
+}
+
+#[test]
+fn a_start_needs_no_room_for_a_run_that_was_shrinking() {
+    let (whole, all) = disk_with_a_run();
+    // The first step adds the hole to the footer, so the file grows.
+    let live = &all[1..];
+    for killed in killed_while_shrinking(&whole, live).take(20) {
+        for (steps, seed) in (0..10).flat_map(|steps| (0..6).map(move |seed| (steps, seed))) {
+            let disk = killed.image();
+            disk.set_capacity(Some(0));
+            disk.crash_after(Some(steps));
+            drop(Checkpoints::open(disk.disk()));
+            cut_power(&disk, 6 * steps + seed);
+            assert_run_holds(&Checkpoints::open(disk.disk()).unwrap(), live);
+            assert_eq!(disk.files().len(), 1);
+        }
+    }
+}
+
+#[test]
+fn shrinking_destroys_no_value_that_cannot_be_read_for_a_while() {
+    let (whole, all) = disk_with_a_run();
+    let live = &all[1..];
+    // The first step ends in one of these pages, and the process dies before the second.
+    for offset in (13..34).map(|page| page * 4096 - 1) {
+        let disk = whole.image();
+        disk.make_unreadable(&disk.files()[0].0, offset);
+        for killed in killed_while_shrinking(&disk, live).take(20) {
+            killed.make_readable();
+            assert_run_holds(&Checkpoints::open(killed.disk()).unwrap(), live);
+        }
+    }
+}
+
+#[test]
+fn a_patch_that_cannot_be_read_hides_only_its_run_and_only_meanwhile() {
+    let (whole, all) = disk_with_a_run();
+    let live = &all[1..];
+    let file = |disk: &MemDisk, suffix| {
+        let mut paths = disk.files().into_iter().map(|(path, _)| path);
+        paths.find(|path| path.ends_with(suffix))
+    };
+    let disk = killed_while_shrinking(&whole, live).find(|disk| file(disk, ".patching").is_some());
+    let disk = disk.unwrap();
+    disk.make_unreadable(&file(&disk, ".patch").unwrap(), 0);
+    let run = Checkpoints::open(disk.disk()).unwrap().open_run(RUN);
+    assert!(matches!(run, Err(StorageError::Damaged { .. })));
+    disk.make_readable();
+    assert_run_holds(&Checkpoints::open(disk.disk()).unwrap(), live);
 }

@@ -9,6 +9,7 @@ mod loading;
 mod manual;
 mod membership;
 mod old_logs;
+mod outgrown;
 mod parallel_apply;
 mod recovery;
 mod repair;

@@ -261,12 +261,12 @@ async fn a_node_that_is_stopped_on_a_full_disk_writes_the_history_that_it_cannot
 }
 
 impl Manual {
-    fn leave_free(&self, bytes: u64) {
+    pub fn leave_free(&self, bytes: u64) {
         self.disk.set_capacity(Some(self.disk.used_bytes() + bytes));
     }
 
     /// Does all the upkeep that is due. Returns whether the store has outgrown its disk.
-    fn tend(&mut self) -> bool {
+    pub fn tend(&mut self) -> bool {
         let mut is_outgrown = false;
         for _ in 0..4 {
             for _ in 0..40 {
@@ -281,7 +281,7 @@ impl Manual {
         is_outgrown
     }
 
-    fn delete(&mut self, numbers: impl Iterator<Item = usize>) {
+    pub fn delete(&mut self, numbers: impl Iterator<Item = usize>) {
         self.apply(numbers.map(|number| {
             Op::DeleteRange(pb::DeleteRangeRequest {
                 key: key(number).into(),
@@ -312,7 +312,7 @@ impl Manual {
         .unwrap();
     }
 
-    fn forget_history(&mut self) {
+    pub fn forget_history(&mut self) {
         self.apply([put_op("last")]);
         self.compact();
     }
@@ -602,7 +602,7 @@ async fn node_in_mid_checkpoint() -> Manual {
 }
 
 impl Manual {
-    fn step_after(&mut self, seconds: u64) -> Progress {
+    pub fn step_after(&mut self, seconds: u64) -> Progress {
         self.now += Duration::from_secs(seconds);
         let progress = self.checkpointer.step(&Peer(None), self.now).unwrap();
         self.store.measure_space().unwrap();

@@ -79,7 +79,7 @@ impl RunShrinker {
         self.close_block();
         let footer = self.footer(&self.listed, self.end());
         self.pending.extend(footer);
-        let mut patch = Patch::to_size(self.end());
+        let mut patch = Patch::to_size(&*self.old.file, self.end())?;
         patch.write(&*self.old.file, self.offset, &self.pending, 0)?;
         patch.apply(&self.disk, &self.name.file())?;
         Ok(self.end())
@@ -101,7 +101,7 @@ impl RunShrinker {
         }
         let blocks_end = blocks[blocks.len() - 1].end();
         let footer = self.footer(&listed, blocks_end);
-        let mut patch = Patch::to_size(blocks_end + footer.len() as u64);
+        let mut patch = Patch::to_size(&*self.old.file, blocks_end + footer.len() as u64)?;
         // The footer goes first, since its first page may hold bytes that the new blocks replace.
         patch.write(&*self.old.file, blocks_end, &footer, 0)?;
         patch.write(&*self.old.file, self.offset, &self.pending, blocks_end)?;

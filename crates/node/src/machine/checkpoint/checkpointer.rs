@@ -364,8 +364,17 @@ impl Checkpointer {
                 self.shrink_at = now + CRAMPED_DELAY;
                 Ok(false)
             }
+            Err(error @ StorageError::Damaged { .. }) => {
+                self.put_off_shrinking(&error, now);
+                Ok(false)
+            }
             stepped => stepped.map(|()| true),
         }
+    }
+
+    fn put_off_shrinking(&mut self, error: &StorageError, now: Duration) {
+        tracing::warn!(%error, "cannot drop the deleted values of a run");
+        self.shrink_at = now + CRAMPED_DELAY;
     }
 
     /// Keeps those that the index names, that the next one will, and that the loader or history reads.
@@ -523,8 +532,7 @@ impl Checkpointer {
         {
             match self.begin_shrinking(state, run) {
                 Err(error @ (StorageError::Damaged { .. } | StorageError::Full(_))) => {
-                    tracing::warn!(%error, "cannot drop the deleted values of a run");
-                    self.shrink_at = now + CRAMPED_DELAY;
+                    self.put_off_shrinking(&error, now);
                 }
                 begun => self.merger = Some(begun?),
             }
