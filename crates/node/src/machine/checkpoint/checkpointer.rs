@@ -500,7 +500,7 @@ impl Checkpointer {
         // A build of an earlier format could not finish a step in place that a crash has interrupted.
         let last_resort = runs
             .most_wasteful(u64::MAX, reserve)
-            .filter(|_| is_full && store.format() >= 4);
+            .filter(|_| is_full && store.format() >= 5);
         let run = runs
             .most_wasteful(self.room_for_a_copy()?, u64::MAX)
             .or(last_resort);
