@@ -64,6 +64,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [One budget for the disk](disk-budget.md)
 - [Full disks and large deletions](full-disks.md)
 - [Freeing a full disk without a second copy](room-without-a-copy.md)
+- [A check of shrinking in place, and of snapshots on old runs](check-room-without-a-copy.md)
 - [A default quota that fits](default-quota.md)
 
 ## History and watches

@@ -12,7 +12,7 @@ Nothing is erased before its replacement is durable, and the replacement was a w
 | Split the run into files by key | Not built. It is a lasting new format, with hundreds of open files |
 | Move the live records towards the front, one atomic step at a time | Chosen. The result is an ordinary run |
 
-A step saves its new blocks and footer in a patch file, renames the run, applies the patch, and renames it back. A start finishes an interrupted step. Since the run has another name meanwhile, a stale patch cannot be applied to a newer file, and a build that knows no patches finds a missing run, not a wrong one. It is done only in format 4.
+A step saves its new blocks and footer in a patch file, renames the run, applies the patch, and renames it back. A start finishes an interrupted step. Since the run has another name meanwhile, a stale patch cannot be applied to a newer file, and a build that knows no patches finds a missing run, not a wrong one. It is done only from format 5 on.
 
 Between steps the footer lists the hole as a block with the next block's first key. No search leads there, so only the scrub had to learn of it.
 
@@ -32,4 +32,4 @@ The script of operator-41, where 149 of 150 values were unchanged, passed in its
 
 ## Tests
 
-`a_run_shrinks_in_place_and_a_crash_at_any_step_loses_no_live_value`, `a_full_disk_gets_back_the_room_of_a_few_keys_all_over_one_large_run` and `a_snapshot_that_does_not_fit_reuses_the_values_that_the_node_has_and_no_others`. The simulator has no disk that the store has outgrown, so it says little about either path.
+`a_run_shrinks_in_place_and_a_crash_at_any_step_loses_no_live_value`, `a_full_disk_gets_back_the_room_of_a_few_keys_all_over_one_large_run` and `a_snapshot_that_does_not_fit_reuses_the_values_that_the_node_has_and_no_others`. The simulator has no disk that the store has outgrown, so it says little about either path. [An independent check](check-room-without-a-copy.md) added power cuts for both.
