@@ -33,6 +33,8 @@ These ran once each on a tmpfs, before the fixes above. Every value was compared
 | A receiver of d0e4c37 | It stays behind, and catches up once it is upgraded |
 | A receiver with 30 damaged places in a run | It reuses nothing, and stays behind until it gets room. That is now part of operator-41 |
 
+After the fixes, two lone nodes and a fetching voter were killed 19 more times, 12 of them in mid-step, with the same result.
+
 A diverged receiver was tried only in the node's tests. One with another cluster's data is refused before reuse is considered, which was only read.
 
 ## Second readings
