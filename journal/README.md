@@ -180,6 +180,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Taking chance out of the Rust tests](chance-in-rust-tests.md)
 - [CI as a graph of steps with their own cores](ci-lanes.md)
 - [The final check of format 4](final-check-format-4.md)
+- [The final check of format 5](final-check-format-5.md)
 - [An independent check of claims, late writes, private leases and load reports](check-of-claims-and-late-writes.md)
 - [An independent check of format 5, the listen queue and suspended takeovers](check-of-format-5.md)
 - [100,000 fresh seeds for 0.4.0](fresh-seeds-format-4.md)
