@@ -17,7 +17,7 @@ Each case ran against `d0e4c37` and `b4e3e54a`, with three voters and four clien
 | A takeover with a survivor of format 4 | It works if that one founds. Otherwise the command times out without the reason, and finishes once the node is upgraded |
 | A takeover by `b4e3e54a`'s command | The cluster serves, but refuses the command, which times out |
 
-## [A suspended takeover](bug-takeover-stops-the-wrong-cluster.md#the-wait-was-unsafe) holds only once its command has ended
+## [A suspended takeover](bug-takeover-stops-the-wrong-cluster.md#the-wait-was-unsafe) held only once its command had ended
 
 A proxy let the founder, a replica, see one voter of a serving cluster. The command saw none. After 20 s that voter was stopped for 3 s.
 
@@ -26,8 +26,10 @@ A proxy let the founder, a replica, see one voter of a serving cluster. The comm
 | Was killed first | The founder stayed closed, also after a crash of its own. A repeated command with a hold of 5 s led to a first grant after 6.9 and 7.0 s |
 | Still ran, twice | **The founder opened and stopped that voter.** The second run also tried a put in each cluster, and both were acknowledged |
 
-A running command tells a restarted founder to found again, and its own check sees no old node. This is open.
-An untried fix is for the founder to report its suspension, and for a command that has already told it to found to fail then.
+A running command tells a restarted founder to found again, and its own check sees no old node.
+
+**Fixed.** The founder now reports its suspension, and a command that has already told it to found fails. `TestFounderThatHasNeverServed` fails without that.
+The founder looks twice, before and after its restart. A silence that begins between the two is still taken for the old cluster's end.
 
 ## Late writes
 

@@ -2,7 +2,10 @@ package faults
 
 import (
 	"context"
+	"io"
+	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,9 +19,9 @@ const takeoverCancelled = "the old cluster came back"
 
 var abandonedID = regexp.MustCompile(`--abandon (\w+)`)
 
-// startUnopenedFounder returns a founder that has converted its folders and started, and whose command
-// has been killed. The old voters run, cut off from each other. Only the founder could see them.
-func (s *site) startUnopenedFounder() *cluster.Node {
+// startBlindTakeover returns a founder that has converted its folders, and its running command. The old
+// voters run, cut off from each other. Only the founder can see them.
+func (s *site) startBlindTakeover(complaint io.Writer) (*cluster.Node, *exec.Cmd) {
 	founder := s.addReplica()
 	console, err := s.NewReplica(s.nodes)
 	s.must(err)
@@ -28,8 +31,16 @@ func (s *site) startUnopenedFounder() *cluster.Node {
 		s.Partition([]*cluster.Node{voter}, cluster.Except(s.Nodes(), voter, founder))
 	}
 	command := s.takeoverCommand([]*cluster.Node{founder})
+	command.Stderr = complaint
 	s.must(s.StartBeside(console, command))
 	s.awaitLog(founder, "Converted")
+	return founder, command
+}
+
+// startUnopenedFounder returns a founder that has converted its folders and started, and whose command
+// has been killed. The old voters run, cut off from each other. Only the founder could see them.
+func (s *site) startUnopenedFounder() *cluster.Node {
+	founder, command := s.startBlindTakeover(nil)
 	_ = command.Process.Kill()
 	_ = command.Wait()
 	return founder
@@ -76,6 +87,18 @@ func TestFounderThatHasNeverServed(t *testing.T) {
 			return err
 		})
 		require.GreaterOrEqual(t, time.Since(repeated), lockTTL, "the hold on grants was cut short")
+	})
+	t.Run("fails its command once it has seen the old cluster", func(t *testing.T) {
+		s := openSite(t, 3)
+		var complaint strings.Builder
+		founder, command := s.startBlindTakeover(&complaint)
+		require.Error(t, command.Wait())
+		require.Contains(t, complaint.String(), "the takeover is suspended")
+		cluster.Kill(s.nodes...)
+		require.Empty(t, s.tempt(founder))
+
+		_, err := s.takeOver([]*cluster.Node{founder})
+		s.must(err)
 	})
 	t.Run("serves once the command is repeated", func(t *testing.T) {
 		s := openSite(t, 3)

@@ -109,6 +109,11 @@ pub enum TakeoverRefusal {
          --abandon {0}"
     )]
     Outdated(ClusterId, String),
+    #[error(
+        "the takeover is suspended: its founder {0} reaches nodes of the old cluster that may be \
+         serving. Run it again only once that cluster has stopped"
+    )]
+    Suspended(String),
 }
 
 /// Calls each URL, all at once, and returns the connections in the same order.
@@ -130,6 +135,7 @@ struct Contact {
     description: Description,
     record: Option<Record>,
     is_converting: bool,
+    is_suspended: bool,
 }
 
 impl Contact {
@@ -143,6 +149,7 @@ impl Contact {
             description: Description::decode(&report.description).map_err(io::Error::other)?,
             record: report.record,
             is_converting: report.is_converting,
+            is_suspended: report.is_suspended,
         })
     }
 
@@ -223,6 +230,13 @@ impl Coordinator {
                 Some(late) => self.wait(&contacts, format!("{}: it has yet to vote", late.url)),
                 None => TakeoverProgress::Done(plan),
             });
+        }
+
+        // Telling the founder again and again would open it at the old cluster's first silence.
+        if self.adopted.is_some()
+            && let Some(founder) = contacts.iter().find(|it| it.is_suspended)
+        {
+            return Err(TakeoverRefusal::Suspended(founder.url.clone()));
         }
 
         let old = common_cluster(&contacts)?;

@@ -199,6 +199,9 @@ pub(super) struct Report {
     /// Whether this process of the founder has had its [`Action::Commit`], and is at work on it.
     #[prost(bool, tag = "5")]
     pub is_converting: bool,
+    /// Whether the founder saw life in the old cluster after its last [`Action::Commit`].
+    #[prost(bool, tag = "6")]
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Message)]

@@ -59,6 +59,7 @@ impl Store {
                 survivor,
                 is_rehearsal,
                 is_converting: false,
+                is_suspended: false,
             };
             Ok(report.encode_to_vec().into())
         };
@@ -145,6 +146,8 @@ pub struct PledgedNode {
     record: Mutex<Record>,
     /// Whether a coordinator has told this very process to found the successor.
     is_told_to_found: AtomicBool,
+    /// Whether this process has seen life in the old cluster since it was last told to found.
+    is_suspended: AtomicBool,
 }
 
 impl PledgedNode {
@@ -171,6 +174,7 @@ impl PledgedNode {
         Ok(Some(Self {
             disks: disks.clone(),
             is_told_to_found: false.into(),
+            is_suspended: false.into(),
             record: record.into(),
         }))
     }
@@ -214,9 +218,11 @@ impl PledgedNode {
             (record.save(&self.disks.data)).map_err(|it| it.to_string())?;
             *saved = record.clone();
         }
+        self.is_suspended.fetch_and(!is_commit, SeqCst);
         self.is_told_to_found.fetch_or(is_commit, SeqCst);
         let report = Report {
             is_converting: self.is_told_to_found.load(SeqCst),
+            is_suspended: self.is_suspended.load(SeqCst),
             survivor: record.own.clone(),
             description: record.description.clone(),
             record: Some(record),
@@ -239,6 +245,7 @@ impl PledgedNode {
             && self.is_told_to_found.load(SeqCst)
             && OldCluster::ask(&record.plan, &describe) != OldCluster::Gone
         {
+            self.is_suspended.store(true, SeqCst);
             self.is_told_to_found.store(false, SeqCst);
         }
         loop {
