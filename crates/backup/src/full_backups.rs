@@ -10,12 +10,13 @@ use futures_util::TryStreamExt;
 use object_store::{MultipartUpload, ObjectStoreExt};
 use tidewater_migrate::StreamCheck;
 use tidewater_node::BackupHeader;
+use tidewater_wire::operatorpb::ReadLogRequest;
 use tokio::{sync::watch, time::timeout};
 use tracing::info;
 
 use crate::{
-    Pieces, Source, Uploader, archive::FullBackup, checksum::Checksum, pruning::Pruner,
-    uploader::Saved,
+    Pieces, Source, Uploader, archive::FullBackup, checksum::Checksum, owners::Owner,
+    pruning::Pruner, uploader::Saved,
 };
 
 /// S3 takes 10,000 parts, so a full backup may have 78 GiB.
@@ -82,15 +83,8 @@ impl<S: Source> Uploader<S> {
             publish(newest);
         }
         // Deleting comes first, since a full backup may need the room.
-        if let Some(keep) = self.schedule.keep {
-            // One clock that is ahead must not delete everything.
-            let now_seconds = saved.now_seconds.min((self.wall_clock)().as_secs());
-            let oldest_seconds = now_seconds.saturating_sub(keep.as_secs());
-            reviews
-                .pruner
-                .prune(&self.archive, &all, oldest_seconds)
-                .await;
-        }
+        self.prune(&mut reviews.pruner, &all, saved.now_seconds)
+            .await;
         let is_due = all.last().is_none_or(|newest| {
             newest.segment < saved.chain
                 || newest.seconds.abs_diff(saved.now_seconds)
@@ -110,6 +104,30 @@ impl<S: Source> Uploader<S> {
             publish(full);
         }
         Ok(())
+    }
+
+    /// Applies `--keep` after a failure, since a full archive gets no segment and so no review.
+    pub(crate) async fn make_room(&self, pruner: &mut Pruner) -> Result<()> {
+        if self.schedule.keep.is_none() {
+            return Ok(());
+        }
+        let log = self.client.read_log(ReadLogRequest::default()).await?;
+        let own = Owner::of(log.last.unwrap_or_default());
+        if self.archive.is_owned_by(own).await? {
+            let all = self.archive.full_backups().await?;
+            self.prune(pruner, &all, log.ended_seconds).await;
+        }
+        Ok(())
+    }
+
+    /// `cluster_seconds` is the cluster's time, since 1970.
+    async fn prune(&self, pruner: &mut Pruner, all: &[FullBackup], cluster_seconds: u64) {
+        if let Some(keep) = self.schedule.keep {
+            // One clock that is ahead must not delete everything.
+            let now_seconds = cluster_seconds.min((self.wall_clock)().as_secs());
+            let oldest_seconds = now_seconds.saturating_sub(keep.as_secs());
+            pruner.prune(&self.archive, all, oldest_seconds).await;
+        }
     }
 
     async fn take_full_backup(&self, saved: Saved) -> Result<FullBackup> {

@@ -3,6 +3,7 @@
 //! A handover creates an object that is named after the former owner, so only one successor gets it.
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use object_store::{ObjectStoreExt, path::Path};
 use tidewater_wire::operatorpb::LogPosition;
 
@@ -57,11 +58,24 @@ impl Archive {
             self.create(&path, candidate.line()).await?;
             first = self.get(&path).await?;
         }
-        let mut object = first.context("it lost an object that was just stored")?;
+        let object = first.context("it lost an object that was just stored")?;
         ensure!(
             !self.create(&path, object.to_vec()).await?,
             Unusable("the server ignores If-None-Match, so uploaders could overwrite each other")
         );
+        self.follow_successors(object).await
+    }
+
+    /// Stores nothing, so it works on a full archive.
+    pub(crate) async fn is_owned_by(&self, candidate: Owner) -> Result<bool> {
+        match self.get(&FIRST_OWNER.into()).await? {
+            Some(first) => Ok(self.follow_successors(first).await?.0 == candidate),
+            None => Ok(false),
+        }
+    }
+
+    /// From the first owner's `object` to the present owner, and the former ones.
+    async fn follow_successors(&self, mut object: Bytes) -> Result<(Owner, Vec<Owner>)> {
         let mut former = Vec::new();
         loop {
             let owner = Owner::parse(&object).filter(|owner| !former.contains(owner));

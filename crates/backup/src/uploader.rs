@@ -26,6 +26,7 @@ use crate::{
     archive::{Unusable, segment_path},
     messages::describe,
     owners::Owner,
+    pruning::Pruner,
     segment::Link,
 };
 
@@ -106,10 +107,10 @@ impl<S: Source> Uploader<S> {
         {
             return Err(error);
         }
-        let mut seen = LastSeen::default();
+        let (mut seen, mut pruner) = (LastSeen::default(), Pruner::default());
         loop {
             let turn = async {
-                self.lead(true, &mut seen).await?;
+                self.lead(true, &mut seen, &mut pruner).await?;
                 self.stand_by(&mut seen).await
             };
             if let Err(error) = turn.await {
@@ -120,7 +121,8 @@ impl<S: Source> Uploader<S> {
 
     /// Brings the archive up to date. Returns the time, since 1970, to which it can be restored.
     pub async fn catch_up(&self) -> Result<u64> {
-        match self.lead(false, &mut LastSeen::default()).await {
+        let (mut seen, mut pruner) = (LastSeen::default(), Pruner::default());
+        match self.lead(false, &mut seen, &mut pruner).await {
             Ok(Some(seconds)) => Ok(seconds),
             Ok(None) => bail!("another uploader is writing there"),
             Err(error) => bail!(describe(&error)),
@@ -142,13 +144,23 @@ impl<S: Source> Uploader<S> {
 
     /// Uploads until another uploader takes over. Unless it `follows`, it also ends once the
     /// archive is up to date, and then returns the time that it reaches.
-    async fn lead(&self, follows: bool, seen: &mut LastSeen) -> Result<Option<u64>> {
+    async fn lead(
+        &self,
+        follows: bool,
+        seen: &mut LastSeen,
+        pruner: &mut Pruner,
+    ) -> Result<Option<u64>> {
         let saved = watch::Sender::new(Saved::default());
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
             outcome = self.store_segments(&saved, follows, seen) => outcome,
             Err(error) = self.keep_full_backups(&saved, follows) => Err(error),
+        };
+        if (outcome.as_ref()).is_err_and(|error| error.is::<object_store::Error>()) {
+            // The first error is the one to report.
+            let _ = self.make_room(pruner).await;
         }
+        outcome
     }
 
     async fn stand_by(&self, seen: &mut LastSeen) -> Result<()> {

@@ -4,7 +4,7 @@ mod archive;
 mod failures;
 mod s3;
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use age::{pq::Identity, secrecy::ExposeSecret};
 use nix::sys::signal::Signal;
@@ -12,7 +12,7 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 use tidewater_client::wire::Method;
 
-use self::archive::{Archive, at, now_seconds, saved};
+use self::archive::{Archive, at, end_second, now_seconds, saved};
 use crate::{
     audit::backup_role::can_sign,
     calls::{Caller, password},
@@ -152,6 +152,37 @@ async fn keep_deletes_only_what_no_kept_time_needs() {
         archive.verify(&[&at(second)]);
     }
     assert!(strangers.iter().all(|file| file.exists()));
+}
+
+#[tokio::test]
+async fn an_archive_that_can_store_nothing_is_pruned_but_only_by_its_cluster() {
+    let (cluster, stranger) = tokio::join!(TestCluster::start(1), TestCluster::start(1));
+    let archive = Archive::in_folder_of(&cluster);
+    for _ in 0..2 {
+        succeed(&mut archive.back_up(&cluster, &["--full-interval=1s"]));
+        end_second().await;
+    }
+    let before = archive.files("full");
+    assert!(before.len() > 1);
+    for (source, left) in [
+        (&stranger, &before[..]),
+        (&cluster, &before[before.len() - 1..]),
+    ] {
+        let uploader = archive.back_up(source, &["--keep=1s"]);
+        // With a limit of 0 on the size of files, every write fails as on a full disk.
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$0" "$@""#]);
+        command
+            .arg(uploader.get_program())
+            .args(uploader.get_args());
+        command
+            .env_clear()
+            .env("TIDEWATER_ENDPOINTS", source.endpoints().join(","));
+        let complaint = fail(&mut command, 1);
+        assert!(complaint.contains("File too large"), "{complaint}");
+        assert_eq!(archive.files("full"), left);
+    }
+    archive.verify(&[]);
 }
 
 #[tokio::test]
