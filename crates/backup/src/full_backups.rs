@@ -31,9 +31,9 @@ const LEAST_LOG_BYTES: u64 = 256 << 20;
 struct Reviews {
     /// What [`Saved::log_bytes`] was at the last full backup.
     covered_bytes: u64,
-    /// Whether to read back a newest full backup that is already there. A command that ends does
-    /// not, since it may be run every minute.
-    checks_inherited: bool,
+    /// Only an uploader that follows reads back a newest full backup that is already there. A command
+    /// that ends may be run every minute.
+    follows: bool,
     /// The last full backup that was read back as the newest, and whether it was sound.
     checked: Option<(FullBackup, bool)>,
     pruner: Pruner,
@@ -48,7 +48,7 @@ impl<S: Source> Uploader<S> {
     ) -> Result<Infallible> {
         let mut changes = saved.subscribe();
         let mut reviews = Reviews {
-            checks_inherited: retries,
+            follows: retries,
             ..Reviews::default()
         };
         loop {
@@ -73,13 +73,15 @@ impl<S: Source> Uploader<S> {
         };
         let mut all = self.archive.full_backups().await?;
         if let Some(&newest) = all.last()
-            && reviews.checks_inherited
+            && reviews.follows
             && reviews.checked.is_none_or(|(full, _)| full != newest)
         {
             reviews.checked = Some((newest, self.archive.is_sound(newest).await?));
         }
         let unsound = all.pop_if(|newest| reviews.checked == Some((*newest, false)));
-        if let Some(&newest) = all.last().filter(|_| unsound.is_none()) {
+        let inherited = all.last().copied().filter(|_| unsound.is_none());
+        // A command that does not follow ends once this is published, and would cut the work below short.
+        if let Some(newest) = inherited.filter(|_| reviews.follows) {
             publish(newest);
         }
         // Deleting comes first, since a full backup may need the room.
@@ -92,6 +94,7 @@ impl<S: Source> Uploader<S> {
                 || saved.log_bytes - reviews.covered_bytes
                     > LEAST_LOG_BYTES.max(LOG_RATIO * newest.bytes)
         });
+        let mut relied_on = inherited.filter(|full| full.segment >= saved.chain);
         if is_due || unsound.is_some() {
             self.archive.remove_abandoned_files();
             let full = self
@@ -101,6 +104,9 @@ impl<S: Source> Uploader<S> {
             info!("saved {}, of {} bytes", full.path(), full.bytes);
             reviews.covered_bytes = saved.log_bytes;
             reviews.checked = Some((full, true));
+            relied_on.get_or_insert(full);
+        }
+        if let Some(full) = relied_on {
             publish(full);
         }
         Ok(())

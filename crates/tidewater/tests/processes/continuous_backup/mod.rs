@@ -155,6 +155,23 @@ async fn keep_deletes_only_what_no_kept_time_needs() {
 }
 
 #[tokio::test]
+async fn a_single_run_outlasts_a_slow_deletion_and_takes_the_full_backup_that_is_due() {
+    let cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    let flags = ["--full-interval=1s", "--keep=1s"];
+    while !Path::new(&archive.location).exists() || archive.files("full").len() < 2 {
+        succeed(&mut archive.back_up(&cluster, &flags[..1]));
+        end_second().await;
+    }
+    // Zeros make the newest full backup take seconds to read back, and take no room.
+    let newest = archive.files("full").pop().unwrap();
+    let file = fs::File::options().write(true).open(&newest).unwrap();
+    file.set_len(3 << 30).unwrap();
+    succeed(&mut archive.back_up(&cluster, &flags));
+    assert!(archive.files("full").pop() > Some(newest));
+}
+
+#[tokio::test]
 async fn an_archive_that_can_store_nothing_is_pruned_but_only_by_its_cluster() {
     let (cluster, stranger) = tokio::join!(TestCluster::start(1), TestCluster::start(1));
     let archive = Archive::in_folder_of(&cluster);
