@@ -92,6 +92,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [Uploaders under simulated faults](simulated-uploaders.md)
 - [The backup after a takeover](backup-after-a-takeover.md)
 - [Takeover](takeover.md)
+- [An independent check of pruning, and of the targets for sites](check-of-sites.md)
 
 ## Overload
 
