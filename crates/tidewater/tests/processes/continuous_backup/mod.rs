@@ -163,11 +163,16 @@ async fn a_single_run_outlasts_a_slow_deletion_and_takes_the_full_backup_that_is
         succeed(&mut archive.back_up(&cluster, &flags[..1]));
         end_second().await;
     }
-    // Zeros make the newest full backup take seconds to read back, and take no room.
-    let newest = archive.files("full").pop().unwrap();
-    let file = fs::File::options().write(true).open(&newest).unwrap();
-    file.set_len(3 << 30).unwrap();
+    // A pipe in the place of the newest checksum holds the deletion up until the pipe is opened.
+    let [newest, checksum] = ["full", "sums"].map(|folder| archive.files(folder).pop().unwrap());
+    fs::remove_file(&checksum).unwrap();
+    succeed(Command::new("mkfifo").arg(&checksum));
+    let opener = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        fs::File::options().read(true).write(true).open(checksum)
+    });
     succeed(&mut archive.back_up(&cluster, &flags));
+    opener.join().unwrap().unwrap();
     assert!(archive.files("full").pop() > Some(newest));
 }
 
