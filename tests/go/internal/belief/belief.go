@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -85,7 +86,10 @@ type moment struct{ Secs, Nanos time.Duration }
 
 func (m moment) time() time.Duration { return m.Secs*time.Second + m.Nanos }
 
-// Add takes one line of a believer's output.
+func areGiven(moments ...moment) bool { return !slices.Contains(moments, moment{}) }
+
+// Add takes one line of a believer's output. A missing time or token is an error, since no check would
+// find fault with a zero.
 func (r *Record) Add(who string, line []byte) error {
 	var belief map[string]struct {
 		Token, Revision        int64
@@ -96,11 +100,11 @@ func (r *Record) Add(who string, line []byte) error {
 	if err := json.Unmarshal(line, &belief); err != nil {
 		return fmt.Errorf("%s printed %q: %w", who, line, err)
 	}
-	if b, ok := belief["Acted"]; ok {
+	if b, ok := belief["Acted"]; ok && b.Token > 0 && areGiven(b.Began, b.Ended) {
 		r.Acts = append(r.Acts, Act{who, b.Token, b.Began.time(), b.Ended.time()})
-	} else if b, ok := belief["Wrote"]; ok {
+	} else if b, ok := belief["Wrote"]; ok && b.Token > 0 && areGiven(b.Sent) {
 		r.Writes = append(r.Writes, Write{who, b.Token, b.Revision, b.Sent.time()})
-	} else if b := belief["Showed"]; scopeOf(b.Scope) != "" {
+	} else if b := belief["Showed"]; scopeOf(b.Scope) != "" && areGiven(b.At) {
 		r.Showings = append(r.Showings, Showing{who, scopeOf(b.Scope), b.At.time(), b.Facts})
 	} else {
 		return fmt.Errorf("%s printed %q", who, line)

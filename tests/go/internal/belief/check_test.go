@@ -51,5 +51,16 @@ func TestEachKindOfWrongBeliefIsFound(t *testing.T) {
 	require.ErrorContains(t, err, "worked after")
 	_, err = new(Record).Check()
 	require.ErrorContains(t, err, "no effect")
-	require.Error(t, new(Record).Add("a", []byte(`{"Showed": {"scope": "Other"}}`)))
+}
+
+func TestMalformedBeliefsAreRefused(t *testing.T) {
+	for _, line := range []string{
+		`{"Showed": {"scope": "Other", "at": {"secs": 1}}}`,
+		`{"Showed": {"scope": "Leader"}}`,
+		`{"Acted": {"token": 1, "began": {"secs": 1}}}`,
+		`{"Acted": {"began": {"secs": 1}, "ended": {"secs": 2}}}`,
+		`{"Wrote": {"token": 1, "revision": 2}}`,
+	} {
+		require.Error(t, new(Record).Add("a", []byte(line)), line)
+	}
 }
