@@ -20,7 +20,7 @@ pub enum Kind {
 impl Kind {
     /// Reads `ID+KIND`.
     pub fn split(text: &[u8]) -> Option<(&[u8], Self)> {
-        let (id, kind) = split_at_first(text, b'+').filter(|(id, _)| !id.contains(&b'/'))?;
+        let (id, kind) = split_id(text)?;
         let kind = match split_at_first(kind, b'=') {
             None if kind == b"shared" => Self::Shared,
             None => return None,
@@ -62,7 +62,7 @@ pub fn owner_suffix(count: u32, nonce: u64) -> String {
 
 /// Reads the worker's ID and its count of partitions from `NUMBER/ID+of=COUNT.NONCE`.
 pub fn partition_owner(text: &[u8]) -> Option<(&[u8], u32)> {
-    let (id, suffix) = split_at_first(split_partition(text)?.1, b'+')?;
+    let (id, suffix) = split_id(split_partition(text)?.1)?;
     let (count, _nonce) = split_at_first(suffix.strip_prefix(b"of=")?, b'.')?;
     Some((id, parse_number(count)?))
 }
@@ -80,6 +80,11 @@ pub fn count_other_holders<'a>(queue: impl IntoIterator<Item = &'a [u8]>) -> usi
         Some(Kind::Shared | Kind::Partitions(_)) => usize::MAX,
     };
     kinds.take_while(|kind| *kind == first).take(room).count()
+}
+
+/// Reads `ID+REST`. An ID has no slash: a key with one there belongs to a nested name.
+fn split_id(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    split_at_first(text, b'+').filter(|(id, _)| !id.contains(&b'/'))
 }
 
 fn split_at_first(text: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {

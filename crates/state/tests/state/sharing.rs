@@ -285,6 +285,16 @@ fn a_new_count_waits_for_the_last_partition_of_the_old() {
 }
 
 #[test]
+fn the_partitions_of_a_nested_name_recall_nothing() {
+    let mut name = Name::default();
+    let workers = [name.worker(8)];
+    name.settle(&workers);
+    name.put_leased("job/2024/0/2-0+of=4.1");
+    assert_eq!(name.settle(&workers), 0);
+    name.assert_even(&workers, 8);
+}
+
+#[test]
 fn a_plain_lock_keeps_a_partition_from_the_workers() {
     let mut name = Name::default();
     name.put_leased("job/1/1");
