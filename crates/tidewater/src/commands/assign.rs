@@ -10,7 +10,7 @@ use tidewater_client::{
 };
 use tokio::time::timeout;
 
-use super::{Ttl, bytes, revoke, when_available};
+use super::{Ttl, bytes, daemon::log_to_stderr, revoke, when_available};
 use crate::{
     connect::{ConnectArgs, parse_duration},
     exit,
@@ -18,6 +18,7 @@ use crate::{
     job::{
         Outcome, Strangers,
         held::{HeldJob, RENEWALS_PER_TTL},
+        make_room_for_many_jobs,
     },
     output::{Format, with_bytes},
 };
@@ -55,6 +56,9 @@ pub struct AssignArgs {
 type End = Option<anyhow::Result<ExitCode>>;
 
 pub async fn run(args: AssignArgs) -> anyhow::Result<ExitCode> {
+    // A worker that is refused keeps asking, and only this log says why its share has no owner.
+    log_to_stderr("tidewater_client::recipes")?;
+    make_room_for_many_jobs();
     let client = args
         .connect
         .client()?

@@ -30,13 +30,17 @@ use std::{
         unix::{net, process::CommandExt},
     },
     process::{Child, Command},
+    sync::OnceLock,
     time::Duration,
 };
 
 use nix::unistd::Pid;
-use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::{
+    io::{FdFlags, fcntl_setfd},
+    process::{Resource, getrlimit},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidewater_host::uptime;
+use tidewater_host::{raise_descriptor_limit, uptime};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
     net::{
@@ -52,6 +56,17 @@ use crate::{exit::CannotRun, interrupt::Interrupt};
 const LONGEST_GRACE: Duration = Duration::from_secs(1);
 /// It is killed this long before the lease can expire.
 const KILL_MARGIN: Duration = Duration::from_millis(100);
+
+/// The soft limit on descriptors that this process began with, if it has raised that.
+static CALLERS_DESCRIPTOR_LIMIT: OnceLock<u64> = OnceLock::new();
+
+/// Raises this process's limit on descriptors, since each job takes one. The jobs keep the caller's limit.
+pub fn make_room_for_many_jobs() {
+    if let Some(limit) = getrlimit(Resource::Nofile).current {
+        CALLERS_DESCRIPTOR_LIMIT.get_or_init(|| limit);
+        let _ = raise_descriptor_limit();
+    }
+}
 
 pub struct Job {
     supervisor: Child,
@@ -132,6 +147,9 @@ impl Job {
         strangers: Strangers,
     ) -> io::Result<Self> {
         descendants::adopt_orphans(true)?;
+        if let Some(limit) = CALLERS_DESCRIPTOR_LIMIT.get() {
+            supervisor.arg(format!("--descriptor-limit={limit}"));
+        }
         let (ours, theirs) = net::UnixStream::pair()?;
         fcntl_setfd(&theirs, FdFlags::empty())?;
         let supervisor = supervisor

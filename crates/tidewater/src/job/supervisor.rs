@@ -17,7 +17,10 @@ use nix::{
     sys::signal::Signal,
     unistd::{Pid, getpgrp, setsid},
 };
-use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::{
+    io::{FdFlags, fcntl_setfd},
+    process::{Resource, getrlimit, setrlimit},
+};
 use tidewater_cluster::die_with_parent;
 use tidewater_host::{raise_descriptor_limit, uptime};
 use tokio::{
@@ -39,6 +42,9 @@ pub struct SuperviseArgs {
     /// End with the command's first process, and spare the others if that succeeds
     #[arg(long)]
     step: bool,
+    /// The command's soft limit on open files
+    #[arg(long)]
+    descriptor_limit: Option<u64>,
     /// The descriptor of the socket to the holder
     #[arg(value_parser = clap::value_parser!(RawFd).range(3..))]
     socket: RawFd,
@@ -84,6 +90,11 @@ async fn supervise(
         true => Tethers::default(),
         false => Tethers::around(leave_session()?),
     };
+    if args.descriptor_limit.is_some() {
+        let mut limit = getrlimit(Resource::Nofile);
+        limit.current = args.descriptor_limit;
+        setrlimit(Resource::Nofile, limit)?;
+    }
     let first = match spawn(&args.command) {
         Ok(first) => first,
         Err(error) => return Ok(Outcome::CannotRun(error.into())),

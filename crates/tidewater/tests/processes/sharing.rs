@@ -1,6 +1,6 @@
 //! Read-write locks, semaphores and partitions, through the library and the commands.
 
-use std::time::Duration;
+use std::{process::Command, time::Duration};
 
 use futures_util::FutureExt;
 use nix::{
@@ -260,4 +260,35 @@ async fn a_worker_leaves_when_a_command_or_its_supervisor_ends() {
     let [_, supervisor] = [(); 2].map(|()| Pid::from_raw(orphaned.line().parse().unwrap()));
     kill(supervisor, Signal::SIGKILL).unwrap();
     assert_eq!(orphaned.finish(), Some(1));
+}
+
+/// Runs a script in which `$0` is the binary.
+fn shell(cluster: &TestCluster, script: &str) -> Background {
+    let (model, mut command) = (cluster.tidewater(&[]), Command::new("sh"));
+    let variables = model.get_envs();
+    command.envs(variables.filter_map(|(name, value)| Some((name, value?))));
+    command.args(["-c", script, BINARY]);
+    Background::start(command)
+}
+
+#[tokio::test]
+async fn a_worker_that_a_limit_refuses_says_so() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run(&["limit", "set", "--prefix=s/", "--bytes=200"]);
+    let worker = shell(
+        &cluster,
+        r#"exec "$0" assign s --partitions=8 --gather=0 2>&1"#,
+    );
+    assert!(worker.line().contains("over the limit"));
+}
+
+#[tokio::test]
+async fn a_lone_worker_outgrows_its_soft_limit_on_descriptors_and_its_commands_keep_it() {
+    let cluster = TestCluster::start(1).await;
+    let script = r#"ulimit -Sn 32
+        exec "$0" assign s --partitions=32 --gather=0 --ttl=600 -- sh -c 'ulimit -Sn; exec sleep 600'"#;
+    let worker = shell(&cluster, script);
+    (0..32).for_each(|_| assert_eq!(worker.line(), "32"));
+    worker.signal(Signal::SIGTERM);
+    assert_eq!(worker.finish(), Some(0));
 }
