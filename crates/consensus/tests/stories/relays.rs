@@ -145,3 +145,17 @@ fn a_replica_that_has_stopped_serving_does_not_begin_again_while_it_is_far_behin
     assert!(!serves_after(20, 20));
     assert!(serves_after(90, 20), "it is steadily current");
 }
+
+/// Any bulk copy from the followers' machines makes such queues, and leaves room for another feed.
+#[test]
+fn a_replica_behind_a_slow_path_finds_a_follower_although_all_have_queues() {
+    let (mut cluster, relay, fed) = with_one_relay();
+    (1..=5).for_each(|id| cluster.core(id).report_network_queue(20 * MS));
+    let mut pipes = Pipes::new(|from, to| match (from, to) == (relay, fed) {
+        true => Pipe::BytesPerSecond(LOG_BYTES_PER_SECOND / 10),
+        false => Pipe::Perfect,
+    });
+    (0..60).for_each(|_| write(&mut cluster, &mut pipes));
+    assert!(cluster.saw(fed, Event::SourceShunned));
+    assert!(cluster.all_serve());
+}

@@ -49,11 +49,31 @@ impl Core {
         if !is_guest {
             return self.triage.deferred.is_empty();
         }
-        let has_room = self.now >= self.triage.next_guest && !self.monitors.transit.is_link_full();
+        let (timing, is_full) = (self.timing.replica, self.monitors.transit.is_link_full());
+        let has_room = self.now >= self.triage.next_guest && (!is_full || self.can_rescue(replica));
         if has_room {
-            self.triage.next_guest = self.now + self.timing.replica.guest_gap;
+            // On a full link, the last guest's effect on the feeds must show before the next comes.
+            let gap = if is_full {
+                timing.source_timeout
+            } else {
+                timing.guest_gap
+            };
+            self.triage.next_guest = self.now + gap;
         }
         has_room
+    }
+
+    /// Whether `replica` has stopped serving in its own place, while most others serve and every feed
+    /// here is prompt. The link's queue is then other traffic's, and the replica must not stay behind
+    /// a slow source for as long as that lasts.
+    fn can_rescue(&self, replica: NodeId) -> bool {
+        let others = (self.topology().iter()).filter(|it| it.is_replica && it.id != replica.0);
+        let most_serve = others.clone().filter(|it| it.is_serving).count() * 2 > others.count();
+        let is_stranded = |it: &Listing| !it.is_serving && it.source == it.assigned_source;
+        let late_after = self.timing.replica.feed_late_after;
+        Listing::find(self.topology(), replica).is_some_and(is_stranded)
+            && most_serve
+            && (self.feeds.values()).all(|feed| feed.delay(self.now) < late_after)
     }
 
     fn is_place_of(&self, replica: NodeId) -> bool {
