@@ -178,6 +178,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [A cheap test of scale](player.md)
 - [Replicas in the storm model](storm-replicas.md)
 - [A fleet behind starved replicas](starved-replicas.md)
+- [Independent tests of the rules for starved replicas, and of shared names](breaking-tiers-and-sharing.md)
 - [Taking chance out of the Rust tests](chance-in-rust-tests.md)
 - [CI as a graph of steps with their own cores](ci-lanes.md)
 - [The final check of format 4](final-check-format-4.md)
