@@ -1,9 +1,11 @@
 # The final check of format 5
 
 Someone who had not written the code repeated [the check of format 4](final-check-format-4.md), which describes the checks and lists the older promises.
-**The builds checked were `e775dddb` and `b7cdaddf`.** Later changes to the server had none of these checks.
+**The builds checked were `e775dddb`, `b7cdaddf` and, briefly, `e8d4086c`.** No check found a lost write or a wrong answer.
+Later changes had none of these checks. They include `8c22259f` to replicas, and `36467f74` to partitions.
 
 Everything ran on eight cores of a busy machine with 32, with temporary files in memory. Load averages are the whole machine's.
+Up to seven checks ran at once, so they caused some of that load.
 
 ## New promises, and what checked each
 
@@ -32,13 +34,16 @@ No promise among P1 to P9 was weakened since `b4e3e54a`. P8 now says outright th
 |---|---|---|---|
 | Recorder: five voters and three replicas in two sites, with mutual TLS and logins | `e775dddb` | 147 to 371 | 166,674 calls and 10 faults. Passed once a new rule was corrected, as told below |
 | The same, upgrading all eight nodes from 0.3.0 | `e775dddb` | 221 to 280 | 220,088 calls, 15 faults and 8 upgrades: passed |
+| The same without an upgrade, with damaged, wiped and rolled-back disks | `b7cdaddf` | 238 to 267 | 103,816 calls and 7 faults: passed |
+| The same, with crashes, a pause, a partition and wipes | `e8d4086c` | 149 to 186 | 76,512 calls and 7 faults: passed |
+| Fault test, seed 4704, with `-tls -replicas 2 -instances 300 -duration 3m`, upgrading from 0.3.0 | `b7cdaddf` | 162 to 604 | 570,018 calls and 31 faults: passed. It reported 23 s without an acknowledged write, which was not traced |
 | `TestSharedNamesKeepTheirLimitsUnderFaults`, with Go clients only | `b7cdaddf` | About 225 | 975 grants: passed |
 | `tests/known-bugs`, the cases that CI runs | `e775dddb` | 215 to 267 | 33 of 34 show, as they should. operator-23 needs older releases, and was not set up |
-| Earlier bugs' scripts | `e775dddb` | 37 to 476 | No fixed bug came back. The exceptions are below |
+| Earlier bugs' scripts | `e775dddb` | 37 to 476 | 154 of 180 cases passed, 7 show a documented limit or issue, and 19 could not be set up. See below |
 
 ## Changes to the recorder
 
-Nobody else has read these.
+Nobody else has read these. The changed checker caught all of 25 forged answers, two of them to Turn and Assign. No forgery tests the rule for locks-1.
 
 - It knows the new Lock keys and sites. It calls Turn and Assign, and compares each answer with the store at the answer's revision.
 - It has no allowance for locks-1. A new rule fails a waiter that loses its key during its call, unless it was first in line.
