@@ -36,10 +36,10 @@ No promise among P1 to P9 was weakened since `b4e3e54a`. P8 now says outright th
 | The same, upgrading all eight nodes from 0.3.0 | `e775dddb` | 221 to 280 | 220,088 calls, 15 faults and 8 upgrades: passed |
 | The same without an upgrade, with damaged, wiped and rolled-back disks | `b7cdaddf` | 238 to 267 | 103,816 calls and 7 faults: passed |
 | The same, with crashes, a pause, a partition and wipes | `e8d4086c` | 149 to 186 | 76,512 calls and 7 faults: passed |
-| Fault test, seed 4704, with `-tls -replicas 2 -instances 300 -duration 3m`, upgrading from 0.3.0 | `b7cdaddf` | 162 to 604 | 570,018 calls and 31 faults: passed. It reported 23 s without an acknowledged write, which was not traced |
+| Fault test, seed 4704, with `-tls -replicas 2 -instances 300 -duration 3m`, upgrading from 0.3.0 | `b7cdaddf` | 162 to 604 | 570,018 calls and 31 faults: passed. Its longest stall in the first 3 minutes, 23 s, matches a fault that failed every sync on all nodes |
 | `TestSharedNamesKeepTheirLimitsUnderFaults`, with Go clients only | `b7cdaddf` | About 225 | 975 grants: passed |
 | `tests/known-bugs`, the cases that CI runs | `e775dddb` | 215 to 267 | 33 of 34 show, as they should. operator-23 needs older releases, and was not set up |
-| Earlier bugs' scripts | `e775dddb` | 37 to 476 | 154 of 180 cases passed, 7 show a documented limit or issue, and 19 could not be set up. See below |
+| Earlier bugs' scripts | `e775dddb` | 37 to 476 | 155 of 180 cases passed, 7 show a documented limit or issue, and 18 could not be set up. See below |
 
 ## Changes to the recorder
 
