@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,11 +22,15 @@ type View struct {
 	keys Range
 	// updated fires when the keys change, or the view turns fresh.
 	updated wake.Signal
+	// sorting lets one snapshot at a time bring sorted up to date. It is taken before the set's lock.
+	sorting sync.Mutex
 
 	// These are guarded by the set's lock.
 	entries map[string]*mvccpb.KeyValue
-	// sorted is nil until somebody asks for it.
+	// sorted is the last snapshot's keys, and edits is what has changed since, with nil for a
+	// deleted key. While edits is nil, the next snapshot must sort all of entries.
 	sorted   []*mvccpb.KeyValue
+	edits    map[string]*mvccpb.KeyValue
 	revision int64
 	changes  uint64
 }
@@ -59,22 +64,51 @@ func (v *View) Snapshot() Snapshot {
 
 // snapshot sorts outside the set's lock, which all of the client's watches wait for.
 func (v *View) snapshot() (_ Snapshot, changes uint64) {
+	v.sorting.Lock()
+	defer v.sorting.Unlock()
 	v.set.mu.Lock()
-	kvs, isSorted := v.sorted, v.sorted != nil
-	if !isSorted {
+	kvs, edits := v.sorted, v.edits
+	isCurrent := edits != nil && len(edits) == 0
+	if edits == nil {
 		kvs = v.unsorted()
+	}
+	if !isCurrent {
+		v.edits = map[string]*mvccpb.KeyValue{}
 	}
 	revision, changes, confirmed, isLive := v.revision, v.changes, v.set.confirmed, v.set.listing != nil
 	v.set.mu.Unlock()
-	if !isSorted && len(kvs) > 0 {
-		slices.SortFunc(kvs, byKey)
+	if !isCurrent {
+		if edits == nil {
+			slices.SortFunc(kvs, byKey)
+		} else {
+			kvs = merge(kvs, edits)
+		}
 		v.set.mu.Lock()
-		if v.changes == changes {
+		if v.edits != nil {
 			v.sorted = kvs
 		}
 		v.set.mu.Unlock()
 	}
 	return Snapshot{KVs: kvs, Revision: revision, Age: confirmed.Elapsed(), Stale: !isLive || v.set.isOld(confirmed)}, changes
+}
+
+// merge returns a copy of sorted with the edits made, or nil if no key is left.
+func merge(sorted []*mvccpb.KeyValue, edits map[string]*mvccpb.KeyValue) []*mvccpb.KeyValue {
+	merged := make([]*mvccpb.KeyValue, 0, len(sorted)+len(edits))
+	for _, key := range slices.Sorted(maps.Keys(edits)) {
+		place, isThere := slices.BinarySearchFunc(sorted, &mvccpb.KeyValue{Key: []byte(key)}, byKey)
+		merged = append(merged, sorted[:place]...)
+		if sorted = sorted[place:]; isThere {
+			sorted = sorted[1:]
+		}
+		if kv := edits[key]; kv != nil {
+			merged = append(merged, kv)
+		}
+	}
+	if merged = append(merged, sorted...); len(merged) == 0 {
+		return nil
+	}
+	return slices.Clip(merged)
 }
 
 // byKey is a variable so that a test can hold up a sort.
@@ -129,17 +163,25 @@ func (v *View) replace(kvs []*mvccpb.KeyValue, revision int64) {
 	for _, kv := range kvs {
 		v.entries[string(kv.Key)] = kv
 	}
-	v.revision = revision
+	v.revision, v.sorted, v.edits = revision, nil, nil
 	v.changed()
 }
 
 func (v *View) apply(events []*mvccpb.Event, through int64) {
 	for _, event := range events {
+		key := string(event.Kv.Key)
 		if isDeletion(event) {
-			delete(v.entries, string(event.Kv.Key))
+			delete(v.entries, key)
 		} else {
-			v.entries[string(event.Kv.Key)] = event.Kv
+			v.entries[key] = event.Kv
 		}
+		if v.edits != nil {
+			v.edits[key] = v.entries[key]
+		}
+	}
+	// A view that nobody reads must not gather edits without end, and past this a sort is as quick.
+	if len(v.edits) > len(v.entries)/2 {
+		v.sorted, v.edits = nil, nil
 	}
 	if v.revision = through; len(events) > 0 {
 		v.changed()
@@ -147,7 +189,6 @@ func (v *View) apply(events []*mvccpb.Event, through int64) {
 }
 
 func (v *View) changed() {
-	v.sorted = nil
 	v.changes++
 	v.updated.Fire()
 }
