@@ -2,7 +2,6 @@ package tidewater.internal;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,9 +20,9 @@ public final class Mirror {
   final ByteString end;
 
   private final long staleAfter;
-  private SortedMap<String, Entry> entries = new TreeMap<>();
-  /** Set once a snapshot has the map, so that only the next change pays for a copy. */
-  private boolean isShared;
+  private SortedEntries<Entry> entries = new SortedEntries<>();
+  /** The changes that {@link #entries} lacks, with null for a deleted key. */
+  private final SortedMap<String, Entry> edits = new TreeMap<>();
   private long revision;
   private long currentAt;
   private boolean wasStale;
@@ -35,36 +34,38 @@ public final class Mirror {
   }
 
   public synchronized Snapshot snapshot() {
-    isShared = true;
+    merge();
     long age = Time.since(currentAt);
-    return new Snapshot(Collections.unmodifiableSortedMap(entries), revision, Duration.ofNanos(age),
-        age >= staleAfter);
+    return new Snapshot(entries, revision, Duration.ofNanos(age), age >= staleAfter);
   }
 
   synchronized void replace(List<KeyValue> kvs, Origin from) {
-    entries = new TreeMap<>();
-    isShared = false;
-    kvs.forEach(kv -> entries.put(Text.of(kv.getKey()), new Entry(kv)));
+    entries = new SortedEntries<>();
+    edits.clear();
+    kvs.forEach(kv -> edits.put(Text.of(kv.getKey()), new Entry(kv)));
     revision = from.revision();
     currentAt = from.sentAt();
     announce();
   }
 
   synchronized void apply(List<Event> events) {
-    if (isShared) {
-      entries = new TreeMap<>(entries);
-      isShared = false;
-    }
     for (var event : events) {
-      var name = Text.of(event.getKv().getKey());
-      if (event.getType() == Event.EventType.DELETE) {
-        entries.remove(name);
-      } else {
-        entries.put(name, new Entry(event.getKv()));
-      }
+      boolean isDeleted = event.getType() == Event.EventType.DELETE;
+      edits.put(Text.of(event.getKv().getKey()), isDeleted ? null : new Entry(event.getKv()));
       revision = event.getKv().getModRevision();
     }
+    // A view that nobody reads must not gather deleted keys without end.
+    if (edits.size() > entries.size() / 2) {
+      merge();
+    }
     announce();
+  }
+
+  private void merge() {
+    if (!edits.isEmpty()) {
+      entries = entries.with(edits);
+      edits.clear();
+    }
   }
 
   synchronized void confirm(long moment) {
