@@ -105,11 +105,10 @@ impl Services {
 }
 
 async fn update(lists: &mut ServiceLists, snapshot: &mut Snapshot, suffix: &str) -> Result<()> {
-    let listings = snapshot.prefix(&format!("{LISTINGS}{suffix}")).await?;
-    let records = snapshot.prefix(&format!("{RECORDS}{suffix}")).await?;
-    let drains = snapshot.prefix(&format!("{DRAINS}{suffix}")).await?;
+    let prefixes = [LISTINGS, RECORDS, DRAINS].map(|root| format!("{root}{suffix}"));
+    let views = snapshot.prefixes(&prefixes).await?;
     lists.update(
-        [&listings, &records, &drains],
+        [&views[0], &views[1], &views[2]],
         ChangedKeys::Any,
         Instant::now(),
         Duration::ZERO,
