@@ -43,6 +43,19 @@ before  shard > consensus > leader > follower > log > follower > leader > consen
 now     shard > consensus > leader > follower (syncs) > leader > consensus (applies) > shard
 ```
 
+The other missed targets have rougher floors. "Now" is from [the manual](../docs/performance.md) and [the comparison with ZooKeeper](../docs/zookeeper.md).
+
+| Miss | Now | Floor | Times the floor | Tried |
+|---|---|---|---|---|
+| `blip`: ready p99 | 88 ms | 13 ms, a start on an idle cluster | 6.8 | The changes below |
+| `blip`: cores | 9.8 | [6, from a toy server](figures-of-earlier-builds.md#what-limits-the-misses) | 1.6 | Those, and [fewer socket writes](deliveries.md) |
+| `burst` | 10.3 s | [2 s, likewise](figures-of-earlier-builds.md#what-limits-the-misses). The drill itself needs 3 to 4 | 5 | [Our own framing](http2.md), and [fewer allocations](calls.md) |
+| 10,000 of etcd's clients: ready p99 | 68 ms | The same 13 ms | 5.2 | The changes below |
+| 13,000 starts on five cores: ready p99 | 498 ms | The same 13 ms, which allows for no queueing | 38 | Nothing for this row alone |
+| One client's lock and release | 2,340 µs | Two puts, 1,480 µs | 1.6 | The changes below |
+
+No floor has been worked out for the CPU of `steady`, of the small blip or of one start beside ZooKeeper, or for the puts and gets of 200 clients.
+
 ## The changes
 
 | Name | Change |

@@ -133,3 +133,20 @@ The fourth sitting had the third's builds, and under 0.1% of steal. The builds a
 | 0.4.0 | 19.5, 19.1, 19.7 | 3.12, 3.07, 3.09 | 0.20, 0.19, 0.19 |
 
 Here the ranges do not overlap: 0.4.0 uses a sixth less CPU. Two more runs of the player at 400,000 had a ready p99 of 0.13 and 0.04 s, and were 0.32 and 0.25 s late.
+
+## The blip again, after the later fixes
+
+The question was whether the fixes to late writes, claims, private leases and grace cost anything. `a875dfaf` has them, but not the gate of format 5 or the changes for starved replicas.
+Release builds, on a fresh machine, in order. Every run passed all 15 checks. Times are in ms unless marked. These rows replaced the blips above in the manual.
+
+| Server | Steal, % | Cores | Ready p50 | p99 | p99 of the first second | Slowest | Lag, s | Put p99 | Delivery p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 0.9 | 9.63 | 26.9 | 126 | 228 | 256 | 0.20 | 27.4 | 185 |
+| `a875dfaf` | 4.7 | 10.9 | 26.2 | 66.6 | 201 | 301 | 0.23 | 11.9 | 336 |
+| 0.3.0 | 0.7 | 10.1 | 23.7 | 50.4 | 201 | 226 | 0.20 | 10.3 | 184 |
+| `a875dfaf` | 0.4 | 9.75 | 20.6 | 100 | 148 | 172 | 0.21 | 27.0 | 187 |
+| 0.3.0 | 0.4 | 9.70 | 22.1 | 46.1 | 157 | 189 | 0.20 | 10.1 | 182 |
+| `a875dfaf` | 1.5 | 9.78 | 25.6 | 87.6 | 155 | 184 | 0.20 | 22.9 | 200 |
+
+No cost shows in CPU, the median or the lag. **The p99 was worse in two pairs of three, so a cost in the tail is not ruled out.** The three runs with the highest ready p99 are the three whose
+put p99 is over 20 ms, and each had at least three seconds with a ready p99 over 100 ms. One of them is 0.3.0's. Those seconds were not traced.
