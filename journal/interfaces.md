@@ -118,3 +118,24 @@ showed only what recurred in every shape, so each row also has the CPU time of i
 
 Meanwhile the state's model test caught an old count that was wrong between two writes of one transaction. Undoing a key
 twice is harmless, so half a revision had been a safe place to start from; subtracting growth is not. Such reads now start from before the transaction.
+
+## The commands and the libraries
+
+[A script](../docs/calls.md#the-commands-and-the-libraries) now times them. Three gaps were fixed, each in a different program, so each row is one change by itself.
+They were found with seed 1 and 50,000 keys, and measured with seed 2 and 100,000. The builds took turns. Times are in ms. The third run of the new build was cut off by a time limit.
+
+| Found | Change | Row | Before | After |
+|---|---|---|---|---|
+| A Go view sorted all its keys after each change | Merge the changed keys into the last snapshot | CPU for 100 changes | 1,510; 1,510; 1,680 | 190; 240 |
+| | | Lag of the last change | 110; 152; 218 | 0.03; 0.04 |
+| A Java view copied a tree at each change | One sorted list, whose entries the snapshots share | CPU for 100 changes | 980; 1,160; 1,090 | 230; 640 |
+| | | Lag of the last change | 7.8; 7.7; 9.3 | 1.2; 1.7 |
+| | | Opening the view, which may have got slower | 222; 307; 292 | 271; 358 |
+| `render` read a service's three prefixes in turn | Read them side by side | 300 services by name | 344; 323; 415 | 144; 181 |
+
+Left alone, with nothing tried:
+
+- `backup --to` takes 2 s at either size, in two pauses of a second.
+- `history` takes four times as long as a watch of the same changes. It was not profiled.
+- `render` makes one round trip for each `key()`.
+- A Python view copies its dictionary for each snapshot, and a session watches all its keys anew as it gains locks. 1,000 locks take 4.5 to 9.5 s, and 2.8 to 4.2 in Rust.
