@@ -31,6 +31,12 @@ A running command tells a restarted founder to found again, and its own check se
 **Fixed.** The founder now reports its suspension, and a command that has already told it to found fails. `TestFounderThatHasNeverServed` fails without that.
 The founder looks twice, before and after its restart. A silence that begins between the two is still taken for the old cluster's end.
 
+## A takeover can undo a compaction
+
+Seed 91,000,066 of the simulator's `takeover` gave up revisions 203 to 209. The only survivor had applied a compaction to 289, and removed one file of history. After a power cut it no longer knew that its last entry was committed. The conversion keeps no compaction from that tail, so the successor retained from 203, found the gap and gave it up.
+
+The old cluster had committed the compaction, so nobody was owed that history. The check now takes the later compaction point of the two clusters, as the check of inheritance already did. The 300 seeds from 91,000,000 pass.
+
 ## Late writes
 
 | Puts | Pause | Landed |

@@ -169,7 +169,11 @@ impl World {
             None => self.overdue_history.remove(&origin),
         };
         // A node that is behind may miss what the others have compacted.
-        let compacted = self.oracle.compacted();
+        let mut compacted = self.oracle.compacted();
+        // A takeover undoes a committed compaction if its founder no longer knows of the commit.
+        if let Some(predecessor) = &self.oracle.predecessor {
+            compacted = compacted.max(predecessor.compacted());
+        }
         if let Some(lost) = history.given_up().filter(|lost| *lost >= compacted) {
             assert!(
                 self.may_have_lost(lost),

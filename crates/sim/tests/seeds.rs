@@ -119,6 +119,13 @@ fn the_operator_vouches_beside_a_rolled_back_voter_that_has_a_dead_learner() {
     assert_passes(82_094_993);
 }
 
+/// A survivor applies a compaction and removes history, and a power cut then takes its note of the commit.
+#[test]
+fn a_successor_need_not_have_history_that_its_predecessor_compacted() {
+    let report = run_seeds(Scenario::Takeover, 91_000_066..91_000_067, 1);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
 fn assert_passes(seed: u64) {
     let report = run_seeds(Scenario::Random, seed..seed + 1, 1);
     assert!(report.failures.is_empty(), "{report}");
