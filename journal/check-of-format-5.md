@@ -37,6 +37,12 @@ Seed 91,000,066 of the simulator's `takeover` gave up revisions 203 to 209. The 
 
 The old cluster had committed the compaction, so nobody was owed that history. The check now takes the later compaction point of the two clusters, as the check of inheritance already did. The 300 seeds from 91,000,000 pass.
 
+## A survivor exited instead of restarting
+
+The lost site was paused, not killed, and a Lock call waited on the survivor. A stopping node offers that call's withdrawal to each voter in turn, twice, and a paused one takes 3 s. With two lost voters the stop took 12 s. With four it passed its deadline of 20 s, so the process exited, and the takeover waited until someone started it. `b4e3e54a` does the same.
+
+**Fixed.** A node that stops for a takeover leaves its withdrawals only in its file, since the takeover ends every session. `TestTakeoverFromASilentSiteWhileALockCallWaits` fails without that. A stop by SIGTERM still makes those calls.
+
 ## Late writes
 
 | Puts | Pause | Landed |

@@ -546,8 +546,14 @@ impl Node {
     /// Leaves the pending withdrawals to a member and to the next start.
     pub async fn leave_withdrawals(&self) {
         let shared = Arc::clone(&self.shared);
-        let left =
-            tokio::task::spawn_blocking(move || shared.store.leave_withdrawals(&shared.peers));
+        // A takeover ends every session, and calls to a silent site could outlast the stop's deadline.
+        let is_pledged = matches!(
+            shared.failure.borrow().as_deref(),
+            Some(Fatal::PledgedToTakeover(_))
+        );
+        let left = tokio::task::spawn_blocking(move || {
+            (shared.store).leave_withdrawals((!is_pledged).then_some(&shared.peers))
+        });
         if let Err(error) = left.await.expect("leaving them does not panic") {
             tracing::warn!(%error, "the keys of Lock calls that this stop ended may stay in line");
         }

@@ -43,7 +43,8 @@ impl Store {
         due
     }
 
-    pub fn leave_withdrawals(&self, peers: &dyn Peers) -> Result<(), StorageError> {
+    /// Without `peers`, they are only left in the file.
+    pub fn leave_withdrawals(&self, peers: Option<&dyn Peers>) -> Result<(), StorageError> {
         let withdrawals = self.withdrawals.all();
         if withdrawals.is_empty() {
             return match self.disks.data.remove(FILE) {
@@ -53,6 +54,9 @@ impl Store {
         }
         let list = WithdrawalList { withdrawals };
         let saved = write_small_file(&self.disks.data, FILE, &list.encode_to_vec());
+        let Some(peers) = peers else {
+            return saved;
+        };
         for voter in self.membership().voters().filter(|voter| *voter != self.id) {
             let question = Question::Withdraw(list.clone());
             if (peers
