@@ -32,3 +32,15 @@ Neither test was changed. Both failed in a run of CI that shared its cores and d
 
 - `TestLeaderWithABadLinkGivesWay`: the nodes took 22 s to found their cluster, and one follower then stood still for 3 s. The leader gave way during the set-up, and leadership may move for that reason only once in 30 s.
 - `drill::clients_that_use_every_node_come_through_a_late_store_and_slow_commits` saw an election, while others wrote 3.9 GB to the disk in 10 s. Its logs were not kept, so a stalled disk is only the likely cause.
+
+## A failure on a quiet machine (storm-1)
+
+In a run of CI the running client waited for 21% of the answers, against the limit of 20%. The test is unchanged, and the bug is open.
+
+| Server | The running client waits for | Runs |
+|---|---|---|
+| 0.3.0 | 1 to 10% | 16 |
+| `b4e3e54a` | 2 to 14% | 5 |
+| `11e30c8b`, besides the failure | 1 to 16% | 21 |
+
+So the tail may have grown since 0.3.0. Five runs of each later build were beside CI, and 0.3.0's were not.

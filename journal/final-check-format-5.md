@@ -72,3 +72,9 @@ An earlier run was stopped and discarded, because `nft` was missing and so its p
 
 Takeovers, the drill's storms, the holders, the restarts and continuous backup were not repeated. Nor were the Java and Python clients, real power cuts or more than 300 instances
 checked. The recorded runs were short, and the recorder used only some of its faults.
+
+## Found afterwards: Status paired a term with the leader before it
+
+`TestPromisesHoldUnderEveryFault` failed on `11e30c8b` with "one term has two leaders". The logs show one leader for that term. Within 2 ms of a hand-over,
+a follower's Status gave the new term with the old leader, since it read the two from different places. They are now published and read as one value.
+No test forces that moment, so only the fault test covers it, by chance.

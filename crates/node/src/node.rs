@@ -298,7 +298,7 @@ impl Node {
         let trimmed = store.log.base().index;
         NodeStatus {
             health,
-            term: self.term(),
+            term: health.leader_term.unwrap_or_else(|| self.term()),
             committed: LogIndex(shared.consensus.committed.load(Relaxed)).max(applied),
             applied,
             checkpointed: checkpoint.index,

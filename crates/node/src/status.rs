@@ -9,6 +9,8 @@ use tidewater_wire::{LogIndex, NodeId, Revision, Term};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     pub leader: Option<NodeId>,
+    /// The term in which `leader` leads. The node's own term may already be later.
+    pub leader_term: Option<Term>,
     pub role: Role,
     /// The node has caught up since it started, and has lately been in touch with a leader.
     /// While this is false the front end ends its streams and refuses calls.
@@ -28,6 +30,7 @@ pub struct Health {
 #[derive(Clone, Debug, Default)]
 pub struct NodeStatus {
     pub health: Health,
+    /// The term of the leader that `health` names, or the node's own if it names none.
     pub term: Term,
     pub committed: LogIndex,
     pub applied: LogIndex,

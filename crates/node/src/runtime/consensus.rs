@@ -305,6 +305,7 @@ impl Consensus {
         self.shared.raise_term(term.0);
         self.shared.set_health(Health {
             leader,
+            leader_term: leader.map(|_| term),
             role: status.role,
             recovering: status.recovering,
             badly_linked: status.badly_linked,
