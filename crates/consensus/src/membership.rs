@@ -16,7 +16,7 @@ use crate::health::Condition;
 use crate::{DecodeError, proto};
 
 /// The newest format of entries and messages.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 /// The most members, learners included. Replicas are not members.
 const MAX_MEMBERS: usize = 32;
 

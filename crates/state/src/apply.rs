@@ -221,9 +221,7 @@ impl State {
         require(plan.succeeded || out.queue.is_none(), NOT_QUEUED)?;
         let deletions = match terms.rules {
             Rules::Original => Deletions::default(),
-            Rules::Format3 | Rules::Format4 | Rules::Format5 => {
-                Deletions::of(plan.deleted_ranges())
-            }
+            _ => Deletions::of(plan.deleted_ranges()),
         };
         let puts = plan.puts();
         let admitted = self.admit_puts(caller, &puts, &deletions, terms);

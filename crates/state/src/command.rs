@@ -43,6 +43,8 @@ pub enum Rules {
     Format4,
     /// Those of format 5: a lease is closed to strangers from its grant on, and waiters claim their keys.
     Format5,
+    /// Those of format 6, which a node of format 5 cannot read.
+    Format6,
 }
 
 impl Rules {
@@ -52,7 +54,8 @@ impl Rules {
             ..=2 => Self::Original,
             3 => Self::Format3,
             4 => Self::Format4,
-            5.. => Self::Format5,
+            5 => Self::Format5,
+            6.. => Self::Format6,
         }
     }
 }
@@ -232,6 +235,7 @@ const JOIN: u32 = 21;
 const WITHDRAW: u32 = 22;
 const CLAIM: u32 = 30;
 const RULES_OF_FORMAT_5: u32 = 23;
+const RULES_OF_FORMAT_6: u32 = 24;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -275,6 +279,7 @@ impl Proposal {
             Rules::Format3 => encoding::uint64::encode(RULES_OF_FORMAT_3, &1, &mut out),
             Rules::Format4 => encoding::uint64::encode(RULES_OF_FORMAT_4, &1, &mut out),
             Rules::Format5 => encoding::uint64::encode(RULES_OF_FORMAT_5, &1, &mut out),
+            Rules::Format6 => encoding::uint64::encode(RULES_OF_FORMAT_6, &1, &mut out),
         }
         let renewals: Vec<i64> = self.renewals.iter().map(|id| id.0).collect();
         encoding::sfixed64::encode_packed(RENEWALS, &renewals, &mut out);
@@ -319,12 +324,13 @@ impl Proposal {
                 }
                 QUOTA_BYTES => proposal.quota_bytes = number(kind, input)?,
                 RESERVE_BYTES => proposal.reserve_bytes = number(kind, input)?,
-                RULES_OF_FORMAT_3 | RULES_OF_FORMAT_4 | RULES_OF_FORMAT_5 => {
+                RULES_OF_FORMAT_3 | RULES_OF_FORMAT_4 | RULES_OF_FORMAT_5 | RULES_OF_FORMAT_6 => {
                     number(kind, input)?;
                     proposal.rules = proposal.rules.max(match field {
                         RULES_OF_FORMAT_3 => Rules::Format3,
                         RULES_OF_FORMAT_4 => Rules::Format4,
-                        _ => Rules::Format5,
+                        RULES_OF_FORMAT_5 => Rules::Format5,
+                        _ => Rules::Format6,
                     });
                 }
                 CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,

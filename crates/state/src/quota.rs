@@ -86,7 +86,7 @@ impl State {
             let keys = joining.entry(lease).or_default();
             *keys = match rules {
                 Rules::Original => puts.len(),
-                Rules::Format3 | Rules::Format4 | Rules::Format5 => *keys + usize::from(is_new),
+                _ => *keys + usize::from(is_new),
             };
         }
         let is_session = |(lease, joining)| {

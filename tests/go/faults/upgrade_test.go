@@ -15,25 +15,36 @@ import (
 	"tidewater/tests/internal/trial"
 )
 
-// releaseEnv names the variable that holds the path of the last release's server.
-const releaseEnv = "TIDEWATER_RELEASE_BIN"
+// A release's server is at the path in the variable env, and knows formats up to format.
+type release struct {
+	env    string
+	format int
+}
 
-// The newest formats that the last release and this build know.
-const releaseFormat, newestFormat = 3, 5
+// The oldest and the newest release that can be upgraded one node at a time.
+var (
+	oldestRelease = release{"TIDEWATER_RELEASE_BIN", 3}
+	lastRelease   = release{"TIDEWATER_LAST_RELEASE_BIN", 5}
+)
 
-func lastRelease(t *testing.T) string {
-	path := os.Getenv(releaseEnv)
+const newestFormat = 6
+
+func (r release) server(t *testing.T) string {
+	path := os.Getenv(r.env)
 	if path == "" {
-		t.Skipf("set %s to the path of the last release's server", releaseEnv)
+		t.Skipf("set %s to the path of a server of format %d", r.env, r.format)
 	}
 	return path
 }
 
+func TestRollingUpgradeFromTheOldestRelease(t *testing.T) { upgradeUnderLoad(t, oldestRelease) }
+func TestRollingUpgradeFromTheLastRelease(t *testing.T)   { upgradeUnderLoad(t, lastRelease) }
+
 // Every workload runs throughout. Both builds lead the mixed cluster, and each sends the other a
 // snapshot. Afterwards the cluster replaces a lost disk and comes back from a blackout.
-func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
+func upgradeUnderLoad(t *testing.T, from release) {
 	t.Parallel()
-	s := start(t, trial.Config{Command: cluster.Command(lastRelease(t)), Replicas: 1, BallastMiB: 2, Flags: frequentCheckpoints})
+	s := start(t, trial.Config{Command: cluster.Command(from.server(t)), Replicas: 1, BallastMiB: 2, Flags: frequentCheckpoints})
 	s.Load.Mix(sized(2*pause, pause/5), sized(20, 300))
 	s.Load.Tree(sized(2*pause, pause/5))
 	s.Load.Compactions()
@@ -82,11 +93,14 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	s.deal(1, "blackout")
 }
 
-// One replica of the last release is enough to keep the cluster in that release's format, and until
+func TestTheFormatFollowsTheOldestBuild(t *testing.T) { formatFollows(t, oldestRelease) }
+func TestTheFormatFollowsTheLastRelease(t *testing.T) { formatFollows(t, lastRelease) }
+
+// One replica of a release is enough to keep the cluster in that release's format, and until
 // it is upgraded any voter can go back.
-func TestTheFormatFollowsTheOldestBuild(t *testing.T) {
+func formatFollows(t *testing.T, old release) {
 	t.Parallel()
-	release, thisBuild := lastRelease(t), os.Getenv(cluster.BinaryEnv)
+	release, thisBuild := old.server(t), os.Getenv(cluster.BinaryEnv)
 	s := start(t, trial.Config{Command: cluster.Command(release), Replicas: 2})
 	for _, voter := range s.Voters {
 		s.install(voter, thisBuild)
@@ -95,7 +109,7 @@ func TestTheFormatFollowsTheOldestBuild(t *testing.T) {
 	// A leader raises the format after three quiet election timeouts, if it is going to.
 	time.Sleep(5 * time.Second)
 	for _, voter := range s.Voters {
-		require.Equal(t, releaseFormat, formatOf(s, voter))
+		require.Equal(t, old.format, formatOf(s, voter))
 	}
 	s.fill(s.Replicas, 1, 1, 1)
 

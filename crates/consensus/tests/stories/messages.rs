@@ -6,8 +6,8 @@ use crate::cluster::*;
 #[test]
 fn another_version_is_refused_by_name() {
     assert!(matches!(
-        Message::decode(Bytes::from_static(&[6, 0])),
-        Err(DecodeError::Version(6))
+        Message::decode(Bytes::from_static(&[7, 0])),
+        Err(DecodeError::Version(7))
     ));
     assert!(Message::decode(Bytes::new()).is_err());
 }

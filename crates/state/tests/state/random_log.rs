@@ -58,7 +58,8 @@ impl RandomLog {
                 Rules::Format3,
                 Rules::Format4,
                 Rules::Format5,
-            ][random.random_range(0..4)],
+                Rules::Format6,
+            ][random.random_range(0..5)],
             last_lease: 1 << 60,
             random,
         }
