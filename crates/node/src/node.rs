@@ -149,6 +149,17 @@ impl Node {
         self.shared.store.awaits_history()
     }
 
+    /// Whether this node has had its vote and all of the retained history, at any time since its start.
+    pub fn has_been_complete(&self) -> bool {
+        self.shared.store.has_been_complete()
+    }
+
+    /// Whether this node has caught up at any time since its start. Until then it may be empty.
+    pub fn has_caught_up(&self) -> bool {
+        let health = *self.shared.health.borrow();
+        health.serving || health.cut_off || self.shared.store.has_looked_for_gaps()
+    }
+
     /// Whether the state may hold records whose values are still on disk.
     pub fn is_loading(&self) -> bool {
         self.history().values().is_loading()

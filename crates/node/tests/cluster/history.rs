@@ -338,6 +338,7 @@ async fn a_member_is_not_ready_until_it_has_the_history_that_others_offer() {
     node.awaits_after(backfiller, &peers, 1000);
     node.store.history.jump(node.store.history.head().next());
     assert!(!node.store.history.gaps().is_empty() && !node.store.awaits_history());
+    assert!(node.store.has_been_complete());
 }
 
 #[tokio::test]
@@ -353,6 +354,7 @@ async fn most_members_never_wait_for_history_and_none_waits_long_for_a_silent_on
     let backfiller = &mut Backfiller::default();
     let seconds = (0..100).find(|&second| !third.awaits_after(backfiller, &peers, second));
     assert!(seconds >= Some(5), "{seconds:?}");
+    assert!(!second.store.has_been_complete() && !third.store.has_been_complete());
 }
 
 #[tokio::test]
@@ -362,6 +364,7 @@ async fn a_member_does_not_wait_for_history_that_cannot_be_sent() {
     let (peers, mut backfiller) = (Withholding(holder.store), Backfiller::default());
     let seconds = (0..10_000).find(|&second| !node.awaits_after(&mut backfiller, &peers, second));
     assert!(seconds >= Some(10) && !node.store.history.gaps().is_empty());
+    assert!(!node.store.has_been_complete());
 }
 
 #[tokio::test]

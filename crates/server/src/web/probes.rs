@@ -17,6 +17,7 @@ use crate::{
 const CONFIRM_TIMEOUT: Duration = Duration::from_millis(900);
 
 const STARTING: &str = "this node is starting";
+const NOT_CAUGHT_UP: &str = "this node has not caught up, and answers no reads";
 const READY: &[&str] = &[
     "data_corruption",
     "serializable_read",
@@ -174,7 +175,7 @@ fn passed(check: &str, remark: Option<String>) -> String {
 async fn checklist(server: &Server, checks: &[&str], query: Query<'_>) -> Response<String> {
     let (mut report, mut healthy) = (String::new(), true);
     for check in checks.iter().filter(|check| !query.has("exclude", check)) {
-        let outcome = run(server, check).await;
+        let outcome = run(server, check, checks.len() == 1).await;
         healthy &= outcome.is_ok();
         report += &match outcome {
             Ok(remark) => passed(check, remark),
@@ -192,20 +193,39 @@ async fn checklist(server: &Server, checks: &[&str], query: Query<'_>) -> Respon
 }
 
 /// A check that passes may have a remark.
-async fn run(server: &Server, check: &str) -> Result<Option<String>, String> {
+async fn run(server: &Server, check: &str, is_alone: bool) -> Result<Option<String>, String> {
     match check {
         "serializable_read" => serializable_read(server),
         "linearizable_read" => confirm(server).await.map(|()| None),
+        "history" => history(server, is_alone),
         "data_corruption" if raised(server).await.contains(&AlarmType::Corrupt) => {
             Err("alarm activated: CORRUPT".into())
         }
         "non_learner" if server.node.health().borrow().role == Role::Learner => {
             Err("not supported for learner".into())
         }
-        "history" if server.node.awaits_history() => {
-            Err("this node is still fetching its history".into())
-        }
+        // An empty node has heard of no alarm, and has no vote.
+        _ if !server.node.has_caught_up() => Err(NOT_CAUGHT_UP.into()),
         _ => Ok(None),
+    }
+}
+
+/// By itself, this check allows the next disk to be replaced. Among the others it steers load
+/// balancers, which must not lose a node over history that may never come.
+fn history(server: &Server, is_alone: bool) -> Result<Option<String>, String> {
+    const INCOMPLETE: &str = "this node does not have its vote and all of the history yet";
+    let node = &server.node;
+    // No member fetches history from a replica.
+    if node.has_been_complete() || node.health().borrow().role == Role::Replica {
+        Ok(None)
+    } else if !node.has_caught_up() {
+        Err(NOT_CAUGHT_UP.into())
+    } else if node.awaits_history() {
+        Err("this node is still fetching its history".into())
+    } else if is_alone {
+        Err(INCOMPLETE.into())
+    } else {
+        Ok(Some(INCOMPLETE.into()))
     }
 }
 
@@ -213,15 +233,13 @@ fn serializable_read(server: &Server) -> Result<Option<String>, String> {
     let health = *server.node.health().borrow();
     match server.node.staleness() {
         _ if *server.stopping.borrow() => Err("this node is stopping".into()),
-        Some(_) if server.node.auth().enabled() => {
-            Ok(Some(format!("this node {NO_READS_WHILE_CUT_OFF}")))
-        }
+        Some(_) if server.node.auth().enabled() => Err(format!("this node {NO_READS_WHILE_CUT_OFF}")),
         Some(age) => Ok(Some(format!(
             "this node is cut off, and up to {} s stale",
             age.as_secs() + 1
         ))),
         None if health.serving || health.cut_off => Ok(None),
-        None => Err("this node has not caught up, and answers no reads".into()),
+        None => Err(NOT_CAUGHT_UP.into()),
     }
 }
 

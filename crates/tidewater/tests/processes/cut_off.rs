@@ -121,7 +121,12 @@ async fn it_answers_nobody_by_rules_that_may_have_changed() {
     anyone.secure(&["ann"]).await;
     let ann = anyone.log_in("ann").await;
     cluster.kill(1).unwrap();
-    wait_until_cut_off(&cluster, 0).await;
+    let check = async || {
+        let path = "/readyz/serializable_read?verbose";
+        get(cluster.client_address(0), path).await
+    };
+    eventually(async || check().await.1.contains("this node is cut off")).await;
+    assert_eq!(check().await.0, 503);
 
     let read = |key| json!({ "key": base64(key), "serializable": true });
     for (caller, key) in [
@@ -132,4 +137,20 @@ async fn it_answers_nobody_by_rules_that_may_have_changed() {
         let refusal = caller.call(Method::Range, read(key)).await.unwrap_err();
         assert!(refusal.is(&errors::REFUSED), "{refusal}");
     }
+}
+
+#[tokio::test]
+async fn a_node_that_has_not_caught_up_passes_no_check_of_readiness() {
+    let mut cluster = TestCluster::start(3).await;
+    let address = cluster.client_address(0);
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    cluster.restart(0).unwrap();
+    cluster.wait_until_listening(PATIENCE).unwrap();
+    eventually(async || get(address, "/version").await.0 == 200).await;
+    let (_, report) = get(address, "/readyz").await;
+    assert!(!report.contains("[+]"), "{report}");
+    assert_eq!(get(address, "/readyz/history").await.0, 503);
+
+    (1..3).for_each(|node| cluster.restart(node).unwrap());
+    eventually(async || get(address, "/readyz/history").await.0 == 200).await;
 }

@@ -161,3 +161,20 @@ async fn changes_from_format_1_have_no_time_and_none_is_guessed() {
         "{complaint}"
     );
 }
+
+#[tokio::test]
+async fn every_disk_can_be_replaced_as_soon_as_the_last_passes_its_history_check() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.client().put("key", "value").await.unwrap();
+    for node in cluster.nodes() {
+        cluster.kill(node).unwrap();
+        cluster.wipe(node).unwrap();
+        cluster.restart(node).unwrap();
+        cluster.wait_until_listening(PATIENCE).unwrap();
+        let address = cluster.client_address(node);
+        let passes = async |path| crate::web_client::get(address, path).await.0 == 200;
+        eventually(async || passes("/readyz/history").await).await;
+        assert!(passes("/readyz/serializable_read").await);
+    }
+    assert!(cluster.client().get("key").await.unwrap().is_some());
+}

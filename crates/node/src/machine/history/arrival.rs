@@ -1,8 +1,10 @@
 //! Whether a member that has just started is still waiting for its history.
 //!
-//! Whoever replaces disks in turn waits for each node to be ready, so a node is not ready while it
-//! lacks history that another offers. But load balancers ask the same question. So the wait ends for
-//! good once it has ended, and no node waits where most would have to: any majority has one that is ready.
+//! A node is not ready while it lacks history that another offers. Load balancers go by that, so the
+//! wait ends for good once it has ended, and no node waits where most would have to: any majority has
+//! one that is ready. Whoever replaces disks in turn needs more, and asks whether it [is complete].
+//!
+//! [is complete]: Store::has_been_complete
 
 use std::time::Duration;
 
@@ -40,7 +42,7 @@ impl HistoryWait {
 
     /// Call before each round. Asks every other member, unless the wait is over. The node would fetch the `wanted` history.
     pub fn survey(&mut self, store: &Store, peers: &dyn Peers, wanted: &[Gap], now: Duration) {
-        if store.transfers.arrival() == Arrival::Settled {
+        if store.transfers.arrival() >= Arrival::Settled {
             return;
         }
         // No member fetches history from a replica, so nothing depends on what one has.
@@ -48,7 +50,7 @@ impl HistoryWait {
             return store.settle_arrival();
         }
         // Before asking, so that of two nodes that ask at once, one sees the other wait.
-        store.transfers.set_arrival(Arrival::Awaited);
+        store.transfers.advance_arrival(Arrival::Awaited);
         let membership = store.membership();
         let (mut waiting, mut ready, mut silent, mut is_offered) = (1, 0, 0, false);
         let others = (membership.members.iter()).filter(|(_, it)| it.id != store.member);
@@ -79,11 +81,30 @@ impl HistoryWait {
 impl Store {
     /// Whether this member has yet to get the history that it found missing at its start.
     pub fn awaits_history(&self) -> bool {
-        let is_settled = self.transfers.arrival() == Arrival::Settled;
+        let is_settled = self.transfers.arrival() >= Arrival::Settled;
         !is_settled && !self.is_replica() && !self.history.gaps().is_empty()
     }
 
+    /// Whether this node has had its vote and all of the retained history, at any time since its start.
+    pub fn has_been_complete(&self) -> bool {
+        self.transfers.arrival() == Arrival::Complete
+    }
+
+    /// Whether the node has looked for gaps since its start, which it does as soon as it serves.
+    pub(crate) fn has_looked_for_gaps(&self) -> bool {
+        self.transfers.arrival() > Arrival::Unknown
+    }
+
+    /// Call while the node serves, and its history has no gap.
+    pub(super) fn note_whole_history(&self) {
+        let is_recovering = self.view.status().is_some_and(|status| status.recovering);
+        match is_recovering || !self.history.volatile().is_empty() {
+            true => self.settle_arrival(),
+            false => self.transfers.advance_arrival(Arrival::Complete),
+        }
+    }
+
     pub(crate) fn settle_arrival(&self) {
-        self.transfers.set_arrival(Arrival::Settled);
+        self.transfers.advance_arrival(Arrival::Settled);
     }
 }

@@ -65,7 +65,7 @@ impl Backfiller {
             return Ok(false);
         }
         if store.history.gaps().is_empty() {
-            store.settle_arrival();
+            store.note_whole_history();
             *self = Self::default();
             return Ok(false);
         }

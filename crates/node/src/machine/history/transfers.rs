@@ -3,13 +3,16 @@
 use parking_lot::Mutex;
 
 /// Whether the history that a member found missing at its start has arrived.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Arrival {
     /// The node has yet to catch up, so its gaps may not be real.
     #[default]
     Unknown,
     Awaited,
+    /// The wait is over, though some of the history may be missing.
     Settled,
+    /// The node has had all of the history on its disk, and any vote that it is due.
+    Complete,
 }
 
 #[derive(Default)]
@@ -23,8 +26,9 @@ impl HistoryTransfers {
         *self.arrival.lock()
     }
 
-    pub(super) fn set_arrival(&self, arrival: Arrival) {
-        *self.arrival.lock() = arrival;
+    pub(super) fn advance_arrival(&self, to: Arrival) {
+        let mut arrival = self.arrival.lock();
+        *arrival = to.max(*arrival);
     }
 
     /// Takes the one slot for sending history to a peer. False if another caller has it.
