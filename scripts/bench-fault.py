@@ -125,7 +125,7 @@ class Bench:
         command = [*self.enter[node], "taskset", "-c", cores[node % len(cores)]]
         command += [*shlex.split(self.options.server), f"--name=n{node}"]
         command += [f"--data-dir={self.folder}/n{node}", f"--initial-cluster={members}"]
-        command += [f"--listen-client-urls={self.url(node)}"]
+        command += ["--initial-cluster-state=new", f"--listen-client-urls={self.url(node)}"]
         command += [f"--listen-peer-urls={self.url(node, peer=True)}"]
         command += ["--allow-unauthenticated"] * self.options.namespaces
         (self.folder / "run").mkdir(mode=0o700, exist_ok=True)

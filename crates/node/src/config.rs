@@ -44,7 +44,7 @@ pub struct NodeConfig {
     pub initial_cluster: Vec<(String, Vec<String>)>,
     /// Join a running cluster after `member add`, and never found one.
     pub cluster_state_existing: bool,
-    /// The operator's word that an empty folder is a first start, even for a lone founder on a network.
+    /// The operator's word that an empty folder is a first start, even on a network.
     pub cluster_state_new: bool,
     /// The operator's word that a member which is not at its peer URLs is no clone.
     pub has_moved: bool,
@@ -160,6 +160,17 @@ impl NodeConfig {
     /// Whether the flags name no other node, though other machines may have joined this one.
     pub(crate) fn is_lone_founder_on_a_network(&self) -> bool {
         self.contact_urls().is_empty() && !self.is_on_loopback()
+    }
+
+    /// Whether the cluster that the flags describe may have members on other machines.
+    pub(crate) fn is_founder_on_a_network(&self) -> bool {
+        let is_local = |url: &String| url.parse::<Url>().is_ok_and(|url| url.is_loopback());
+        let contacts = self.contact_urls();
+        self.is_lone_founder_on_a_network()
+            || !contacts
+                .iter()
+                .chain(&self.advertise_peer_urls)
+                .all(is_local)
     }
 
     /// What the node tells the others of itself. It is kept short, since every node holds them all.

@@ -82,6 +82,7 @@ fn serve(config: &str) -> Result<()> {
         listen_peer_urls: urls.clone(),
         advertise_peer_urls: urls,
         initial_cluster: (0..config.peer_urls.len()).map(member).collect(),
+        cluster_state_new: true,
         retention: Retention {
             disk_bytes: Some(config.history_bytes),
             ..Retention::default()

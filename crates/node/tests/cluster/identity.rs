@@ -14,6 +14,8 @@ use crate::support::*;
 /// Three founders that are stepped by hand.
 pub struct Founders {
     pub disks: [MemDisk; 3],
+    /// Whether they start with `--initial-cluster-state new`.
+    are_new: bool,
     entropy: u64,
 }
 
@@ -21,6 +23,7 @@ impl Founders {
     pub fn new() -> Self {
         Self {
             disks: [(); 3].map(|()| MemDisk::new()),
+            are_new: true,
             entropy: 0,
         }
     }
@@ -31,12 +34,16 @@ impl Founders {
             name: number.to_string(),
             advertise_peer_urls: urls(number),
             initial_cluster: (0..3).map(|n| (n.to_string(), urls(n))).collect(),
+            cluster_state_new: true,
             ..NodeConfig::default()
         }
     }
 
     pub fn open(&mut self, number: usize) -> Enrolment {
-        let config = Self::config(number);
+        let config = NodeConfig {
+            cluster_state_new: self.are_new,
+            ..Self::config(number)
+        };
         let disks = Disks::new(self.disks[number].disk()).unwrap();
         self.entropy += 1;
         Enrolment::open(disks, &config, &Tuning::default(), self.entropy).unwrap()
@@ -76,6 +83,45 @@ impl Founders {
 fn a_majority_founds_nothing_and_says_whom_it_awaits() {
     for outcome in Founders::new().rounds(&[0, 1]) {
         assert!(outcome.unwrap_err().ends_with("awaited: http://n2:2380"));
+    }
+}
+
+#[test]
+fn empty_nodes_on_a_network_found_nothing_until_each_has_been_told_to() {
+    let (mut founders, all) = (Founders::new(), [0, 1, 2]);
+    founders.are_new = false;
+    for number in all {
+        for outcome in founders.rounds(&all) {
+            assert!(outcome.unwrap_err().contains("tidewater init"));
+        }
+        let disks = Disks::new(founders.disks[number].disk()).unwrap();
+        init(&disks, &Founders::config(number), 100 + number as u64).unwrap();
+    }
+    assert!(founders.rounds(&all).iter().all(Result::is_ok));
+    // The volumes are not mounted.
+    founders.disks.fill_with(MemDisk::new);
+    assert!(founders.rounds(&all).iter().all(Result::is_err));
+}
+
+#[test]
+fn empty_nodes_need_no_init_beside_a_founder_for_as_long_as_it_has_restored_data() {
+    for is_emptied in [false, true] {
+        let mut founders = Founders::new();
+        founders.are_new = false;
+        founders.disks[0] = restored_folder(&Founders::config(0));
+        let mut running = [0, 1, 2].map(|number| founders.open(number));
+        let restored = [running[0].description()];
+        (1..3).for_each(|at| hear(&mut running[at], &restored, false, 10 + at as u64));
+        if is_emptied {
+            (founders.disks[0], founders.are_new) = (MemDisk::new(), true);
+            running[0] = founders.open(0);
+        }
+        for at in (0..3).cycle().take(12) {
+            let answers = running.each_ref().map(Enrolment::description);
+            hear(&mut running[at], &answers, true, 100);
+        }
+        let founded = running.each_ref().map(|it| it.description().is_founded());
+        assert_eq!(founded, [!is_emptied; 3]);
     }
 }
 
@@ -279,7 +325,6 @@ fn enrol_alone(data: &MemDisk, log: &MemDisk) -> (Disks, Result<Step, StartError
 pub fn lone_config() -> NodeConfig {
     let mut config = Founders::config(0);
     config.initial_cluster.retain(|(name, _)| name == "0");
-    config.cluster_state_new = true;
     config
 }
 

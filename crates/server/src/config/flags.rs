@@ -61,7 +61,7 @@ const USED: &[(Group, &[Row])] = &[
     ]),
     (Group::Cluster, &[
         ("initial-cluster", "NAME=URL,...", "Every member's peer URL [default: this node alone]"),
-        ("initial-cluster-state", "STATE", "new, or existing for a node added by `member add` [default: new, but a lone founder on a network needs `tidewater init`]"),
+        ("initial-cluster-state", "STATE", "new, or existing for a node added by `member add` [default: new on loopback; a founder on a network needs `tidewater init`]"),
         ("initial-cluster-token", "TEXT", "Tells this cluster from others [default: etcd-cluster]"),
         ("member-moved", SWITCH, "Start at new peer URLs before `member update`, though most other voters are down"),
         ("ignore-successor", "CLUSTER_ID", "Start although this cluster, which was restored from the node's, has superseded it"),

@@ -233,7 +233,9 @@ fn serializable_read(server: &Server) -> Result<Option<String>, String> {
     let health = *server.node.health().borrow();
     match server.node.staleness() {
         _ if *server.stopping.borrow() => Err("this node is stopping".into()),
-        Some(_) if server.node.auth().enabled() => Err(format!("this node {NO_READS_WHILE_CUT_OFF}")),
+        Some(_) if server.node.auth().enabled() => {
+            Err(format!("this node {NO_READS_WHILE_CUT_OFF}"))
+        }
         Some(age) => Ok(Some(format!(
             "this node is cut off, and up to {} s stale",
             age.as_secs() + 1

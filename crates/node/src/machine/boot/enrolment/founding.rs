@@ -17,7 +17,7 @@ use tidewater_wire::planted::Bug;
 use tidewater_wire::{ClusterId, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Enrolment, Goal, Heard, Step, Tenure};
+use super::{Enrolment, Goal, Heard, Step, Tenure, init::NOT_INITIALISED};
 use crate::{
     Fatal, NodeConfig, StartError,
     machine::{
@@ -31,8 +31,13 @@ use crate::{
 };
 
 pub(super) fn goal(identity: &Identity, has_data: bool) -> Goal {
-    let flags = Identity::cluster_of(&identity.membership, 0).0;
+    let flags = flags(identity);
     Goal::Found { flags, has_data }
+}
+
+/// See [`Description::flags`].
+pub(super) fn flags(founder: &Identity) -> u64 {
+    Identity::cluster_of(&founder.membership, 0).0
 }
 
 /// Refuses a restored or imported folder that must found nothing.
@@ -127,6 +132,11 @@ impl Enrolment {
             )));
         }
 
+        // The restored founder that it followed may have been emptied since.
+        if self.needs_init && with_data.is_none() && self.stamp.record.is_none() {
+            return Ok(Step::Waiting(NOT_INITIALISED.into()));
+        }
+
         let recorded = founders.iter().find(|founder| lineage(founder).is_some());
         let first = *recorded.or(with_data).unwrap_or(&founders[0]);
         let differs = |founder: &&Description| match lineage(founder) {
@@ -166,7 +176,7 @@ impl Enrolment {
             true => "waiting for the founders to agree".into(),
             false => format!(
                 "waiting for every founder to answer that it is new, with the same \
-                 --initial-cluster and token; awaited: {}",
+                 --initial-cluster and token, and on a network after `tidewater init`; awaited: {}",
                 awaited.join(",")
             ),
         }))

@@ -1,16 +1,15 @@
 //! Who may found a cluster.
 //!
-//! An empty folder looks the same at a first start and after a wipe. Several founders protect each
-//! other, since all must be empty. A lone founder has no such witness: if its cluster has grown and
-//! nobody reaches it, it would serve an empty store beside the others. So a lone founder that other
-//! machines can reach needs the operator's word.
+//! An empty folder looks the same at a first start, after a wipe, and before its volume is mounted,
+//! which can happen to every member at once. So a founder on a network needs the operator's word.
 //!
 //! `tidewater init` gives that word once, as a marker in the data folder that the founding uses up.
-//! `--initial-cluster-state new` gives it at every start.
+//! `--initial-cluster-state new` gives it at every start. A restore or an import of one founder gives
+//! it for all, since their cluster will not be empty.
 
 use tidewater_storage::{StorageError, write_small_file};
 
-use super::{Enrolment, Goal};
+use super::{Enrolment, Goal, Heard, founding};
 use crate::{
     NodeConfig, StartError,
     machine::{disk::folders::Disks, tuning::Tuning},
@@ -18,9 +17,29 @@ use crate::{
 
 const MARKER: &str = "may-found";
 
-pub(super) const NOT_INITIALISED: &str = "this node is empty, and no cluster has dialled it as a \
-    member. If it is one, let its peers reach it, or add one of them to --initial-cluster. To found \
-    a new cluster instead, stop it and run `tidewater init` once, with the same flags";
+pub(super) const NOT_INITIALISED: &str = "this node is empty, and has found no cluster that has it \
+    as a member. If it is one, mount its data folder, let its peers reach it, or add one of them to \
+    --initial-cluster. To found a new cluster instead, stop it and run `tidewater init` once, with the \
+    same flags";
+
+impl Enrolment {
+    /// Makes a node that lacks the operator's word a founder, once one with its flags has data.
+    pub(super) fn follow_restored_founder(
+        &mut self,
+        heard: &Heard,
+        entropy: u64,
+    ) -> Result<(), StorageError> {
+        let mut restored = heard.contacts.iter().filter(|peer| peer.has_data);
+        if self.needs_init
+            && matches!(self.goal, Goal::Join { .. })
+            && restored.any(|peer| peer.flags == founding::flags(&self.identity))
+        {
+            self.goal = founding::goal(&self.identity, false);
+            self.name_log(entropy)?;
+        }
+        Ok(())
+    }
+}
 
 /// Lets the node found a cluster on these folders, once. Fails unless they are unused.
 pub fn init(disks: &Disks, config: &NodeConfig, entropy: u64) -> Result<(), StartError> {

@@ -49,7 +49,7 @@ pub struct Enrolment {
     is_rolled_back: bool,
     /// The data folder is empty, though a cluster has used the log.
     is_bare: bool,
-    /// The folders are unused, and the node would found a cluster alone if it had been told to.
+    /// The folders are unused, and the node would found a cluster if it had been told to.
     needs_init: bool,
     /// See [`Description::run`].
     run: u64,
@@ -193,7 +193,7 @@ impl Enrolment {
                         needs_init = !used
                             && !is_marked
                             && !config.cluster_state_new
-                            && config.is_lone_founder_on_a_network();
+                            && config.is_founder_on_a_network();
                         (if used || needs_init { join } else { found }, identity)
                     }
                 }
@@ -295,6 +295,7 @@ impl Enrolment {
 
     /// Call it first with nothing heard, which is enough for an ordinary restart.
     pub fn step(&mut self, heard: &Heard, entropy: u64) -> Result<Step, StartError> {
+        self.follow_restored_founder(heard, entropy)?;
         match self.goal {
             Goal::Resume => self.resume(heard, entropy),
             Goal::Found { flags, has_data } => {
@@ -337,9 +338,10 @@ impl Enrolment {
             return Ok(Step::Unanswered(StartError::NoCluster { urls, reason }));
         }
         if self.needs_init {
-            return Ok(Step::Unanswered(StartError::Config(
-                init::NOT_INITIALISED.into(),
-            )));
+            return Ok(match contacts.is_empty() {
+                true => Step::Unanswered(StartError::Config(init::NOT_INITIALISED.into())),
+                false => Step::Waiting(init::NOT_INITIALISED.into()),
+            });
         }
         let loss = "the identity file is damaged or missing";
         if contacts.is_empty() && heard.complete {
