@@ -18,7 +18,7 @@ use crate::{
     error::{Result, StorageError},
 };
 
-const NAME: &str = "synced";
+pub(super) const NAME: &str = "synced";
 /// One sector, which a power cut leaves old or new.
 const MARK_BYTES: usize = 512;
 /// A sync on every round of upkeep would take a fifth of a slow disk's operations.

@@ -233,6 +233,12 @@ impl Log {
         })
     }
 
+    /// Whether a file of this name in a log's folder is part of the log, or was set aside from it.
+    pub fn owns_file(name: &str) -> bool {
+        let name = name.strip_suffix(files::SET_ASIDE_SUFFIX).unwrap_or(name);
+        SegmentId::number_in(name).is_some() || [mark::NAME, recovery::SALVAGING].contains(&name)
+    }
+
     pub fn reader(&self) -> LogReader {
         self.reader.clone()
     }

@@ -18,7 +18,7 @@ use super::identity::Identity;
 use crate::Fatal;
 
 pub(crate) const FILE: &str = "stamp";
-const WITNESS: &str = "birthmark";
+pub(crate) const WITNESS: &str = "birthmark";
 /// What comes before the names in a frame's opaque bytes.
 pub(crate) const POLLED_BYTES: usize = size_of::<u64>();
 /// Where the names end. The count of writes and the survey's state follow, from format 4 on.

@@ -16,7 +16,7 @@ use crate::{
         disk::{
             folders::{CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER, LOG_FOLDER, MOVES_FILE},
             identity,
-            log_identity::{LogIdentity, LogOwner},
+            log_identity::{self, LogIdentity, LogOwner},
             log_reach,
         },
         history::dates::DATES_FILE,
@@ -88,7 +88,7 @@ pub(super) fn install_staged(
         ..Identity::default()
     };
 
-    remove_files(&disks.log, disks.log.list()?)?;
+    remove_files(&disks.log, log_files(disks)?)?;
     let owner = LogOwner::of(&identity, incarnation);
     LogIdentity::new(owner, &disks.log)?.save(&disks.log)?;
     let mut log = Log::open(disks.log.clone(), tuning.log)?;
@@ -119,7 +119,7 @@ pub(super) fn set_aside(disks: &Disks, plan: &Plan) -> Result<(), StorageError> 
             .try_for_each(|folder| folder.sync_folder())?;
     }
     for (source, files) in [
-        (&disks.log, disks.log.list()?),
+        (&disks.log, log_files(disks)?),
         (&disks.data, cluster_files(disks)?),
     ] {
         source.sync_folder()?;
@@ -131,6 +131,14 @@ pub(super) fn set_aside(disks: &Disks, plan: &Plan) -> Result<(), StorageError> 
         source.sync_folder()?;
     }
     Ok(())
+}
+
+/// The node's own files in the log's folder. A `--wal-dir` may hold the operator's too.
+fn log_files(disks: &Disks) -> Result<Vec<String>, StorageError> {
+    let notes = [log_identity::FILE, log_identity::WITNESS, MOVES_FILE];
+    let mut files = disks.log.list()?;
+    files.retain(|file| Log::owns_file(file) || notes.contains(&file.as_str()));
+    Ok(files)
 }
 
 fn cluster_files(disks: &Disks) -> Result<Vec<String>, StorageError> {
