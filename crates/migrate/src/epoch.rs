@@ -1,12 +1,11 @@
 //! The time of a restore or an import, as the revision to go on from.
 //!
-//! A [`RevisionClock`] counts faster than a cluster writes on average. So it is past anything that
-//! an earlier cluster reached, even one that began from the same file.
+//! A [`RevisionClock`](tidewater_state::RevisionClock) counts faster than a cluster writes on average.
+//! So it is past anything that an earlier cluster reached, even one that began from the same file.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_node::NodeConfig;
-use tidewater_state::RevisionClock;
 use tidewater_wire::Revision;
 
 use crate::Error;
@@ -40,11 +39,6 @@ pub(crate) fn agreed(
             now.as_secs() + 1
         ))),
     }
-}
-
-/// The clock's revision at `time`, for a history that has reached `reached`.
-pub(crate) fn revision_at(time: Duration, reached: Revision) -> Revision {
-    RevisionClock::after(reached).revision_at(time)
 }
 
 /// The revision that the operator asked to stay above, or 0.

@@ -33,3 +33,9 @@ impl From<prost::DecodeError> for Error {
 pub(crate) fn damaged(reason: impl ToString) -> Error {
     Error::Damaged(reason.to_string())
 }
+
+impl From<tidewater_state::Unsettled> for Error {
+    fn from(reason: tidewater_state::Unsettled) -> Self {
+        Self::Unsafe(reason.to_string())
+    }
+}

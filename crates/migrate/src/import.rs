@@ -24,15 +24,14 @@ use std::{
 use bytes::{Buf, Bytes};
 use prost::Message;
 use tidewater_node::{Founding, NodeConfig};
-use tidewater_state::{Builder, Change};
+use tidewater_state::{Beginning, Builder, Change, Inheritance, Unsettled};
 use tidewater_storage::Gap;
 use tidewater_wire::{LeaseId, Revision, authpb};
 
 use crate::{
     Error, Founded, METHOD,
     bolt::{Database, Entry},
-    derive_number,
-    epoch::{self, revision_at},
+    derive_number, epoch,
     error::damaged,
     progress::{Meter, Progress, Stage},
     replay::{SEGMENT_BYTES, replay_keys, stored_bytes},
@@ -92,18 +91,27 @@ pub fn import(
     let founding = Founding::begin(config, lineage)?;
     let mut builder = source.checking_meanwhile(|| read(&source, &founding, progress))?;
     let after = builder.revision();
-    let least = floor.max(Revision(after.0 + LEAST_SKIP));
-    let through = revision_at(epoch, after).max(least);
+    let inheritance = Inheritance {
+        reached: Revision(after.0 + LEAST_SKIP),
+        longest_ttl_seconds: builder.longest_ttl(),
+        ..Inheritance::default()
+    };
+    let asked_hold = (options.keep_sessions.then_some(Duration::ZERO)).or(options.hold_grants);
+    let Beginning {
+        jump: through,
+        hold,
+    } = match inheritance.settle(epoch, Some(floor), asked_hold) {
+        Err(reason @ Unsettled::LongLease(_)) => {
+            return Err(Error::Unsafe(format!(
+                "{reason}, or add --keep-sessions if no client wrote after the snapshot"
+            )));
+        }
+        settled => settled?,
+    };
     builder.skip_to(through);
     builder.date_epoch(epoch);
     founding.add_history(Gap { after, through }, &[])?;
-    let mut hold = Duration::ZERO;
     if !options.keep_sessions {
-        hold = sessions::hold(options.hold_grants, &builder).map_err(|error| {
-            Error::Unsafe(format!(
-                "{error}, or add --keep-sessions if no client wrote after the snapshot"
-            ))
-        })?;
         let changes = sessions::end_all(&builder.clone().finish(), &mut builder, lineage);
         add_to_history(&founding, &changes)?;
     }

@@ -31,7 +31,7 @@ pub use source::{StreamCheck, check_download};
 
 /// Part of the cluster's id. Change it whenever one file and the same options give another state,
 /// so that members which different builds made refuse each other.
-const METHOD: &[u8] = b"4";
+const METHOD: &[u8] = b"5";
 
 /// What a new data folder holds.
 #[derive(Clone, Debug, PartialEq, Eq)]

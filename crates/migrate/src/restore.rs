@@ -14,13 +14,13 @@ use std::{
 };
 
 use tidewater_node::{BackupContents, BackupHeader, Founding, NodeConfig, read_backup};
-use tidewater_state::{Builder, RevisionClock, State};
+use tidewater_state::{Beginning, Builder, State};
 use tidewater_storage::Gap;
 use tidewater_wire::Revision;
 
 use crate::{
     Contents, Error, Founded, METHOD, derive_number,
-    epoch::{self, revision_at, since_1970},
+    epoch::{self, since_1970},
     progress::{Progress, Stage},
     sessions,
     source::{Kind, Source},
@@ -34,8 +34,8 @@ pub struct RestoreOptions {
     pub epoch: Option<u64>,
     /// New revisions are above this one, whatever the clock says.
     pub min_revision: Option<Revision>,
-    /// How long to grant nothing. By default the longest TTL that the backup knows of, and at
-    /// least a minute.
+    /// How long to grant nothing. By default the longest TTL that the backup knows of, or what is
+    /// left of its own hold, and at least a minute.
     pub hold_grants: Option<Duration>,
     /// Let the old holders renew their leases. Safe only if none of them takes locks.
     pub keep_lease_ids: bool,
@@ -58,7 +58,8 @@ pub fn verify(path: &Path, now: SystemTime, progress: Progress) -> Result<Verifi
 /// [`verify`] for a backup that is in memory.
 pub fn verify_contents(backup: &BackupContents, now: SystemTime) -> Result<Verified, Error> {
     let soon = since_1970(now) + epoch::CLOCK_SKEW;
-    jump_for(soon, &backup.state, Some(backup.header))?;
+    (backup.state.inheritance()).settle(soon, None, Some(Duration::ZERO))?;
+    check_date(soon, &backup.state, backup.header)?;
     Ok(Verified {
         header: backup.header,
         contents: Contents::of(&backup.state),
@@ -120,13 +121,12 @@ fn restore_with(
     let BackupContents { header, state } = load()?;
     let founding = founding.succeeding(&header, epoch);
 
-    let dated = (!options.ignore_backup_date).then_some(header);
-    let jump = match jump_for(epoch, &state, dated) {
-        Err(_) if floor > state.revision() => floor,
-        by_clock => by_clock?.max(floor),
-    };
+    let Beginning { jump, hold } =
+        (state.inheritance()).settle(epoch, Some(floor), options.hold_grants)?;
+    if !options.ignore_backup_date && floor <= state.revision() {
+        check_date(epoch, &state, header)?;
+    }
     let mut builder = Builder::from(state.clone());
-    let hold = sessions::hold(options.hold_grants, &builder)?;
     builder.begin_epoch(jump);
     builder.date_epoch(epoch);
     if options.keep_lease_ids {
@@ -143,43 +143,30 @@ fn restore_with(
     write_state(founding, builder, hold, progress)
 }
 
-/// The revision to go on from at `epoch`, after a backup of `state`.
-fn jump_for(
-    epoch: Duration,
-    state: &State,
-    dated: Option<BackupHeader>,
-) -> Result<Revision, Error> {
-    let reached = state.revision();
-    let taken_at = dated.map(|header| since_1970(header.taken_at));
-    // A backup's date is rounded down to whole seconds.
-    let taken_by = taken_at.map_or(epoch, |time| time + Duration::from_secs(1));
-    // A cluster that began ahead of the clock, as by --min-revision, keeps that lead. The jump then
-    // depends on the time alone, so a later restore goes further whichever backup it takes.
-    let is_ahead = reached > revision_at(taken_by, reached);
-    let clock = |time| {
-        let with_lead = state.epoch_at(time).filter(|_| is_ahead);
-        revision_at(time, reached).max(with_lead.unwrap_or_default())
-    };
-    let by_clock = clock(epoch);
-    let had_overtaken_the_clock =
-        RevisionClock::after(reached) == RevisionClock::Short && reached > clock(taken_by);
-    let cure = match taken_at {
-        Some(taken_at) if epoch < taken_at && by_clock > reached => {
-            ". If it is right, the backup's node had a fast clock: restore with --ignore-backup-date"
-        }
-        // The clock does not bound such a cluster, but none makes a revision each microsecond.
-        Some(taken_at) if epoch >= taken_at && had_overtaken_the_clock => {
-            let lost_period = (epoch - taken_at).as_micros() as i64;
-            return Ok(Revision(reached.0.saturating_add(lost_period)));
-        }
-        _ if by_clock > reached => return Ok(by_clock),
-        _ => "",
-    };
-    Err(Error::Unsafe(format!(
-        "the epoch {} is earlier than the backup, so revisions could be reused: \
-         check this machine's clock{cure}",
-        epoch.as_secs()
-    )))
+/// Fails if the backup's date suggests that the clock's count at `epoch` is below revisions that were
+/// used. One node's clock gave that date, so it never adds to the jump.
+fn check_date(epoch: Duration, state: &State, header: BackupHeader) -> Result<(), Error> {
+    let taken_at = since_1970(header.taken_at);
+    if epoch < taken_at {
+        return Err(Error::Unsafe(format!(
+            "the epoch {} is earlier than the backup, so revisions could be reused: check this \
+             machine's clock. If it is right, the backup's node had a fast clock: restore with \
+             --ignore-backup-date",
+            epoch.as_secs()
+        )));
+    }
+    // The date is rounded down. A cluster starts a little ahead of its count, and no backup precedes it.
+    let under_way = state.epoch_time().unwrap_or_default() + epoch::CLOCK_SKEW;
+    let taken_by = under_way.max(taken_at + Duration::from_secs(1));
+    if state.revision() > state.inheritance().count_at(taken_by) {
+        return Err(Error::Unsafe(format!(
+            "by the backup's date, its revision {} had outrun the clock's count, so revisions could \
+             be reused: restore with a --min-revision above any that clients have seen. If the \
+             backup's node had a slow clock, restore with --ignore-backup-date",
+            state.revision()
+        )));
+    }
+    Ok(())
 }
 
 fn open(path: &Path) -> Result<Source, Error> {

@@ -269,7 +269,8 @@ fn importing_one_snapshot_again_skips_further() {
     assert_eq!(alone(NOW + 10) - alone(NOW), 1_000_000);
     assert!(run(3, None, NOW).unwrap_err().contains("--epoch"));
     assert_eq!(run(3, Some(NOW), NOW + 10), Ok(alone(NOW)));
-    assert_eq!(alone(0), 1_000_000_000_074, "a clock that was reset");
+    let under_a_reset_clock = run(1, None, 0).unwrap_err();
+    assert!(under_a_reset_clock.contains("1000000000074"));
 }
 
 #[test]
@@ -297,9 +298,66 @@ fn revisions_rise_after_a_cluster_that_was_ahead_of_the_clock() {
     assert!(restored(2, Some(now_in_micros)).unwrap() > now_in_micros);
     assert!(restored(2, Some(i64::MAX)).is_err());
 
-    let flooded = restored(2, None).unwrap() + 1;
-    let a_minute_at_a_million_a_second = 60_000_000;
-    assert!(restored(flooded, None).unwrap() > flooded + a_minute_at_a_million_a_second);
+    let by_clock = restored(2, None).unwrap();
+    // The second was past the count only at the backup's date, a minute ago.
+    for flooded in [by_clock + 1, by_clock - 1_000_000] {
+        let complaint = restored(flooded, None).unwrap_err().to_string();
+        assert!(complaint.contains("--min-revision"), "{complaint}");
+        let a_minute_at_a_million_a_second = 60_000_000;
+        let first = restored(flooded, Some(flooded + 1)).unwrap();
+        assert!(first > flooded + a_minute_at_a_million_a_second);
+    }
+}
+
+#[test]
+fn the_same_min_revision_jumps_further_each_time() {
+    for floor in [50_000_000_000_000, 2_000_000_000_000_000] {
+        let min_revision = Some(Revision(floor));
+        let [first, second] = [NOW, NOW + 10].map(|now| {
+            let options = RestoreOptions {
+                min_revision,
+                ..Default::default()
+            };
+            let restored = Attempt::new(&backup(10)).restore(options, now);
+            let (attempt, options) = (
+                Attempt::new(SNAPSHOT),
+                ImportOptions {
+                    min_revision,
+                    ..IMPORT
+                },
+            );
+            let imported = import(
+                &attempt.file,
+                &attempt.config,
+                options,
+                at(now),
+                &|_, _, _| true,
+            );
+            [restored, imported].map(|it| it.unwrap().contents.revision.0)
+        });
+        for (first, second) in first.into_iter().zip(second) {
+            assert!(
+                floor < first && first + 1_000_000 <= second,
+                "{first} {second}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_backups_date_adds_nothing_to_the_jump() {
+    // The clock passes this floor an hour after the restore that gave it.
+    let floor = (NOW as i64 - 86_400 + 3600 - 1_704_067_200) * 100_000;
+    let ten_years = 3650 * 86_400;
+    let revisions = [NOW - 60, NOW - 86_000, NOW - ten_years].map(|taken_at| {
+        let attempt = Attempt::new(&backup_after_min_revision(floor, taken_at));
+        attempt
+            .restore(RestoreOptions::default(), NOW)
+            .unwrap()
+            .contents
+            .revision
+    });
+    assert_eq!(revisions, [revisions[0]; 3]);
 }
 
 /// A backup, taken at `taken_at`, of a cluster that a restore moved to `floor` a day before [`NOW`].

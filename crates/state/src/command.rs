@@ -131,6 +131,15 @@ impl Op {
         matches!(self, Self::LeaseGrant(_) | Self::ChosenGrant(_))
     }
 
+    /// The TTL in seconds that a grant asks for.
+    pub fn asked_ttl(&self) -> Option<i64> {
+        match self {
+            Self::LeaseGrant(request) => Some(request.ttl),
+            Self::ChosenGrant(grant) => Some(grant.request.ttl),
+            _ => None,
+        }
+    }
+
     pub fn auth(op: AuthOp) -> Self {
         Self::Auth(AuthChange { op: Some(op) })
     }

@@ -53,6 +53,16 @@ impl RevisionClock {
         Revision(micros / self.micros_per_revision())
     }
 
+    /// `floor`, plus the count from the start of 2024 to `time`. The floor alone would stand still, and
+    /// two clusters that were given the same one would begin at the same revision.
+    pub(crate) fn counted_from(floor: Revision, time: Duration) -> Revision {
+        let above = |clock: Self| {
+            let count = clock.revision_at(time).0 - clock.revision_at(SHORT_CLOCK_ORIGIN).0;
+            Revision(floor.0.saturating_add(count.max(0))).max(clock.revision_at(time))
+        };
+        above(Self::after(above(Self::Short)))
+    }
+
     fn micros_per_revision(self) -> i64 {
         match self {
             Self::Short => 10,
@@ -109,12 +119,16 @@ impl State {
         true
     }
 
-    /// The revision that this state's epoch reaches by `time`, if it counts on at the clock's rate.
-    /// That is ahead of the clock by as much as the epoch was. `None` if the epoch has no date.
-    pub fn epoch_at(&self, time: Duration) -> Option<Revision> {
-        let elapsed_micros = i64::try_from(time.as_micros()).ok()? - self.epoch_micros;
-        let counted = elapsed_micros / RevisionClock::after(self.epoch).micros_per_revision();
-        (self.epoch_micros != 0).then(|| Revision(self.epoch.0.saturating_add(counted)))
+    /// How many revisions this state's epoch was ahead of the clock. Zero if the epoch has no date.
+    pub(crate) fn lead_over_the_clock(&self) -> i64 {
+        self.epoch_time().map_or(0, |time| {
+            (self.epoch.0 - RevisionClock::after(self.revision).revision_at(time).0).max(0)
+        })
+    }
+
+    /// When the import, restore or takeover that made this state began, since 1970.
+    pub fn epoch_time(&self) -> Option<Duration> {
+        (self.epoch_micros > 0).then(|| Duration::from_micros(self.epoch_micros.unsigned_abs()))
     }
 
     /// The spans of revisions `(after, through]` that an import or a restore passed over, newest

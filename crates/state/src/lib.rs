@@ -38,6 +38,7 @@ mod deletions;
 mod epoch;
 mod expiry;
 mod indexed_map;
+mod inheritance;
 mod keys;
 mod lease;
 mod lease_map;
@@ -76,6 +77,7 @@ pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Rules, Terms,
 };
 pub use epoch::RevisionClock;
+pub use inheritance::{Beginning, Inheritance, Unsettled};
 pub use lease::{MAX_TTL, MIN_TTL};
 pub use list_cache::ListCache;
 pub use parallel::{BatchSizes, Expired, Job, NoWorkers, ParallelWriter, Workers};
@@ -86,7 +88,6 @@ pub use queue::{
 };
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
-pub use sessions::default_grant_hold;
 pub use sharing::{Assignment, Claim, Turn, Worker};
 pub use state::{Effort, State};
 pub use sweep::Sweep;

@@ -11,32 +11,12 @@
 //! - **Nothing is granted for a while**, until holders that cannot be told have timed out. The
 //!   leased keys stay for one TTL beyond that, so that their owners have time to replace them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_wire::{KeyRange, LeaseId};
 
 use crate::{Builder, Change, Record, State};
-
-/// The lost period may have had longer leases than are known. This is the TTL that etcd's clients
-/// give their sessions by default.
-const LEAST_HOLD: Duration = Duration::from_secs(60);
-/// Leases longer than this are more likely to time data out than to hold locks.
-const LONGEST_UNASKED_HOLD: Duration = Duration::from_mins(10);
-
-/// How long to grant nothing, if the longest known TTL is `longest_ttl` seconds. `None` if that is so
-/// long that the operator must decide.
-pub fn default_grant_hold(longest_ttl: i64) -> Option<Duration> {
-    let longest_ttl = Duration::from_secs(longest_ttl.unsigned_abs());
-    (longest_ttl <= LONGEST_UNASKED_HOLD).then(|| longest_ttl.max(LEAST_HOLD))
-}
-
-impl State {
-    /// The longest TTL among the leases and the locks that were ever taken, in seconds, or 0.
-    pub fn longest_ttl(&self) -> i64 {
-        (self.leases.iter().map(|(_, lease)| lease.ttl)).fold(self.longest_lock_ttl, i64::max)
-    }
-}
 
 impl Builder {
     /// Gives each leased key of `state` a new revision, in the order of their creation, which is the

@@ -184,15 +184,18 @@ func TestTakeoverThatNeverServedYieldsToTheReturnedMajority(t *testing.T) {
 	s.serve(s.nodes...)
 }
 
+func (s *site) installProgram(path string) {
+	s.must(exec.Command("install", os.Getenv(cluster.BinaryEnv), path).Run())
+}
+
 func TestTakeoverRestartsASurvivorWhoseProgramWasReplaced(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "tidewater")
 	s := layOutSite(t, 3, func(node *cluster.Node) { node.Install(program) })
-	install := func() { s.must(exec.Command("install", os.Getenv(cluster.BinaryEnv), program).Run()) }
-	install()
+	s.installProgram(program)
 	s.start(s.nodes...)
 	s.write(s.nodes[0], "before", 10)
 	s.serve(s.nodes...)
-	install()
+	s.installProgram(program)
 	cluster.Kill(s.nodes[:2]...)
 	_, err := s.takeOver(s.nodes[2:])
 	s.must(err)

@@ -25,6 +25,8 @@ import (
 const (
 	ledgerKeys = "/ledger/"
 	lockTTL    = 2 * time.Second
+	// defaultHold has takeOver leave that flag out.
+	defaultHold = "--hold-grants="
 )
 
 type takeoverResult struct {
@@ -32,6 +34,7 @@ type takeoverResult struct {
 	Rehearsal            bool
 	KeptRevision         int64 `json:"kept_revision"`
 	FirstRevision        int64 `json:"first_revision"`
+	HeldSeconds          int   `json:"grants_held_seconds"`
 }
 
 func (s *site) takeoverCommand(survivors []*cluster.Node) *exec.Cmd {
@@ -43,11 +46,17 @@ func (s *site) takeoverCommand(survivors []*cluster.Node) *exec.Cmd {
 	return exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv), arguments...)
 }
 
-// takeOver runs the command. Its error holds what the command printed.
+// takeOver runs the command, with flags that replace the usual ones. Its error holds what the command printed.
 func (s *site) takeOver(survivors []*cluster.Node, flags ...string) (result takeoverResult, err error) {
 	var output, complaint bytes.Buffer
 	command := s.takeoverCommand(survivors)
-	command.Args = append(command.Args, flags...)
+	for _, flag := range flags {
+		name, _, _ := strings.Cut(flag, "=")
+		command.Args = slices.DeleteFunc(command.Args, func(given string) bool { return strings.HasPrefix(given, name+"=") })
+		if flag != defaultHold {
+			command.Args = append(command.Args, flag)
+		}
+	}
 	command.Stdout, command.Stderr = &output, &complaint
 	s.must(s.StartBeside(survivors[0], command))
 	if command.Wait() != nil {

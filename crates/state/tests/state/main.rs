@@ -1,6 +1,7 @@
 //! The state machine through its public interface.
 
 mod access;
+mod chains;
 mod differential;
 mod encodings;
 mod leases;

@@ -34,6 +34,9 @@ const SHOWN: [&str; 7] = [
 const RESTORE_SOURCE: &str = "A backup file, or the folder or s3://BUCKET/PREFIX of a continuous \
                               backup. The same on every member";
 
+pub(super) const REPEAT_THE_FLOOR: &str = "warning: give this --min-revision again whenever you \
+                                           restore or import a file from before now, or tokens fall";
+
 #[derive(clap::Args)]
 struct FoundArgs {
     #[command(flatten)]
@@ -174,6 +177,9 @@ impl FoundArgs {
         let founded = progress::run(move |progress| job(&config, progress))
             .await
             .with_context(|| format!("cannot {verb} {}", self.file.display()))?;
+        if self.min_revision.is_some() {
+            eprintln!("{REPEAT_THE_FLOOR}");
+        }
         let Founded {
             cluster,
             contents,

@@ -102,6 +102,9 @@ pub fn run(args: &TakeoverArgs) -> anyhow::Result<ExitCode> {
         _ => {}
     })
     .context("cannot take over")?;
+    if args.min_revision.is_some() {
+        eprintln!("{}", super::found::REPEAT_THE_FLOOR);
+    }
     args.format.confirm(|| text(&plan), || json(&plan));
     Ok(ExitCode::SUCCESS)
 }
@@ -127,7 +130,7 @@ fn text(plan: &Plan) -> String {
             survivor.last_index
         ));
     }
-    let hold = humantime::format_duration(Duration::from_millis(plan.hold_grants_millis));
+    let hold = humantime::format_duration(plan.hold());
     lines.extend([
         format!(
             "writes after revision {} may be lost: only {} can have them",

@@ -15,9 +15,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tidewater_consensus::{Committed, Origin};
-use tidewater_state::{Builder, Change, Record, State};
-use tidewater_storage::{Checkpoints, Gap, History, Log, Pace, Query, StorageError};
+use tidewater_consensus::{Committed, Content, Origin};
+use tidewater_state::{Builder, Change, Proposal, Record, State};
+use tidewater_storage::{Checkpoints, Gap, History, Log, LogReader, Pace, Query, StorageError};
 use tidewater_wire::{KeyRange, LeaseId, LogIndex, Revision, Term};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -39,6 +39,31 @@ const READ_BYTES: usize = 8 << 20;
 pub(super) fn sealed_revision(disks: &Disks) -> Result<Revision, StorageError> {
     let (folder, options) = (disks.data.folder(HISTORY_FOLDER)?, Default::default());
     Ok(History::open(folder, options, Revision::MAX, Revision(0))?.newest_sealed())
+}
+
+/// The longest TTL in seconds that an entry after `applied` asks for. Such a grant may have been
+/// acknowledged, so the hold must allow for it.
+pub(super) fn longest_ttl_after(log: &LogReader, applied: LogIndex) -> Result<i64, Fatal> {
+    let (mut read, last, mut longest) = (applied.max(log.base().index), log.last().index, 0);
+    while read < last {
+        let entries = log::read(log, read.next(), last, READ_BYTES)?;
+        // A new leader may have cut the log meanwhile.
+        read = entries.last().map_or(last, |entry| entry.index);
+        for entry in &entries {
+            let name = || format!("log entry {}", entry.index);
+            let entry = Committed::decode(entry).map_err(|it| Fatal::unreadable(name(), it))?;
+            for batch in entry.batches {
+                let Content::Payload(payload) = batch.content else {
+                    continue;
+                };
+                let proposal =
+                    Proposal::decode(payload).map_err(|it| Fatal::unreadable(name(), it))?;
+                let ttls = proposal.commands.iter().filter_map(|it| it.op.asked_ttl());
+                longest = ttls.fold(longest, i64::max);
+            }
+        }
+    }
+    Ok(longest)
 }
 
 /// Adds the successor's first changes to history, and writes its checkpoint into the staging folder.
@@ -153,7 +178,7 @@ fn successor_state(
     builder.rewind_keys(base);
     builder.skip_to(jump);
     builder.date_epoch(plan.epoch());
-    builder.hold_grants(Duration::from_millis(plan.hold_grants_millis));
+    builder.hold_grants(plan.hold());
 
     let moved = |revision: Revision| match revision > base.revision() {
         true => Revision(jump.0 + revision.0 - base.revision().0),

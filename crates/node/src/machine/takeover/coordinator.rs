@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, io, time::Duration};
 
-use tidewater_state::{RevisionClock, default_grant_hold};
+use tidewater_consensus::FORMAT;
+use tidewater_state::{Beginning, Unsettled};
 use tidewater_wire::{ClusterId, NodeId, Revision};
 
-use super::record::{Action, Phase, Plan, Pledge, Record, Survivor, send};
+use super::record::{Action, Phase, Plan, Pledge, Record, Survivor, inheritance, send};
 use crate::machine::{Call, Description, Identity, Stage, describe};
 
 /// Every survivor becomes a voter, and more voters than this only slow the cluster down.
@@ -17,7 +18,7 @@ const CHECK_LIFE: Duration = Duration::from_secs(5);
 pub struct TakeoverOptions {
     /// One peer URL of each survivor.
     pub survivors: Vec<String>,
-    /// How long the successor grants nothing. By default [`default_grant_hold`].
+    /// How long the successor grants nothing. See [`tidewater_state::Inheritance::settle`].
     pub hold_grants: Option<Duration>,
     /// New revisions are above this one, whatever the clock says.
     pub min_revision: Option<Revision>,
@@ -79,16 +80,27 @@ pub enum TakeoverRefusal {
     AlreadyFounded(ClusterId),
     #[error("no survivor has both a log and its checkpoint: restore a backup")]
     NoData,
+    #[error(transparent)]
+    Unsettled(#[from] Unsettled),
+    #[error("{0} runs another release than this command: run one release on all the survivors")]
+    OtherRelease(String),
     #[error(
-        "this machine's clock is behind revision {0}, so revisions could be reused: correct the \
-         clock, or give a --min-revision above any that clients have seen"
+        "takeover {0} has begun with a lower {1}, and has founded nothing: run this again with the \
+         same survivors, and --abandon {0}"
     )]
-    ClockBehind(Revision),
+    PledgedToLess(ClusterId, &'static str),
     #[error(
-        "the cluster has a lease of {0} s, and no lease or lock could be granted for that long. Set \
-         --hold-grants to the longest TTL under which your clients hold locks"
+        "takeover {0} has been committed with a hold of {1:?}, which cannot be changed. Run this again \
+         without --hold-grants, but only once the old cluster has been down for your clients' \
+         longest TTL. If the new cluster serves already, its locks may have two holders until then"
     )]
-    LongLease(i64),
+    CommittedToShorterHold(ClusterId, Duration),
+    #[error(
+        "takeover {0} has been committed with revisions from {1}, which cannot be changed. Keep \
+         clients away, and run this again without --min-revision. Then back the new cluster up, and \
+         restore that with --min-revision"
+    )]
+    CommittedToLowerRevision(ClusterId, Revision),
     #[error(
         "the cluster has yet to move to format 4, so its lost members may run a release that a \
          takeover cannot stop. Make sure that they are stopped and cannot start, and add \
@@ -109,6 +121,11 @@ pub enum TakeoverRefusal {
          --abandon {0}"
     )]
     Outdated(ClusterId, String),
+    #[error(
+        "{1} has followed the old cluster since takeover {0} began, which would lose those writes. \
+         That takeover has founded nothing: run this again with the same survivors, and --abandon {0}"
+    )]
+    OutdatedPledge(ClusterId, String),
     #[error(
         "the takeover is suspended: its founder {0} reaches nodes of the old cluster that may be \
          serving. Run it again only once that cluster has stopped"
@@ -136,6 +153,7 @@ struct Contact {
     record: Option<Record>,
     is_converting: bool,
     is_suspended: bool,
+    newest_format: u32,
 }
 
 impl Contact {
@@ -150,6 +168,7 @@ impl Contact {
             record: report.record,
             is_converting: report.is_converting,
             is_suspended: report.is_suspended,
+            newest_format: report.newest_format,
         })
     }
 
@@ -219,7 +238,15 @@ impl Coordinator {
             return Err(TakeoverRefusal::SurvivorList);
         }
 
+        // An older build would ignore part of the plan, or could not join the successor.
+        if let Some(other) = (contacts.iter()).find(|it| it.newest_format != u32::from(FORMAT)) {
+            return Err(TakeoverRefusal::OtherRelease(other.url.clone()));
+        }
+
         let begun = self.find_begun(&contacts)?;
+        if let Some(plan) = &begun {
+            self.check_plan_meets_flags(&contacts, plan)?;
+        }
         if let Some(plan) = begun
             .clone()
             .filter(|plan| contacts.iter().any(|it| it.is_carrying_out(plan)))
@@ -299,6 +326,24 @@ impl Coordinator {
         }
     }
 
+    /// A plan never changes, so one that promises less than this run asks for must not pass for it.
+    fn check_plan_meets_flags(
+        &self,
+        contacts: &[Contact],
+        plan: &Plan,
+    ) -> Result<(), TakeoverRefusal> {
+        let (id, first) = (plan.successor(), Revision(plan.first_revision));
+        let is_short = self.options.hold_grants > Some(plan.hold());
+        let is_low = self.options.min_revision > Some(first);
+        Err(match (is_short, is_low, is_committed(contacts, id)) {
+            (false, false, _) => return Ok(()),
+            (true, _, false) => TakeoverRefusal::PledgedToLess(id, "--hold-grants"),
+            (_, true, false) => TakeoverRefusal::PledgedToLess(id, "--min-revision"),
+            (true, _, true) => TakeoverRefusal::CommittedToShorterHold(id, plan.hold()),
+            (_, true, true) => TakeoverRefusal::CommittedToLowerRevision(id, first),
+        })
+    }
+
     fn draw_plan(
         &self,
         contacts: &[Contact],
@@ -320,18 +365,11 @@ impl Coordinator {
         let founder = (survivors.iter().filter(|it| it.can_found))
             .max_by_key(|it| (it.last_term, it.last_index, it.has_all_history))
             .ok_or(TakeoverRefusal::NoData)?;
-        let most = |field: fn(&Survivor) -> i64| survivors.iter().map(field).fold(0, i64::max);
-
-        let reached = Revision(most(|it| it.revision));
-        let by_clock = RevisionClock::after(reached).revision_at(now);
-        let first_revision = (by_clock.0.saturating_add(most(|it| it.revision_lead)))
-            .max(self.options.min_revision.map_or(0, |it| it.0));
-        if first_revision <= reached.0 {
-            return Err(TakeoverRefusal::ClockBehind(reached));
-        }
-        let longest_ttl = most(|it| it.longest_ttl_seconds);
-        let hold = (self.options.hold_grants.or(default_grant_hold(longest_ttl)))
-            .ok_or(TakeoverRefusal::LongLease(longest_ttl))?;
+        let Beginning { jump, hold } = inheritance(&survivors).settle(
+            now,
+            self.options.min_revision,
+            self.options.hold_grants,
+        )?;
 
         let earlier_plans = Vec::from_iter(contacts.iter().flat_map(|it| &it.record));
         // The successor must also supersede the cluster of an abandoned takeover.
@@ -358,7 +396,7 @@ impl Coordinator {
             origin: generation.origin.0,
             epoch_micros: generation.epoch_micros,
             founder: founder.id,
-            first_revision,
+            first_revision: jump.0,
             hold_grants_millis: u64::try_from(hold.as_millis()).unwrap_or(u64::MAX),
             is_rehearsal,
             lost_urls: unlisted(contacts, old, earlier_urls),
@@ -390,18 +428,25 @@ fn is_committed(contacts: &[Contact], plan: ClusterId) -> bool {
     (contacts.iter().filter_map(|it| it.phase_in(plan))).any(|phase| phase != Phase::Pledged)
 }
 
-/// Fails if a survivor has applied an entry beyond every log that `plan` knows. The old majority has
-/// then been back in the meantime.
+/// Fails if a survivor has applied an entry beyond every log that `plan` knows, or has learned of a lease
+/// that outlasts its hold. The old majority has then been back in the meantime.
 fn check_plan_is_current(contacts: &[Contact], plan: &Plan) -> Result<(), TakeoverRefusal> {
     let best = (plan
         .survivors
         .iter()
         .map(|it| (it.last_term, it.last_index)))
     .max();
-    let is_ahead =
-        |it: &&Contact| Some((it.survivor.applied_term, it.survivor.applied_index)) > best;
-    match contacts.iter().find(is_ahead) {
-        Some(it) => Err(TakeoverRefusal::Outdated(plan.successor(), it.url.clone())),
+    let allowed_ttl =
+        (inheritance(&plan.survivors).longest_ttl_seconds).max(plan.hold().as_secs().cast_signed());
+    let is_ahead = |Contact { survivor, .. }: &&Contact| {
+        Some((survivor.applied_term, survivor.applied_index)) > best
+            || survivor.longest_ttl_seconds > allowed_ttl
+    };
+    let id = plan.successor();
+    match contacts.iter().find(is_ahead).map(|it| it.url.clone()) {
+        Some(url) if is_committed(contacts, id) => Err(TakeoverRefusal::Outdated(id, url)),
+        // The founder's folders are as they were, and may be the very ones that are ahead.
+        Some(url) => Err(TakeoverRefusal::OutdatedPledge(id, url)),
         None => Ok(()),
     }
 }

@@ -3,8 +3,9 @@
 use std::{io, sync::Arc, time::Duration};
 
 use prost::Message;
+use tidewater_state::Inheritance;
 use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file};
-use tidewater_wire::{ClusterId, Generation};
+use tidewater_wire::{ClusterId, Generation, Revision};
 
 use crate::{
     Fatal,
@@ -38,6 +39,7 @@ pub struct Survivor {
     /// How many revisions an earlier `--min-revision` has put the cluster ahead of the revision clock.
     #[prost(int64, tag = "9")]
     pub revision_lead: i64,
+    /// Also among the grants that it has logged, and not applied.
     #[prost(int64, tag = "10")]
     pub longest_ttl_seconds: i64,
     /// Whether it has the checkpoint that its log follows.
@@ -51,6 +53,26 @@ pub struct Survivor {
     /// Whether it has never served the old cluster where it runs now, so that its original may be elsewhere.
     #[prost(bool, tag = "14")]
     pub may_be_copy: bool,
+    /// What is left of the old cluster's own hold.
+    #[prost(uint64, tag = "15")]
+    pub grants_held_millis: u64,
+}
+
+impl Survivor {
+    fn inheritance(&self) -> Inheritance {
+        Inheritance {
+            reached: Revision(self.revision),
+            lead: self.revision_lead,
+            longest_ttl_seconds: self.longest_ttl_seconds,
+            grants_held: Duration::from_millis(self.grants_held_millis),
+        }
+    }
+}
+
+/// What the `survivors` know together.
+pub(super) fn inheritance<'a>(survivors: impl IntoIterator<Item = &'a Survivor>) -> Inheritance {
+    (survivors.into_iter().map(Survivor::inheritance))
+        .fold(Inheritance::default(), Inheritance::merge)
 }
 
 /// Everything that a takeover decides.
@@ -100,6 +122,11 @@ impl Plan {
     /// When the takeover began, since 1970.
     pub(super) fn epoch(&self) -> Duration {
         Duration::from_micros(self.epoch_micros)
+    }
+
+    /// How long the successor grants nothing.
+    pub fn hold(&self) -> Duration {
+        Duration::from_millis(self.hold_grants_millis)
     }
 
     pub(super) fn peer_urls(&self) -> impl Iterator<Item = &String> {
@@ -202,6 +229,9 @@ pub(super) struct Report {
     /// Whether the founder saw life in the old cluster after its last [`Action::Commit`].
     #[prost(bool, tag = "6")]
     pub is_suspended: bool,
+    /// The newest format that its build knows. Zero before format 6.
+    #[prost(uint32, tag = "7")]
+    pub newest_format: u32,
 }
 
 #[derive(Clone, Message)]

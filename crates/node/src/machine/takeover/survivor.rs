@@ -1,14 +1,12 @@
 //! A survivor's side of a takeover: its answers while it runs, and its steps once it has pledged.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
-    time::Duration,
-};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use tidewater_state::RevisionClock;
+use tidewater_consensus::FORMAT;
+use tidewater_wire::LogIndex;
 
 use super::{
     conversion, folders,
@@ -23,9 +21,6 @@ use crate::{
     },
 };
 
-/// A cluster's lead over the revision clock is constant, so it can be measured at any time since 1970.
-const ANY_TIME: Duration = Duration::from_secs(2_000_000_000);
-
 impl Store {
     /// Answers a call that belongs to a takeover, and returns `None` for any other. The node must
     /// stop if the answer comes with a reason. `describe` gives the answers that come from some URLs.
@@ -38,7 +33,13 @@ impl Store {
         let Some(Question::Takeover(call)) = &request.question else {
             return None;
         };
-        let (survivor, description) = (self.as_survivor(config), self.description());
+        let (mut survivor, description) = (self.as_survivor(config), self.description());
+        if matches!(call.action, None | Some(Action::Pledge(_))) {
+            match conversion::longest_ttl_after(&self.log, LogIndex(survivor.applied_index)) {
+                Ok(ttl) => survivor.longest_ttl_seconds = survivor.longest_ttl_seconds.max(ttl),
+                Err(error) => return Some((Err(error.to_string()).into(), None)),
+            }
+        }
         let is_rehearsal = matches!(
             &call.action,
             Some(Action::Supersede(plan)) if self.still_has_founder(plan, describe)
@@ -60,6 +61,7 @@ impl Store {
                 is_rehearsal,
                 is_converting: false,
                 is_suspended: false,
+                newest_format: FORMAT.into(),
             };
             Ok(report.encode_to_vec().into())
         };
@@ -81,7 +83,7 @@ impl Store {
         };
         let seat = identity.membership.incarnations(identity.id).next();
         let seat = seat.filter(|_| identity.is_at_home(config));
-        let by_clock = RevisionClock::after(state.revision()).revision_at(ANY_TIME);
+        let inheritance = state.inheritance();
         Survivor {
             id: identity.id.0,
             name: config.name.clone(),
@@ -91,8 +93,9 @@ impl Store {
             applied_term: applied.term.0,
             applied_index: applied.index.0,
             revision: state.revision().0,
-            revision_lead: (state.epoch_at(ANY_TIME)).map_or(0, |it| (it.0 - by_clock.0).max(0)),
-            longest_ttl_seconds: state.longest_ttl(),
+            revision_lead: inheritance.lead,
+            longest_ttl_seconds: inheritance.longest_ttl_seconds,
+            grants_held_millis: inheritance.grants_held.as_millis() as u64,
             can_found: can_found && last_index.0 > 0,
             has_all_history: self.history.gaps().is_empty(),
             may_be_copy: self.log_facts.new_whereabouts().is_some()
@@ -226,6 +229,7 @@ impl PledgedNode {
             survivor: record.own.clone(),
             description: record.description.clone(),
             record: Some(record),
+            newest_format: FORMAT.into(),
             is_rehearsal: false,
         };
         Ok(report.encode_to_vec().into())

@@ -1,0 +1,128 @@
+package faults
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/tests/internal/cluster"
+)
+
+func TestTakeoverHoldsGrantsForALeaseThatIsOnlyInTheLogsTail(t *testing.T) {
+	s := openSite(t, 3, func(node *cluster.Node) { node.SetFlag("--election-timeout", "3000") })
+	survivor, err := s.Leader(s.ctx)
+	s.must(err)
+	lost := cluster.Except(s.nodes, survivor)
+	// The leader logs the grant, and never learns whether the others have it.
+	require.Error(t, s.call(survivor, time.Minute, func(ctx context.Context, client *clientv3.Client) error {
+		_, err := client.Get(ctx, "any")
+		s.must(err)
+		for _, node := range lost {
+			node.Pause()
+		}
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		_, err = client.Grant(ctx, 100)
+		return err
+	}))
+	cluster.Kill(lost...)
+	result, err := s.takeOver([]*cluster.Node{survivor}, defaultHold)
+	s.must(err)
+	require.Equal(t, 100, result.HeldSeconds)
+}
+
+func TestSecondTakeoverKeepsWhatIsLeftOfTheFirstOnesHold(t *testing.T) {
+	s := openSite(t, 5)
+	s.insist(s.nodes[0], func(ctx context.Context, client *clientv3.Client) error {
+		_, err := client.Grant(ctx, 599)
+		return err
+	})
+	s.serve(s.nodes...)
+	cluster.Kill(s.nodes[:3]...)
+	_, err := s.takeOver(s.nodes[3:], defaultHold)
+	s.must(err)
+	s.serve(s.nodes[3:]...)
+	s.nodes[3].Kill()
+	second, err := s.takeOver(s.nodes[4:], defaultHold)
+	s.must(err)
+	require.Greater(t, second.HeldSeconds, 300)
+}
+
+func TestRepeatedTakeoverRefusesFlagsThatItsPlanDoesNotMeet(t *testing.T) {
+	s := openSite(t, 3)
+	survivors := s.nodes[2:]
+	cluster.Kill(s.nodes[:2]...)
+	s.interruptTakeover(survivors[0], survivors)
+	s.start(survivors...)
+	_, err := s.takeOver(survivors, "--min-revision=90000000000000")
+	require.ErrorContains(t, err, "run this again without --min-revision")
+	_, err = s.takeOver(survivors, "--hold-grants=300s")
+	require.ErrorContains(t, err, "committed with a hold of 2s")
+	_, err = s.takeOver(survivors)
+	s.must(err)
+}
+
+func TestOutdatedTakeoverThatFoundedNothingKeepsItsFounder(t *testing.T) {
+	s := openSite(t, 3)
+	founder, other := s.addReplica(), s.addReplica()
+	survivors := []*cluster.Node{founder, other}
+	other.Kill()
+	s.write(s.nodes[0], "before", 10)
+	s.serve(founder)
+
+	// Without its program, the founder cannot restart after its pledge, and is never told to found.
+	program := filepath.Join(t.TempDir(), "tidewater")
+	s.must(founder.Stop(s.ctx))
+	s.installProgram(program)
+	founder.Install(program)
+	s.start(founder)
+	s.serve(founder)
+	s.must(os.Remove(program))
+	cluster.Kill(s.nodes...)
+	s.start(other)
+	command := s.takeoverCommand(survivors)
+	s.must(s.StartBeside(other, command))
+	s.awaitLog(other, "restarts to take part in takeover")
+	s.stops(founder)
+	_ = command.Process.Kill()
+	_ = command.Wait()
+	_, err := s.takeOver(survivors[1:])
+	require.ErrorContains(t, err, "--abandon ")
+	takeover := abandonedID.FindStringSubmatch(err.Error())[1]
+
+	s.installProgram(program)
+	founder.SetFlag("--ignore-successor", takeover)
+	s.start(founder)
+	s.start(s.nodes...)
+	s.write(s.nodes[0], "after", 10)
+	s.serve(founder)
+	cluster.Kill(s.nodes...)
+	_, err = s.takeOver(survivors)
+	require.ErrorContains(t, err, "with the same survivors, and --abandon "+takeover)
+	_, err = s.takeOver(survivors, "--abandon="+takeover)
+	s.must(err)
+	s.serve(survivors...)
+}
+
+func TestTakeoverLeavesTheOperatorsFilesInTheLogsFolder(t *testing.T) {
+	s := openSite(t, 5, separateLog)
+	survivors := s.nodes[3:]
+	var files []string
+	for _, node := range survivors {
+		for _, name := range []string{"nightly.backup", "server.log"} {
+			files = append(files, filepath.Join(walDir(node), name))
+			s.must(os.WriteFile(files[len(files)-1], []byte("mine"), 0o600))
+		}
+	}
+	cluster.Kill(s.nodes[:3]...)
+	_, err := s.takeOver(survivors)
+	s.must(err)
+	for _, file := range files {
+		require.FileExists(t, file)
+	}
+}
