@@ -10,20 +10,23 @@
 //!
 //! An object appears whole or not at all.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, ops::RangeInclusive, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use tracing::warn;
 
-use crate::Location;
+use crate::{Location, messages::describe, segment::Link};
 
 const LOG: &str = "log";
 const FULL: &str = "full";
 const SUMS: &str = "sums";
 /// A partial file that nobody has written for this long belongs to an uploader that died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+/// An object that cannot be read this many times in a row is done without.
+const READ_ATTEMPTS: usize = 3;
 
 pub struct Archive {
     pub(crate) store: Box<dyn ObjectStore>,
@@ -34,7 +37,7 @@ pub struct Archive {
 pub(crate) struct FullBackup {
     /// It holds every entry of the segment with this number, and maybe later ones.
     pub segment: u64,
-    /// When it was taken, since 1970.
+    /// When it was taken, since 1970, or [`Self::UNDATED`].
     pub seconds: u64,
     pub bytes: u64,
 }
@@ -45,6 +48,13 @@ pub(crate) struct FullBackup {
 pub(crate) struct Unusable(pub &'static str);
 
 impl FullBackup {
+    /// Stands for a time that was in doubt. It is later than any that is restored or pruned.
+    pub const UNDATED: u64 = 999_999_999_999;
+
+    pub fn date(self) -> Option<u64> {
+        Some(self.seconds).filter(|&seconds| seconds != Self::UNDATED)
+    }
+
     pub fn path(self) -> Path {
         format!("{FULL}/{:012}-{}.backup", self.segment, self.seconds).into()
     }
@@ -61,6 +71,16 @@ pub(crate) fn segment_path(number: u64) -> Path {
 /// Takes at most 12 digits, so that no sum of these numbers overflows.
 fn parse_number(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| text.len() <= 12)
+}
+
+/// Tells a passing failure to read an object from one that lasts, such as a bad sector.
+pub(crate) async fn insist<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
+    for _ in 1..READ_ATTEMPTS {
+        if let Ok(found) = read().await {
+            return Ok(found);
+        }
+    }
+    read().await
 }
 
 impl Archive {
@@ -85,6 +105,31 @@ impl Archive {
             Err(Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?.bytes().await?)),
         }
+    }
+
+    /// `None` if that segment is missing, damaged or unreadable.
+    pub(crate) async fn link(&self, number: u64) -> Result<Option<Link>> {
+        let path = segment_path(number);
+        let object = insist(async || self.get(&path).await).await;
+        if object.is_err() {
+            self.check_reach().await?;
+        }
+        let link = object.and_then(|object| object.map(|it| Link::of(&it)).transpose());
+        Ok(link.unwrap_or_else(|error| {
+            warn!("cannot read {path}: {}", describe(&error));
+            None
+        }))
+    }
+
+    /// The objects of the segments with these `numbers`, in order.
+    pub(crate) fn download(
+        &self,
+        numbers: RangeInclusive<u64>,
+    ) -> impl Stream<Item = (Result<Option<Bytes>>, Path)> {
+        const AT_ONCE: usize = 16;
+        stream::iter(numbers.map(segment_path))
+            .map(async |path| (self.get(&path).await, path))
+            .buffered(AT_ONCE)
     }
 
     pub(crate) async fn has_segment(&self, number: u64) -> Result<bool> {

@@ -9,7 +9,7 @@ use std::{
 use age::{Decryptor, Identity, Recipient, pq, stream::StreamWriter, x25519};
 use anyhow::{Context, Result, bail, ensure};
 
-const AGE_MAGIC: &[u8] = b"age-encryption.org/";
+pub(crate) const AGE_MAGIC: &[u8] = b"age-encryption.org/";
 
 /// The public keys to encrypt to, by their text. With none, objects are stored in the clear.
 #[derive(Default)]

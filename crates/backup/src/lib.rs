@@ -5,23 +5,29 @@
 
 mod archive;
 mod checksum;
+mod clocks;
 mod encryption;
 mod full_backups;
 mod location;
 mod messages;
+mod misdating;
 mod owners;
 mod pruning;
 mod rebuild;
 mod replay;
 mod segment;
 mod source;
+#[cfg(test)]
+mod tests;
+mod timeline;
 mod uploader;
 
 pub use archive::Archive;
+pub use clocks::Clocks;
 pub use encryption::{Identities, Recipients};
 pub use location::Location;
 pub use rebuild::{Rebuilt, rebuild};
 pub use replay::Replay;
-pub use segment::Segment;
-pub use source::{Pieces, Source};
+pub use segment::{Link, Segment};
+pub use source::{NodeIdentity, Pieces, Source};
 pub use uploader::{Schedule, Uploader};

@@ -50,6 +50,13 @@ impl Owner {
 }
 
 impl Archive {
+    /// Fails if the archive as a whole cannot be read, or is no longer where it was.
+    pub(crate) async fn check_reach(&self) -> Result<()> {
+        let first = self.get(&FIRST_OWNER.into()).await?;
+        ensure!(first.is_some(), "it has vanished: is its volume mounted?");
+        Ok(())
+    }
+
     /// Reserves a new archive for `candidate`. Returns the archive's owner, and its former ones.
     pub(crate) async fn claim(&self, candidate: Owner) -> Result<(Owner, Vec<Owner>)> {
         let path = FIRST_OWNER.into();

@@ -1,6 +1,6 @@
 //! Deletes what `--keep` no longer needs, once a full backup that replaces it has been read back.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use anyhow::Result;
 use tokio::time::Instant;
@@ -10,6 +10,7 @@ use crate::{
     Archive,
     archive::{FullBackup, segment_path},
     messages::describe,
+    timeline::runs_backwards,
 };
 
 /// Each attempt downloads a full backup, so the pause after a failure doubles, up to this.
@@ -18,21 +19,43 @@ const FIRST_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Pruner {
-    /// Those that have failed their check. One that has passed may be damaged later, so it is
-    /// checked again before each deletion.
+    /// Those that are damaged, or were dated by one clock. One that has passed may be damaged later,
+    /// so it is checked again before each deletion.
     unsound: BTreeSet<FullBackup>,
     /// When the last attempt failed, and how long to pause.
     backoff: Option<(Instant, Duration)>,
+    /// The last time, since 1970, that had kept pace with this process's monotonic clock.
+    steady: Option<(Instant, u64)>,
 }
 
 impl Pruner {
-    /// Deletes what no restore to `seconds` since 1970, or to a later time, needs.
-    pub async fn prune(&mut self, archive: &Archive, all: &[FullBackup], seconds: u64) {
+    /// The first second that `keep` covers. Even clocks that agree may all have leapt, as when a
+    /// sole node shares the uploader's machine. So a leap counts only once it has lasted for `keep`.
+    fn oldest_kept(&mut self, now_seconds: u64, keep: Duration) -> u64 {
+        let now = (Instant::now(), now_seconds);
+        let (since, seconds) = *self.steady.get_or_insert(now);
+        let mut paced = seconds + since.elapsed().as_secs();
+        let has_leapt = runs_backwards(now_seconds, paced) || runs_backwards(paced, now_seconds);
+        if !has_leapt || since.elapsed() > keep {
+            (self.steady, paced) = (Some(now), now_seconds);
+        }
+        now_seconds.min(paced).saturating_sub(keep.as_secs())
+    }
+
+    /// Deletes what no restore within `keep` of `now_seconds` since 1970 needs.
+    pub async fn prune(
+        &mut self,
+        archive: &Archive,
+        all: &[FullBackup],
+        now_seconds: u64,
+        keep: Duration,
+    ) {
+        let period = self.oldest_kept(now_seconds, keep)..=now_seconds;
         if (self.backoff).is_some_and(|(failed, pause)| failed.elapsed() < pause) {
             return;
         }
         let pause = (self.backoff.take()).map_or(FIRST_BACKOFF, |(_, pause)| pause * 2);
-        if let Err(error) = self.try_prune(archive, all, seconds).await {
+        if let Err(error) = self.try_prune(archive, all, period).await {
             warn!("cannot delete old backups: {}", describe(&error));
             self.backoff = Some((Instant::now(), pause.min(LONGEST_BACKOFF)));
         }
@@ -42,15 +65,23 @@ impl Pruner {
         &mut self,
         archive: &Archive,
         all: &[FullBackup],
-        seconds: u64,
+        period: RangeInclusive<u64>,
     ) -> Result<()> {
-        let count = all
-            .iter()
-            .take_while(|full| full.seconds <= seconds)
-            .count();
-        let mut old = &all[..count];
+        let mut old = all;
         while let Some((&kept, unneeded @ [_, ..])) = old.split_last() {
-            if !self.unsound.contains(&kept) && archive.is_sound(kept).await? {
+            old = unneeded;
+            // Of two dates that are out of order either may be wrong, unless one is yet to come.
+            let contradicts = |earlier: &FullBackup| {
+                (kept.seconds + 1..=*period.end()).contains(&earlier.seconds)
+            };
+            if kept.seconds > *period.start()
+                || self.unsound.contains(&kept)
+                || unneeded.iter().any(contradicts)
+            {
+                continue;
+            }
+            let link = archive.link(kept.segment).await?;
+            if link.is_some_and(|link| link.timeline.is_some()) && archive.is_sound(kept).await? {
                 // The full backups go last, so that a deletion that is interrupted is taken up again.
                 let segments = archive.segments_after(0).await?.into_iter();
                 let segments = segments.filter(|&number| number < kept.segment);
@@ -61,7 +92,6 @@ impl Pruner {
                 return archive.delete_checksums_before(kept).await;
             }
             self.unsound.insert(kept);
-            old = unneeded;
         }
         Ok(())
     }

@@ -5,8 +5,8 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use tidewater_node::{BackupContents, BackupError, read_backup};
 use tokio_util::io::{StreamReader, SyncIoBridge};
@@ -15,10 +15,10 @@ use crate::{
     Archive, Identities, Replay, Segment,
     archive::{FullBackup, segment_path},
     messages::{describe, format_time},
+    segment::Link,
 };
 
-/// How many segments are downloaded at once.
-const DOWNLOADS: usize = 16;
+const IN_DOUBT: &str = "that time is in doubt, since the nodes' clocks were not seen to agree";
 
 pub struct Rebuilt {
     pub contents: BackupContents,
@@ -26,6 +26,10 @@ pub struct Rebuilt {
     pub warnings: Vec<String>,
     /// What is wrong with the last full backup before the time, if an earlier one took its place.
     pub damage: Option<String>,
+    /// Whether several clocks had agreed on each date that was used.
+    is_agreed: bool,
+    /// Whether it is the last state before a gap, and so may be from early in its second.
+    is_cut_short: bool,
 }
 
 /// Why a replay ended.
@@ -47,15 +51,29 @@ pub async fn rebuild(
     let oldest = all
         .first()
         .context("it holds no full backup: name a place that `tidewater backup --to` has filled")?;
-    // An uploader that was paused leaves a late full backup under an early number.
-    let is_in_time = |full: &FullBackup| until_seconds.is_none_or(|until| full.seconds <= until);
-    let Some(chosen) = all.iter().rposition(is_in_time) else {
-        bail!(
-            "the backup starts later, at {}",
-            format_time(oldest.seconds)
-        );
+    let Some(chosen) = all.iter().rposition(|full| is_in_time(full, until_seconds)) else {
+        let start = all.iter().find_map(|full| full.date());
+        let start = start.with_context(|| format!("{IN_DOUBT}. Leave out --at"))?;
+        bail!("the backup starts later, at {}", format_time(start));
     };
-    let next = all.get(chosen + 1).copied();
+    let rebuilt = rebuild_from(archive, identities, &all, chosen, until_seconds).await?;
+    if let Some(until) = until_seconds
+        && (!rebuilt.is_agreed || archive.has_reversal_since(*oldest).await?)
+    {
+        archive.check_dates(identities, &all, chosen, until).await?;
+    }
+    Ok(rebuilt)
+}
+
+/// Starts from the full backup `all[chosen]`, or from an earlier one if that is damaged.
+async fn rebuild_from(
+    archive: &Archive,
+    identities: &Identities,
+    all: &[FullBackup],
+    chosen: usize,
+    until_seconds: Option<u64>,
+) -> Result<Rebuilt> {
+    let next = all[chosen + 1..].iter().find_map(|full| full.date());
     let restore = async |full: FullBackup| {
         let loaded = load(archive, full, identities).await;
         let loaded = loaded.with_context(|| format!("cannot read {}", full.path()))?;
@@ -65,11 +83,19 @@ pub async fn rebuild(
         Err(error) if is_damage(&error) => error,
         outcome => return outcome,
     };
-    let least_time = UNIX_EPOCH + Duration::from_secs(all[chosen].seconds);
-    for earlier in all[..chosen].iter().copied().rev().filter(is_in_time) {
+    let least_time = (all[chosen].date()).map(|it| UNIX_EPOCH + Duration::from_secs(it));
+    let is_as_late = |rebuilt: &Rebuilt| {
+        let time = rebuilt.contents.header.taken_at;
+        match rebuilt.is_cut_short {
+            true => least_time.is_some_and(|least| time > least),
+            false => least_time.is_none_or(|least| time >= least),
+        }
+    };
+    let earlier = all[..chosen].iter().copied().rev();
+    for earlier in earlier.filter(|full| is_in_time(full, until_seconds)) {
         match restore(earlier).await {
             Err(error) if is_damage(&error) => {}
-            Ok(rebuilt) if rebuilt.contents.header.taken_at >= least_time => {
+            Ok(rebuilt) if is_as_late(&rebuilt) => {
                 let (damage, earlier) = (describe(&damage), earlier.path());
                 let damage = format!("{damage}. A restore starts from {earlier} instead");
                 return Ok(Rebuilt {
@@ -83,39 +109,65 @@ pub async fn rebuild(
     Err(damage)
 }
 
-/// Whether a full backup's own bytes may be at fault, and not the way to the archive.
+/// An uploader that was paused leaves a late full backup under an early number.
+fn is_in_time(full: &FullBackup, until_seconds: Option<u64>) -> bool {
+    until_seconds.is_none_or(|until| full.seconds <= until)
+}
+
+/// Whether a full backup itself may be at fault, or the sector that it is on.
 fn is_damage(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref(),
-        Some(BackupError::Damaged(_) | BackupError::NewerFormat(_))
+        Some(BackupError::Damaged(_) | BackupError::NewerFormat(_) | BackupError::Io(_))
     ) || error.is::<age::DecryptError>()
+        || error.is::<io::Error>()
 }
 
-/// Replays the log on the `loaded` contents of `full`. `next` is the first full backup after the
-/// wanted time.
+/// Replays the log on the `loaded` contents of `full`. `next` is the date of the first full backup
+/// after the wanted time.
 async fn roll_forward(
     archive: &Archive,
     identities: &Identities,
     full: FullBackup,
     loaded: BackupContents,
-    next: Option<FullBackup>,
+    next: Option<u64>,
     until_seconds: Option<u64>,
 ) -> Result<Rebuilt> {
     let mut replay = Replay::new(loaded, until_seconds);
-    let outcome = replay_segments(archive, full, identities, &mut replay).await;
+    let mut is_agreed = resume_timeline(archive, identities, full, &mut replay).await;
+    ensure!(
+        until_seconds.is_none() || !replay.timeline.is_past(full.seconds),
+        "that time is in doubt, since a wrong clock named {}. Move that away, or leave out --at",
+        full.path()
+    );
+    let outcome = replay_segments(archive, full, identities, &mut replay, &mut is_agreed).await;
 
-    let instead = match replay.passed_seconds {
-        passed if passed >= full.seconds => format!("--at {} can be restored", format_time(passed)),
-        _ => format!("{} can be restored as a file", full.path()),
+    let timeline = replay.timeline;
+    let last_seconds = (full.date().unwrap_or(0))
+        .max(replay.passed_seconds)
+        .max(timeline.newest_seconds);
+    // Nothing will complete the last second before a gap, so it stands for the chain's end.
+    let chain_end = (matches!(outcome, Ok(End::Gap))
+        && last_seconds >= timeline.sound_from_seconds)
+        .then_some(last_seconds);
+    let offer = |seconds: u64| match seconds >= full.seconds {
+        true => format!("--at {} can be restored", format_time(seconds)),
+        false => format!("{} can be restored as a file", full.path()),
     };
+    let or_at = |seconds: u64| format!(", and so can --at {}", format_time(seconds));
+    let instead = offer(chain_end.unwrap_or(replay.passed_seconds));
     // The replay goes past the wanted time only to reach a hash.
-    let is_passed = until_seconds.is_some_and(|until| until <= replay.passed_seconds);
     let end = match outcome {
-        Err(Failure::Unreadable(_)) if is_passed => End::Done,
+        Err(Failure::Unreadable(_)) if replay.found.is_some() => End::Done,
         Err(Failure::Unreadable(error)) => bail!("{}. {instead}", describe(&error)),
         Err(Failure::Inconsistent(error)) => return Err(error),
         Ok(end) => end,
     };
+    if let Some((before, after)) = replay.doubt {
+        bail!("{IN_DOUBT}. {}{}", offer(before), or_at(after));
+    }
+    let is_cut_short = end == End::Gap && replay.found.is_none();
+    let is_in_doubt = replay.is_in_doubt();
     let mut warnings = Vec::new();
     if !replay.is_checked {
         warnings
@@ -123,10 +175,18 @@ async fn roll_forward(
     }
     let (mut contents, seconds) = match (until_seconds, replay.found) {
         (Some(until), Some(found)) => (found, until),
+        (Some(until), None) if chain_end == Some(until) => {
+            warnings
+                .push("a gap begins within that second, so its last writes may be left out".into());
+            (replay.head, until)
+        }
+        (Some(_), None) if is_in_doubt => {
+            bail!("{IN_DOUBT}. {instead}, and so can the latest state, without --at")
+        }
         (Some(_), None) => match next {
             Some(next) => bail!(
-                "the backup has a gap at that time. {instead}, and so can --at {}",
-                format_time(next.seconds)
+                "the backup has a gap at that time. {instead}{}",
+                or_at(next)
             ),
             None => bail!("the backup ends before that time. {instead}"),
         },
@@ -136,11 +196,15 @@ async fn roll_forward(
                     "later writes are left out: they follow a gap, and have no full backup".into(),
                 );
             }
-            let seconds = full
-                .seconds
-                .max(replay.passed_seconds)
-                .max(replay.newest_seconds);
-            (replay.head, seconds)
+            if timeline.is_in_doubt() {
+                warnings.push(
+                    "the time of the last writes is in doubt, and may be later than is shown"
+                        .into(),
+                );
+            }
+            let claimed = replay.head.header.taken_at.duration_since(UNIX_EPOCH)?;
+            let known = Some(last_seconds).filter(|&seconds| seconds > 0);
+            (replay.head, known.unwrap_or(claimed.as_secs()))
         }
     };
     let time = UNIX_EPOCH.checked_add(Duration::from_secs(seconds));
@@ -149,7 +213,29 @@ async fn roll_forward(
         contents,
         warnings,
         damage: None,
+        is_agreed,
+        is_cut_short,
     })
+}
+
+/// Takes up the timeline from the segment that `full` follows, which a restore can also do without.
+/// Returns whether several clocks are known to have agreed on the date of `full`.
+async fn resume_timeline(
+    archive: &Archive,
+    identities: &Identities,
+    full: FullBackup,
+    replay: &mut Replay,
+) -> bool {
+    let Ok(Some(object)) = archive.get(&segment_path(full.segment)).await else {
+        return false;
+    };
+    let stored = Link::of(&object).ok().and_then(|link| link.timeline);
+    if let Some(timeline) = stored {
+        replay.timeline = timeline;
+    } else if let Ok(segment) = Segment::open(&object, identities) {
+        replay.timeline.note(&segment);
+    }
+    stored.is_some()
 }
 
 async fn load(
@@ -188,27 +274,26 @@ async fn replay_segments(
     full: FullBackup,
     identities: &Identities,
     replay: &mut Replay,
+    is_agreed: &mut bool,
 ) -> Result<End, Failure> {
     let numbers = archive
         .segments_after(full.segment)
         .await
         .map_err(Failure::Unreadable)?;
-    let paths = (full.segment + 1..=numbers.last().copied().unwrap_or(0)).map(segment_path);
-    let mut objects = stream::iter(paths)
-        .map(async |path| (archive.get(&path).await, path))
-        .buffered(DOWNLOADS);
+    let mut objects = archive.download(full.segment + 1..=numbers.last().copied().unwrap_or(0));
     while let Some((object, path)) = objects.next().await {
-        let segment = object
+        let (link, segment) = object
             .and_then(|object| object.context("the backup has a gap: it is missing"))
-            .and_then(|object| Segment::open(&object, identities))
+            .and_then(|object| Ok((Link::of(&object)?, Segment::open(&object, identities)?)))
             .map_err(|error| Failure::Unreadable(error.context(format!("cannot read {path}"))))?;
         if segment.after.is_none() {
             return Ok(End::Gap);
         }
+        *is_agreed &= link.timeline.is_some();
         (replay.apply(segment)).map_err(|error| {
             Failure::Inconsistent(error.context(format!("cannot apply {path}")))
         })?;
-        if replay.found.is_some() && replay.is_checked {
+        if replay.doubt.is_some() || replay.found.is_some() && replay.is_checked {
             break;
         }
     }

@@ -5,7 +5,7 @@ use tidewater_consensus::Position;
 use tidewater_node::{BackupContents, machine::replay_exported};
 use tidewater_wire::{LogIndex, Term};
 
-use crate::Segment;
+use crate::{Segment, timeline::Timeline};
 
 pub struct Replay {
     /// The state after the entries so far. Its header keeps the full backup's time.
@@ -14,10 +14,11 @@ pub struct Replay {
     until_seconds: Option<u64>,
     /// The state at the end of that second, once the log has passed it.
     pub(crate) found: Option<BackupContents>,
-    /// The last second, since 1970, whose end the sound segments so far have passed.
+    pub(crate) timeline: Timeline,
+    /// The last second, since 1970, that the log has passed and that is not in doubt.
     pub(crate) passed_seconds: u64,
-    /// The latest date of an applied entry, since 1970.
-    pub(crate) newest_seconds: u64,
+    /// If the wanted second is in doubt, the nearest ones before and after it that are not.
+    pub(crate) doubt: Option<(u64, u64)>,
     /// Whether `head` has been compared with the cluster's hash.
     pub(crate) is_checked: bool,
 }
@@ -29,7 +30,8 @@ impl Replay {
             until_seconds,
             found: None,
             passed_seconds: 0,
-            newest_seconds: 0,
+            timeline: Timeline::default(),
+            doubt: None,
             is_checked: true,
         }
     }
@@ -55,22 +57,24 @@ impl Replay {
             last.index.checked_sub(start) == Some(segment.log.entries.len() as u64),
             "it is damaged: it lacks entries"
         );
-        let complete_seconds = segment.complete_seconds();
+        let reached = self.timeline.reached_seconds;
+        let is_open = self.until_seconds > Some(reached);
+        let seconds = self.timeline.note(&segment);
+        if seconds.is_none() && is_open {
+            // Only an entry's date had ended the wanted second.
+            self.found = None;
+        }
+        let mut seconds = seconds.into_iter().flatten();
         for (before, entry) in (start..last.index).zip(segment.log.entries) {
             let position = Position {
                 term: Term(entry.term),
                 index: LogIndex(before + 1),
             };
+            let second = seconds.next().unwrap_or(0);
             if position.index <= self.position().index {
                 continue;
             }
-            // An entry is no later than its reading, even if its leader's clock was ahead.
-            // That time also stands in for a date that is missing.
-            let read_seconds = segment.log.ended_seconds;
-            let has_writes = entry.steps.iter().any(|step| step.membership.is_none());
-            let date = entry.date_seconds.or(has_writes.then_some(read_seconds));
-            self.newest_seconds = (self.newest_seconds).max(date.unwrap_or(0).min(read_seconds));
-            self.pass(self.newest_seconds.saturating_sub(1));
+            self.pass(second.saturating_sub(1));
             replay_exported(&mut self.head.state, last.lineage, entry)?;
             self.head.header.position = Some(position);
             self.is_checked = false;
@@ -85,15 +89,31 @@ impl Replay {
             );
             self.is_checked = true;
         }
-        let passed = (complete_seconds.unwrap_or(0)).max(self.newest_seconds.saturating_sub(1));
-        self.pass(passed);
-        self.passed_seconds = self.passed_seconds.max(passed);
+        let Timeline {
+            reached_seconds,
+            sound_from_seconds,
+            newest_seconds,
+            ..
+        } = self.timeline;
+        let by_entries = (newest_seconds.checked_sub(1)).filter(|&it| it >= sound_from_seconds);
+        self.passed_seconds = reached_seconds.max(by_entries.unwrap_or(0));
+        self.pass(self.passed_seconds);
+        if self.is_in_doubt() && !self.timeline.is_in_doubt() {
+            self.doubt.get_or_insert((reached, sound_from_seconds));
+        }
         Ok(())
+    }
+
+    /// Whether a doubt has kept the wanted second from being found so far.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        let sound_from = self.timeline.sound_from_seconds;
+        self.found.is_none() && self.until_seconds.is_some_and(|until| until < sound_from)
     }
 
     /// Notes that no entry to come belongs to `seconds` or earlier.
     fn pass(&mut self, seconds: u64) {
-        if self.found.is_none() && self.until_seconds.is_some_and(|until| until <= seconds) {
+        let sound = self.timeline.sound_from_seconds..=seconds;
+        if self.found.is_none() && self.until_seconds.is_some_and(|it| sound.contains(&it)) {
             self.found = Some(self.head.clone());
         }
     }

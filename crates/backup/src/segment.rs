@@ -11,7 +11,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidewater_wire::operatorpb::{LogPosition, ReadLogResponse};
 
-use crate::{Identities, Recipients};
+use crate::{Identities, Recipients, timeline::Timeline};
 
 const MAGIC: &[u8] = b"Tidewater log 1\n";
 
@@ -21,21 +21,35 @@ pub struct Segment {
     /// series of segments that misses no entry and is encrypted to one set of keys.
     #[prost(message, optional, tag = "1")]
     pub after: Option<LogPosition>,
+    /// Its times are those on which the clocks agreed, or 0 if they did not.
     #[prost(message, required, tag = "2")]
     pub log: ReadLogResponse,
 }
 
 /// What an uploader needs to write the next segment.
 #[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct Link {
+pub struct Link {
     #[prost(message, required, tag = "1")]
-    pub last: LogPosition,
+    pub(crate) last: LogPosition,
     /// The number of the chain's first segment.
     #[prost(uint64, tag = "2")]
-    pub chain: u64,
+    pub(crate) chain: u64,
     /// See [`Recipients::fingerprint`].
     #[prost(fixed32, tag = "3")]
-    pub recipients: u32,
+    pub(crate) recipients: u32,
+    /// As it stands after this segment. Absent if the uploader took one node's word for the time, as
+    /// 0.4.0 did.
+    #[prost(message, optional, tag = "4")]
+    pub(crate) timeline: Option<Timeline>,
+    /// The number of the last segment at which the agreed time ran backwards, or 0.
+    #[prost(uint64, tag = "5")]
+    pub(crate) reversal: u64,
+    /// A running total of the segments' sizes.
+    #[prost(uint64, tag = "6")]
+    pub(crate) log_bytes: u64,
+    /// See [`Uploader::id`](crate::Uploader::id).
+    #[prost(fixed64, tag = "7")]
+    pub(crate) uploader: u64,
 }
 
 #[derive(Message)]
@@ -63,22 +77,35 @@ impl Stored {
 }
 
 impl Link {
-    pub fn of(object: &[u8]) -> Result<Self> {
+    pub(crate) fn of(object: &[u8]) -> Result<Self> {
         Ok(Stored::parse(object)?.link)
+    }
+
+    /// Makes this the link of `segment`, which comes next and has that `number`.
+    pub(crate) fn extend(&mut self, number: u64, segment: &Segment) {
+        let timeline = self.timeline.get_or_insert_default();
+        if (segment.ended_seconds()).is_some_and(|ended| timeline.is_past(ended)) {
+            self.reversal = number;
+        }
+        timeline.note(segment);
+        if segment.after.is_none() {
+            self.chain = number;
+        }
+        self.last = segment.log.last.unwrap_or_default();
+        self.log_bytes += segment.encoded_len() as u64;
     }
 }
 
 impl Segment {
-    /// The object to store. `chain` is the number of its chain's first segment.
-    pub fn seal(&self, chain: u64, recipients: &Recipients) -> Result<Vec<u8>> {
+    /// The object to store.
+    pub fn seal(&self, link: Link, recipients: &Recipients) -> Result<Vec<u8>> {
         let mut encryptor = recipients.encryptor()?;
         let mut body = encryptor.update(&self.encode_to_vec())?;
         body.extend(encryptor.finish()?);
         let stored = Stored {
             link: Link {
-                last: self.log.last.unwrap_or_default(),
-                chain,
                 recipients: recipients.fingerprint(),
+                ..link
             },
             body: body.into(),
         };
@@ -96,8 +123,18 @@ impl Segment {
         Ok(Self::decode(Bytes::from(body))?)
     }
 
+    /// A second, since 1970, that had begun when it was read. `None` if the time was in doubt.
+    pub(crate) fn began_seconds(&self) -> Option<u64> {
+        self.ended_seconds().map(|_| self.log.began_seconds)
+    }
+
+    /// The second, since 1970, by whose end its entries had committed. `None` if the time was in doubt.
+    pub(crate) fn ended_seconds(&self) -> Option<u64> {
+        Some(self.log.ended_seconds).filter(|&seconds| seconds > 0)
+    }
+
     /// The last second, since 1970, whose acknowledged writes are all in this segment or before
-    /// it. `None` if the node had more entries to give.
+    /// it. `None` if the node had more entries to give, or the time was in doubt.
     pub(crate) fn complete_seconds(&self) -> Option<u64> {
         (self.log.state_hash).and(self.log.began_seconds.checked_sub(1))
     }

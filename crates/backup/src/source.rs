@@ -1,4 +1,4 @@
-//! The two calls that an uploader makes to a cluster.
+//! The calls that an uploader makes to a cluster.
 
 use bytes::Bytes;
 use futures_util::{
@@ -15,11 +15,21 @@ use tidewater_wire::{
 /// The bytes of a backup file, in order.
 pub type Pieces = LocalBoxStream<'static, anyhow::Result<Bytes>>;
 
+pub struct NodeIdentity {
+    pub id: u64,
+    pub is_leader: bool,
+}
+
 /// A client of some nodes, real or simulated.
 pub trait Source {
     fn read_log(&self, request: ReadLogRequest) -> impl Future<Output = Result<ReadLogResponse>>;
 
     fn snapshot(&self) -> impl Future<Output = Result<Pieces>>;
+
+    /// Which node answers.
+    fn identify(&self) -> impl Future<Output = Result<NodeIdentity>>;
+
+    fn count_voters(&self) -> impl Future<Output = Result<usize>>;
 }
 
 impl Source for Client {
@@ -36,5 +46,18 @@ impl Source for Client {
             Ok(reply.map(|reply| (reply.blob, replies)))
         });
         Ok(pieces.boxed_local())
+    }
+
+    async fn identify(&self) -> Result<NodeIdentity> {
+        let status: pb::StatusResponse = self.read(Method::Status, &pb::StatusRequest {}).await?;
+        let id = status.header.unwrap_or_default().member_id;
+        let is_leader = id == status.leader;
+        Ok(NodeIdentity { id, is_leader })
+    }
+
+    async fn count_voters(&self) -> Result<usize> {
+        let request = pb::MemberListRequest::default();
+        let list: pb::MemberListResponse = self.read(Method::MemberList, &request).await?;
+        Ok(list.members.iter().filter(|it| !it.is_learner).count())
     }
 }

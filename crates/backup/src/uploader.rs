@@ -4,10 +4,11 @@
 //! stands by until segments stop appearing. So the cluster holds no lease or key for its backup,
 //! and an uploader that was paused can overwrite nothing.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, pin::pin, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use object_store::ObjectStoreExt;
 use prost::Message;
 use tidewater_client::Error;
 use tidewater_node::machine::LOG_DISCONTINUED;
@@ -22,8 +23,9 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
-    Archive, Recipients, Segment, Source,
+    Archive, Clocks, Recipients, Segment, Source,
     archive::{Unusable, segment_path},
+    encryption::AGE_MAGIC,
     messages::describe,
     owners::Owner,
     pruning::Pruner,
@@ -36,8 +38,12 @@ const SILENT_INTERVALS: u32 = 3;
 /// is read at least this often, and is stored early if [`BURST_BYTES`] of it wait.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const BURST_BYTES: usize = 1 << 20;
+/// A command that does not follow gives up on the time after this many intervals of doubt.
+const DOUBTFUL_INTERVALS: u32 = 5;
 
 pub struct Uploader<S> {
+    /// A random number, by which it knows its own segments.
+    pub id: u64,
     pub client: S,
     /// A client for each node by itself, since one may still have entries that another has dropped.
     pub nodes: Vec<S>,
@@ -46,8 +52,7 @@ pub struct Uploader<S> {
     pub archive: Archive,
     pub recipients: Recipients,
     pub schedule: Schedule,
-    /// This machine's time, since 1970.
-    pub wall_clock: Box<dyn Fn() -> Duration>,
+    pub clocks: Clocks<S>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,16 +68,13 @@ pub struct Schedule {
 /// What the archive holds of the chain that this uploader is extending.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Saved {
-    /// The numbers of its first and last segments, or 0 before this uploader has stored one.
-    pub chain: u64,
+    /// The number of its last segment, or 0 before this uploader has stored one.
     pub segment: u64,
-    pub last: LogPosition,
-    /// The cluster's time, since 1970, when the last segment was read.
-    pub now_seconds: u64,
-    /// The last second, since 1970, whose writes are all stored.
-    pub complete_seconds: u64,
-    /// The size of the segments that this uploader has stored.
-    pub log_bytes: u64,
+    pub link: Link,
+    /// When the last segment was read, since 1970, unless that is in doubt.
+    pub now_seconds: Option<u64>,
+    /// Whether another uploader has taken over.
+    pub is_over: bool,
     /// When the first full backup of the chain that this uploader relies on was taken, since 1970.
     pub full_seconds: Option<u64>,
 }
@@ -80,7 +82,8 @@ pub(crate) struct Saved {
 impl Saved {
     /// The latest time, since 1970, to which the chain can be restored.
     fn restorable_seconds(&self) -> Option<u64> {
-        (self.full_seconds? <= self.complete_seconds).then_some(self.complete_seconds)
+        let reached = self.link.timeline?.reached_seconds;
+        (self.full_seconds? <= reached).then_some(reached)
     }
 }
 
@@ -151,10 +154,19 @@ impl<S: Source> Uploader<S> {
         pruner: &mut Pruner,
     ) -> Result<Option<u64>> {
         let saved = watch::Sender::new(Saved::default());
-        let outcome = tokio::select! {
-            biased;
-            outcome = self.store_segments(&saved, follows, seen) => outcome,
-            Err(error) = self.keep_full_backups(&saved, follows) => Err(error),
+        let outcome = {
+            let mut full_backups = pin!(self.keep_full_backups(&saved, follows, pruner));
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.store_segments(&saved, follows, seen) => outcome,
+                Err(error) = &mut full_backups => Err(error),
+            };
+            // A full backup that is under way is finished, or runs that overlap would never store one.
+            if matches!(outcome, Ok(None)) && saved.borrow().segment > 0 {
+                saved.send_modify(|saved| saved.is_over = true);
+                full_backups.await?;
+            }
+            outcome
         };
         if (outcome.as_ref()).is_err_and(|error| error.is::<object_store::Error>()) {
             // The first error is the one to report.
@@ -186,6 +198,10 @@ impl<S: Source> Uploader<S> {
         seen: &mut LastSeen,
     ) -> Result<bool> {
         let own = Owner::of(log.last.unwrap_or_default());
+        // An archive that has vanished is not begun again, as on the disk below its volume.
+        if seen.0.is_some() {
+            self.archive.check_reach().await?;
+        }
         loop {
             let (owner, former) = self.archive.claim(own).await?;
             if owner == own {
@@ -254,43 +270,47 @@ impl<S: Source> Uploader<S> {
         follows: bool,
         seen: &mut LastSeen,
     ) -> Result<Option<u64>> {
-        let start = self.read_log(None, 0).await?.log;
-        if !self.may_write(&start, follows, seen).await? {
+        let start = self.dated_log_end().await?;
+        if !self.may_write(&start.log, follows, seen).await? {
             return Ok(None);
         }
         let first = self.archive.last_segment().await? + 1;
-        let link = self.link_to(first - 1).await?;
-        let (mut after, mut chain) = (
-            link.map(|link| link.last),
-            link.map_or(first, |link| link.chain),
-        );
+        let inherited = self.link_to(first - 1).await?;
+        let has_same_keys = |link: &Link| link.recipients == self.recipients.fingerprint();
+        let mut after = inherited.filter(has_same_keys).map(|link| link.last);
+        let mut link = Link {
+            uploader: self.id,
+            ..inherited.unwrap_or_default()
+        };
         let (mut number, mut due) = (first, Instant::now());
+        let (mut wanted_seconds, mut doubts) = (start.ended_seconds(), 0);
         loop {
             let began = Instant::now();
             let reached = saved.borrow().restorable_seconds();
             let segment = self.read_log(after, reached.unwrap_or(0)).await?;
             // That call has also set the node's metric.
-            if !follows && reached >= Some(start.began_seconds) {
+            if !follows && wanted_seconds.is_some() && reached >= wanted_seconds {
                 return Ok(reached);
             }
-            let is_current = segment.complete_seconds().is_some();
+            ensure!(
+                follows || doubts < DOUBTFUL_INTERVALS || saved.borrow().full_seconds.is_none(),
+                "the writes are saved, but without their times: the nodes' clocks disagree, or too few nodes answer"
+            );
+            let is_current = segment.log.state_hash.is_some();
             let is_small = is_current && segment.encoded_len() < BURST_BYTES;
             if is_small && segment.after.is_some() && began < due {
                 sleep_until(due.min(began + LONGEST_PAUSE)).await;
                 continue;
             }
-            let last = segment.log.last.unwrap_or_default();
-            if segment.after.is_none() {
-                if !self.may_write(&segment.log, follows, seen).await? {
-                    return Ok(None);
-                }
-                chain = number;
+            let segment = self.with_agreed_times(began, segment).await;
+            if segment.after.is_none() && !self.may_write(&segment.log, follows, seen).await? {
+                return Ok(None);
             }
-            let object = segment.seal(chain, &self.recipients)?;
-            let bytes = object.len() as u64;
+            link.extend(number, &segment);
+            let object = segment.seal(link, &self.recipients)?;
             // After a long pause this number may be free only because its segment was pruned.
             let is_outdated = number > first && !self.archive.has_segment(number - 1).await?;
-            if is_outdated || !self.archive.create(&segment_path(number), object).await? {
+            if is_outdated || !self.create_segment(number, object).await? {
                 return Ok(None);
             }
             // The pause may also have come after that check. Pruning always leaves a later full backup.
@@ -304,16 +324,23 @@ impl<S: Source> Uploader<S> {
             }
             saved.send_modify(|saved| {
                 *saved = Saved {
-                    chain,
                     segment: number,
-                    last,
-                    now_seconds: segment.log.ended_seconds,
-                    complete_seconds: segment.complete_seconds().unwrap_or(saved.complete_seconds),
-                    log_bytes: saved.log_bytes + bytes,
-                    full_seconds: saved.full_seconds.filter(|_| saved.chain == chain),
+                    link,
+                    now_seconds: segment.began_seconds(),
+                    is_over: false,
+                    full_seconds: (saved.full_seconds).filter(|_| saved.link.chain == link.chain),
                 };
             });
-            (after, number) = (Some(last), number + 1);
+            // A leap back must not leave the command waiting for the time before it.
+            wanted_seconds = wanted_seconds
+                .into_iter()
+                .chain(segment.ended_seconds())
+                .min();
+            doubts = match link.timeline.is_some_and(|it| it.is_in_doubt()) {
+                true => doubts + u32::from(is_current),
+                false => 0,
+            };
+            (after, number) = (Some(link.last), number + 1);
             due = began + self.schedule.interval;
             if is_small {
                 sleep_until(due.min(began + LONGEST_PAUSE)).await;
@@ -321,20 +348,63 @@ impl<S: Source> Uploader<S> {
         }
     }
 
-    /// `None` if the next segment has to start a new chain.
-    async fn link_to(&self, number: u64) -> Result<Option<Link>> {
+    /// Returns false if another uploader was quicker.
+    async fn create_segment(&self, number: u64, object: Vec<u8>) -> Result<bool> {
         let path = segment_path(number);
-        let link = self.archive.get(&path).await?.and_then(|object| {
-            Link::of(&object)
-                .inspect_err(|error| warn!("cannot go on from {path}: {error}"))
-                .ok()
-        });
-        let has_same_keys = |link: &Link| link.recipients == self.recipients.fingerprint();
-        ensure!(
-            !self.recipients.is_empty() || link.as_ref().is_none_or(has_same_keys),
-            Unusable("it is encrypted: give --encrypt-to, or name a new folder or prefix")
-        );
-        Ok(link.filter(has_same_keys))
+        // A put whose answer was lost is repeated, and then finds its own object.
+        Ok(self.archive.create(&path, object.clone()).await?
+            || (self.archive.get(&path).await?).is_some_and(|stored| stored == object))
+    }
+
+    /// Fails if this uploader would go on in the clear in an encrypted archive.
+    async fn link_to(&self, number: u64) -> Result<Option<Link>> {
+        let link = self.archive.link(number).await?;
+        if self.recipients.is_empty() {
+            let is_encrypted = match link {
+                Some(link) => link.recipients != self.recipients.fingerprint(),
+                None => self.was_encrypted().await?,
+            };
+            ensure!(
+                !is_encrypted,
+                Unusable("it is encrypted: give --encrypt-to, or name a new folder or prefix")
+            );
+        }
+        Ok(link)
+    }
+
+    /// Judges by the last segment that can be read, or else by the newest full backup.
+    async fn was_encrypted(&self) -> Result<bool> {
+        for number in self.archive.segments_after(0).await?.into_iter().rev() {
+            if let Some(link) = self.archive.link(number).await? {
+                return Ok(link.recipients != self.recipients.fingerprint());
+            }
+        }
+        let (all, length) = (self.archive.full_backups().await?, AGE_MAGIC.len() as u64);
+        Ok(match all.iter().rfind(|full| full.bytes >= length) {
+            Some(full) => {
+                self.archive
+                    .store
+                    .get_range(&full.path(), 0..length)
+                    .await?
+                    == AGE_MAGIC
+            }
+            None => false,
+        })
+    }
+
+    /// Replaces the times of a `segment` that was asked for at `asked`, and has just arrived.
+    async fn with_agreed_times(&self, asked: Instant, mut segment: Segment) -> Segment {
+        let log = &mut segment.log;
+        let agreed = self
+            .date(asked, log.began_seconds..=log.ended_seconds)
+            .await;
+        (log.began_seconds, log.ended_seconds) = agreed.map_or((0, 0), |it| it.into_inner());
+        segment
+    }
+
+    pub(crate) async fn dated_log_end(&self) -> Result<Segment> {
+        let (asked, end) = (Instant::now(), self.read_log(None, 0).await?);
+        Ok(self.with_agreed_times(asked, end).await)
     }
 
     pub(crate) async fn log_end(&self) -> Result<LogPosition> {

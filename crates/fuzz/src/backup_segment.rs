@@ -2,7 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use tidewater_backup::{Identities, Recipients, Replay, Segment};
+use tidewater_backup::{Identities, Link, Recipients, Replay, Segment};
 use tidewater_node::{BackupContents, BackupHeader};
 use tidewater_wire::{
     ClusterId, Generation,
@@ -16,7 +16,13 @@ use crate::{
 
 pub const BACKUP_SEGMENT: Target = Target {
     name: "backup_segment",
-    samples: || vec![sample_segment().seal(1, &Recipients::default()).unwrap()],
+    samples: || {
+        vec![
+            sample_segment()
+                .seal(Link::default(), &Recipients::default())
+                .unwrap(),
+        ]
+    },
     run: |input| {
         let summed = &input[..input.len().saturating_sub(size_of::<u32>())];
         let object = [summed, &crc32fast::hash(summed).to_le_bytes()].concat();

@@ -41,6 +41,7 @@ fn uploaders() {
         Scenario::Uploaders,
         &[
             "uploader: a restore went around damage",
+            "uploader: a second in doubt was refused",
             "uploader: went on after a takeover",
         ],
     );

@@ -13,7 +13,7 @@ use tidewater_client::{
     transport::{Endpoint, Options, TlsFiles},
 };
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct ConnectArgs {
     /// Client URLs of members or replicas, separated by commas

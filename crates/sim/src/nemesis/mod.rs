@@ -305,7 +305,7 @@ impl World {
             .filter(|(_, machine)| !machine.is_replica() && !machine.retired)
     }
 
-    fn leader(&self) -> Option<usize> {
+    pub fn leader(&self) -> Option<usize> {
         let statuses = self.members().filter_map(|(index, machine)| {
             Some((machine.process.as_ref()?.driver.core.status(), index))
         });

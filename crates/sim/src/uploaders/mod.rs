@@ -1,4 +1,5 @@
-//! The shipping uploaders, several to one archive, while they are killed and paused.
+//! The shipping uploaders, several to one archive, while they are killed and paused, and while
+//! the wall clock of one machine at a time is wrong.
 //!
 //! They are asynchronous, so they run on a tokio runtime whose clock moves only when all of them
 //! wait. They take turns with the cluster, which stands still during theirs.
@@ -12,7 +13,7 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::LocalBoxFuture};
-use tidewater_backup::{Archive, Recipients, Schedule, Uploader};
+use tidewater_backup::{Archive, Clocks, Recipients, Schedule, Uploader};
 use tokio::runtime::{Builder, Runtime};
 use tracing::Instrument;
 
@@ -27,9 +28,12 @@ use crate::{
 };
 
 const TURN: Duration = Duration::from_millis(100);
+/// Each shares the machine, and so the clock, of the node with its number.
 const UPLOADERS: usize = 3;
 /// How long the uploaders' faults outlast the cluster's, so that a pause can outlast `--keep`.
 const FURTHER_FAULTS: Duration = Duration::from_secs(10);
+/// The true time at which a run begins, since 1970.
+const START_SECONDS: u64 = 1_800_000_000;
 
 pub struct Uploaders {
     processes: [Process; UPLOADERS],
@@ -55,7 +59,19 @@ impl Uploaders {
             machine,
         };
         let (scene, skew_seconds) = (self.scene.clone(), dice.pick(&[-2, 0, 0, 3600]));
+        let wall_clock = move || {
+            let scene = scene.borrow();
+            let skew_seconds = if scene.keeps_true_time {
+                0
+            } else {
+                skew_seconds
+            };
+            let seconds = scene.by_clock_of(number, scene.seconds);
+            Duration::from_secs(seconds.saturating_add_signed(skew_seconds))
+        };
+        let search = || async { Ok(Vec::new()) }.boxed_local();
         let uploader = Uploader {
+            id: dice.number(),
             client: endpoints(None),
             nodes: (0..self.scene.borrow().stores.len())
                 .map(Some)
@@ -65,9 +81,7 @@ impl Uploaders {
             archive: Archive::in_bucket(self.bucket.clone()),
             recipients: Recipients::default(),
             schedule: self.schedule,
-            wall_clock: Box::new(move || {
-                Duration::from_secs(scene.borrow().seconds.saturating_add_signed(skew_seconds))
-            }),
+            clocks: Clocks::new(Box::new(wall_clock), Box::new(search)),
         };
         let work = async move {
             let Err(error) = uploader.follow().await;
@@ -75,6 +89,18 @@ impl Uploaders {
         };
         work.instrument(tracing::info_span!("uploader", number))
             .boxed_local()
+    }
+
+    /// Now and then steps one machine's clock, by minutes or by decades, or sets it right again.
+    fn step_a_clock(&self, machines: usize) {
+        let (mut scene, mut luck) = (self.scene.borrow_mut(), self.bucket.luck.lock());
+        if scene.wrong_clock.is_some() {
+            scene.wrong_clock.take_if(|_| luck.dice.one_in(20));
+        } else if luck.strikes(40) {
+            let seconds = luck.dice.size(300..=START_SECONDS - 1) as i64 * luck.dice.pick(&[-1, 1]);
+            scene.wrong_clock = Some((luck.dice.below(machines), seconds));
+            tracing::info!(?scene.wrong_clock, "a wall clock steps");
+        }
     }
 
     fn take_turn(&mut self, now: Duration) {
@@ -127,7 +153,10 @@ impl World {
 
     pub fn run_uploaders(&mut self) {
         self.schedule(self.now + TURN, Event::Upload);
+        let leader = self.leader();
         let uploaders = self.uploaders.as_mut().expect("they were started");
+        uploaders.scene.borrow_mut().leader = leader;
+        uploaders.step_a_clock(self.machines.len());
         let serving = self.machines.iter().map(|machine| {
             let process = machine.loaded().filter(|_| machine.is_serving());
             process.map(|process| process.store.clone())
@@ -135,7 +164,7 @@ impl World {
         uploaders
             .scene
             .borrow_mut()
-            .advance(self.now.as_secs(), serving.collect());
+            .advance(START_SECONDS + self.now.as_secs(), serving.collect());
         for number in 0..UPLOADERS {
             let process = &mut uploaders.processes[number];
             if self.now < process.runs_from {
@@ -174,12 +203,14 @@ impl World {
         self.heal();
         self.run_until(self.now + FURTHER_FAULTS);
         if self.dice.one_in(2) {
+            let uploaders = self.uploaders.as_ref().expect("they were started");
+            uploaders.scene.borrow_mut().keeps_true_time = true;
             self.take_over_from_a_lost_site();
         }
         let uploaders = self.uploaders.as_mut().expect("they were started");
         uploaders.bucket.luck.lock().has_faults = false;
         uploaders.processes[0].runs_from = self.now;
-        let healed_seconds = self.now.as_secs();
+        let healed_seconds = START_SECONDS + self.now.as_secs();
         self.demand("the backup did not reach the present", |world| {
             world.restores().promised.last() > Some(&healed_seconds)
         });

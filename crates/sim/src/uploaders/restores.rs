@@ -1,10 +1,11 @@
 //! Checks that each second which an uploader reported can be restored, exactly, for as long as `--keep` says.
+//! Any other second must be restored rightly or refused. All of this is by true time.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use futures_util::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
-use tidewater_backup::{Archive, Identities, rebuild};
+use tidewater_backup::{Archive, Identities, Rebuilt, rebuild};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{bucket::damage, endpoints::Scene};
@@ -20,6 +21,7 @@ pub struct Restores {
     rotten: Vec<Path>,
     /// Those that were read intact when they were old enough to replace earlier ones.
     cleared: BTreeSet<Path>,
+    turns: u64,
 }
 
 impl Restores {
@@ -33,6 +35,7 @@ impl Restores {
             promised: BTreeSet::new(),
             rotten: Vec::new(),
             cleared: BTreeSet::new(),
+            turns: 0,
         }
     }
 
@@ -51,7 +54,7 @@ impl Restores {
             .extend(old.filter(|path| !self.rotten.contains(path)));
     }
 
-    /// Restores the seconds that are newly reported, and the `oldest` that is kept.
+    /// Restores the seconds that are newly reported, the `oldest` that is kept, and one other in turn.
     pub fn check(&mut self, scene: &mut Scene, oldest: u64, coverage: &mut Coverage) {
         self.promised = self.promised.split_off(&oldest);
         let reported = std::mem::take(&mut scene.reported).split_off(&oldest);
@@ -64,6 +67,26 @@ impl Restores {
                 Err(error) => {
                     panic!("P2: second {second} was backed up, and cannot be restored: {error:#}")
                 }
+            }
+        }
+        self.turns += 1;
+        let second = oldest + self.turns % (scene.seconds + 2 - oldest);
+        if !self.promised.contains(&second) {
+            self.check_unreported(scene, second, coverage);
+        }
+    }
+
+    fn check_unreported(&self, scene: &Scene, second: u64, coverage: &mut Coverage) {
+        match self.rebuild(second) {
+            Err(error) if error.to_string().contains("in doubt") => {
+                coverage.add("uploader: a second in doubt was refused", 1);
+            }
+            Err(_) => {}
+            Ok(rebuilt) => {
+                assert!(second <= scene.seconds, "P2: the future was restored");
+                let is_cut_short =
+                    (rebuilt.warnings.iter()).any(|it| it.starts_with("a gap begins"));
+                check_end(&rebuilt, scene, second - u64::from(is_cut_short)..=second);
             }
         }
     }
@@ -112,18 +135,15 @@ impl Restores {
                 .any(|path| self.rotten.contains(path))
     }
 
+    fn rebuild(&self, second: u64) -> anyhow::Result<Rebuilt> {
+        let archive = Archive::in_bucket(self.objects.clone());
+        (self.runtime).block_on(rebuild(&archive, &Identities::default(), Some(second)))
+    }
+
     /// Returns whether it had to go around a damaged full backup.
     fn restore(&self, scene: &Scene, second: u64, coverage: &mut Coverage) -> anyhow::Result<bool> {
-        let archive = Archive::in_bucket(self.objects.clone());
-        let rebuilt =
-            self.runtime
-                .block_on(rebuild(&archive, &Identities::default(), Some(second)))?;
-        let header = rebuilt.contents.header;
-        assert_eq!(
-            header.position.map(|position| position.index),
-            Some(scene.committed_by(header.cluster, second)),
-            "P2: a restore of second {second} ends at the wrong entry"
-        );
+        let rebuilt = self.rebuild(second)?;
+        check_end(&rebuilt, scene, second..=second);
         coverage.add("uploader: a second was restored", 1);
         coverage.add(
             "uploader: a restore went around damage",
@@ -131,4 +151,17 @@ impl Restores {
         );
         Ok(rebuilt.damage.is_some())
     }
+}
+
+/// The state must be one that the cluster had from the end of the first of `seconds` to the end of the last.
+fn check_end(rebuilt: &Rebuilt, scene: &Scene, seconds: RangeInclusive<u64>) {
+    let header = rebuilt.contents.header;
+    let [least, most] =
+        [seconds.start(), seconds.end()].map(|&it| scene.committed_by(header.cluster, it));
+    let index = header.position.expect("a node's backup has one").index;
+    assert!(
+        (least..=most).contains(&index),
+        "P2: a restore of second {} ends at entry {index}, and not at {most}",
+        seconds.end()
+    );
 }

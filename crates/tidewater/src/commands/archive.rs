@@ -8,10 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use rustix::{fs::Mode, process::umask};
 use serde_json::json;
 use tidewater_backup::{
-    Archive, Identities, Location, Rebuilt, Recipients, Schedule, Uploader, rebuild,
+    Archive, Clocks, Identities, Location, Rebuilt, Recipients, Schedule, Uploader, rebuild,
 };
+use tidewater_client::Client;
 
 use super::{
     daemon::log_to_stderr,
@@ -76,6 +78,17 @@ fn parse_interval(text: &str) -> Result<Duration, &'static str> {
         .ok_or("expected a time from 100ms to 1h")
 }
 
+fn clocks(connect: ConnectArgs) -> Clocks<Client> {
+    let search = async |connect: ConnectArgs| {
+        let others = connect.client()?.learn_nodes().await?.into_iter();
+        others.map(|node| connect.client_at(vec![node])).collect()
+    };
+    Clocks::new(
+        Box::new(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
+        Box::new(move || Box::pin(search(connect.clone()))),
+    )
+}
+
 impl UploadArgs {
     pub async fn upload(
         &self,
@@ -89,14 +102,17 @@ impl UploadArgs {
             .into_iter()
             .map(|node| connect.client_at(vec![node]));
         let location = Location::parse(to)?;
+        // The library that writes the objects takes no mode.
+        umask(Mode::RWXG | Mode::RWXO);
         location.create()?;
         let uploader = Uploader {
+            id: rand::random(),
             client,
             nodes: nodes.collect::<Result<_, _>>()?,
             timeout: connect.timeout(),
             archive: Archive::open(location)?,
             recipients,
-            wall_clock: Box::new(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
+            clocks: clocks(connect.clone()),
             schedule: Schedule {
                 interval: if self.follow {
                     self.interval

@@ -2,6 +2,7 @@
 
 mod archive;
 mod failures;
+mod folder;
 mod s3;
 
 use std::{fs, path::Path, process::Command};
@@ -190,18 +191,7 @@ async fn an_archive_that_can_store_nothing_is_pruned_but_only_by_its_cluster() {
         (&stranger, &before[..]),
         (&cluster, &before[before.len() - 1..]),
     ] {
-        let uploader = archive.back_up(source, &["--keep=1s"]);
-        // With a limit of 0 on the size of files, every write fails as on a full disk.
-        let mut command = Command::new("/bin/sh");
-        command.args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$0" "$@""#]);
-        command
-            .arg(uploader.get_program())
-            .args(uploader.get_args());
-        command
-            .env_clear()
-            .env("TIDEWATER_ENDPOINTS", source.endpoints().join(","));
-        let complaint = fail(&mut command, 1);
-        assert!(complaint.contains("File too large"), "{complaint}");
+        folder::back_up_without_room(&archive, source);
         assert_eq!(archive.files("full"), left);
     }
     archive.verify(&[]);

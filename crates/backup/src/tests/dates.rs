@@ -1,0 +1,138 @@
+//! Wrong clocks.
+
+use std::ops::Range;
+
+use object_store::ObjectStoreExt;
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, SECOND, START_SECONDS};
+use crate::{Identities, Link, Recipients, Segment, archive::segment_path, messages::format_time};
+
+/// Within an interval or two, within a `--full-interval`, and far beyond.
+const ERRORS: [i64; 8] = [-5, 5, -25, 25, -600, 600, -1_700_000_000, 1_700_000_000];
+
+/// Those of `seconds` that are refused. The others must be right.
+async fn refused(cluster: &Cluster, seconds: Range<u64>) -> Vec<u64> {
+    let mut refused = Vec::new();
+    for second in seconds {
+        match cluster.restore(Some(second)).await {
+            Ok(index) => assert_eq!(index, second),
+            Err(_) => refused.push(second),
+        }
+    }
+    refused
+}
+
+/// Lasts for 120 s. From second 61 to second 71, the clock of `node` is ahead by `error`.
+async fn blip(cluster: &Cluster, node: usize, error: i64) {
+    println!("node {node} is ahead by {error} s");
+    sleep(60 * SECOND).await;
+    cluster.misset(node, error, 10).await;
+    sleep(50 * SECOND).await;
+}
+
+/// Leaves in each link only what 0.4.0 wrote.
+async fn make_old(cluster: &Cluster) {
+    let archive = cluster.archive();
+    for path in archive
+        .segments_after(0)
+        .await
+        .unwrap()
+        .into_iter()
+        .map(segment_path)
+    {
+        let object = archive.get(&path).await.unwrap().unwrap();
+        let Link { last, chain, .. } = Link::of(&object).unwrap();
+        let link = Link {
+            last,
+            chain,
+            ..Link::default()
+        };
+        let segment = Segment::open(&object, &Identities::default()).unwrap();
+        let old = segment.seal(link, &Recipients::default()).unwrap();
+        archive.store.put(&path, old.into()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_followers_wrong_clock_costs_no_second_and_pruning_goes_on() {
+    for error in ERRORS {
+        let cluster = Cluster::new(3);
+        cluster.leader.set(1);
+        let events = async {
+            blip(&cluster, 0, error).await;
+            assert_eq!(refused(&cluster, 50..118).await, [0; 0]);
+            sleep(100 * SECOND).await;
+        };
+        cluster.uploader(Some(71)).follow_during(events).await;
+        assert_eq!(refused(&cluster, 1..100).await.len(), 99);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_span_of_a_leaders_wrong_clock_is_refused_with_the_nearest_sound_times() {
+    for (leader, error) in ERRORS.into_iter().flat_map(|it| [(0, it), (2, it)]) {
+        let cluster = Cluster::new(3);
+        cluster.leader.set(leader);
+        let events = blip(&cluster, leader, error);
+        cluster.uploader(Some(200)).follow_during(events).await;
+        let refused = refused(&cluster, 3..118).await;
+        let (before, after) = (refused[0] - 1, refused.last().unwrap() + 1);
+        assert!(before >= 58 && after <= 73, "{refused:?}");
+        let complaint = cluster.restore(Some(65)).await.unwrap_err();
+        for offer in [before, after].map(|second| format_time(START_SECONDS + second)) {
+            assert!(complaint.contains(&offer), "{complaint}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_run_that_reaches_one_clock_saves_everything_and_deletes_nothing() {
+    let cluster = Cluster::new(3);
+    (cluster.uploader(None).follow_during(sleep(100 * SECOND))).await;
+    cluster.reachable.set(1);
+    cluster.errors[0].set(86_400);
+    let began = cluster.now();
+    cluster.trimmed.set(began);
+    let error = cluster.uploader(Some(600)).catch_up().await.unwrap_err();
+    assert!(error.to_string().contains("without their times"), "{error}");
+    assert!(cluster.restore(None).await.unwrap() > began);
+    assert_eq!(refused(&cluster, 3..99).await, [0; 0]);
+
+    cluster.reachable.set(3);
+    cluster.leader.set(1);
+    let reached = cluster.uploader(Some(600)).catch_up().await.unwrap() - START_SECONDS;
+    assert_eq!(cluster.restore(Some(reached)).await, Ok(reached));
+    assert_eq!(refused(&cluster, 3..99).await, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_clock_that_leaps_deletes_nothing_and_names_no_second_wrongly() {
+    for error in ERRORS {
+        let cluster = Cluster::new(1);
+        let events = blip(&cluster, 0, error);
+        cluster.uploader(Some(100)).follow_during(events).await;
+        assert!(cluster.archive().has_segment(1).await.unwrap());
+        refused(&cluster, 1..130).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_one_clock_dated_is_right_or_refused_and_goes_on() {
+    for error in ERRORS.into_iter().chain([0]) {
+        let cluster = Cluster::new(1);
+        let events = blip(&cluster, 0, error);
+        cluster.uploader(None).follow_during(events).await;
+        make_old(&cluster).await;
+        let events = async {
+            sleep(20 * SECOND).await;
+            let refused = refused(&cluster, 3..138).await;
+            assert_eq!(refused.is_empty(), error == 0);
+            assert!(refused.last() <= Some(&122), "{refused:?}");
+            assert!(cluster.archive().has_segment(1).await.unwrap());
+            sleep(200 * SECOND).await;
+        };
+        cluster.uploader(Some(150)).follow_during(events).await;
+        assert!(!cluster.archive().has_segment(50).await.unwrap());
+    }
+}

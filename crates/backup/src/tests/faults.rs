@@ -1,0 +1,71 @@
+//! Gaps, and a bucket that is slow, repeats itself or cannot read an object.
+
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, SECOND, START_SECONDS};
+use crate::{archive::segment_path, messages::format_time};
+
+#[tokio::test(start_paused = true)]
+async fn the_last_writes_before_a_gap_are_offered_and_restored() {
+    let cluster = Cluster::new(3);
+    cluster.uploader(None).catch_up().await.unwrap();
+    let last = cluster.restore(None).await.unwrap();
+    sleep(10 * SECOND).await;
+    cluster.trimmed.set(cluster.now());
+    cluster.uploader(None).catch_up().await.unwrap();
+
+    assert_eq!(cluster.restore(Some(last)).await, Ok(last));
+    let complaint = cluster.restore(Some(last + 1)).await.unwrap_err();
+    let offer = format_time(START_SECONDS + last);
+    assert!(complaint.contains(&offer), "{complaint}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_objects_are_passed_by_a_restore_and_by_an_uploader() {
+    let cluster = Cluster::new(3);
+    let follow = async |seconds: u32| {
+        cluster
+            .uploader(None)
+            .follow_during(sleep(seconds * SECOND))
+            .await
+    };
+    follow(50).await;
+    let (archive, latest) = (cluster.archive(), cluster.restore(None).await.unwrap());
+    let newest = archive.full_backups().await.unwrap()[1];
+    cluster.bucket.faults().unreadable.push(newest.path());
+    assert_eq!(cluster.restore(None).await, Ok(latest));
+    follow(5).await;
+    assert_eq!(archive.full_backups().await.unwrap().len(), 3);
+
+    let last = segment_path(archive.last_segment().await.unwrap());
+    cluster.bucket.faults().unreadable.push(last);
+    let began = cluster.now();
+    follow(5).await;
+    assert!(cluster.restore(None).await.unwrap() > began);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_is_overtaken_finishes_its_full_backup() {
+    let cluster = Cluster::new(3);
+    cluster.bucket.faults().full_backup_time = 20 * SECOND;
+    let first = cluster.uploader(None);
+    let (outcome, ()) = tokio::join!(first.catch_up(), async {
+        sleep(5 * SECOND).await;
+        (cluster.uploader(None).follow_during(sleep(5 * SECOND))).await;
+    });
+    assert!(
+        outcome
+            .unwrap_err()
+            .to_string()
+            .contains("another uploader")
+    );
+    assert!(cluster.restore(None).await.unwrap() > 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_uploader_knows_its_own_segment_when_a_put_is_repeated() {
+    let cluster = Cluster::new(3);
+    cluster.bucket.faults().repeats_puts = true;
+    let reached = cluster.uploader(None).catch_up().await.unwrap() - START_SECONDS;
+    assert_eq!(cluster.restore(Some(reached)).await, Ok(reached));
+}

@@ -1,0 +1,131 @@
+//! Which second each entry belongs to, and which seconds are in doubt. It does no I/O.
+//!
+//! Segments give the order. Their times bound the dates that leaders gave to the entries. The
+//! uploader and a restore both judge by this, so the one reports only what the other accepts.
+
+use std::ops::RangeInclusive;
+
+use prost::Message;
+
+use crate::Segment;
+
+/// How far the times of two sound clocks may differ.
+const SKEW_SECONDS: u64 = 2;
+/// How long after its date an entry may have committed.
+const COMMIT_SECONDS: u64 = 10;
+
+/// What the segments so far say of the time. All times are since 1970.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Timeline {
+    /// The last second that has all of its writes, and is not in doubt.
+    #[prost(uint64, tag = "1")]
+    pub reached_seconds: u64,
+    /// The first second after the last doubt. While that lasts, it is the greatest number.
+    #[prost(uint64, tag = "2")]
+    pub sound_from_seconds: u64,
+    /// The second of the last entry that is not in doubt.
+    #[prost(uint64, tag = "3")]
+    pub newest_seconds: u64,
+    /// The latest date that a leader has given since the last doubt.
+    #[prost(uint64, tag = "4")]
+    dated_seconds: u64,
+    /// No entry to come had been acknowledged before this second.
+    #[prost(uint64, tag = "5")]
+    open_seconds: u64,
+}
+
+/// Whether a time that should be no earlier than `former` is.
+pub(crate) fn runs_backwards(former: u64, seconds: u64) -> bool {
+    seconds < former.saturating_sub(SKEW_SECONDS)
+}
+
+impl Timeline {
+    pub fn is_in_doubt(&self) -> bool {
+        self.reached_seconds < self.sound_from_seconds
+    }
+
+    /// Whether the segments so far were read well after `seconds`.
+    pub fn is_past(&self, seconds: u64) -> bool {
+        runs_backwards(self.open_seconds, seconds)
+    }
+
+    /// Moves on by `segment`. Returns the second of each of its entries, or `None` if all entries
+    /// since `reached_seconds` are in doubt.
+    pub fn note(&mut self, segment: &Segment) -> Option<Vec<u64>> {
+        let seconds = self.place(segment);
+        if seconds.is_none() {
+            self.sound_from_seconds = u64::MAX;
+            (self.newest_seconds, self.dated_seconds) = (0, 0);
+        }
+        if let Some(complete) = segment.complete_seconds() {
+            let ended = segment.log.ended_seconds;
+            if self.is_past(ended) {
+                self.reached_seconds = 0;
+            }
+            if seconds.is_none() {
+                self.sound_from_seconds = ended;
+            }
+            if complete >= self.sound_from_seconds {
+                self.reached_seconds = self.reached_seconds.max(complete);
+            }
+            self.open_seconds = complete + 1;
+        }
+        seconds
+    }
+
+    fn place(&mut self, segment: &Segment) -> Option<Vec<u64>> {
+        let read = segment.ended_seconds()?;
+        if self.sound_from_seconds == u64::MAX || self.is_past(read) {
+            return None;
+        }
+        let earliest = self.open_seconds.saturating_sub(COMMIT_SECONDS);
+        let mut seconds = Vec::new();
+        for entry in &segment.log.entries {
+            if let Some(date) = entry.date_seconds {
+                if date < earliest
+                    || runs_backwards(self.dated_seconds, date)
+                    || runs_backwards(date, read)
+                {
+                    return None;
+                }
+                self.dated_seconds = self.dated_seconds.max(date);
+            }
+            // The time of the reading stands in for a date that is missing.
+            let has_writes = entry.steps.iter().any(|step| step.membership.is_none());
+            if let Some(date) = entry.date_seconds.or(has_writes.then_some(read)) {
+                let second = date.min(read).max(self.open_seconds);
+                self.newest_seconds = self.newest_seconds.max(second);
+            }
+            seconds.push(self.newest_seconds);
+        }
+        Some(seconds)
+    }
+}
+
+/// The spans that a wrong clock may have named, given `times` that were read one after another.
+///
+/// Where they run backwards, either a clock had been ahead since it leapt forward, or it stayed
+/// behind until it did. Without any such leap, it was wrong from the start or to the end.
+pub(crate) fn misdated_spans(times: &[u64]) -> Vec<RangeInclusive<u64>> {
+    let steps = Vec::from_iter(times.windows(2).map(|pair| (pair[0], pair[1])));
+    let length = |step: &(u64, u64)| step.1.saturating_sub(step.0);
+    let mut lengths = Vec::from_iter(steps.iter().map(length));
+    lengths.sort_unstable();
+    let mut spans = Vec::new();
+    for (at, &(high, low)) in steps.iter().enumerate() {
+        if runs_backwards(high, low) {
+            let usual = lengths[lengths.len() / 2];
+            let least = (high - low - 1).max(usual.saturating_add(SKEW_SECONDS));
+            let is_leap = |step: &&(u64, u64)| length(step) >= least;
+            let before = steps[..at].iter().rfind(is_leap);
+            spans.push(match (before, steps[at..].iter().find(is_leap)) {
+                (None, None) => 0..=u64::MAX,
+                (before, after) => {
+                    before.map_or(low, |leap| leap.0.min(low))
+                        ..=after.map_or(high, |leap| leap.1.max(high))
+                }
+            });
+        }
+    }
+    spans
+}

@@ -1,0 +1,82 @@
+//! An archive's folder: who may read it, and what an uploader makes of its contents.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command, time::UNIX_EPOCH};
+
+use super::{
+    Key,
+    archive::{Archive, saved},
+};
+use crate::{
+    damage::files,
+    support::{TestCluster, fail, succeed},
+};
+
+#[tokio::test]
+async fn objects_are_private_and_an_archive_that_vanishes_is_not_begun_again() {
+    let cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    let uploader = archive.follow(&cluster, &[]);
+    saved(&cluster).await;
+    for file in ["full", "log"].map(|folder| archive.files(folder).remove(0)) {
+        for path in [&file, file.parent().unwrap()] {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o77, 0);
+        }
+    }
+    fs::rename(&archive.location, cluster.dir().join("unmounted")).unwrap();
+    uploader.says("it has vanished").await;
+    assert!(!Path::new(&archive.location).join("full").exists());
+}
+
+#[tokio::test]
+async fn damaged_segments_do_not_hide_that_an_archive_is_encrypted() {
+    let cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    succeed(&mut archive.back_up(&cluster, &[&Key::new().encrypt_to]));
+    for segment in archive.files("log").iter().rev() {
+        fs::write(segment, "").unwrap();
+        let before = files(Path::new(&archive.location));
+        let complaint = fail(&mut archive.back_up(&cluster, &[]), 1);
+        assert!(complaint.contains("give --encrypt-to"), "{complaint}");
+        assert_eq!(files(Path::new(&archive.location)), before);
+    }
+}
+
+#[tokio::test]
+async fn a_full_archive_is_rid_of_a_dead_uploaders_partial_file() {
+    let cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    succeed(&mut archive.back_up(&cluster, &[]));
+    let partial = archive.files("full")[0].with_extension("backup#1");
+    (fs::File::create(&partial).unwrap().set_modified(UNIX_EPOCH)).unwrap();
+    back_up_without_room(&archive, &cluster);
+    assert!(!partial.exists());
+}
+
+#[tokio::test]
+async fn the_log_of_many_single_runs_brings_a_full_backup() {
+    let cluster = TestCluster::start(1).await;
+    let (archive, client) = (Archive::in_folder_of(&cluster), cluster.client());
+    for mebibytes in [0, 52, 52, 52, 52, 52] {
+        for _ in 0..mebibytes {
+            client.put("key", vec![0; 1 << 20]).await.unwrap();
+        }
+        succeed(&mut archive.back_up(&cluster, &[]));
+    }
+    succeed(&mut archive.back_up(&cluster, &[]));
+    assert_eq!(archive.files("full").len(), 2);
+}
+
+/// Runs an uploader with `--keep=1s` whose every write fails, as on a full disk.
+pub fn back_up_without_room(archive: &Archive, source: &TestCluster) {
+    let uploader = archive.back_up(source, &["--keep=1s"]);
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$0" "$@""#]);
+    command
+        .arg(uploader.get_program())
+        .args(uploader.get_args());
+    command
+        .env_clear()
+        .env("TIDEWATER_ENDPOINTS", source.endpoints().join(","));
+    let complaint = fail(&mut command, 1);
+    assert!(complaint.contains("File too large"), "{complaint}");
+}
