@@ -156,7 +156,7 @@ func (w *worker) reconcile(listed []sharing.Partition, start func(sharing.Partit
 		delete(earlier, partition.Key)
 	}
 	for _, gone := range earlier {
-		gone.claim.end(ErrFenced)
+		gone.claim.lose()
 	}
 }
 

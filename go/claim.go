@@ -71,9 +71,16 @@ func (s *Session) claimOf(key string) *claim {
 	c.ctx, c.end = context.WithCancelCause(s.ctx)
 	c.withdraw = sync.OnceValue(func() *wake.Outcome {
 		c.end(errReleased)
+		s.holders.remove(c)
 		return s.remove([]string{c.key}, nil, c.mayReturn)
 	})
 	return c
+}
+
+// lose ends a claim whose key is no longer the session's, so that the lease protects its work no more.
+func (c *claim) lose() {
+	c.end(ErrFenced)
+	c.session.holders.remove(c)
 }
 
 // creation creates the key once, however often it is sent, and reads those ahead of it: the nearest,
@@ -169,7 +176,7 @@ func (c *claim) look(ctx context.Context) (*place, error) {
 		return nil, err
 	}
 	if !reply.Succeeded {
-		c.end(ErrFenced)
+		c.lose()
 		return nil, ErrFenced
 	}
 	ahead := slices.DeleteFunc(keysIn(reply.Responses[0]), func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == c.key })
@@ -213,7 +220,7 @@ func (c *claim) await(ctx context.Context, at *place, mayQueue bool) (grant *Gra
 				return nil, context.Cause(ctx)
 			}
 		// Otherwise the answer was so long on its way that the lease may have ended since.
-		case !at.run.inDoubt():
+		case !at.run.inDoubt() && c.session.holders.add(c):
 			return newGrant(c, at), nil
 		}
 	}

@@ -35,7 +35,7 @@ type Grant struct {
 func newGrant(claim *claim, at *place) *Grant {
 	g := &Grant{claim: claim}
 	g.ctx, g.end = context.WithCancelCause(claim.ctx)
-	g.KV = conn.KV(guarded{claim.session.client.Conn(), claim.fence(), func() { claim.end(ErrFenced) }})
+	g.KV = conn.KV(guarded{claim.session.client.Conn(), claim.fence(), claim.lose})
 	g.run.Store(at.run)
 	go g.followKey(at)
 	go func() {
@@ -58,7 +58,7 @@ func (g *Grant) followKey(at *place) {
 		cancel()
 		if taken {
 			session.log.Warn("the lock's key was taken from its session", "key", key)
-			g.claim.end(ErrFenced)
+			g.claim.lose()
 			return
 		}
 		g.run.Store(at.run.frozen())
@@ -160,8 +160,8 @@ func (g *Grant) Proclaim(ctx context.Context, value string) error {
 	return err
 }
 
-// Release ends the grant, and hands the lock to the next in the queue. Call it for a grant that is
-// in doubt too. If ctx ends first, the error is [ErrOutcomeUnknown], and the client keeps trying.
+// Release ends the grant, and hands the lock to the next in the queue. Call it for a grant that has
+// ended too. If ctx ends first, the error is [ErrOutcomeUnknown], and the client keeps trying.
 func (g *Grant) Release(ctx context.Context) error {
 	return g.claim.session.client.awaitWrite(ctx, g.claim.withdraw())
 }

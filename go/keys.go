@@ -91,29 +91,34 @@ func (l *listing) deletion(key string) clientv3.Op {
 // they are deleted whenever they turn up, for as long as the session lives.
 func (s *Session) remove(keys []string, listed *listing, mayReturn bool) *wake.Outcome {
 	removed := wake.NewOutcome()
+	if len(keys) == 0 {
+		removed.Set(nil)
+		return removed
+	}
 	deleteOwn := func(i int) clientv3.Op {
 		return when(clientv3.Compare(clientv3.LeaseValue(keys[i]), "=", s.id), listed.deletion(keys[i]))
 	}
 	isBack := func(key string, kv *mvccpb.KeyValue) bool { return s.owns(kv) && listed.has(key, kv) }
 	go func() {
-		// The keys go with the session.
-		defer removed.Set(nil)
-		for s.ctx.Err() == nil && len(keys) > 0 {
+		for s.tidying.Err() == nil {
 			call := s.client.router.Insist()
-			answers, err := s.transact(s.ctx, call, len(keys), deleteOwn)
+			answers, err := s.transact(s.tidying, call, len(keys), deleteOwn)
 			if err != nil {
-				if s.ctx.Err() == nil {
+				if s.tidying.Err() == nil {
 					removed.Set(call.Doubt(err))
 				}
-				s.client.rejected(s.ctx, "cannot delete the session's keys", err)
+				s.client.rejected(s.tidying, "cannot delete the session's keys", err)
 				continue
 			}
-			if removed.Set(nil); !mayReturn {
+			if removed.Set(nil); !mayReturn || s.ctx.Err() != nil {
 				return
 			}
 			from := answers[0].from
 			s.awaitChange(s.ctx, from, clock.NewLatest(from.Sent), keys, isBack)
 		}
+		// The keys go with the lease.
+		<-s.gone.Done()
+		removed.Set(s.gone.Err())
 	}()
 	return removed
 }

@@ -15,10 +15,10 @@ import (
 //     that for a TTL, or half of the time until ctx's deadline if that is less.
 //  2. It calls drain, if that is not nil. Views, the session and leaderships go on meanwhile.
 //  3. It resigns: it ends the work of each [Candidacy.Lead] and [Instance.Assign], and waits for that to return.
-//  4. It revokes the session, which passes its leaderships on.
+//  4. It closes the session: see [Session.Close]. That ends its other grants, and waits for their release.
 //
-// If that work has not returned when ctx ends, the session is left to expire. Later calls
-// wait for the first, and return [ErrClosed].
+// If ctx ends first, the renewals stop. The session is then revoked when the last work has returned,
+// unless it has expired. Later calls wait for the first, and return [ErrClosed].
 func (i *Instance) Leave(ctx context.Context, drain func(context.Context) error) error {
 	err := ErrClosed
 	i.leaving.Do(func() { err = i.leave(ctx, drain) })
@@ -50,16 +50,15 @@ func (i *Instance) leave(ctx context.Context, drain func(context.Context) error)
 	if session == nil {
 		return err
 	}
+	defer session.end(errSessionClosed)
 	for _, candidacy := range i.candidacies {
 		if !candidacy.takeTurn(ctx) {
-			session.end(ErrSessionLost)
 			return errors.Join(err, fmt.Errorf("tidewater: the leader of %q has not stopped: %w", candidacy.name, context.Cause(ctx)))
 		}
 		candidacy.endTurn()
 	}
 	for stopped, name := range i.workers.Range {
 		if cause := stopped.(*wake.Outcome).Wait(ctx); cause != nil {
-			session.end(ErrSessionLost)
 			return errors.Join(err, fmt.Errorf("tidewater: the work on %q has not stopped: %w", name, cause))
 		}
 	}

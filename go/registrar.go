@@ -81,7 +81,8 @@ func (r *registrar) stop() *Session {
 	r.cancel(ErrClosed)
 	r.starting.Do(func() { r.announced.Finish(ErrClosed) })
 	r.running.Wait()
-	r.show(registrationStatus{})
+	// The drain may still take locks.
+	r.show(registrationStatus{state: Unlisted, session: r.current().session})
 	return r.session
 }
 

@@ -19,8 +19,6 @@ import (
 // claimsInFlight bounds the claims that are seen through after their waits were cancelled.
 const claimsInFlight = 256
 
-var errSessionClosed = fmt.Errorf("%w: it was closed", ErrSessionLost)
-
 // Session is a lease that renews itself. The cluster promises that a lease lasts a full TTL from
 // when an acknowledged renewal was sent, so the session counts from then:
 //
@@ -38,9 +36,14 @@ type Session struct {
 	// grantedAt is a revision that the cluster had reached by the grant.
 	grantedAt int64
 	// ctx ends when the session is lost or closed.
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	revoked *wake.Outcome
+	ctx context.Context
+	end context.CancelCauseFunc
+	// tidying lasts while keys are deleted one by one, which goes on while a closed session has holders.
+	tidying     context.Context
+	stopTidying context.CancelFunc
+	holders     holders
+	// gone is nil once the lease is known to be gone, and an error if it is left to expire.
+	gone *wake.Outcome
 
 	run    atomic.Pointer[run]
 	newRun wake.Signal
@@ -67,13 +70,15 @@ func (c *Client) NewSession(ctx context.Context, ttl time.Duration) (*Session, e
 		client: c, id: clientv3.LeaseID(granted.ID), ttl: time.Duration(granted.TTL) * time.Second,
 		log:       c.log.With("lease", fmt.Sprintf("%x", granted.ID)),
 		grantedAt: granted.Header.GetRevision(), roll: roll{entries: map[*rollEntry]bool{}},
-		revoked: wake.NewOutcome(), roomForClaim: make(chan struct{}, claimsInFlight),
+		holders: holders{claims: map[*claim]bool{}},
+		gone:    wake.NewOutcome(), roomForClaim: make(chan struct{}, claimsInFlight),
 	}
 	s.ctx, s.end = context.WithCancelCause(c.ctx)
+	s.tidying, s.stopTidying = context.WithCancel(c.ctx)
 	s.run.Store(newRun(s.ttl, call.Link, call.Sent))
 	go func() {
 		s.keepRenewing()
-		s.revoked.Set(s.revoke())
+		s.finish()
 	}()
 	return s, nil
 }
@@ -110,26 +115,6 @@ func (s *Session) Err() error {
 		return ErrInDoubt
 	}
 	return nil
-}
-
-// Close ends the session's grants and revokes its lease, which deletes its keys. If ctx ends first,
-// the error is [ErrOutcomeUnknown] and the client keeps trying: otherwise the locks would outlast an
-// outage by a whole TTL.
-func (s *Session) Close(ctx context.Context) error {
-	s.end(errSessionClosed)
-	return s.client.awaitWrite(ctx, s.revoked)
-}
-
-func (s *Session) revoke() error {
-	if context.Cause(s.ctx) != errSessionClosed {
-		return nil
-	}
-	call := s.client.router.Insist()
-	_, err := pb.NewLeaseClient(call).LeaseRevoke(s.client.ctx, &pb.LeaseRevokeRequest{ID: int64(s.id)})
-	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-		return nil
-	}
-	return call.Doubt(err)
 }
 
 func (s *Session) lose() {

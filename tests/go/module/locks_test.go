@@ -213,8 +213,28 @@ func TestASessionClosedInAnOutageIsRevokedAfterIt(t *testing.T) {
 	defer cancel()
 	requireUnknown(t, session.Close(ctx))
 	require.ErrorIs(t, grant.Err(), tidewater.ErrFenced)
+	requireUnknown(t, grant.Release(ctx))
 
 	require.NoError(t, s.StartAll())
+	s.untilCount("/lock/", 0)
+}
+
+func TestAClosedClientReportsNoReleaseThatItDidNotMake(t *testing.T) {
+	s := start(t, 1)
+	client := s.client(through(s.proxy(forward)))
+	session := s.session(client)
+	grant := must(session.Lock(s.ctx, "/lock"))
+	require.NoError(t, client.Close())
+	require.ErrorIs(t, grant.Release(s.ctx), tidewater.ErrOutcomeUnknown)
+	require.ErrorIs(t, session.Close(s.ctx), tidewater.ErrOutcomeUnknown)
+	require.EqualValues(t, 1, s.list("/lock/").Count)
+}
+
+func TestClosingWaitsOnlyATTLForAGrant(t *testing.T) {
+	s := start(t, 1)
+	session := must(s.admin.NewSession(s.ctx, 3*time.Second))
+	must(session.Lock(s.ctx, "/lock"))
+	require.ErrorContains(t, session.Close(s.ctx), "has not been released")
 	s.untilCount("/lock/", 0)
 }
 
