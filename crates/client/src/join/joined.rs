@@ -309,7 +309,7 @@ impl Joined {
             file.save(&self.board).await;
         }
         match session {
-            Some(session) => session.lease().resigned().await,
+            Some(session) => session.lease().closed_in_time().await,
             None => Ok(()),
         }
     }

@@ -132,8 +132,12 @@ impl Assignment {
                 .await
                 .unwrap_or(Err(Error::SessionLost))
             {
-                Ok(partition) if partition.is_recalled() => {}
-                Ok(partition) => return Ok(partition),
+                Ok(mut partition) => {
+                    partition.grant.set_handed_out(true);
+                    if !partition.is_recalled() {
+                        return Ok(partition);
+                    }
+                }
                 Err(error) => self.failure = Some(error),
             }
         }
@@ -257,7 +261,8 @@ impl Worker {
                     token: Revision(listed.token),
                 };
                 let grant = Grant::of(Claim::given(session, fence), before, seen).ok();
-                let grant = grant.filter(|_| !listed.should_release)?;
+                let mut grant = grant.filter(|_| !listed.should_release)?;
+                grant.set_handed_out(false);
                 let (sender, recall) = watch::channel(());
                 let partition = Partition {
                     number: listed.number,

@@ -26,7 +26,8 @@ use crate::{
 pub struct Grant {
     tenure: Tenure,
     claim: Claim,
-    _counted: watch::Receiver<()>,
+    /// Keeps the lease from being revoked.
+    counted: Option<watch::Receiver<()>>,
 }
 
 /// Whether a [`Grant`] can be relied on.
@@ -211,7 +212,7 @@ impl From<SessionState> for GrantState {
 impl Grant {
     fn new(tenure: Tenure, claim: Claim) -> Self {
         Self {
-            _counted: claim.session.lease().count_grant(),
+            counted: Some(claim.session.lease().count_grant()),
             tenure,
             claim,
         }
@@ -229,6 +230,11 @@ impl Grant {
             SessionState::Alive => Ok(Self::new(tenure, claim)),
             SessionState::InDoubt | SessionState::Lost => Err(Box::new(claim)),
         }
+    }
+
+    /// No work goes on under a grant that the program does not have, so no closing waits for it.
+    pub(super) fn set_handed_out(&mut self, is_handed_out: bool) {
+        self.counted = is_handed_out.then(|| self.session().lease().count_grant());
     }
 
     /// The fencing token.

@@ -246,7 +246,7 @@ impl Drop for Claim {
             self.session.lease().runtime.spawn(async move {
                 let client = lease.client.patient();
                 tokio::select! {
-                    () = lease.over() => {}
+                    () = lease.takes_its_keys() => {}
                     deleted = delete_claim(&client, key.clone()) => if deleted.is_err() {
                         lease.strays.add(key);
                     },

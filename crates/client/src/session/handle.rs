@@ -95,11 +95,11 @@ impl Sessions {
         self.live().await
     }
 
-    /// Has the latest session resign, and returns it. There will be no other.
+    /// Closes the latest session, and returns it. There will be no other.
     pub fn close(&self) -> Option<Session> {
         let (latest, is_open) = &mut *self.state.lock().unwrap();
         *is_open = false;
-        latest.clone().inspect(|session| session.lease().resign())
+        latest.clone().inspect(|session| session.lease().close())
     }
 }
 
@@ -180,19 +180,19 @@ impl Session {
         put.await.map_err(Error::in_session)
     }
 
-    /// Ends the session for every clone, and deletes its keys. If that takes longer than the
-    /// client's timeout, this fails with [`Error::OutcomeUnknown`], and the work goes on in the
-    /// background.
+    /// Ends the session and its grants, for every clone. Once those have been dropped it revokes the
+    /// lease, which deletes its keys. If that takes longer than the client's timeout, this fails
+    /// with [`Error::OutcomeUnknown`], and the work goes on in the background.
     pub async fn close(&self) -> Result<()> {
-        let client = &self.lease().client;
-        let closed = client.in_time(self.close_and_wait()).await;
-        closed.map_err(Error::still_going)
+        self.lease().close();
+        self.lease().closed_in_time().await
     }
 
-    /// Closes the session as [`Self::close`] does, but waits through any outage.
+    /// Closes the session as [`Self::close`] does, but waits through any outage. It fails if a grant
+    /// is kept for a TTL.
     pub async fn close_and_wait(&self) -> Result<()> {
         self.lease().close();
-        self.lease().ended().await
+        self.lease().closed().await
     }
 
     pub(crate) fn lease(&self) -> &Lease {

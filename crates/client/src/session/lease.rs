@@ -63,7 +63,7 @@ pub(crate) struct Lease {
     pub runtime: Handle,
     standing: watch::Sender<Standing>,
     pub strays: Arc<Strays>,
-    /// Each grant holds a receiver.
+    /// Each grant that the program has been handed holds a receiver.
     grants: watch::Sender<()>,
 }
 
@@ -80,8 +80,7 @@ pub(crate) struct Renewal {
 pub(crate) enum Standing {
     Renewed(Renewal),
     /// Its grants are gone, but their holders may still be at work. It is revoked once they are dropped.
-    Resigning,
-    Revoking,
+    Closing,
     /// An error means that the cluster would not revoke the lease, which is left to expire.
     Ended(Result<()>),
 }
@@ -112,7 +111,7 @@ impl Lease {
     pub fn renewal(&self) -> Option<Renewal> {
         match *self.standing.borrow() {
             Standing::Renewed(renewal) => Some(renewal),
-            Standing::Resigning | Standing::Revoking | Standing::Ended(_) => None,
+            Standing::Closing | Standing::Ended(_) => None,
         }
     }
 
@@ -195,18 +194,13 @@ impl Lease {
         }
     }
 
-    /// Stops renewing, and has the lease revoked.
-    pub fn close(&self) {
-        self.advance(|_| Standing::Revoking);
-    }
-
     /// Stops renewing, and has the lease revoked once every grant has been dropped.
-    pub fn resign(&self) {
-        self.advance(|_| Standing::Resigning);
+    pub fn close(&self) {
+        self.advance(|_| Standing::Closing);
     }
 
-    /// Waits for the end that [`Self::resign`] began, within the client's timeout.
-    pub async fn resigned(&self) -> Result<()> {
+    /// Waits for the end that [`Self::close`] began, within the client's timeout.
+    pub async fn closed_in_time(&self) -> Result<()> {
         match self.client.in_time(self.ended()).await {
             Err(Error::Unavailable(_)) if !self.grants.is_closed() => {
                 Err(Error::OutcomeUnknown(STILL_HELD))
@@ -215,12 +209,30 @@ impl Lease {
         }
     }
 
+    /// Waits for that end through any outage, but only a TTL for a grant, which may be the caller's.
+    pub async fn closed(&self) -> Result<()> {
+        match timeout(self.ttl, self.ended()).await {
+            Ok(outcome) => outcome,
+            Err(_) if self.grants.is_closed() => self.ended().await,
+            Err(_) => Err(Error::OutcomeUnknown(STILL_HELD)),
+        }
+    }
+
+    /// Waits until the keys need not be deleted one by one, because the lease is gone or being revoked.
+    pub async fn takes_its_keys(&self) {
+        self.over().await;
+        tokio::select! {
+            () = self.grants.closed() => {}
+            _ = self.ended() => {}
+        }
+    }
+
     /// Counts a grant until the result is dropped.
     pub fn count_grant(&self) -> watch::Receiver<()> {
         self.grants.subscribe()
     }
 
-    pub async fn ended(&self) -> Result<()> {
+    async fn ended(&self) -> Result<()> {
         let mut changes = self.changes();
         loop {
             if let Standing::Ended(outcome) = &*changes.borrow_and_update() {
@@ -251,12 +263,12 @@ impl Lease {
             never = self.roll.keep_calling(&self.client, self.ttl) => match never {},
         };
         self.client.strays.close(self.id);
-        if matches!(*self.standing.borrow(), Standing::Resigning) {
-            self.grants.closed().await;
-        }
         let outcome = match outcome {
             Some(outcome) => outcome,
-            None => self.revoke().await,
+            None => {
+                self.grants.closed().await;
+                self.revoke().await
+            }
         };
         self.standing.send_replace(Standing::Ended(outcome));
     }

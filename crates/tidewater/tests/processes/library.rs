@@ -266,7 +266,8 @@ async fn an_observer_sees_each_leader_and_proclamation() {
     first.release().await.unwrap();
     let second = soon(second).await.unwrap().unwrap();
     assert_eq!(next_leader().await, Some((second.token(), "b".into())));
-    session.close().await.unwrap();
+    let stop = async move { second.gone().await };
+    tokio::join!(session.close(), stop).0.unwrap();
     assert_eq!(next_leader().await, None);
 }
 

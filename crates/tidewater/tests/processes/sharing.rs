@@ -8,7 +8,7 @@ use nix::{
     unistd::Pid,
 };
 use tidewater_client::{
-    AssignOptions, Assignment, Client, Error, KeyRange, Partition, Session, Share,
+    AssignOptions, Assignment, Client, Error, KeyRange, Partition, Plan, Session, Share,
     wire::{Code, Method, lockpb},
 };
 
@@ -151,11 +151,24 @@ async fn workers_gather_until_one_has_waited_long_enough() {
         owned.extend(take(worker, 1).await);
     }
     assert!(owned.iter().map(Partition::number).eq(0..3));
+    drop(owned);
     session.close().await.unwrap();
     assert_eq!(
         soon(workers[0].next()).await.unwrap_err(),
         Error::SessionLost
     );
+}
+
+#[tokio::test]
+async fn leaving_does_not_wait_for_partitions_that_the_program_never_took() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let instance = client.join(Plan::new(LONG_TTL)).await.unwrap();
+    let mut worker = join(&instance.session().unwrap(), 3, Duration::ZERO).await;
+    // One answer brought all three.
+    drop(take(&mut worker, 1).await);
+    instance.leave(async {}).await.unwrap();
+    queue_reaches(&client, 0).await;
 }
 
 #[tokio::test]

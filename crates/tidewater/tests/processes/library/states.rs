@@ -56,8 +56,10 @@ async fn a_grant_comes_back_from_doubt_only_if_its_key_is_still_there() {
     );
     assert_eq!(after_doubt, (GrantState::Held, GrantState::Gone));
     assert_eq!(taken.valid_until(), None);
-    session.close_and_wait().await.unwrap();
-    assert_eq!(kept.state(), GrantState::Gone);
+    drop(taken);
+    let stop = async move { kept.changed_from(GrantState::Held).await };
+    let closed = tokio::join!(session.close_and_wait(), stop);
+    assert_eq!(closed, (Ok(()), GrantState::Gone));
 }
 
 #[tokio::test]
