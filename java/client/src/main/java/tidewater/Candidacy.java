@@ -2,7 +2,6 @@ package tidewater;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import tidewater.TidewaterException.Kind;
 import tidewater.internal.Claim;
@@ -24,6 +23,7 @@ public final class Candidacy {
   private final Registrar registrar;
   /** Ends when the instance resigns from all its elections. */
   private final Scope standing;
+  private final Duties duties;
   private final ByteString name;
   private final ByteString value;
   /** Held while {@link #lead} runs. */
@@ -31,10 +31,12 @@ public final class Candidacy {
   /** This belongs to the loop. */
   private Claim claim;
 
-  Candidacy(Client client, Registrar registrar, Scope standing, ByteString name, ByteString value) {
+  Candidacy(Client client, Registrar registrar, Scope standing, Duties duties, ByteString name,
+      ByteString value) {
     this.client = client;
     this.registrar = registrar;
     this.standing = standing;
+    this.duties = duties;
     this.name = name;
     this.value = value;
   }
@@ -49,6 +51,7 @@ public final class Candidacy {
    */
   public <E extends Exception> void lead(Work<E> work) throws E, InterruptedException {
     turn.lockInterruptibly();
+    var duty = duties.begin();
     try {
       boolean isFinished = false;
       while (!isFinished && !standing.hasEnded()) {
@@ -57,6 +60,7 @@ public final class Candidacy {
     } finally {
       client.loop.execute(this::resign);
       turn.unlock();
+      duty.end();
     }
   }
 
@@ -87,6 +91,9 @@ public final class Candidacy {
   }
 
   private void stand(Scope scope, CompletableFuture<Grant> result) {
+    if (claim != null && claim.life.hasEnded()) {
+      claim.withdraw();
+    }
     var leading = standing.child();
     leading.onEnd(() -> {
       result.completeExceptionally(Instance.left());
@@ -112,14 +119,5 @@ public final class Candidacy {
     if (claim != null) {
       claim.withdraw();
     }
-  }
-
-  /** Returns whether {@link #lead} has returned by the deadline, or runs on this very thread. */
-  boolean awaitIdle(long deadline) throws InterruptedException {
-    boolean isIdle = turn.tryLock(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-    if (isIdle) {
-      turn.unlock();
-    }
-    return isIdle;
   }
 }

@@ -2,7 +2,9 @@ package tidewater;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import tidewater.TidewaterException.Kind;
 import tidewater.internal.Call;
@@ -26,6 +28,9 @@ public final class Client implements Keys, AutoCloseable {
   final Feed feed;
   final long timeoutNanos;
   final long staleAfterNanos;
+
+  private final Set<Object> postponements = ConcurrentHashMap.newKeySet();
+  private volatile boolean shouldClose;
 
   /** Connects at the first call. */
   public Client(Config config) {
@@ -96,7 +101,27 @@ public final class Client implements Keys, AutoCloseable {
   /** Ends every grant and wait. Close instances and sessions first, or they are left to expire. */
   @Override
   public void close() {
-    loop.close();
+    shouldClose = true;
+    closeIfDue();
+  }
+
+  /**
+   * Keeps {@link #close} from taking effect until the result has been run. It is for frameworks
+   * that close the client before the work that holds its locks has ended.
+   */
+  public Runnable postponeClose() {
+    var postponement = new Object();
+    postponements.add(postponement);
+    return () -> {
+      postponements.remove(postponement);
+      closeIfDue();
+    };
+  }
+
+  private void closeIfDue() {
+    if (shouldClose && postponements.isEmpty()) {
+      loop.close();
+    }
   }
 
   TidewaterException gaveUp(boolean mayBeApplied) {
@@ -112,7 +137,7 @@ public final class Client implements Keys, AutoCloseable {
     return loop.start((scope, opened) -> Lease.grant(router, feed, scope, seconds, lease -> {
       scope.end();
       if (!opened.complete(new Session(this, lease))) {
-        lease.revoke();
+        lease.close();
       }
     }, opened::completeExceptionally));
   }

@@ -84,12 +84,12 @@ public final class Grant implements Keys, AutoCloseable {
   }
 
   /**
-   * Ends the grant and passes the lock on. Call it for a grant that is in doubt too. In an outage
-   * it returns after a TTL, and the client keeps trying.
+   * Ends the grant and passes the lock on. Call it for a grant that has ended too. In an outage it
+   * returns before the lease can expire, and the client keeps trying.
    */
   @Override
   public void close() {
     tenure.end();
-    client.loop.cleanUp(tenure.claim.lease.ttl, tenure.claim::withdraw);
+    client.loop.cleanUp(tenure.claim.lease.untilDoubt(), tenure.claim::withdraw);
   }
 }

@@ -5,11 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import tidewater.TidewaterException.Kind;
 import tidewater.internal.Follower;
 import tidewater.internal.Loop;
@@ -29,8 +25,8 @@ public final class Instance implements AutoCloseable {
   private final List<Mirror> mirrors = new ArrayList<>();
   private final Map<Range, View> views = new HashMap<>();
   private final Map<ByteString, Candidacy> candidacies = new HashMap<>();
-  /** Each running {@link #assign} has a latch here, which opens when it returns. */
-  private final Set<CountDownLatch> shifts = ConcurrentHashMap.newKeySet();
+  private final Duties duties = new Duties();
+  private final CompletableFuture<Void> gone = new CompletableFuture<>();
   private boolean hasLeft;
 
   Instance(Client client, Scope scope, Plan plan) {
@@ -47,7 +43,8 @@ public final class Instance implements AutoCloseable {
     }
     plan.elections.forEach(
         (name, value)
-            -> candidacies.put(name, new Candidacy(client, registrar, standing, name, value)));
+            -> candidacies.put(
+                name, new Candidacy(client, registrar, standing, duties, name, value)));
   }
 
   void join(CompletableFuture<Instance> joined) {
@@ -58,7 +55,7 @@ public final class Instance implements AutoCloseable {
     }
     registrar.announced.thenRun(() -> joined.complete(this));
     joined.exceptionallyAsync(failure -> {
-      end(true);
+      end();
       return null;
     }, client.loop);
     registrar.start(listed);
@@ -84,13 +81,19 @@ public final class Instance implements AutoCloseable {
    */
   public <E extends Exception> void assign(Assignment assignment, Partition.Work<E> work)
       throws E, InterruptedException {
-    var returned = new CountDownLatch(1);
-    shifts.add(returned);
+    var duty = duties.begin();
+    Partition.Work<E> onDuty = partition -> {
+      duty.threads.add(Thread.currentThread());
+      try {
+        work.run(partition);
+      } finally {
+        duty.threads.remove(Thread.currentThread());
+      }
+    };
     try {
-      new Shift<>(client, assignment.terms(), work).run(registrar, standing);
+      new Shift<>(client, assignment.terms(), onDuty).run(registrar, standing);
     } finally {
-      shifts.remove(returned);
-      returned.countDown();
+      duty.end();
     }
   }
 
@@ -99,34 +102,39 @@ public final class Instance implements AutoCloseable {
     return registrar.state();
   }
 
-  /** The current session, for locks. If the last was lost, this waits for the next. */
+  /**
+   * The current session, for locks. If the last was lost, this waits for the next. An instance that
+   * is leaving opens no other, so it then fails as CLOSED.
+   */
   public Session session() throws InterruptedException {
     return Loop.await(client.loop.start((waiting, result) -> {
-      waiting.endingWith(scope).onEnd(() -> result.completeExceptionally(left()));
       registrar.withLease(waiting, lease -> {
         result.complete(new Session(client, lease));
         waiting.end();
       });
+      waiting.endingWith(registrar.scope).onEnd(() -> result.completeExceptionally(left()));
     }));
   }
 
   /**
    * Deletes the instance's keys, runs the drain, stops the work of leaders and partitions, waits
-   * for it, and revokes the session. Each wait lasts a TTL at most. If that work has not returned
-   * by then, the session is left to expire.
+   * for it, and {@linkplain Session#close closes the session}. Each wait lasts a TTL at most. The
+   * session is revoked when the last work under its grants has ended, unless it has expired.
+   *
+   * <p>If the work of lead or assign calls this, the waits after the drain come when that call
+   * returns.
    */
-  public synchronized void leave(Runnable drain) {
-    if (hasLeft) {
+  public void leave(Runnable drain) {
+    // The drain itself has called.
+    if (Thread.holdsLock(duties)) {
       return;
     }
-    hasLeft = true;
-    client.loop.cleanUp(ttlNanos, registrar::deregister);
     try {
-      drain.run();
+      synchronized (duties) {
+        drainOnce(drain);
+      }
     } finally {
-      client.loop.execute(standing::end);
-      boolean haveStopped = awaitWork();
-      client.loop.cleanUp(ttlNanos, () -> end(haveStopped));
+      duties.await(() -> client.loop.cleanUp(Long.MAX_VALUE, () -> gone));
     }
   }
 
@@ -140,44 +148,32 @@ public final class Instance implements AutoCloseable {
     return new TidewaterException(Kind.CLOSED, "the instance has left");
   }
 
-  private boolean awaitWork() {
-    long deadline = System.nanoTime() + ttlNanos;
-    // A program that is shutting down has often been interrupted already.
-    boolean wasInterrupted = Thread.interrupted();
-    try {
-      for (var candidacy : candidacies.values()) {
-        if (!candidacy.awaitIdle(deadline)) {
-          Loop.LOG.warning("a leader's work has not stopped, so the session is left to expire");
-          return false;
-        }
-      }
-      for (var returned : shifts) {
-        if (!returned.await(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-          Loop.LOG.warning("a partition's work has not stopped, so the session is left to expire");
-          return false;
-        }
-      }
-      return true;
-    } catch (InterruptedException again) {
-      wasInterrupted = true;
-      return false;
-    } finally {
-      if (wasInterrupted) {
-        Thread.currentThread().interrupt();
+  private void drainOnce(Runnable drain) {
+    if (!hasLeft) {
+      hasLeft = true;
+      client.loop.cleanUp(ttlNanos, registrar::deregister);
+      try {
+        drain.run();
+      } finally {
+        client.loop.cleanUp(ttlNanos, this::resign);
       }
     }
   }
 
-  private CompletableFuture<Void> end(boolean mayRevoke) {
+  /** The result says only that the work has been told. The rest goes on by itself. */
+  private CompletableFuture<Void> resign() {
+    standing.end();
+    var stopping = scope.child();
+    stopping.after(ttlNanos, stopping::end);
+    duties.ended().thenRunAsync(stopping::end, stopping);
+    scope.onOutliving(stopping, () -> end().thenAccept(gone::complete));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<Void> end() {
     scope.end();
     var lease = registrar.stop();
-    if (lease != null && mayRevoke) {
-      return lease.revoke();
-    }
-    if (lease != null) {
-      lease.life.end();
-    }
-    return CompletableFuture.completedFuture(null);
+    return lease == null ? CompletableFuture.completedFuture(null) : lease.close();
   }
 
   private static <T> T planned(T found, String otherwise) {

@@ -86,12 +86,12 @@ public final class Session implements AutoCloseable {
   }
 
   /**
-   * Deletes the session's keys and passes its locks on, so stop the work first. In an outage it
-   * returns after a TTL, and the client keeps trying.
+   * Ends the session's grants and its renewals. Once every grant has been closed, it revokes the
+   * lease, which deletes its keys. It returns after a TTL at most, and the client keeps trying.
    */
   @Override
   public void close() {
-    client.loop.cleanUp(lease.ttl, lease::revoke);
+    client.loop.cleanUp(lease.ttl, lease::close);
   }
 
   private SharedLock claimsOn(String name, String suffix) {

@@ -99,7 +99,7 @@ class InstanceTest extends OneNode {
       assertEquals(Optional.empty(), assertDoesNotThrow(() -> other.get(KEY)));
       assertEquals(Registration.UNLISTED, instance.registration());
       assertTrue(grant.isHeld());
-      assertTrue(assertDoesNotThrow(() -> instance.session().tryLock("a")).isPresent());
+      assertDoesNotThrow(() -> instance.session().tryLock("a")).orElseThrow().close();
     });
     leading.get();
     assertEquals(

@@ -160,9 +160,13 @@ class LockTest extends OneNode {
     var grant = session.lock("a");
     var waiter = session.lockAsync("taken");
     session.put("ephemeral", "");
-    session.close();
-    assertFalse(grant.isHeld());
+    var closing = threads.submit(session::close);
+    assertTrue(grant.awaitEnd(LONG));
     assertFails(Kind.SESSION_LOST, waiter::get);
+    until(() -> contenders("taken") == 1);
+    assertEquals(1, contenders("a"));
+    grant.close();
+    closing.get();
     assertEquals(Optional.empty(), other.get("ephemeral"));
 
     var second = client.session(LONG);

@@ -147,9 +147,13 @@ class SharingTest extends OneNode {
                                              -> deleteKeyWith("orders/0/"),
         () -> deleteKeyWith("+partitions"), worker.instance.session());
     for (var loss : losses) {
-      loss.close();
+      var losing = threads.submit(() -> {
+        loss.close();
+        return null;
+      });
       assertTrue(last.partition.awaitStop(LONG));
       last.outcome.complete(null);
+      losing.get();
       var next = worker.stints.take();
       assertTrue(next.token() > last.token());
       last = next;

@@ -159,6 +159,7 @@ public final class Claim {
     if (!isWithdrawn) {
       isWithdrawn = true;
       life.end();
+      lease.removeHolder(this);
       // An attempt in flight is heard out, or its key could turn up at any time.
       if (entering == null || !entering.hasLooseCopy()) {
         finishEntry();
@@ -263,6 +264,7 @@ public final class Claim {
         waitBehind(ahead.get(0), place);
       } else if (place.untilDoubt() > 0) {
         scope.end();
+        lease.addHolder(Claim.this);
         onTurn.accept(new Tenure(Claim.this, place));
       } else if (lease.isSafe()) {
         look();

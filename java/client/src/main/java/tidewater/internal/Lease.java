@@ -2,7 +2,9 @@ package tidewater.internal;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tidewater.TidewaterException;
@@ -30,13 +32,16 @@ public final class Lease {
 
   /** A revision that the cluster had reached by the grant. */
   final long grantedAt;
+  /** Lasts while keys are deleted one by one, which goes on while a closed lease has holders. */
+  final Scope tidying;
   final Roll roll;
   final Waiters waiters = new Waiters();
   final Signal renewed = new Signal();
 
   private final Router router;
-  private final CompletableFuture<Void> revoked = new CompletableFuture<>();
-  private boolean isRevoking;
+  /** The claims under which work may be going on: from their first tenure until withdrawn. */
+  private final Set<Claim> holders = new HashSet<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile Run run;
   private long roundTrip;
 
@@ -44,7 +49,8 @@ public final class Lease {
     this.router = router;
     id = granted.reply().getID();
     ttl = granted.reply().getTTL() * Time.SECOND;
-    life = router.loop.root.child();
+    tidying = router.loop.root.child();
+    life = tidying.child();
     grantedAt = granted.reply().getHeader().getRevision();
     run =
         new Run(ttl, granted.link(), granted.reply().getHeader().getClusterId(), granted.sentAt());
@@ -64,25 +70,50 @@ public final class Lease {
 
   /** May be called from any thread. */
   public boolean isSafe() {
-    return !life.hasEnded() && run.untilDoubt() > 0;
+    return !life.hasEnded() && untilDoubt() > 0;
+  }
+
+  /** May be called from any thread. */
+  public long untilDoubt() {
+    return run.untilDoubt();
   }
 
   public static TidewaterException lost() {
     return new TidewaterException(Kind.SESSION_LOST, "the session has ended");
   }
 
-  /** Keeps trying through an outage, or the locks would outlast it by a whole TTL. */
-  public CompletableFuture<Void> revoke() {
+  /**
+   * Ends the tenures and the renewals, and revokes the lease once it has no holder. The result
+   * completes then, or a TTL after the first call. The revocation goes on regardless.
+   */
+  public CompletableFuture<Void> close() {
     if (!life.hasEnded()) {
-      isRevoking = true;
+      var limit = router.loop.root.after(ttl, () -> closed.complete(null));
+      closed.thenRun(limit::end);
+      revokeUnlessHeld();
       life.end();
+    }
+    return closed;
+  }
+
+  void addHolder(Claim claim) {
+    holders.add(claim);
+  }
+
+  void removeHolder(Claim claim) {
+    if (holders.remove(claim) && life.hasEnded()) {
+      revokeUnlessHeld();
+    }
+  }
+
+  /** Keeps trying through an outage, or the locks would outlast it by a whole TTL. */
+  private void revokeUnlessHeld() {
+    if (holders.isEmpty() && !tidying.hasEnded()) {
+      tidying.end();
       var request = LeaseRevokeRequest.newBuilder().setID(id).build();
       new Call<>(router, router.loop.root, Methods.REVOKE, request)
-          .start(answer -> revoked.complete(null), failure -> revoked.complete(null));
-    } else if (!isRevoking) {
-      revoked.complete(null);
+          .start(answer -> closed.complete(null), failure -> closed.complete(null));
     }
-    return revoked;
   }
 
   Run run() {
@@ -127,14 +158,14 @@ public final class Lease {
    * later, so a key that may return is deleted whenever it turns up.
    */
   void remove(ByteString key, boolean mayReturn, Runnable onGone) {
-    var removal = life.child();
+    var removal = tidying.child();
     removal.onEnd(onGone);
     delete(removal, key, mayReturn);
   }
 
   private void delete(Scope removal, ByteString key, boolean mayReturn) {
     Consumer<List<Sighting>> deleted = results -> {
-      if (mayReturn) {
+      if (mayReturn && !life.hasEnded()) {
         roll.keep(life, key, results.get(0), kv -> !owns(kv), () -> remove(key, true, () -> {}));
       }
       removal.end();
@@ -184,6 +215,7 @@ public final class Lease {
 
   private void lose() {
     Loop.LOG.warning("the session " + Long.toHexString(id) + " is lost");
-    life.end();
+    tidying.end();
+    closed.complete(null);
   }
 }

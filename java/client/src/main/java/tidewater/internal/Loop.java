@@ -25,11 +25,18 @@ public final class Loop implements Executor {
   public static final Executor CALLBACKS =
       Executors.newCachedThreadPool(daemons("tidewater-callback"));
 
+  /**
+   * The executor orders its queue by subtracting times. With a delay near Long.MAX_VALUE that
+   * overflows, and a step that is due sorts behind the timer. This is over 70 years.
+   */
+  private static final long LONGEST_DELAY = Long.MAX_VALUE / 4;
+
   /** Ends when the client is closed. */
   public final Scope root = new Scope(this);
 
-  private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+  final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
       1, daemons("tidewater-client"), new ThreadPoolExecutor.DiscardPolicy());
+
   private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean isClosed;
@@ -52,7 +59,7 @@ public final class Loop implements Executor {
       } catch (RuntimeException | Error bug) {
         LOG.log(Level.SEVERE, "a step of the client failed", bug);
       }
-    }, delay, TimeUnit.NANOSECONDS);
+    }, Math.min(delay, LONGEST_DELAY), TimeUnit.NANOSECONDS);
   }
 
   /**
@@ -108,7 +115,7 @@ public final class Loop implements Executor {
       step.get().thenAccept(result::complete);
     });
     cleaned.exceptionally(closed -> null)
-        .completeOnTimeout(null, limit, TimeUnit.NANOSECONDS)
+        .completeOnTimeout(null, Math.min(limit, LONGEST_DELAY), TimeUnit.NANOSECONDS)
         .join();
   }
 

@@ -17,10 +17,11 @@ import tidewater.wire.RequestOp;
 public final class Registrar {
   /** Completes when the keys have first been put, and fails if the cluster rejects the start. */
   public final CompletableFuture<Void> announced = new CompletableFuture<>();
+  /** Ends when there will be no other lease. */
+  public final Scope scope;
 
   private final Router router;
   private final Feed feed;
-  private final Scope scope;
   private final long ttlSeconds;
   private final Map<ByteString, ByteString> keys;
   private final Map<ByteString, ByteString> elections;

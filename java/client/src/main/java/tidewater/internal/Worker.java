@@ -161,7 +161,7 @@ public final class Worker {
         } else {
           work();
         }
-      }, lease.life);
+      }, lease.tidying);
     }
   }
 }
