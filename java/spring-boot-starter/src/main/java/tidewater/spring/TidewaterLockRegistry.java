@@ -1,6 +1,7 @@
 package tidewater.spring;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,11 +23,14 @@ import tidewater.TidewaterException.Kind;
 public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable {
   private record Hold(Grant grant, int count) {}
 
+  /** For a holder that has just been told to stop, so that it can unlock before the JVM exits. */
+  private static final Duration GRACE = Duration.ofSeconds(2);
+
   private final Client client;
   private final Duration ttl;
   private final AtomicReference<Session> session = new AtomicReference<>();
   private final ThreadLocal<Map<String, Hold>> holds = ThreadLocal.withInitial(HashMap::new);
-  private volatile boolean isClosed;
+  private final Holders holders = new Holders();
 
   public TidewaterLockRegistry(Client client, Duration ttl) {
     this.client = client;
@@ -39,20 +43,46 @@ public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable 
     return new FencedLock("/locks/" + key.toString().replace("%", "%25").replace("/", "%2F"));
   }
 
+  /**
+   * Grants no more locks. Users of a Lock never ask whether they still hold it, so the session and
+   * the client live on while a live thread holds one. This does not wait for that, since Spring may
+   * stop that thread only after it has closed the registry.
+   */
   @Override
   public void close() {
-    isClosed = true;
-    Optional.ofNullable(session.get()).ifPresent(Session::close);
+    if (!holders.close() || closeSessionWithin(GRACE)) {
+      return;
+    }
+    var letClientClose = client.postponeClose();
+    var closer = new Thread(() -> {
+      closeSessionWithin(ChronoUnit.FOREVER.getDuration());
+      letClientClose.run();
+    }, "tidewater-lock-registry");
+    closer.setDaemon(true);
+    closer.start();
+  }
+
+  private boolean closeSessionWithin(Duration limit) {
+    boolean isIdle = Blocking.uninterruptibly(() -> holders.awaitNoneAlive(limit));
+    if (isIdle) {
+      holders.grants().forEach(Grant::close);
+      Optional.ofNullable(session.get()).ifPresent(Session::close);
+    }
+    return isIdle;
+  }
+
+  private static TidewaterException closed() {
+    return new TidewaterException(Kind.CLOSED, "the lock registry is closed");
   }
 
   private Session session() throws InterruptedException {
-    if (isClosed) {
-      throw new TidewaterException(Kind.CLOSED, "the lock registry is closed");
+    if (holders.isClosed()) {
+      throw closed();
     }
     var last = session.get();
     if (last == null || last.hasEnded()) {
       var opened = client.trySession(ttl);
-      if (!session.compareAndSet(last, opened) || isClosed) {
+      if (!session.compareAndSet(last, opened) || holders.isClosed()) {
         opened.close();
       }
     }
@@ -101,8 +131,15 @@ public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable 
         return;
       }
       holds.get().remove(name);
-      try (var grant = hold.grant) {
-        requireHeld(grant);
+      try {
+        requireHeld(hold.grant);
+        hold.grant.close();
+      } catch (TidewaterException ended) {
+        // The caller must hear of it at once, and not after a release that may have to wait.
+        hold.grant.onEnd(hold.grant::close);
+        throw ended;
+      } finally {
+        holders.remove(hold.grant);
       }
     }
 
@@ -122,6 +159,10 @@ public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable 
         return true;
       }
       var granted = queue(waitNanos);
+      if (granted.isPresent() && !holders.add(granted.get())) {
+        granted.get().close();
+        throw closed();
+      }
       granted.ifPresent(grant -> holds.get().put(name, new Hold(grant, 1)));
       return granted.isPresent();
     }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidewater.DevCluster.until;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +19,12 @@ import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.cloud.client.discovery.DiscoveryClient;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.core.NestedExceptionUtils;
+import org.springframework.integration.leader.Context;
+import org.springframework.integration.leader.DefaultCandidate;
+import org.springframework.integration.support.leader.LockRegistryLeaderInitiator;
 import org.springframework.integration.support.locks.LockRegistry;
 import tidewater.Client;
+import tidewater.Config;
 import tidewater.DevCluster;
 import tidewater.Range;
 import tidewater.Relay;
@@ -95,6 +100,82 @@ class StarterTest {
   }
 
   @Test
+  void lockOutlastsItsApplicationsShutdownUntilItIsUnlocked() throws Exception {
+    try (var rival = start(); var relay = new Relay(cluster.endpoints.get(0));
+        var timekeeper = new Client(new Config(relay.endpoint()))) {
+      var application = start("tidewater.ttl=5s");
+      var client = application.getBean(Client.class);
+      var registry = application.getBean(TidewaterLockRegistry.class);
+      var lock = registry.obtain("job");
+      var theirs = rival.getBean(LockRegistry.class).obtain("job");
+      lock.lock();
+      application.close();
+      assertThrows(TidewaterException.class, registry.obtain("other")::lock);
+
+      // A lease of the same TTL runs out meanwhile.
+      timekeeper.session(Duration.ofSeconds(5)).put("hourglass", "");
+      relay.cut();
+      until(() -> rival.getBean(Client.class).get("hourglass").isEmpty());
+      assertFalse(theirs.tryLock());
+      lock.grant().put("result", "saved");
+      lock.unlock();
+      assertTrue(theirs.tryLock());
+      theirs.unlock();
+      assertThrows(TidewaterException.class, () -> until(() -> client.get("result").isEmpty()));
+    }
+  }
+
+  @Test
+  void shutdownFreesTheLockOfAThreadThatDied() throws Exception {
+    try (var rival = start()) {
+      var application = start("tidewater.ttl=1h");
+      var holder = new Thread(application.getBean(LockRegistry.class).obtain("job")::lock);
+      holder.start();
+      holder.join();
+      assertEquals(1, contenders(rival, "job"));
+      application.close();
+      assertEquals(0, contenders(rival, "job"));
+    }
+  }
+
+  @Test
+  void leaderThatIsCutOffIsToldBeforeItsLockPassesOn() throws Exception {
+    try (var relay = new Relay(cluster.endpoints.get(0)); var observer = start();
+        var application = start("tidewater.endpoints=" + relay.endpoint())) {
+      var revoked = new CompletableFuture<Void>();
+      var candidate = new DefaultCandidate("a", "job") {
+        @Override
+        public void onRevoked(Context context) {
+          revoked.complete(null);
+        }
+      };
+      var election =
+          new LockRegistryLeaderInitiator(application.getBean(LockRegistry.class), candidate);
+      election.start();
+      until(election.getContext()::isLeader);
+      relay.cut();
+      revoked.get();
+      assertEquals(1, contenders(observer, "job"));
+      election.stop();
+      relay.heal();
+    }
+  }
+
+  @Test
+  void unlockInAnOutageReturnsBeforeTheLockPassesOn() throws Exception {
+    try (var relay = new Relay(cluster.endpoints.get(0)); var observer = start();
+        var application = start("tidewater.endpoints=" + relay.endpoint())) {
+      var lock = application.getBean(TidewaterLockRegistry.class).obtain("job");
+      lock.lock();
+      relay.cut();
+      assertFalse(lock.grant().awaitEnd(Duration.ofSeconds(3)));
+      lock.unlock();
+      assertEquals(1, contenders(observer, "job"));
+      relay.heal();
+    }
+  }
+
+  @Test
   void halfOfASettingIsNamed() {
     var failure = assertThrows(RuntimeException.class, () -> start("tidewater.user=app"));
     assertTrue(
@@ -106,6 +187,11 @@ class StarterTest {
         .properties("tidewater.endpoints=" + cluster.endpoints.get(0))
         .properties(properties)
         .run();
+  }
+
+  private static int contenders(ConfigurableApplicationContext observer, String key)
+      throws InterruptedException {
+    return observer.getBean(Client.class).list(Range.election("/locks/" + key)).size();
   }
 
   private static List<String> urls(DiscoveryClient discovery) {
