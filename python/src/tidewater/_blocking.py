@@ -5,11 +5,13 @@ import inspect
 import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from threading import Event
+from contextvars import Context
+from threading import Event, Thread
 from typing import Self
 
 from . import aio
 from ._client import STALE_AFTER, TTL
+from ._closing import Stint
 from ._keys import TIMEOUT, Fence
 from ._loop import Loop
 from ._registrar import Registration
@@ -60,8 +62,7 @@ class Grant:
 
     def release(self) -> None:
         """Passes the lock on. In an outage it returns after a TTL, and goes on in the background."""
-        with suppress(Closed):
-            self._loop.run(self._inner.release)
+        self._loop.clean_up(self._inner.release)
 
 
 class View:
@@ -111,8 +112,7 @@ class Views:
 
     def close(self) -> None:
         """Stops following. The views keep their contents, and turn stale."""
-        with suppress(Closed):
-            self._loop.run(self._inner.close)
+        self._loop.clean_up(self._inner.close)
 
     def __enter__(self) -> Self:
         return self
@@ -188,10 +188,11 @@ class Session:
     ) -> Iterator[Grant]:
         """Is `acquire` for a block."""
         grant = self.acquire(name, shared=shared, limit=limit, timeout=timeout, stop=stop)
+        stint = Stint(self._inner, grant._inner.release)
         try:
             yield grant
         finally:
-            grant.release()
+            self._loop.clean_up(stint.end)
 
     @contextmanager
     def try_lock(
@@ -204,11 +205,12 @@ class Session:
     ) -> Iterator[Grant | None]:
         """Is `try_acquire` for a block, which gets None if somebody holds the lock."""
         grant = self.try_acquire(name, shared=shared, limit=limit, timeout=timeout)
+        stint = Stint(self._inner, grant._inner.release) if grant else None
         try:
             yield grant
         finally:
-            if grant:
-                grant.release()
+            if stint:
+                self._loop.clean_up(stint.end)
 
     def lead(
         self,
@@ -226,6 +228,7 @@ class Session:
         _check_blocking(work)
         loop, inner = self._loop, self._inner
         candidacy = loop.call(lambda: inner._stand(name, value))
+        stint = Stint(inner, lambda: inner._stand_down(candidacy))
 
         def next_tenure() -> aio.Grant | None:
             with suppress(Stopped, Closed):
@@ -242,8 +245,7 @@ class Session:
                         loop.run(candidacy.resign, stop)
                     return
         finally:
-            with suppress(Closed):
-                loop.call(lambda: inner._stand_down(candidacy))
+            loop.clean_up(stint.end)
 
     def assign(
         self,
@@ -279,9 +281,8 @@ class Session:
         self._loop.run(lambda: self._inner.deregister(timeout=timeout))
 
     def close(self) -> None:
-        """Ends the work of `lead` and `assign`, then removes the keys and passes every lock on."""
-        with suppress(Closed):
-            self._loop.run(self._inner.close)
+        """Ends every grant, and revokes the lease once all are released. See `aio.Session.close`."""
+        self._loop.clean_up(self._inner.close)
 
     def __enter__(self) -> Self:
         return self
@@ -363,10 +364,17 @@ class Client:
     def close(self) -> None:
         """Closes the client's sessions, views and connections, and ends its thread."""
         try:
-            with suppress(Closed):
-                self._loop.run(self._inner.close)
+            self._loop.clean_up(self._inner.close)
         finally:
-            self._loop.close()
+            if (closing := self._inner._closing) and closing.task.done():
+                self._loop.close()
+            else:
+                # The wait was interrupted, or the caller is work that the closing waits for.
+                Thread(target=Context().run, args=[self._finish_closing], daemon=True).start()
+
+    def _finish_closing(self) -> None:
+        self._loop.clean_up(self._inner.close)
+        self._loop.close()
 
     def __enter__(self) -> Self:
         return self

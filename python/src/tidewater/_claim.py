@@ -10,7 +10,7 @@ from typing import Self
 
 from ._roll import Roll, Sighting
 from ._store import Answer, Call
-from ._waiting import log, now, pause
+from ._waiting import insist, now
 from ._wire import (
     FAILED_PRECONDITION,
     NOT_FOUND,
@@ -129,7 +129,7 @@ class Claim:
         if self._token or self._call.unanswered:
             await self._insist(delete_op(self._key))
         deleted.set_result(None)
-        while self._call.unanswered:
+        while self._call.unanswered and not self.lease.has_ended:
             await asyncio.sleep(self.lease.ttl / 2)
             if key_in(await self._insist(get_op(self._key))):
                 await self._insist(delete_op(self._key))
@@ -154,13 +154,9 @@ class Claim:
         self._is_admitted, self._first_look = True, ([own], origin)
 
     async def _insist(self, operation: Json) -> Json:
-        while True:
-            try:
-                [(response, _)] = await self.lease.store.transact([operation])
-                return response
-            except Rejected as error:
-                log.warning("cannot give up %s: %s", self._key, error)
-                await pause(4)
+        store = self.lease.store
+        [(response, _)] = await insist(f"give up {self._key}", lambda: store.transact([operation]))
+        return response
 
     async def _create(self) -> None:
         try:

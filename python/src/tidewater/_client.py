@@ -6,6 +6,7 @@ from typing import Self
 from weakref import WeakSet
 
 from . import _keys
+from ._closing import Closing
 from ._keys import TIMEOUT, Fence
 from ._nodes import Nodes
 from ._registrar import Registrar
@@ -14,6 +15,7 @@ from ._store import Password, Store
 from ._tls import Tls
 from ._views import Views
 from ._waiting import Tasks
+from .errors import Closed
 
 # The defaults, in seconds.
 TTL, STALE_AFTER = 10, 15.0
@@ -40,7 +42,8 @@ class Client:
         self._store, self._stale_after = Store(Nodes(endpoints, tls), user, password), stale_after
         self._sessions: set[Session] = set()
         self._views: WeakSet[Views] = WeakSet()
-        self._tasks = Tasks()
+        self._listings = Tasks()
+        self._closing: Closing | None = None
 
     async def join(
         self,
@@ -56,19 +59,22 @@ class Client:
         `elections` has the value that observers see for each name. Call `lead` for each, or the
         session may hold a leadership and do nothing with it.
         """
+        if self._closing:
+            raise Closed("the client is closed")
         registrar = Registrar(self._store, ttl, keys or {}, elections or {})
         views = Views(self._store, follow, self._stale_after)
-        listing = self._tasks.start(views._start())
+        session = Session(registrar, views, self._sessions)
+        self._views.add(views)
+        listing = self._listings.start(views._start())
         try:
             async with self._store.limit(timeout):
                 await registrar.start(listing)
         except BaseException:
             listing.cancel()
             await views.close()
-            if lease := registrar.end_lease():
-                self._tasks.start(lease.revoke())
+            session._begin_closing()
             raise
-        return Session(registrar, views, self._sessions)
+        return session
 
     async def follow(self, names: Sequence[str], *, timeout: float | None = None) -> Views:
         """Keeps views without a session. A name that ends in a slash is a prefix."""
@@ -95,14 +101,20 @@ class Client:
         return await _keys.write(self._store, _keys.delete(key), fence, timeout)
 
     async def close(self) -> None:
-        """Closes the client's sessions, views and connections."""
+        """Closes the client's sessions as `Session.close` does, and its views and connections."""
+        if not self._closing:
+            sessions = [*self._sessions]
+            self._closing = Closing(sessions, self._close([s._begin_closing() for s in sessions]))
         try:
-            await asyncio.gather(
-                self._tasks.finish(), *(each.close() for each in [*self._sessions])
-            )
+            await self._closing.wait()
         finally:
             for views in self._views:
                 await views.close()
+
+    async def _close(self, sessions: list[Closing]) -> None:
+        try:
+            await asyncio.gather(*(each.task for each in sessions))
+        finally:
             self._store.close()
 
     async def __aenter__(self) -> Self:

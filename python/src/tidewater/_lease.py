@@ -6,17 +6,22 @@ from typing import Self
 
 from ._sharing import Waiters
 from ._store import Answer, Call, Exchange, Store
-from ._waiting import Signal, Tasks, log, now
+from ._waiting import Signal, Tasks, insist, log, now
 from ._wire import Origin
-from .errors import TidewaterError
+from .errors import Rejected
 
 
 class Lease:
     def __init__(self, store: Store, lease_id: int, ttl: int, granted: Origin) -> None:
         self.store, self.id, self.ttl, self.granted = store, lease_id, ttl, granted
         self.has_ended = False
-        # These are cancelled when the lease ends.
+        # These are cancelled when the lease is lost or closed.
         self.tasks = Tasks()
+        # These delete keys, which goes on while a closed lease has holders.
+        self.tidying = Tasks()
+        # Each has been handed a grant and has not given it back, so its work may be going on.
+        self._holders: set[object] = set()
+        self._revoked = asyncio.Event()
         self.waiters = Waiters()
         # Counted from the send, since an answer may be delayed by any amount.
         self._renewed_at = granted.sent
@@ -49,16 +54,45 @@ class Lease:
             self.end()
 
     def end(self) -> None:
+        self._stop()
+        self.tidying.cancel()
+
+    def add_holder(self, holder: object) -> None:
+        self._holders.add(holder)
+
+    def remove_holder(self, holder: object) -> None:
+        was_last = self._holders == {holder}
+        self._holders.discard(holder)
+        if was_last and self.has_ended and not self.tidying.is_cancelled:
+            self.store.tasks.start(self._revoke())
+
+    def close(self) -> None:
+        """Ends the grants and the renewals, and has the lease revoked once it has no holder."""
+        self._stop()
+        if not self._holders:
+            self.tidying.cancel()
+            self.store.tasks.start(self._revoke())
+
+    async def wait_revoked(self) -> None:
+        """Gives up after a TTL. The revocation goes on regardless."""
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._revoked.wait(), self.ttl)
+
+    def _stop(self) -> None:
         self.has_ended = True
         self.tasks.cancel()
         self._changed.notify()
 
-    async def revoke(self) -> None:
-        """Gives up after a TTL, and leaves the lease to expire."""
-        self.end()
-        with suppress(TidewaterError):
-            async with self.store.limit(self.ttl):
+    async def _revoke(self) -> None:
+        """Keeps trying through an outage, or the locks would outlast it by a whole TTL."""
+
+        async def attempt() -> None:
+            with suppress(Rejected):
                 await self.store.call("lease/revoke", {"ID": self.id}, Call(2, is_urgent=True))
+
+        await insist("revoke the session", attempt)
+        self.tidying.cancel()
+        self._revoked.set()
 
     async def _renew(self) -> None:
         while (wait := self._renewed_at + self.ttl / 4 - now()) > 0:

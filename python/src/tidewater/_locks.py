@@ -28,6 +28,7 @@ class Grant:
         self._candidacy, self._key = candidacy, key
         self._has_ended = self._is_released = False
         self._following = roll.lease.tasks.start(roll.until_outdated([key]))
+        roll.lease.add_holder(candidacy)
 
     def is_held(self) -> bool:
         """Ask before each step of work. It reads the clock, so it is right just after a pause."""
@@ -141,7 +142,8 @@ class Candidacy:
         if not claim:
             return []
         deleted = asyncio.get_running_loop().create_future()
-        return [deleted, claim.lease.tasks.start(claim.withdraw(deleted))]
+        claim.lease.remove_holder(self)
+        return [deleted, claim.lease.tidying.start(claim.withdraw(deleted))]
 
     async def resign(self) -> None:
         if ends := self.withdraw():

@@ -29,6 +29,7 @@ class Loop:
         work: Callable[[], Awaitable[T]],
         stop: threading.Event | None = None,
         undo: Callable[[T], Awaitable[None]] | None = None,
+        may_cancel: bool = True,
     ) -> T:
         """Waits for a coroutine. `undo` gets a result that comes after a KeyboardInterrupt."""
         outcome: Future[T] = Future()
@@ -52,6 +53,10 @@ class Loop:
                 task.cancel()
                 task.add_done_callback(undo_if_done)
 
+        def begin_unless_begun() -> None:
+            if not tasks:
+                begin()
+
         def undo_if_done(task: asyncio.Future[T]) -> None:
             if undo and not task.cancelled() and not task.exception():
                 asyncio.ensure_future(undo(task.result()))
@@ -65,9 +70,14 @@ class Loop:
             wait([outcome])
         except BaseException:
             with suppress(Closed):
-                self._soon(abandon)
+                self._soon(abandon if may_cancel else begin_unless_begun)
             raise
         return outcome.result()
+
+    def clean_up(self, work: Callable[[], Awaitable[None]]) -> None:
+        """Is `run` for work that must go on after a KeyboardInterrupt, which ends only the wait."""
+        with suppress(Closed):
+            self.run(work, may_cancel=False)
 
     def call(self, function: Callable[[], T]) -> T:
         async def work() -> T:

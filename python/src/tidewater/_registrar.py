@@ -64,6 +64,9 @@ class Registrar:
         """Opens the session, and then puts the keys and enters the elections in one step."""
         while True:
             self._roll = roll = Roll(await Lease.grant(self.store, self.ttl))
+            if self.closing.done():
+                roll.lease.end()
+                raise Closed("the client is closed")
             # Nobody is to be sent to an instance that knows nothing yet.
             await views_listed
             claims = {name: Claim(roll, name, value) for name, value in self.elections.items()}
@@ -77,6 +80,8 @@ class Registrar:
                 if error.code != NOT_FOUND:
                     raise
                 roll.lease.end()
+        if self.closing.done():
+            raise Closed("the client is closed")
         self._note(roll.lease, answers[: len(puts)])
         for claim, answer in zip(claims.values(), answers[len(puts) :]):
             claim.note_creation(answer, self._joining)
@@ -107,7 +112,7 @@ class Registrar:
         if self._keeping:
             self._keeping.cancel()
         lease = (await self.current_roll()).lease
-        deletes = [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
+        deletes = self._deletions(lease)
         backoff = Backoff()
 
         async def delete_again() -> None:
@@ -126,13 +131,16 @@ class Registrar:
         self._tasks.cancel()
         self._changed.notify()
 
-    def end_lease(self) -> Lease | None:
-        """Stops the renewals, and returns the lease that is left to revoke."""
-        self.begin_closing()
-        if not self._roll or self._roll.lease.has_ended:
-            return None
-        self._roll.lease.end()
-        return self._roll.lease
+    async def close_lease(self) -> None:
+        """Closes the lease, and waits up to a TTL for its revocation."""
+        if self._roll and not (lease := self._roll.lease).has_ended:
+            lease.close()
+            # The keys do not wait for the holders of locks.
+            lease.tidying.start(self.store.transact(self._deletions(lease)))
+            await lease.wait_revoked()
+
+    def _deletions(self, lease: Lease) -> list[Json]:
+        return [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
 
     async def _keep_lease(self) -> None:
         if not self._roll or self._roll.lease.has_ended:

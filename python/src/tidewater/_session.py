@@ -3,8 +3,10 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import Self
 
+from ._closing import Closing, Stint
 from ._keys import TIMEOUT
 from ._locks import Candidacy, Grant, work_while_held
 from ._registrar import Registrar, Registration
@@ -24,6 +26,7 @@ class Session:
         self._leaders: set[Candidacy] = set()
         self._workers = 0
         self._work_ended = Signal()
+        self._closing: Closing | None = None
         open_ones.add(self)
 
     def registration(self) -> Registration:
@@ -73,10 +76,11 @@ class Session:
     ) -> AsyncIterator[Grant]:
         """Is `acquire` for a block."""
         grant = await self.acquire(name, shared=shared, limit=limit, timeout=timeout)
+        stint = Stint(self, grant.release)
         try:
             yield grant
         finally:
-            await grant.release()
+            await stint.end()
 
     @asynccontextmanager
     async def try_lock(
@@ -89,11 +93,12 @@ class Session:
     ) -> AsyncIterator[Grant | None]:
         """Is `try_acquire` for a block, which gets None if somebody holds the lock."""
         grant = await self.try_acquire(name, shared=shared, limit=limit, timeout=timeout)
+        stint = Stint(self, grant.release) if grant else None
         try:
             yield grant
         finally:
-            if grant:
-                await grant.release()
+            if stint:
+                await stint.end()
 
     async def lead(
         self, name: str, work: Callable[[Grant], Awaitable[object]], value: str | None = None
@@ -103,6 +108,7 @@ class Session:
         It resigns and returns if `work` returns while it leads, or if the session is closed.
         """
         candidacy = self._stand(name, value)
+        stint = Stint(self, partial(self._stand_down, candidacy))
         try:
             while grant := await self._next_tenure(candidacy):
                 await work_while_held(work, grant)
@@ -110,7 +116,7 @@ class Session:
                     await candidacy.resign()
                     return
         finally:
-            self._stand_down(candidacy)
+            await stint.end()
 
     async def assign(
         self,
@@ -131,11 +137,11 @@ class Session:
         """
         assignment = Assignment(name, partitions, work, value, gather)
         self._workers += 1
+        stint = Stint(self, self._stop_working)
         try:
             await assignment.serve(self._registrar)
         finally:
-            self._workers -= 1
-            self._work_ended.notify()
+            await stint.end()
 
     async def deregister(self, *, timeout: float | None = TIMEOUT) -> None:
         """Deletes the keys, so that no new work is sent here. Views and locks go on."""
@@ -146,31 +152,40 @@ class Session:
             raise OutcomeUnknown(f"the keys may still be there: {error}") from None
 
     async def close(self) -> None:
-        """Ends the work of `lead` and `assign`, then removes the keys and passes every lock on.
+        """Stops the work of `lead` and `assign`, ends the other grants, and removes the keys.
 
-        If that work has not returned within a TTL, the lease is left to expire instead.
+        The lease is revoked once every grant is released. This waits up to a TTL for that work,
+        and then up to a TTL for the revocation. Cancelling it ends only the wait. Inside `lead`,
+        `assign` or a lock's block, the wait comes when that ends.
         """
-        self._registrar.begin_closing()
-        for candidacy in self._leaders:
-            candidacy.end_grant()
         try:
-            async with asyncio.timeout(self._registrar.ttl):
-                while self._leaders or self._workers:
-                    await self._work_ended.wait()
-        except TimeoutError:
-            log.warning("some work has not stopped, so its session is left to expire")
+            await self._begin_closing().wait()
         finally:
-            lease = self._registrar.end_lease()
-            self._open_ones.discard(self)
             await self.views.close()
-        if lease and not (self._leaders or self._workers):
-            await lease.revoke()
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    def _begin_closing(self) -> Closing:
+        if not self._closing:
+            self._registrar.begin_closing()
+            for candidacy in self._leaders:
+                candidacy.end_grant()
+            self._closing = Closing([self], self._leave())
+        return self._closing
+
+    async def _leave(self) -> None:
+        try:
+            async with asyncio.timeout(self._registrar.ttl):
+                while self._leaders or self._workers:
+                    await self._work_ended.wait()
+        except TimeoutError:
+            log.warning("some work has not stopped, so its session is left to expire")
+        await self._registrar.close_lease()
+        self._open_ones.discard(self)
 
     async def _acquire(
         self, name: str, value: str | None, suffix: str, timeout: float | None, may_wait: bool
@@ -198,7 +213,11 @@ class Session:
         except Closed:
             return None
 
-    def _stand_down(self, candidacy: Candidacy) -> None:
+    async def _stop_working(self) -> None:
+        self._workers -= 1
+        self._work_ended.notify()
+
+    async def _stand_down(self, candidacy: Candidacy) -> None:
         candidacy.withdraw()
         self._leaders.discard(candidacy)
         self._work_ended.notify()

@@ -11,7 +11,7 @@ from functools import partial
 from ._failures import EXPIRED_LOGINS, Failure, parse_reply
 from ._http import BROKEN, Connection
 from ._nodes import SUSPECT_AFTER, Node, Nodes
-from ._waiting import log, now, pause
+from ._waiting import Tasks, log, now, pause
 from ._wire import Json, Origin
 from .errors import Closed, OutcomeUnknown, Rejected, TimedOut
 
@@ -60,9 +60,12 @@ class Store:
         self._logging_in = asyncio.Lock()
         self._generation = self._last_problem = ""
         self._is_closed = False
+        # These are cancelled when the client closes.
+        self.tasks = Tasks()
 
     def close(self) -> None:
         self._is_closed = True
+        self.tasks.cancel()
         self._nodes.close()
 
     @asynccontextmanager

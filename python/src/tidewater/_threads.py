@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextvars import copy_context
 from threading import Event, Thread
 from typing import Self
 
@@ -33,7 +34,10 @@ class WorkThreads:
             except BaseException as error:  # noqa: BLE001 - `assign` raises it again.
                 outcome.set_result(error)
 
-        thread = Thread(target=perform, name="tidewater-work", daemon=True)
+        # The context tells a `close` that it is this work which calls it.
+        thread = Thread(
+            target=copy_context().run, args=[perform], name="tidewater-work", daemon=True
+        )
         thread.start()
         self._threads.add(thread)
         returned = asyncio.wrap_future(outcome)

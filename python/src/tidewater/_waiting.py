@@ -5,7 +5,7 @@ import logging
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeVar
 
 from .errors import Closed, TidewaterError
@@ -34,6 +34,21 @@ class Backoff:
         self._longest = min(2 * self._longest, 4) if now() < self._ended_at + 1 else 0.25
         await pause(self._longest)
         self._ended_at = now()
+
+
+async def insist(what: str, step: Callable[[], Awaitable[T]]) -> T:
+    """Tries until the step succeeds or the client is closed. It logs "cannot `what`"."""
+    backoff = Backoff()
+    while True:
+        try:
+            return await step()
+        except Closed:
+            raise
+        except TidewaterError as error:
+            log.warning("cannot %s: %s", what, error)
+        except Exception:
+            log.exception("cannot %s", what)
+        await backoff.pause()
 
 
 class Signal:
@@ -94,18 +109,9 @@ class Tasks:
         """Runs a step again and again. A failure is logged as "cannot `what`"."""
 
         async def run() -> None:
-            backoff = Backoff()
-            while True:
-                try:
-                    await step()
-                except Closed:
-                    return
-                except TidewaterError as error:
-                    log.warning("cannot %s: %s", what, error)
-                    await backoff.pause()
-                except Exception:
-                    log.exception("cannot %s", what)
-                    await backoff.pause()
+            with suppress(Closed):
+                while True:
+                    await insist(what, step)
 
         return self.start(run())
 
@@ -114,10 +120,6 @@ class Tasks:
         for task in self._running:
             if not (spares_caller and task is asyncio.current_task()):
                 task.cancel()
-
-    async def finish(self) -> None:
-        if self._running:
-            await asyncio.wait(self._running)
 
     def _forget(self, task: asyncio.Task[Any]) -> None:
         self._running.discard(task)

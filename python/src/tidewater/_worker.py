@@ -12,7 +12,7 @@ from ._registrar import Registrar
 from ._roll import Roll
 from ._sharing import check_count
 from ._store import Call
-from ._waiting import log, now, pause
+from ._waiting import insist, log, now, pause
 from ._wire import EXHAUSTED, Json, Origin, check_name, decode, delete_op, encode
 from .errors import Closed, Fenced, PlainKey, Rejected
 
@@ -80,14 +80,14 @@ class Worker:
 
     async def serve(self) -> None:
         """Returns when all the work has, even if it is cancelled."""
-        tasks = self._roll.lease.tasks
-        polling = tasks.start(self._poll_until_gone())
+        lease = self._roll.lease
+        polling = lease.tasks.start(self._poll_until_gone())
         ends: list[asyncio.Future[Any]] = [polling, self._finished, self._registrar.closing]
         try:
             await asyncio.wait(ends, return_when="FIRST_COMPLETED")
         finally:
             polling.cancel()
-            tasks.start(self._leave())
+            lease.tidying.start(self._leave())
             for task in self._running:
                 self._recall(task)
             await self._await_work()
@@ -196,14 +196,12 @@ class Worker:
         """Withdraws the claim, and then releases what was given to a call that had no answer."""
         lease = self._roll.lease
         deleted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        lease.tasks.start(self._claim.withdraw(deleted))
+        lease.tidying.start(self._claim.withdraw(deleted))
         await asyncio.wait([deleted])
-        while self._may_own:
-            try:
-                reply, _ = await self._claim.ask("assign", {}, Call())
-                unseen = {decode(p["key"]) for p in reply.get("partitions", [])} - set(self._owned)
-                await lease.store.transact([delete_op(key) for key in unseen])
-                return
-            except (PlainKey, Rejected) as error:
-                log.warning("cannot leave the workers of %s: %s", self._terms.name, error)
-                await pause(4)
+        if self._may_own:
+            await insist(f"leave the workers of {self._terms.name}", self._release_unseen)
+
+    async def _release_unseen(self) -> None:
+        reply, _ = await self._claim.ask("assign", {}, Call())
+        unseen = {decode(p["key"]) for p in reply.get("partitions", [])} - set(self._owned)
+        await self._roll.lease.store.transact([delete_op(key) for key in unseen])

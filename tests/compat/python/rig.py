@@ -54,6 +54,14 @@ async def until(holds: Callable[[], object]) -> None:
             await asyncio.sleep(0.01)
 
 
+async def give_back_grants(client: Any) -> None:
+    """Releases what a test still holds, since closing would wait for it."""
+    for session in client._sessions:
+        if roll := session._registrar._roll:
+            for holder in list(roll.lease._holders):
+                holder.withdraw()
+
+
 class Relay:
     """Passes bytes to a node, except for those that a test has it keep or lose."""
 
@@ -116,6 +124,7 @@ class NodeTest(IsolatedAsyncioTestCase):
     def connect(self, endpoints: list[str], **settings: Any) -> aio.Client:
         client = aio.Client(endpoints, **settings)
         self.addAsyncCleanup(client.close)
+        self.addAsyncCleanup(give_back_grants, client)
         return client
 
     async def view(self, name: str) -> aio.View:

@@ -29,6 +29,8 @@ class BlockingTest(NodeTest):
         self.assertTrue(all(grant.is_held() for grant in grants))
         self.assertIsNone(self.session.try_acquire("l/0"))
         self.assertEqual(threading.active_count(), threads)
+        for grant in grants:
+            grant.release()
         self.blocking.close()
         self.assertEqual(threading.active_count(), threads - 1)
         self.assertTrue(all(grant.wait_ended() for grant in grants))
@@ -97,7 +99,7 @@ class BlockingTest(NodeTest):
         self.assertEqual(len(logs.output), 4)
 
     async def test_ctrl_c_gives_up_the_place(self) -> None:
-        self.session.acquire("l")
+        self.addCleanup(self.session.acquire("l").release)
         waiter = await self.script(
             "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)",
             f"try: client.join(ttl={LONG_TTL}).acquire('l')",
