@@ -1,6 +1,7 @@
 //! The Rust client's subject in `tests/go/beliefs`, which describes the roles.
 
 mod belief;
+mod leaver;
 mod member;
 mod service;
 mod witness;
@@ -18,7 +19,12 @@ async fn main() -> Outcome {
         ["job"] => service::job().await,
         ["witness", ..] => witness::run(&args[1..]).await?,
         ["member", endpoints] => member::run(endpoints).await?,
-        _ => return Err("usage: believer believer|without-join|job|witness|member ...".into()),
+        ["leaver", endpoint, ttl, way] => leaver::run(endpoint, ttl.parse()?, way).await?,
+        _ => {
+            return Err(
+                "usage: believer believer|without-join|job|witness|member|leaver ...".into(),
+            );
+        }
     }
     Ok(())
 }

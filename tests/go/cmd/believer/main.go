@@ -8,9 +8,9 @@ import (
 )
 
 func main() {
-	roles := map[string]func(args []string){"believer": believe, "witness": bearWitness, "member": answer, "joiner": joinAll}
+	roles := map[string]func(args []string){"believer": believe, "witness": bearWitness, "member": answer, "joiner": joinAll, "leaver": leaveInRounds}
 	if len(os.Args) < 3 || roles[os.Args[1]] == nil {
-		log.Fatal("usage: believer believer|witness|member|joiner ARGUMENT...")
+		log.Fatal("usage: believer believer|witness|member|joiner|leaver ARGUMENT...")
 	}
 	roles[os.Args[1]](os.Args[2:])
 }
