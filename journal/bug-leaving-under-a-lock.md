@@ -29,7 +29,7 @@
 | Stop renewing as soon as leaving begins, as Rust does | Go, Java and Python keep a partition's grant while its work saves its progress. So they still wait for leaders and partitions first, with renewals |
 | Do not wait for a grant that the closing thread acquired | It may have given the grant to another thread |
 
-**Cost.** A program that closes without releasing now waits up to a TTL, and its lock stays taken for as long. Nine older tests and the Python tests' clean-up did so, and now release first.
+**Cost.** A program that closes without releasing now waits up to a TTL, and its lock stays taken for as long. Eleven older tests and the Python tests' clean-up did so, and now release first.
 
 **Not cured.** Work that outlasts the lease still overlaps its successor, as after any pause; only the fence covers that. Python cannot guard against an interrupt that comes before `release` has been called.
 

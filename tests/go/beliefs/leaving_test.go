@@ -93,10 +93,12 @@ func TestRuleOfLeaving(t *testing.T) {
 		for _, kind := range grantKinds {
 			r := s.leaveInMidStep(kind)
 			r.requireGrantKept()
-			s.front.set(anyKind, badGateway)
+			s.front.set("txn", badGateway)
+			s.front.set("revoke", badGateway)
 			s.member.tell("finish")
 			s.untilMore("revoke", 1)
-			s.front.set(anyKind, nil)
+			s.front.set("txn", nil)
+			s.front.set("revoke", nil)
 			r.requireRevocation()
 		}
 	})

@@ -246,13 +246,14 @@ async fn a_leaders_name_follows_the_election_and_is_never_held() {
     for (election, name) in [("/elections/ledger", "ledger"), ("jobs/cron", "cron")] {
         let leader = || at.records(&format!("{name}.leader"), "A");
         let session = client.session(LONG_TTL).await.unwrap();
-        let _leadership = session.campaign(election, "127.0.0.2:80").await.unwrap();
+        let leadership = session.campaign(election, "127.0.0.2:80").await.unwrap();
         // The runner-up's key sorts first, but was created later.
         let runner_up = format!("{election}/0");
         let second = client.session(LONG_TTL).await.unwrap();
         let stand = Operation::put_leased(&runner_up, "127.0.0.3:80", second.id());
         client.txn(Txn::new().then(stand)).await.unwrap();
         eventually(async || leader() == ["127.0.0.2"]).await;
+        drop(leadership);
         session.close().await.unwrap();
         eventually(async || leader() == ["127.0.0.3"]).await;
         assert_eq!(

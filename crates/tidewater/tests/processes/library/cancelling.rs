@@ -87,10 +87,11 @@ async fn a_session_that_is_dropped_or_closed_in_a_long_outage_frees_its_locks_at
         }
     };
     let dropped = soon(hold(cluster.client().with_timeout(hasty), "dropped")).await;
-    let (closed, _grant) = soon(hold(cluster.client().with_timeout(hasty), "closed")).await;
+    let (closed, grant) = soon(hold(cluster.client().with_timeout(hasty), "closed")).await;
     cluster.kill(0).unwrap();
     drop(dropped);
     assert!(closed.close().now_or_never().is_none());
+    drop(grant);
     tokio::time::sleep(hasty * 2).await;
     cluster.start_all().await;
     for name in ["dropped", "closed"] {
