@@ -306,3 +306,27 @@ func (r *rig) started(node *cluster.Node, method string) (calls int) {
 	}
 	return calls
 }
+
+func TestObserverSeesALeaderWhoseKeyWasWrittenWithItsPredecessors(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	first, second := r.grant(client), r.grant(client)
+	put := func(lease int64) clientv3.Op {
+		return clientv3.OpPut(keyOf(lease), "up", clientv3.WithLease(clientv3.LeaseID(lease)))
+	}
+	for _, puts := range [][]clientv3.Op{{put(first)}, {put(second)}, {put(first), put(second)}} {
+		_, err := client.Txn(r.ctx).Then(puts...).Commit()
+		r.must(err)
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	stream, err := v3electionpb.NewElectionClient(r.connect(r.first)).Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("line")})
+	r.must(err)
+	for _, lease := range []int64{first, second} {
+		announced, err := stream.Recv()
+		r.must(err)
+		require.Equal(t, keyOf(lease), string(announced.Kv.Key))
+		_, err = client.Revoke(r.ctx, clientv3.LeaseID(lease))
+		r.must(err)
+	}
+}

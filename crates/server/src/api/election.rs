@@ -99,7 +99,8 @@ pub(super) async fn observe(
 ) -> Result<(), Status> {
     let prefix = queue::prefix(&request.name);
     let caller = call.read(false, |_, caller| Ok(caller.clone())).await?;
-    let mut announced = Revision(0);
+    // One transaction may write several candidates' keys, so a revision alone names no value.
+    let mut announced = None;
     loop {
         let (revision, holder) = holder(&call.node().state(), &caller, &prefix)?;
         let (revision, kv) = match holder {
@@ -113,11 +114,13 @@ pub(super) async fn observe(
                 }
             }
         };
-        let key = KeyRange::Key(Bytes::copy_from_slice(kv.key()));
-        let mut puts = Puts::open(call, &caller, key, revision)?;
+        let key = Bytes::copy_from_slice(kv.key());
+        let mut puts = Puts::open(call, &caller, KeyRange::Key(key.clone()), revision)?;
         let mut next = Some((revision, kv));
         while let Some((revision, kv)) = next {
-            if std::mem::replace(&mut announced, kv.mod_revision()) != kv.mod_revision() {
+            let version = Some((kv.mod_revision(), key.clone()));
+            if announced != version {
+                announced = version;
                 outbound.send(announcement(call, revision, &kv)).await?;
             }
             next = puts.next().await?.map(|kv| (kv.mod_revision(), kv));
