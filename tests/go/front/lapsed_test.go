@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -40,11 +41,27 @@ func TestOnlyARecipesWaiterThatStillHasItsKeyWins(t *testing.T) {
 		return <-done
 	}
 	campaign := func(s *concurrency.Session) error { return concurrency.NewElection(s, "line").Campaign(r.ctx, "up") }
+	nameless := func(s *concurrency.Session) error { return concurrency.NewElection(s, "line").Campaign(r.ctx, "") }
 	lock := func(s *concurrency.Session) error { return concurrency.NewMutex(s, "line").Lock(r.ctx) }
 
 	require.NoError(t, outcome(false, campaign))
 	require.ErrorContains(t, outcome(true, campaign), "session is expired")
-	require.ErrorIs(t, outcome(true, lock), concurrency.ErrSessionExpired)
+	require.NoError(t, outcome(false, nameless))
+	require.ErrorContains(t, outcome(true, nameless), "session is expired")
+	require.NoError(t, outcome(false, lock))
+	require.ErrorContains(t, outcome(true, lock), concurrency.ErrSessionExpired.Error())
+}
+
+func TestLapsedCandidateWithAVeryLongValueDoesNotWin(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1, Flags: []string{"--max-request-bytes=8000000"}})
+	client := r.client(r.first)
+	lease := r.grant(client)
+	put, err := pb.NewKVClient(r.connect(r.first)).Put(r.ctx, &pb.PutRequest{Key: []byte(keyOf(lease)), Value: make([]byte, 5<<20), Lease: lease})
+	r.must(err)
+	require.NoError(t, r.readAhead(client, "line/", put.Header.Revision))
+	_, err = client.Revoke(r.ctx, clientv3.LeaseID(lease))
+	r.must(err)
+	require.ErrorContains(t, r.readAhead(client, "line/", put.Header.Revision), "session is expired")
 }
 
 func TestReadThatOnlyLooksLikeAWaitersIsAnswered(t *testing.T) {

@@ -14,21 +14,23 @@ pub(super) async fn require_no_candidate(
     prefix: &Bytes,
     token: Revision,
 ) -> Result<(), Status> {
-    match changes_at(call, prefix, token).await? {
+    let doubt = match changes_at(call, prefix, token).await? {
         Ok(page) if page.changes.iter().any(|it| it.creates_candidate(prefix)) => {
-            Err(errors::SESSION_EXPIRED)
+            return Err(errors::SESSION_EXPIRED);
         }
-        Ok(_) => Ok(()),
+        Ok(page) if page.through >= token => return Ok(()),
+        Ok(_) => errors::SESSION_EXPIRED,
         // Candidates often wait for longer than history is kept, so a lost revision must not pass.
-        Err(error) => match call.node().read(|state| state.may_be_queue(prefix)).await {
-            true => Err(error.into()),
-            false => Ok(()),
-        },
+        Err(error) => error.into(),
+    };
+    match call.node().read(|state| state.may_be_queue(prefix)).await {
+        true => Err(doubt),
+        false => Ok(()),
     }
 }
 
-/// The changes under `prefix` at `revision`. The page is empty if they are too many to read
-/// cheaply, which the single put of a candidate never is.
+/// The changes under `prefix` at `revision`. The page stops short of it if they are too many or too
+/// long to read cheaply.
 async fn changes_at(
     call: &Call,
     prefix: &Bytes,

@@ -48,11 +48,10 @@ impl State {
 impl Change {
     /// Whether this change created the key of a candidate in the election under `prefix`.
     ///
-    /// A key with an empty value is taken for that of etcd's `Mutex`, which checks its own key after
-    /// the read and gives its caller `ErrSessionExpired`. A failed read would hide that error.
+    /// That of etcd's `Mutex` counts too, since a candidate with an empty value has the same key and read.
     pub fn creates_candidate(&self, prefix: &[u8]) -> bool {
         let record = &self.record;
-        record.version() == 1 && record.value_len() > 0 && queue_of(record) == Some(prefix)
+        record.version() == 1 && queue_of(record) == Some(prefix)
     }
 }
 

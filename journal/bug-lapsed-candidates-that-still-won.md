@@ -1,0 +1,16 @@
+# A lapsed candidate still won with an empty or a very long value
+
+**Found by** the checks of known bugs and of locks (`0.4/M7`, `0.4/locks-9`).
+
+**How it showed.** A candidate of etcd's Go `Election` lost its lease while it waited. Its deciding read came back empty, so it led beside the next candidate.
+
+**Cause.** [The check on that read](bug-lapsed-candidate.md) had two exceptions. It took a key with an empty value for a `Mutex`'s, to spare `ErrSessionExpired`.
+And it took a page of history that had stopped before a revision of over 4 MiB for proof that the revision made no candidate.
+
+**Fix.** Both exceptions are gone. A revision that is too long to read counts as a candidate's, unless the prefix is plainly no queue.
+
+Only the transaction that made the key tells a `Mutex` from an `Election`, and history does not keep it. Remembering it for each ended key would cost every expiry in a blip.
+
+**Cost.** A lapsed `Mutex.Lock` fails with a gRPC error that has the text of `ErrSessionExpired`, and is not that value. It failed before too, and still holds nothing.
+
+**Tests.** `TestOnlyARecipesWaiterThatStillHasItsKeyWins` and `TestLapsedCandidateWithAVeryLongValueDoesNotWin`.
