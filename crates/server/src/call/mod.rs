@@ -83,7 +83,7 @@ impl Call {
         connection.open_calls.update(|calls| calls + 1);
         connection.usage.count(|it| it.calls += 1);
         Ok(Self {
-            came_at: (connection.arrival).date(connection.shard.node().write_clock()),
+            came_at: connection.arrival.date(),
             connection,
             method,
             token: token.map(|value| Bytes::copy_from_slice(value.as_bytes())),

@@ -16,24 +16,44 @@ const LONG_PAUSE: Duration = Duration::from_secs(3);
 /// How often the shard notes that it runs. It also lets the listener wake after a pause.
 const TICK: Duration = Duration::from_millis(200);
 
-/// When a shard began to read a connection, and how long that had waited to be accepted and read.
+/// Dates one connection's requests. All that are read before its socket is next empty may have come
+/// together, however long the connection takes to work through them.
 pub(crate) struct Arrival {
+    /// When the shard began to read the connection.
     opened_at: Duration,
-    waited: Duration,
+    came_at: Cell<Duration>,
+    is_drained: Cell<bool>,
 }
 
 impl Arrival {
+    /// The connection had `waited` this long to be accepted and read.
     pub fn new(opened_at: Duration, waited: Duration) -> Self {
-        Self { opened_at, waited }
+        Self {
+            opened_at,
+            came_at: Cell::new(opened_at.saturating_sub(waited)),
+            is_drained: Cell::new(false),
+        }
     }
 
-    /// When a request that is read `now` counts as having come. The first ones may have waited with
-    /// their connection, and a long queue of connections takes more than a tick to work through.
-    pub fn date(&self, now: Duration) -> Duration {
-        match now < self.opened_at + TICK {
-            true => self.opened_at.saturating_sub(self.waited),
-            false => now,
+    /// When the request that is being read counts as having come.
+    pub fn date(&self) -> Duration {
+        self.came_at.get()
+    }
+
+    /// Call it whenever the socket is readable. What comes in the connection's first moments may have
+    /// waited with it, for the server's greeting.
+    pub fn note_input(&self, now: impl FnOnce() -> Duration) {
+        if self.is_drained.take() {
+            let now = now();
+            if now >= self.opened_at + TICK {
+                self.came_at.set(now);
+            }
         }
+    }
+
+    /// Call it when a read finds nothing.
+    pub fn note_drained(&self) {
+        self.is_drained.set(true);
     }
 }
 
@@ -91,7 +111,9 @@ mod tests {
         pauses.drained_at.set(seconds(10));
         let is_delayed = |waited, now| {
             let arrival = Arrival::new(seconds(12), seconds(waited));
-            pauses.may_have_delayed(arrival.date(seconds(now)), seconds(now))
+            arrival.note_drained();
+            arrival.note_input(|| seconds(now));
+            pauses.may_have_delayed(arrival.date(), seconds(now))
         };
         assert!(is_delayed(3, 12));
         assert!(!is_delayed(1, 12));

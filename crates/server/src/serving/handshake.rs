@@ -137,7 +137,8 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
         return;
     }
     // A client can send no request before its TLS handshake has been answered.
-    let waited = queued_at.filter(|_| !is_tls).map(|at| at.elapsed());
+    // After a pause the listener may wake late, and then only the kernel knows how old a request is.
+    let waited = (queued_at.filter(|_| !is_tls)).map(|at| at.elapsed().max(io.age_of_input()));
     let connection = Rc::new(Connection::new(
         Rc::clone(&shard),
         start,

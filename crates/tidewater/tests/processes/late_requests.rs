@@ -121,3 +121,42 @@ async fn a_write_that_waited_out_a_pause_of_its_node_is_refused() {
     resumed.put("another", "write").await.unwrap();
     assert_eq!(resumed.get("k").await.unwrap().unwrap().value, "new");
 }
+
+/// The lock keeps the write unread until the node has long been taking others again.
+#[tokio::test]
+async fn a_pipelined_write_that_waited_out_a_pause_is_refused_however_late_it_is_read() {
+    const PAUSE: Duration = Duration::from_millis(3500);
+    let cluster = TestCluster::start(1).await;
+    let (client, address) = (cluster.client(), cluster.client_address(0));
+    let post = |path: &str, headers: &str, body: &str| {
+        let length = body.len();
+        format!(
+            "POST /v3/{path} HTTP/1.1\r\nHost: {address}\r\n{headers}Content-Length: {length}\r\n\r\n{body}"
+        )
+    };
+    // The lock is "l", the key "k" and the value "old".
+    let requests = post("lock/lock", "", r#"{"name":"bA=="}"#)
+        + &post(
+            "kv/put",
+            "Connection: close\r\n",
+            r#"{"key":"aw==","value":"b2xk"}"#,
+        );
+    client.put("l/ahead", "").await.unwrap();
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(requests.as_bytes()).await.unwrap();
+    eventually(async || client.list(prefix("l/")).await.unwrap().entries.len() == 2).await;
+
+    cluster.pause(0).unwrap();
+    tokio::time::sleep(PAUSE).await;
+    cluster.resume(0).unwrap();
+    eventually(async || client.put("k", "new").await.is_ok()).await;
+    client.delete(prefix("l/ahead")).await.unwrap();
+
+    let mut replies = String::new();
+    soon(stream.read_to_string(&mut replies)).await.unwrap();
+    assert!(
+        replies.starts_with("HTTP/1.1 200") && replies.contains("HTTP/1.1 503"),
+        "{replies}"
+    );
+    assert_eq!(client.get("k").await.unwrap().unwrap().value, "new");
+}

@@ -12,7 +12,6 @@
 //! its own expiry, which is millions of events.
 
 pub(crate) mod client_identity;
-mod dead_host;
 pub(crate) mod http2_session;
 pub(crate) mod lease_holders;
 pub(crate) mod read_backpressure;
@@ -21,11 +20,13 @@ pub(crate) mod request_body;
 pub(crate) mod send_backlog;
 pub(crate) mod shedding;
 pub(crate) mod socket;
+mod tcp_state;
 pub(crate) mod usage;
 
 use std::{
     cell::{Cell, RefCell},
     future::poll_fn,
+    os::fd::RawFd,
     rc::{Rc, Weak},
     task::{Context, Poll, Waker},
     time::{Duration, Instant},
@@ -64,6 +65,8 @@ pub(crate) struct Connection {
     pub credentials: Credentials,
     pub usage: Usage,
     pub arrival: Arrival,
+    /// That of its socket, until the end has been read or the socket is closed.
+    descriptor: Cell<Option<RawFd>>,
     pub is_tls: bool,
     pub start: Start,
     pub intake: Intake,
@@ -124,6 +127,7 @@ impl Connection {
             credentials,
             usage,
             arrival,
+            descriptor: Cell::new(None),
             is_tls,
             intake: Intake::new(Rc::clone(&memory), Rc::clone(&shard.calls_in_progress)),
             start,

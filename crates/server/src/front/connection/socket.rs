@@ -18,11 +18,12 @@ use tidewater_state::prefetch::prefetch;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
+    task::coop::has_budget_remaining,
     time::{Sleep, sleep},
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{Connection, dead_host};
+use super::{Connection, tcp_state};
 use crate::front::scheduling::work_line::Place;
 
 /// Nothing announces a hang-up that comes behind unread bytes.
@@ -40,6 +41,11 @@ pub(crate) trait Io: AsyncRead + AsyncWrite + Unpin {
     fn unread(&self) -> usize {
         // If the socket has failed, the next read or write says so.
         rustix::io::ioctl_fionread(self.tcp()).unwrap_or(0) as usize
+    }
+
+    /// How long ago the kernel received the latest bytes.
+    fn age_of_input(&self) -> Duration {
+        tcp_state::age_of_input(self.tcp().as_raw_fd())
     }
 }
 
@@ -142,6 +148,7 @@ pub(crate) struct Socket {
 
 impl Socket {
     pub fn new(io: Box<dyn Io>, start: Bytes, connection: Rc<Connection>) -> Self {
+        connection.descriptor.set(Some(io.tcp().as_raw_fd()));
         Self {
             io,
             start,
@@ -179,7 +186,7 @@ impl Socket {
     }
 
     pub(super) fn is_host_dead(&self) -> bool {
-        dead_host::is_dead(self.io.tcp())
+        tcp_state::is_host_dead(self.io.tcp().as_raw_fd())
     }
 
     /// hyper does not read, and so does not see the socket's end, while it holds any byte beyond the
@@ -214,7 +221,18 @@ impl Socket {
     }
 }
 
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.connection.descriptor.set(None);
+    }
+}
+
 impl Connection {
+    /// Whether the kernel has seen the connection's end, even if the shard has yet to read that far.
+    pub fn has_hung_up(&self) -> bool {
+        (self.descriptor.get()).is_none_or(tcp_state::has_ended)
+    }
+
     /// Lets the socket be read again. Call it whenever the driver is polled. A socket that began its
     /// own turns would take in a flood's whole backlog before any of it was counted.
     pub fn begin_turn(&self) {
@@ -256,17 +274,29 @@ impl Socket {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
+        let is_readable = self.io.tcp().poll_read_ready(cx).is_ready();
+        if is_readable {
+            let Connection { arrival, shard, .. } = &*self.connection;
+            arrival.note_input(|| shard.node().write_clock());
+        }
         ready!(self.connection.intake.poll_open(cx, || self.io.unread()));
-        if read_in_turn == 0 && self.io.tcp().poll_read_ready(cx).is_ready() {
+        if read_in_turn == 0 && is_readable {
             let Self {
                 connection, place, ..
             } = &mut *self;
             ready!(connection.shard.scheduling.reads.poll_turn(place, cx));
         }
         let before = buf.filled().len();
-        let outcome = ready!(Pin::new(&mut self.io).poll_read(cx, buf));
+        let Poll::Ready(outcome) = Pin::new(&mut self.io).poll_read(cx, buf) else {
+            // A task that has used up its turn is told to wait even if there are bytes.
+            if has_budget_remaining() {
+                self.connection.arrival.note_drained();
+            }
+            return Poll::Pending;
+        };
         let read = buf.filled().len() - before;
         if read == 0 && buf.remaining() > 0 {
+            self.connection.descriptor.set(None);
             let shard = Rc::clone(&self.connection.shard);
             let streams = Rc::clone(&self.connection.backlogs.streams);
             let leaving = async move {

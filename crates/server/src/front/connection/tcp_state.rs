@@ -1,0 +1,38 @@
+//! What the kernel knows of a client's connection.
+
+use std::{os::fd::RawFd, time::Duration};
+
+/// The ping goes out after 3 to 4 s of silence, so this has passed when 20 s are over.
+const UNACKNOWLEDGED_MS: u32 = 15_000;
+const ESTABLISHED: u8 = 1;
+
+/// Whether the other machine has long ignored the packets that this one keeps repeating. The kernel
+/// of a frozen process still acknowledges them.
+pub(super) fn is_host_dead(socket: RawFd) -> bool {
+    tcp_info(socket).is_none_or(|info| {
+        // A full receive window is probed ever more rarely, and the latest probe may be on its way.
+        let is_repeating = info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
+        is_repeating && info.tcpi_last_ack_recv >= UNACKNOWLEDGED_MS
+    })
+}
+
+/// Whether the client has closed or reset the connection.
+pub(super) fn has_ended(socket: RawFd) -> bool {
+    tcp_info(socket).is_some_and(|info| info.tcpi_state != ESTABLISHED)
+}
+
+pub(super) fn age_of_input(socket: RawFd) -> Duration {
+    Duration::from_millis(tcp_info(socket).map_or(0, |info| info.tcpi_last_data_recv.into()))
+}
+
+#[allow(unsafe_code, reason = "neither rustix nor socket2 has this option")]
+fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
+    let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: all zeroes are a valid `tcp_info`, and the kernel writes at most `len` bytes of it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let out = (&raw mut info).cast();
+        let result = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, out, &raw mut len);
+        (result == 0).then_some(info)
+    }
+}
