@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -100,8 +99,6 @@ func TestWaiterKeepsItsPlaceThroughAPauseOfItsNode(t *testing.T) {
 	r.lockAs(r.ctx, paused, waiter)
 	r.awaitLine(r.client(paused), 2)
 	token := r.entry(client, keyOf(waiter)).CreateRevision
-	// The call gives its early claim back after 50 ms, which no client can see.
-	time.Sleep(time.Second)
 	outwait := r.plantWaiter(client, paused)
 
 	paused.Pause()

@@ -31,9 +31,6 @@ const DEFAULT_TTL: i64 = 60;
 /// The pause before a withdrawal that failed is tried again.
 const WITHDRAWAL_RETRY_MS: Range<u64> = 100..1000;
 const REPEAT_WITHIN: Duration = Duration::from_secs(1);
-/// A waiter that is next in line keeps an early claim this long. If its node crashes meanwhile, and
-/// its turn comes, the key stays.
-const EARLY_CLAIM: Duration = Duration::from_millis(50);
 /// What a grant takes besides its header, name and key, at the most.
 const GRANT_BYTES: usize = 48;
 
@@ -121,9 +118,7 @@ pub(super) async fn acquire(
             .join(call, &request, value.as_ref(), withdrawn)
             .await?;
         withdrawn = Some(place.token);
-        if let Some(revision) =
-            reach_head(call, &place, is_fresh, value.is_none(), outbound).await?
-        {
+        if let Some(revision) = reach_head(call, &place, is_fresh, outbound).await? {
             attendants.dismiss();
             return Ok(Grant {
                 key: place.key,
@@ -137,18 +132,13 @@ pub(super) async fn acquire(
 
 /// Returns a revision at which the key holds the name. `None` if a node has withdrawn the key.
 /// `confirmed` says that the put is recent enough to show this node current.
-///
-/// A call that `claims_early` does so as soon as it is next in line. The claim then commits during a
-/// brief tenure, and not between two.
 async fn reach_head(
     call: &Call,
     place: &Place,
     mut confirmed: bool,
-    mut claims_early: bool,
     outbound: &Outbound,
 ) -> Result<Option<Revision>, Status> {
     let rounds = &call.shard().rounds;
-    let mut has_early_claim = false;
     let grant_bytes = GRANT_BYTES + place.prefix.len() + place.key.len();
     loop {
         let (caller, currency) = (call.caller()?, rounds.currency());
@@ -160,37 +150,20 @@ async fn reach_head(
         match position.predecessor {
             Some(predecessor) => {
                 confirmed = false;
-                let mut watched = predecessor;
-                if claims_early && position.is_unclaimed {
-                    let ahead = |state: &State| {
-                        state
-                            .newest_before(&place.prefix, watched.create_revision())
-                            .cloned()
-                    };
-                    let Some(ahead) = call.node().read(ahead).await else {
-                        commit_claim(call, place.claim()).await?;
-                        (claims_early, has_early_claim) = (false, true);
-                        continue;
-                    };
-                    watched = ahead;
-                }
-                let keys = [Bytes::copy_from_slice(watched.key()), place.key.clone()];
+                let keys = [Bytes::copy_from_slice(predecessor.key()), place.key.clone()];
                 let watches =
                     keys.map(|key| deletions_after(KeyRange::Key(key), position.revision));
-                tokio::select! {
-                    deleted = await_events(call, watches, 1) => deleted?,
-                    () = tokio::time::sleep(EARLY_CLAIM), if has_early_claim => {
-                        has_early_claim = !commit_claim(call, place.give_claim_back()).await?;
-                    }
-                }
+                await_events(call, watches, 1).await?;
             }
+            // A connection may wait seconds for its turn to be read or torn down, so ask the socket.
+            None if call.connection.has_hung_up() => return Err(CANCELLED),
             // While the grant waited for its client, the call or the lease could end.
             None if !outbound.is_clear(grant_bytes) => {
                 outbound.clear(grant_bytes).await;
                 confirmed = false;
             }
             None if position.is_unclaimed => {
-                commit_claim(call, place.claim()).await?;
+                try_claim(call, place).await?;
                 confirmed = false;
             }
             // The lease may have run out since the state that shows it.
@@ -216,18 +189,16 @@ async fn reach_head(
     }
 }
 
-/// Returns whether `op` is known to have been applied. If not, the call may look and try again.
-async fn commit_claim(call: &Call, op: Op) -> Result<bool, Status> {
-    let is_applied = Box::pin(write_as_server(&call.connection, op))
-        .await
-        .is_ok();
-    if !is_applied {
+/// Fails only if the call should not look at its key and try again.
+async fn try_claim(call: &Call, place: &Place) -> Result<(), Status> {
+    let claimed = Box::pin(write_as_server(&call.connection, place.claim())).await;
+    if claimed.is_err() {
         if call.shard().service() != Service::Open {
             return Err(errors::TIMED_OUT);
         }
         pause_before_retry().await;
     }
-    Ok(is_applied)
+    Ok(())
 }
 
 /// The tasks that undo what a call has written, unless it ends with a grant.

@@ -273,7 +273,7 @@ impl World {
             let due = orphans.due(
                 &state,
                 |run, _| match running.contains(&run) {
-                    true => RunVerdict::Running,
+                    true => RunVerdict::Watched,
                     false => RunVerdict::Silent,
                 },
                 self.now,

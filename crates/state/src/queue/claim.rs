@@ -28,7 +28,8 @@ impl Place {
         self.claim_op(false)
     }
 
-    /// What undoes a claim that was made ahead of a turn that did not come.
+    /// What undoes a claim that was made ahead of a turn that did not come. Only nodes of format 5
+    /// claim so early, and their logs must still replay.
     pub fn give_claim_back(&self) -> Op {
         self.claim_op(true)
     }

@@ -1,7 +1,9 @@
-//! Withdraws the keys of Lock and Campaign calls whose node has crashed.
+//! Withdraws the keys that no Lock or Campaign call waits on.
 //!
-//! Each node looks for the calls of its own earlier runs, and the leader looks for those of nodes that
-//! are silent. A silent node may only be paused, so its waiters stay until they hold up their line.
+//! The leader withdraws any key that has headed its line unclaimed for [`Orphans::TURN`], whatever its
+//! node says of itself. Two shortcuts act sooner: each node looks for the calls of its own earlier
+//! runs, and the leader for those of nodes that are silent. A silent node may only be paused, so its
+//! waiters stay until they hold up their line.
 //!
 //! A key is withdrawn only while it is unclaimed or another is ahead of it, which apply checks. So a
 //! wrong verdict on a run costs a waiter its place, and never costs a holder its lock.
@@ -20,8 +22,11 @@ use crate::{Op, State};
 /// What a node makes of the process that a call waits on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RunVerdict {
+    /// This node leaves its keys alone.
     Running,
-    /// It has crashed, or is paused or cut off.
+    /// It seems to serve, which says nothing of any one call. Its keys must be claimed in their turns.
+    Watched,
+    /// It has crashed, is paused or cut off, or does not serve.
     Silent,
     /// Its node has started again.
     Ended,
@@ -36,9 +41,57 @@ pub struct Orphans {
     holders: BTreeSet<i64>,
     /// When this search began, and the last revision that it saw within a grace of that.
     beginning: Option<(Duration, Revision)>,
+    /// By prefix, the lines that an unclaimed key heads.
+    turns: BTreeMap<Bytes, Turn>,
+}
+
+/// The time that one unclaimed key has had at the head of its line.
+#[derive(Clone)]
+struct Turn {
+    token: i64,
+    run: NodeRun,
+    /// By the lease clock, which is held while overload or a fault delays live calls' claims.
+    began: Duration,
+    is_missed: bool,
+    /// The runs whose keys missed the turns just before this one.
+    missed_before: BTreeSet<NodeRun>,
+}
+
+impl Turn {
+    /// The turn of the key `token`, in a line where the last look found `last`.
+    fn of(token: i64, run: NodeRun, last: Option<&Self>, clock: Duration) -> Self {
+        if let Some(same) = last.filter(|last| last.token == token) {
+            return Self {
+                is_missed: clock >= same.began + Orphans::TURN,
+                ..same.clone()
+            };
+        }
+        let missed = last.filter(|last| last.is_missed);
+        Self {
+            token,
+            run,
+            began: clock,
+            is_missed: false,
+            missed_before: (missed.iter())
+                .flat_map(|last| last.missed_before.iter().chain([&last.run]).copied())
+                .collect(),
+        }
+    }
+
+    /// Whether a key of `run` that is directly behind goes too. One missed turn may be the fault of
+    /// one slow client, so it takes a second to condemn a run's other waiters.
+    fn takes_along(&self, run: NodeRun) -> bool {
+        self.is_missed
+            && [self.run, run]
+                .iter()
+                .all(|it| self.missed_before.contains(it))
+    }
 }
 
 impl Orphans {
+    /// How long a call has to claim its key once nobody is ahead, by the lease clock.
+    pub const TURN: Duration = Duration::from_secs(4);
+
     /// The last revision that an earlier run of this node is taken to have written. Another run of the
     /// same member that writes later is alive: it is a replica with a copy of this one's folder.
     pub fn end_of_earlier_runs(
@@ -54,8 +107,8 @@ impl Orphans {
         *revision
     }
 
-    /// Up to `limit` withdrawals, oldest first, for runs that have been found ended for `grace`.
-    /// The grace lets a client repeat its call on another node and keep its place. `judge` is given a
+    /// Up to `limit` withdrawals, oldest first, for missed turns and for runs that have been found ended
+    /// or silent for `grace`. The grace lets a client repeat its call on another node and keep its place. `judge` is given a
     /// run, and the revision at which that run wrote the key in question.
     pub fn due(
         &mut self,
@@ -70,28 +123,46 @@ impl Orphans {
         let mut due = Vec::new();
         // The tokens of the keys that `due` takes from the heads of their lines.
         let mut passed_over = BTreeSet::new();
+        // The lines in which a key stays, so that no later one has its turn.
+        let mut held_up = BTreeSet::new();
         for owner in state.keys.owners.starting_at(i64::MIN) {
             let Some(run) = owner.call.map(|call| call.run) else {
                 continue;
             };
             let verdict = judge(run, Revision(owner.modified));
-            if verdict == RunVerdict::Running {
-                continue;
-            }
-            let ended_at = before.ended_at.get(&run).copied().unwrap_or(now);
-            self.ended_at.insert(run, ended_at);
+            let is_gone = match verdict {
+                RunVerdict::Running => continue,
+                RunVerdict::Watched => false,
+                RunVerdict::Silent | RunVerdict::Ended => {
+                    let ended_at = before.ended_at.get(&run).copied().unwrap_or(now);
+                    self.ended_at.insert(run, ended_at);
+                    now >= ended_at + grace
+                }
+            };
             if before.holders.contains(&owner.token) {
                 self.holders.insert(owner.token);
-            } else if now >= ended_at + grace && due.len() < limit {
-                let Some(withdrawal) = withdrawal_of(owner, state) else {
-                    continue;
-                };
-                let ahead = state.newest_before(&withdrawal.prefix, Revision(owner.token));
-                let has_turn =
-                    ahead.is_none_or(|key| passed_over.contains(&key.create_revision().0));
-                if verdict == RunVerdict::Silent && owner.is_unclaimed && !has_turn {
-                    continue;
-                }
+                continue;
+            }
+            let may_go = is_gone || owner.is_unclaimed;
+            let Some(withdrawal) = may_go.then(|| withdrawal_of(owner, state)).flatten() else {
+                continue;
+            };
+            let line = &withdrawal.prefix;
+            let ahead =
+                (!held_up.contains(line)).then(|| state.newest_before(line, Revision(owner.token)));
+            let has_turn = ahead.is_some_and(|ahead| {
+                ahead.is_none_or(|key| passed_over.contains(&key.create_revision().0))
+            });
+            let is_missed = if owner.is_unclaimed && matches!(ahead, Some(None)) {
+                let last = before.turns.get(line);
+                let turn = Turn::of(owner.token, run, last, state.lease_clock());
+                self.turns.entry(line.clone()).or_insert(turn).is_missed
+            } else {
+                has_turn && (self.turns.get(line)).is_some_and(|turn| turn.takes_along(run))
+            };
+            // A claimed key can go only while another is ahead of it, so it must not wait for its turn.
+            let goes_early = verdict == RunVerdict::Ended || !owner.is_unclaimed;
+            if (is_missed || (is_gone && (has_turn || goes_early))) && due.len() < limit {
                 match withdrawal.op_while_waiting(state) {
                     Some(op) => {
                         due.push(op);
@@ -99,6 +170,9 @@ impl Orphans {
                     }
                     None => _ = self.holders.insert(owner.token),
                 }
+            }
+            if !passed_over.contains(&owner.token) {
+                held_up.insert(withdrawal.prefix);
             }
         }
         due

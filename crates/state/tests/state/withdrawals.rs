@@ -253,6 +253,63 @@ fn a_silent_nodes_waiters_stay_until_their_turn_and_then_go_together() {
     assert_eq!(store.line(), [4, 5]);
 }
 
+/// The line after each of the leader's looks, a second of the lease clock apart, with repeats left out.
+fn lines_while_watched(store: &mut Store, looks: u64) -> Vec<Vec<i64>> {
+    let (mut orphans, mut lines) = (Orphans::default(), Vec::new());
+    for _ in 0..looks {
+        let watched = |_, _| RunVerdict::Watched;
+        store.apply_each(orphans.due(&store.state, watched, GRACE, GRACE, 9));
+        lines.push(store.line());
+        store.pass(1000);
+    }
+    lines.dedup();
+    lines
+}
+
+#[test]
+fn one_missed_turn_costs_only_its_own_key_and_a_second_those_of_its_run() {
+    let mut store = store(Rules::Format5);
+    (5..=7).for_each(|id| drop(store.grant(id, 60).unwrap()));
+    let [holder, ..] = [(1, 1), (2, 1), (3, 1), (4, 1), (5, 1), (6, 2), (7, 1)]
+        .map(|(lease, boot)| store.join(claiming(lease, boot)));
+    assert_eq!(lines_while_watched(&mut store, 20).len(), 1);
+    store.unlock(&holder.key);
+    assert_eq!(
+        lines_while_watched(&mut store, 2 * (Orphans::TURN.as_secs() + 1)),
+        [&[2, 3, 4, 5, 6, 7][..], &[3, 4, 5, 6, 7], &[6, 7]]
+    );
+}
+
+#[test]
+fn no_turn_is_missed_while_the_lease_clock_stands_or_once_the_key_is_claimed() {
+    let mut store = store(Rules::Format5);
+    let [holder, waiter] = [1, 2].map(|lease| store.join(claiming(lease, 1)));
+    store.unlock(&holder.key);
+    let mut orphans = Orphans::default();
+    for now in (0..60).map(Duration::from_secs) {
+        let watched = |_, _| RunVerdict::Watched;
+        assert!(orphans.due(&store.state, watched, now, GRACE, 9).is_empty());
+    }
+    store.apply(waiter.claim()).unwrap();
+    assert_eq!(lines_while_watched(&mut store, 20), [[2]]);
+}
+
+#[test]
+fn a_turn_is_missed_though_the_verdict_on_its_node_keeps_changing() {
+    let mut store = store(Rules::Format5);
+    let [holder, _] = [1, 2].map(|lease| store.join(claiming(lease, 1)));
+    store.unlock(&holder.key);
+    let mut orphans = Orphans::default();
+    for second in 0..=Orphans::TURN.as_secs() {
+        assert_eq!(store.line(), [2]);
+        let flapping = |_, _| [RunVerdict::Silent, RunVerdict::Watched][second as usize % 2];
+        let now = Duration::from_secs(second);
+        store.apply_each(orphans.due(&store.state, flapping, now, GRACE, 9));
+        store.pass(1000);
+    }
+    assert!(store.line().is_empty());
+}
+
 #[test]
 fn a_waiter_needs_no_claim_until_the_cluster_is_in_format_5() {
     for format in 3..=5 {

@@ -1,6 +1,6 @@
 //! Tells [`Orphans`] which runs of which nodes have ended, and paces their withdrawals.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tidewater_consensus::{Listing, Role};
 use tidewater_state::{NodeRun, Op, Orphans, RunVerdict};
@@ -31,23 +31,30 @@ pub(crate) fn due(
     now: Duration,
 ) -> Vec<Op> {
     let (own, health, topology) = (node.own_run, node.health, node.topology);
-    // In an outage or a restart storm, clients cannot repeat their calls. The grace starts after it.
-    if !health.serving || node.is_crowded {
+    // In an outage, clients cannot repeat their calls. The grace starts after it.
+    if !health.serving {
         *orphans = Orphans::default();
         return Vec::new();
     }
-    let mut listed: Vec<u64> = topology.iter().map(|node| node.profile.member).collect();
-    listed.sort_unstable();
-    let knows_who_is_up = health.role == Role::Leader && Listing::is_exhaustive(topology);
+    let serving: BTreeSet<u64> = (topology.iter().filter(|node| node.is_serving))
+        .map(|node| node.profile.member)
+        .chain([own.member])
+        .collect();
     let grace = GRACE.max(node.gone_after);
     let state = store.state().clone();
     let end_of_earlier_runs = orphans.end_of_earlier_runs(&state, now, grace);
-    let judge = |run: NodeRun, written| match run.member == own.member {
-        true if run != own && written <= end_of_earlier_runs => RunVerdict::Ended,
-        false if knows_who_is_up && listed.binary_search(&run.member).is_err() => {
+    let judge = |run: NodeRun, written| {
+        let is_earlier = run.member == own.member && run != own && written <= end_of_earlier_runs;
+        // Nor can they in a restart storm. Until it is over, only keys that hold up a line go.
+        if is_earlier && !node.is_crowded {
+            RunVerdict::Ended
+        } else if health.role != Role::Leader {
+            RunVerdict::Running
+        } else if Listing::is_exhaustive(topology) && !serving.contains(&run.member) {
             RunVerdict::Silent
+        } else {
+            RunVerdict::Watched
         }
-        _ => RunVerdict::Running,
     };
     orphans.due(&state, judge, now, grace, WITHDRAWALS_PER_ROUND)
 }
