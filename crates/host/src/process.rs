@@ -6,8 +6,6 @@ use rustix::param::{clock_ticks_per_second, page_size};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProcessStat {
-    pub parent: i32,
-    pub group: i32,
     /// User and system time of all its threads.
     pub cpu: Duration,
     pub resident_bytes: u64,
@@ -27,8 +25,6 @@ impl ProcessStat {
         let count = |number| field(number)?.parse::<u64>().ok();
         let ticks = count(14)? + count(15)?;
         Some(Self {
-            parent: field(4)?.parse().ok()?,
-            group: field(5)?.parse().ok()?,
             cpu: Duration::from_millis(ticks * 1000 / clock_ticks_per_second()),
             resident_bytes: count(24)? * page_size() as u64,
         })
@@ -54,8 +50,6 @@ mod tests {
     fn a_name_may_hold_any_bytes() {
         let stat = b"9 (a) \xff 1 (b) S 7 8 0 0 -1 0 0 0 0 0 100 200 0 0 20 0 1 0 5 4096 3 0";
         let expected = ProcessStat {
-            parent: 7,
-            group: 8,
             cpu: Duration::from_millis(300_000 / clock_ticks_per_second()),
             resident_bytes: 3 * page_size() as u64,
         };

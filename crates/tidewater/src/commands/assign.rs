@@ -17,7 +17,7 @@ use crate::{
     interrupt::{Interrupt, Interrupts},
     job::{
         Outcome, Strangers,
-        held::{HeldJob, RENEWALS_PER_TTL},
+        held::{HeldJob, RENEWALS_PER_TTL, head_start},
         make_room_for_many_jobs,
     },
     output::{Format, with_bytes},
@@ -56,6 +56,12 @@ pub struct AssignArgs {
 type End = Option<anyhow::Result<ExitCode>>;
 
 pub async fn run(args: AssignArgs) -> anyhow::Result<ExitCode> {
+    let stopping = head_start(args.partitions);
+    anyhow::ensure!(
+        args.command.is_empty() || stopping <= args.ttl.ttl / 2,
+        "stopping {} commands can take {stopping:.1?} on this machine's cores: give a --ttl of twice that or more",
+        args.partitions
+    );
     // A worker that is refused keeps asking, and only this log says why its share has no owner.
     log_to_stderr("tidewater_client::recipes")?;
     make_room_for_many_jobs();
@@ -115,7 +121,10 @@ impl AssignArgs {
                     break Some(end);
                 },
                 partition = assignment.next() => match partition {
-                    Ok(partition) => owned.push(self.own(partition, &strangers)),
+                    Ok(partition) => {
+                        let head_start = head_start(owned.len() as u32);
+                        owned.push(self.own(partition, &strangers, head_start));
+                    }
                     Err(error) => break end_after(error),
                 },
             }
@@ -132,12 +141,17 @@ impl AssignArgs {
         &self,
         partition: Partition,
         strangers: &Strangers,
+        head_start: Duration,
     ) -> anyhow::Result<Option<ExitCode>> {
         self.announce("assigned", &partition)?;
         let mut code = None;
         match self.command.is_empty() {
             true => partition.recalled().await,
-            false => code = self.run_job(&partition, strangers.clone()).await?,
+            false => {
+                code = self
+                    .run_job(&partition, strangers.clone(), head_start)
+                    .await?
+            }
         }
         self.announce("released", &partition)?;
         Ok(code)
@@ -147,10 +161,12 @@ impl AssignArgs {
         &self,
         partition: &Partition,
         strangers: Strangers,
+        head_start: Duration,
     ) -> anyhow::Result<Option<ExitCode>> {
         let mut variables = self.connect.variables()?;
         variables.push(("TIDEWATER_PARTITION", partition.number().to_string().into()));
-        let Some(mut job) = HeldJob::start(&self.command, variables, partition, strangers).await?
+        let Some(mut job) =
+            HeldJob::start(&self.command, variables, partition, strangers, head_start).await?
         else {
             return Ok(None);
         };

@@ -244,6 +244,7 @@ impl LockArgs {
             self.connect.variables()?,
             grant,
             Strangers::find(),
+            Duration::ZERO,
         );
         let Some(mut job) = started.await? else {
             return Ok(End::Code(self.report_loss(grant)));

@@ -3,6 +3,8 @@
 use std::{
     ffi::{OsStr, OsString},
     os::unix::ffi::OsStrExt,
+    sync::LazyLock,
+    thread::available_parallelism,
     time::Duration,
 };
 
@@ -18,10 +20,20 @@ use crate::interrupt::Interrupt;
 pub const RENEWALS_PER_TTL: u32 = 5;
 /// How often the supervisor is told of renewals.
 const POLL: Duration = Duration::from_millis(50);
+/// The time that one core is allowed for stopping a job and its supervisor.
+const STOPPING_COST: Duration = Duration::from_millis(3);
 
 pub struct HeldJob<'a> {
     job: Job,
     grant: &'a Grant,
+    head_start: Duration,
+}
+
+/// How much sooner a job must be stopped than the first of `others`, since one lease may end them all.
+pub fn head_start(others: u32) -> Duration {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| available_parallelism().map_or(1, usize::from));
+    STOPPING_COST * others / *CORES as u32
 }
 
 impl<'a> HeldJob<'a> {
@@ -31,18 +43,23 @@ impl<'a> HeldJob<'a> {
         mut variables: Vec<(&str, OsString)>,
         grant: &'a Grant,
         strangers: Strangers,
+        head_start: Duration,
     ) -> anyhow::Result<Option<Self>> {
         let Fence { key, token } = grant.fence();
         let mut fence = OsString::from(format!("{token}:"));
         fence.push(OsStr::from_bytes(key));
         variables.push(("TIDEWATER_TOKEN", token.to_string().into()));
         variables.push(("TIDEWATER_FENCE", fence));
-        let Some(deadline) = deadline_of(grant) else {
+        let Some(deadline) = deadline_of(grant, head_start) else {
             return Ok(None);
         };
         let job = Job::start(command, variables, deadline, strangers).await;
         let job = job.context("cannot start the command's supervisor")?;
-        Ok(Some(Self { job, grant }))
+        Ok(Some(Self {
+            job,
+            grant,
+            head_start,
+        }))
     }
 
     /// Passes renewals on until the job ends, and stops it if the grant ends first. The job's deadline
@@ -63,7 +80,7 @@ impl<'a> HeldJob<'a> {
                     return outcome.context("the command's supervisor was killed, and so was the command");
                 }
                 _ = renewals.tick() => {
-                    if let Some(next) = deadline_of(self.grant).filter(|next| next.extends(self.job.deadline)) {
+                    if let Some(next) = deadline_of(self.grant, self.head_start).filter(|next| next.extends(self.job.deadline)) {
                         self.job.set_deadline(next).await;
                     }
                 }
@@ -86,12 +103,9 @@ impl<'a> HeldJob<'a> {
     }
 
     /// As [`Self::finish`], for one of several jobs of this process. Only its supervisor can tell its
-    /// processes from theirs. So unless that has reported them gone, all jobs are killed, and this fails.
+    /// processes from theirs. So if that cannot report them gone, all jobs are killed, and this fails.
     pub async fn finish_among_others(mut self) -> anyhow::Result<()> {
-        if !self.job.has_reported {
-            let _ = timeout(LONGEST_GRACE, self.job.outcome()).await;
-        }
-        if !self.job.has_reported {
+        if !self.job.kill_and_await_report().await {
             self.finish().await;
             anyhow::bail!("a command's supervisor is dead or stuck, so the commands were killed");
         }
@@ -101,9 +115,9 @@ impl<'a> HeldJob<'a> {
     }
 }
 
-fn deadline_of(grant: &Grant) -> Option<Deadline> {
+fn deadline_of(grant: &Grant, head_start: Duration) -> Option<Deadline> {
     Some(Deadline::new(
-        grant.valid_until()?,
+        grant.valid_until()? - head_start,
         grant.session().warning(),
     ))
 }

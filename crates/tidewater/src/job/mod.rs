@@ -34,7 +34,10 @@ use std::{
     time::Duration,
 };
 
-use nix::unistd::Pid;
+use nix::{
+    sys::wait::{Id, WaitPidFlag, WaitStatus, waitid},
+    unistd::Pid,
+};
 use rustix::{
     io::{FdFlags, fcntl_setfd},
     process::{Resource, getrlimit},
@@ -82,12 +85,10 @@ pub struct Job {
 pub struct Strangers(Vec<Pid>);
 
 impl Strangers {
-    /// Call it while no job runs. If there are children, it reads every process of the machine.
+    /// Call it while no job runs.
     pub fn find() -> Self {
-        Self(match descendants::reap(|_, _| {}) {
-            true => descendants::ids(),
-            false => Vec::new(),
-        })
+        descendants::reap(|_, _| {});
+        Self(descendants::list().iter().map(|one| one.id).collect())
     }
 }
 
@@ -146,6 +147,7 @@ impl Job {
         deadline: Deadline,
         strangers: Strangers,
     ) -> io::Result<Self> {
+        descendants::require_listing().map_err(io::Error::other)?;
         descendants::adopt_orphans(true)?;
         if let Some(limit) = CALLERS_DESCRIPTOR_LIMIT.get() {
             supervisor.arg(format!("--descriptor-limit={limit}"));
@@ -190,6 +192,25 @@ impl Job {
         self.set_deadline(self.deadline.brought_forward()).await;
         let grace = self.deadline.kill.saturating_sub(uptime());
         let _ = timeout(grace, self.outcome()).await;
+    }
+
+    /// Kills the job without its supervisor's help, and waits for the report, however long a process
+    /// takes to die. Returns false if the supervisor has died or is stopped, so that none will come.
+    async fn kill_and_await_report(&mut self) -> bool {
+        let supervisor = Pid::from_raw(self.supervisor.id().cast_signed());
+        let peek = WaitPidFlag::WSTOPPED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
+        while !self.has_reported {
+            // This fails once the supervisor has been collected, and its id may be another's.
+            let status = waitid(Id::Pid(supervisor), peek);
+            if status.is_ok() {
+                descendants::kill_below(supervisor, &[]);
+            }
+            let heard = timeout(LONGEST_GRACE, self.outcome()).await;
+            if heard.is_ok() || status != Ok(WaitStatus::StillAlive) {
+                break;
+            }
+        }
+        self.has_reported
     }
 
     /// After a step's outcome: lets whatever is left run on.

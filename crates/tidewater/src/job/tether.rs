@@ -13,7 +13,7 @@ use std::{
 use nix::{errno::Errno, libc, unistd::Pid};
 use rustix::process::{Resource, getrlimit};
 
-use super::descendants::Lookout;
+use super::descendants;
 
 /// Linux has it on every architecture, but the `libc` crate does not.
 const F_SETSIG: libc::c_int = 10;
@@ -26,7 +26,6 @@ type Target = i32;
 pub struct Tethers {
     own_group: Option<Pid>,
     each: HashMap<Target, Tether>,
-    lookout: Lookout,
 }
 
 struct Tether([UnixStream; 2]);
@@ -44,7 +43,7 @@ impl Tethers {
 
     /// Takes in the job's present processes: by group, unless the group is not the job's.
     pub fn refresh(&mut self) {
-        let job = self.lookout.list(&[]);
+        let job = descendants::list();
         let ids = job.iter().map(|one| one.id);
         let leaders: HashSet<_> = ids.chain(self.own_group).collect();
         let targets = job.iter().map(|one| {

@@ -416,3 +416,40 @@ async fn a_job_of_many_groups_is_stopped_under_a_low_limit_on_descriptors() {
     holder.signal(Signal::SIGKILL);
     ends(&last).await;
 }
+
+/// Thousands of supervisors may have to stop their jobs at one moment.
+#[tokio::test]
+async fn a_supervisor_signals_its_job_without_reading_the_machines_other_processes() {
+    const OTHERS: usize = 300;
+    let cluster = TestCluster::start(1).await;
+    let others = format!("for n in $(seq {OTHERS}); do sleep 600 & done; echo started; wait");
+    let others =
+        Background::start(cluster.tidewater(&["lock", "others", "--", "sh", "-c", &others]));
+    others.line();
+    let job = "trap 'grep syscr /proc/$PPID/io; exit' TERM; sleep 600 & echo started; wait";
+    let holder = Background::start(locked(&cluster, &[], job));
+    holder.line();
+    holder.signal(Signal::SIGTERM);
+    let reads: usize = holder.line()["syscr: ".len()..].parse().unwrap();
+    assert!(reads < OTHERS, "{reads}");
+}
+
+/// An empty folder over the job's own hides it and its children, as `hidepid` does.
+#[tokio::test]
+async fn a_job_that_proc_hides_is_terminated_and_then_killed() {
+    let cluster = TestCluster::start(1).await;
+    let job = r#"mount -t tmpfs none /proc/$$ || exit; trap : TERM
+        setsid sh -c "$STUBBORN" &
+        sh -c 'trap "echo terminated; exit" TERM; sleep 600 & echo $$; wait' &
+        wait; wait"#;
+    let words = ["unshare", "-rm", BINARY, "lock", "l", "--", "sh", "-c", job];
+    let mut command = wrapped(&cluster, &words);
+    command.env("STUBBORN", STUBBORN);
+    let holder = Background::start(command);
+    let children = [holder.line(), holder.line()];
+    holder.signal(Signal::SIGKILL);
+    assert_eq!(holder.line(), "terminated");
+    for child in children {
+        ends(&child).await;
+    }
+}

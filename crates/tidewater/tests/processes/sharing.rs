@@ -4,7 +4,11 @@ use std::{process::Command, time::Duration};
 
 use futures_util::FutureExt;
 use nix::{
-    sys::signal::{Signal, kill},
+    libc,
+    sys::{
+        signal::{Signal, kill},
+        wait::waitpid,
+    },
     unistd::Pid,
 };
 use tidewater_client::{
@@ -273,6 +277,44 @@ async fn a_worker_leaves_when_a_command_or_its_supervisor_ends() {
     let [_, supervisor] = [(); 2].map(|()| Pid::from_raw(orphaned.line().parse().unwrap()));
     kill(supervisor, Signal::SIGKILL).unwrap();
     assert_eq!(orphaned.finish(), Some(1));
+}
+
+/// A traced process that is killed stays until its tracer collects it, as one in a write to a stalled disk does.
+#[tokio::test]
+async fn a_command_that_is_slow_to_die_keeps_its_partition_and_spares_the_others() {
+    let cluster = TestCluster::start(1).await;
+    let script = "echo $TIDEWATER_PARTITION $$; exec sleep 600";
+    let first = worker(&cluster, &["--grace=0s"], script);
+    let mut lines = [first.line(), first.line()];
+    lines.sort();
+    let [staying, moving] = lines.map(|line| Pid::from_raw(line[2..].parse().unwrap()));
+    #[allow(unsafe_code, reason = "only this test traces a process")]
+    // SAFETY: this request reads no memory.
+    let traced = unsafe { libc::ptrace(libc::PTRACE_SEIZE, moving.as_raw(), 0usize, 0usize) };
+    assert_eq!(traced, 0);
+
+    let second = worker(
+        &cluster,
+        &[],
+        &format!("test -e /proc/{moving} || {script}"),
+    );
+    eventually(async || tidewater_host::has_exited(moving.as_raw().cast_unsigned())).await;
+    // The fault lasts for longer than any wait for a supervisor.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    kill(staying, None).unwrap();
+    waitpid(moving, None).unwrap();
+    assert!(second.line().starts_with("1 "));
+    first.signal(Signal::SIGTERM);
+    assert_eq!(first.finish(), Some(0));
+}
+
+#[tokio::test]
+async fn a_worker_refuses_more_commands_than_it_could_stop_in_time() {
+    let cluster = TestCluster::start(1).await;
+    let script = r#"exec taskset -c "$(cut -d' ' -f39 /proc/$$/stat)" "$0" assign s --partitions=4096 --ttl=8s --gather=60s -- true 2>&1"#;
+    let worker = shell(&cluster, script);
+    assert!(worker.line().contains("give a --ttl"));
+    assert_eq!(worker.finish(), Some(1));
 }
 
 /// Runs a script in which `$0` is the binary.
