@@ -1,6 +1,7 @@
 """One HTTP/1.1 connection."""
 
 import asyncio
+import os
 import ssl
 from typing import Self
 
@@ -12,17 +13,27 @@ BROKEN = (OSError, h11.ProtocolError)
 DIAL_TIMEOUT = 3
 
 
+class _Writer(asyncio.StreamWriter):
+    def __del__(self) -> None:
+        """Leaves the closing to `Connection.close`, which knows whether this process may do it."""
+
+
 class Connection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
         self._http = h11.Connection(h11.CLIENT)
         self._unread = bytearray()
+        self._process = os.getpid()
 
     @classmethod
     async def open(cls, address: str, port: int, name: str, tls: ssl.SSLContext | None) -> Self:
         """Connects to one address of `name`. The certificate must have the name."""
+        loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
         async with asyncio.timeout(DIAL_TIMEOUT):
-            reader, writer = await asyncio.open_connection(address, port)
+            transport, protocol = await loop.create_connection(
+                lambda: asyncio.StreamReaderProtocol(reader), address, port
+            )
+        writer = _Writer(transport, protocol, reader, loop)
         if tls:
             await writer.start_tls(tls, server_hostname=name)
         return cls(reader, writer)
@@ -63,7 +74,9 @@ class Connection:
         return is_open and self._http.our_state is self._http.their_state is h11.DONE
 
     def close(self) -> None:
-        self._writer.transport.abort()
+        # A forked child shares its parent's epoll set, and would take the socket out of it.
+        if os.getpid() == self._process:
+            self._writer.transport.abort()
 
     def _take(self, length: int) -> bytes:
         taken = bytes(self._unread[:length])

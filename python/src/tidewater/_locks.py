@@ -1,6 +1,7 @@
 """Grants, and the candidacies that win them."""
 
 import asyncio
+import os
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -25,14 +26,15 @@ class Grant:
         # Rises from holder to holder. Send it with every write to another system.
         self.token = key.kv.create_revision
         self.fence = Fence(key.kv.key, self.token)
-        self._candidacy, self._key = candidacy, key
+        self._candidacy, self._key, self._process = candidacy, key, os.getpid()
         self._has_ended = self._is_released = False
         self._following = roll.lease.tasks.start(roll.until_outdated([key]))
         roll.lease.add_holder(candidacy)
 
     def is_held(self) -> bool:
         """Ask before each step of work. It reads the clock, so it is right just after a pause."""
-        if not self._key.is_certain():
+        # A forked child's copy would not hear of a release.
+        if not self._key.is_certain() or os.getpid() != self._process:
             self._has_ended = True
         return not self._has_ended
 

@@ -110,6 +110,21 @@ class BlockingTest(NodeTest):
         await self.until_count("l/", 1)
         self.assertEqual(await waiter.communicate(b"\n"), (None, b""))
 
+    async def test_a_forked_child_holds_no_grant_and_spares_its_parents_connections(self) -> None:
+        parent = await self.script(
+            "import gc, sys",
+            f"grant = tidewater.Client({self.cluster.endpoints}).join(ttl={LONG_TTL}).acquire('l')",
+            "client.put('k', 'before')",
+            "if not os.fork():",
+            "    del client",
+            "    gc.collect()",
+            "    sys.exit(grant.is_held())",
+            "assert os.wait()[1] == 0 and grant.is_held()",
+            "client.put('k', 'after')",
+        )
+        _, errors = await parent.communicate()
+        self.assertEqual(parent.returncode, 0, errors)
+
     async def test_a_forked_child_is_told_to_make_its_own_client(self) -> None:
         parent = await self.script("os.wait() if os.fork() else client.get('k')")
         self.assertIn(b"does not survive a fork", (await parent.communicate())[1])

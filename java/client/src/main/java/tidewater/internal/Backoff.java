@@ -21,7 +21,7 @@ final class Backoff {
   long after(Failure failure, Link link, String token, Scope work) {
     if (refusedOn != link) {
       refusedOn = link;
-      refusedSince = System.nanoTime();
+      refusedSince = Time.now();
     }
     switch (failure.meaning()) {
       case LOGIN_EXPIRED -> link.login.forget(token);

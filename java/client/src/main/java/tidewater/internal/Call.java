@@ -100,7 +100,7 @@ public final class Call<Q, R> {
       this.token = token;
       isInFlight = true;
       unanswered++;
-      long sentAt = System.nanoTime();
+      long sentAt = Time.now();
       Consumer<R> answered = reply -> {
         unanswered--;
         scope.end();

@@ -26,7 +26,7 @@ public final class Link {
 
   private final Router router;
   private final ManagedChannel channel;
-  private volatile long heardAt = System.nanoTime();
+  private volatile long heardAt = Time.now();
   private final CallOptions options =
       CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
         @Override
@@ -42,17 +42,17 @@ public final class Link {
   private final class Ear extends ClientStreamTracer {
     @Override
     public void inboundHeaders() {
-      heardAt = System.nanoTime();
+      heardAt = Time.now();
     }
 
     @Override
     public void inboundWireSize(long bytes) {
-      heardAt = System.nanoTime();
+      heardAt = Time.now();
     }
 
     @Override
     public void inboundTrailers(Metadata trailers) {
-      heardAt = System.nanoTime();
+      heardAt = Time.now();
     }
   }
 
@@ -161,7 +161,7 @@ public final class Link {
   private void expectAnswer(Scope owed) {
     if (owedAnswers++ == 0) {
       suspicion = use.child();
-      suspect(suspicion, System.nanoTime());
+      suspect(suspicion, Time.now());
     }
     owed.onEnd(() -> {
       if (--owedAnswers == 0) {
@@ -173,14 +173,14 @@ public final class Link {
   private void suspect(Scope scope, long since) {
     scope.after(router.patienceWithSilence(), () -> {
       if (heardAt - since > 0) {
-        suspect(scope, System.nanoTime());
+        suspect(scope, Time.now());
         return;
       }
       var silence = scope.after(router.patienceWithSilence(),
           () -> router.seekOther(this, "the node is silent", () -> heardAt - since <= 0));
       probe(scope, outcome -> {
         silence.end();
-        suspect(scope, System.nanoTime());
+        suspect(scope, Time.now());
       });
     });
   }

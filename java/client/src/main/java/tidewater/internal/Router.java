@@ -30,7 +30,7 @@ public final class Router {
   private Search search;
   private int recentSearches;
   private String lastTrouble = "none";
-  private long warnedAt = System.nanoTime() - Time.SECOND;
+  private long warnedAt = Time.now() - Time.SECOND;
 
   /** May be called from any thread. */
   public Router(Loop loop, Settings settings) {
@@ -87,7 +87,7 @@ public final class Router {
   void note(Link link, String trouble) {
     lastTrouble = link.node + ": " + trouble;
     if (Time.since(warnedAt) >= Time.SECOND) {
-      warnedAt = System.nanoTime();
+      warnedAt = Time.now();
       Loop.LOG.warning(lastTrouble);
     }
   }

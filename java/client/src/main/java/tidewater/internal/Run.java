@@ -25,6 +25,7 @@ final class Run {
   }
 
   long untilDoubt() {
+    Time.noteSuspends();
     return untilDoubtAfter(renewedAt);
   }
 

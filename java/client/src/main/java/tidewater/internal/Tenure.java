@@ -36,7 +36,8 @@ public final class Tenure {
 
   private void endOnDoubt() {
     if (isHeld()) {
-      scope.after(vigil.untilDoubt(), this::endOnDoubt);
+      // Timers do not count a suspend.
+      scope.after(Math.min(vigil.untilDoubt(), Time.SECOND), this::endOnDoubt);
     }
   }
 }

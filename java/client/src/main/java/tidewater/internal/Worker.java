@@ -50,7 +50,7 @@ public final class Worker {
   public void start() {
     serving.onEnd(() -> claim.withdraw().thenRun(this::releaseUnseen));
     claim.enter(serving, () -> {
-      enteredAt = System.nanoTime();
+      enteredAt = Time.now();
       poll();
     }, this::fail);
   }
