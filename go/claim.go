@@ -32,6 +32,8 @@ type claim struct {
 	queue, key, value string
 	// isShared is set for a reader's or a semaphore's claim, whose turn the store decides.
 	isShared bool
+	// isTry has the key put only if the queue is empty, or tries that overlap would take each other for holders.
+	isTry bool
 	// isAdmitted means that the store has said that the claim holds. It then does while its key lasts.
 	isAdmitted bool
 	// ctx ends when the place is given up, or known to be gone.
@@ -92,9 +94,13 @@ func (c *claim) creation() clientv3.Op {
 		[]clientv3.Op{clientv3.OpGet(c.queue, clientv3.WithLastCreate()...)},
 		[]clientv3.Op{clientv3.OpGet(c.queue, clientv3.WithPrefix(), newestFirst)},
 	)
+	put := clientv3.OpPut(c.key, c.value, clientv3.WithLease(c.session.id))
+	if c.isTry {
+		put = when(clientv3.Compare(clientv3.CreateRevision(c.queue), "=", 0).WithPrefix(), put)
+	}
 	return clientv3.OpTxn(
 		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(c.key), "=", 0)},
-		[]clientv3.Op{look, clientv3.OpPut(c.key, c.value, clientv3.WithLease(c.session.id))},
+		[]clientv3.Op{look, put},
 		[]clientv3.Op{clientv3.OpGet(c.key)},
 	)
 }
@@ -110,13 +116,14 @@ func (c *claim) created(call *conn.Call, answer answer, before *run) {
 
 // enter joins a queue. If ctx ends, nothing more is sent, but an attempt in flight is still heard
 // out. Otherwise every cancellation would leave a key that may turn up at any time.
-func (s *Session) enter(ctx context.Context, name, suffix, value string) (*claim, error) {
+func (s *Session) enter(ctx context.Context, name, suffix, value string, mayQueue bool) (*claim, error) {
 	select {
 	case s.roomForClaim <- struct{}{}:
 	case <-ctx.Done():
 		return nil, s.client.router.GaveUp(ctx)
 	}
 	c, outcome := s.newClaim(name, suffix, value), make(chan error)
+	c.isTry = !mayQueue && !c.isShared
 	go func() {
 		defer func() { <-s.roomForClaim }()
 		call, before := s.client.router.Insist(), s.run.Load()
@@ -152,7 +159,7 @@ func (s *Session) enter(ctx context.Context, name, suffix, value string) (*claim
 func (s *Session) enterWhileAlive(ctx context.Context, name, suffix, value string) (*claim, error) {
 	ctx, cancel := wake.Either(ctx, s.ctx)
 	defer cancel()
-	claim, err := s.enter(ctx, name, suffix, value)
+	claim, err := s.enter(ctx, name, suffix, value, true)
 	return claim, s.explain(err)
 }
 

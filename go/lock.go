@@ -32,7 +32,7 @@ func (s *Session) acquire(ctx context.Context, name, suffix, value string, mayQu
 	ctx, cancel := wake.Either(ctx, s.ctx)
 	defer cancel()
 	for {
-		claim, err := s.enter(ctx, name, suffix, value)
+		claim, err := s.enter(ctx, name, suffix, value, mayQueue)
 		if err != nil {
 			return nil, s.explain(err)
 		}

@@ -47,7 +47,9 @@ class Claim:
         self._key = f"{name}/{self.lease.id:x}-{next(_numbers)}{suffix}"
         # The store decides the turn of a shared claim, which then holds while its key lasts.
         self._is_shared, self._is_admitted = bool(suffix), False
-        self._token = 0
+        # A try puts its key only in an empty queue, or tries would take each other for holders.
+        # One that was turned away keeps the token 0.
+        self._is_try, self._token = False, 0
         self._call = Call()
         self._creating: asyncio.Task[None] | None = None
         self._first_look: tuple[list[KeyValue], Origin] | None = None
@@ -61,15 +63,23 @@ class Claim:
         return claim
 
     def creation(self) -> Json:
-        """Creates the key once, however often it is sent, and reads the key ahead of it."""
-        put = put_op(self._key, self._value, self.lease.id)
-        return if_op([created_at(self._key, 0)], [put, self._read_last_two()], [get_op(self._key)])
+        """Creates the key once, however often it is sent, and reads those ahead of it.
+
+        That is the nearest, or all of them if one has no lease.
+        """
+        put, queue = put_op(self._key, self._value, self.lease.id), range_of(self._queue)
+        if self._is_try:
+            put = if_op([created_at(self._queue, 0) | queue], [put])
+        all_leased = leased_by(self._queue, 0) | queue | {"result": "NOT_EQUAL"}
+        look = if_op([all_leased], [self._read_last(2)], [self._read_last(0)])
+        return if_op([created_at(self._key, 0)], [put, look], [get_op(self._key)])
 
     def note_creation(self, answer: Answer, call: Call) -> None:
         response, origin = answer
         self.lease.check_cluster(origin)
         found = keys_in(response)
-        self._call, self._token, self.entered_at = call, found[0].create_revision, now()
+        self._call, self.entered_at = call, now()
+        self._token = next((kv.create_revision for kv in found if kv.key == self._key), 0)
         if response["response_txn"].get("succeeded"):
             self._first_look = found, origin
 
@@ -103,6 +113,7 @@ class Claim:
 
     async def take_turn(self, may_wait: bool) -> Sighting | None:
         """Returns the claim's key once it holds the name. Raises Fenced if that key is gone."""
+        self._is_try = not (may_wait or self._is_shared)
         await self.enter()
         if self._is_shared and not self._is_admitted and not await self._await_admission(may_wait):
             return None
@@ -114,8 +125,8 @@ class Claim:
                     return own
             elif ahead.create_revision == self._token:
                 raise Fenced(f"{ahead.key} has the same token, so no fence could tell them apart")
-            elif not ahead.lease:
-                raise PlainKey(f"{ahead.key} has no lease, and blocks the queue until deleted")
+            elif plain := next((kv for kv in found if not kv.lease), None):
+                raise PlainKey(f"{plain.key} has no lease, and blocks the queue until deleted")
             elif may_wait:
                 await self.roll.until_outdated([Sighting(self.lease, ahead, origin)], True)
             else:
@@ -171,18 +182,18 @@ class Claim:
         """Learns in one step who is ahead, and that the claim's own key is still there."""
         await self.lease.settle()
         first, self._first_look = self._first_look, None
-        if first and now() < first[1].sent + FRESH_FOR:
+        if first and (not self._token or now() < first[1].sent + FRESH_FOR):
             return first
         is_there = [created_at(self._key, self._token), leased_by(self._key, self.lease.id)]
-        look = if_op(is_there, [get_op(self._key) if self._is_admitted else self._read_last_two()])
+        look = if_op(is_there, [get_op(self._key) if self._is_admitted else self._read_last(2)])
         [(response, origin)] = await self.lease.store.transact([look])
         self.lease.check_cluster(origin)
         if not response["response_txn"].get("succeeded"):
             raise Fenced(f"{self._key} is gone")
         return keys_in(response), origin
 
-    def _read_last_two(self) -> Json:
+    def _read_last(self, limit: int) -> Json:
         """Reads the queue up to the claim's key, or to its end while the token is still 0."""
-        newest = {"sort_target": "CREATE", "sort_order": "DESCEND", "limit": 2}
+        newest = {"sort_target": "CREATE", "sort_order": "DESCEND", "limit": limit}
         up_to = {"max_create_revision": self._token}
         return {"request_range": range_of(self._queue) | newest | up_to}

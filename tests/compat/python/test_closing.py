@@ -31,6 +31,13 @@ class ClosingTest(NodeTest):
         await asyncio.gather(self.relayed.close(), grant.release())
         self.assertIsNone(await self.client.get(grant.fence.key))
 
+    async def test_a_revocation_goes_on_after_the_wait_for_it(self) -> None:
+        session = await self.relayed.join(ttl=3)
+        self.relay.keeps = lambda request: b"lease/revoke" in request
+        await session.close()
+        attempts = len(self.relay.kept)
+        await until(lambda: len(self.relay.kept) > attempts)
+
     async def test_a_leader_that_closes_its_session_has_left_when_lead_returns(self) -> None:
         session = await self.relayed.join(ttl=LONG_TTL, keys={"listed": ""})
         await session.lead("e", lambda _: session.close())

@@ -51,6 +51,12 @@ class LockTest(NodeTest):
         with self.assertRaises(Closed):
             await waiter
 
+    async def test_a_refused_try_puts_no_key_that_another_could_take_for_a_holders(self) -> None:
+        session = await self.client.join(ttl=LONG_TTL)
+        holder = await session.acquire("tried")
+        self.assertIsNone(await session.try_acquire("tried"))
+        self.assertEqual(await self.client.put("next", ""), holder.token + 1)
+
     async def test_a_deposed_holder_is_told_and_fenced(self) -> None:
         session = await self.client.join(ttl=LONG_TTL)
         # One transaction could not read so many.

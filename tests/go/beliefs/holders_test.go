@@ -64,6 +64,16 @@ func TestRuleOfHolders(t *testing.T) {
 		s.do(clientv3.OpDelete("e/first"))
 		s.untilLeading(true)
 	})
+	scenario(t, "plain key further ahead", func(t *testing.T, member client) {
+		s := leading(t, member)
+		own := s.do(clientv3.OpGet("e/", clientv3.WithPrefix())).Get().Kvs[0]
+		lease, err := s.admin.Grant(s.ctx, 600)
+		require.NoError(t, err)
+		s.do(clientv3.OpPut("e/first", ""))
+		s.do(clientv3.OpPut("e/second", "", clientv3.WithLease(lease.ID)))
+		s.do(clientv3.OpDelete(string(own.Key)))
+		s.until("it is told", func() bool { return s.state().thrown > 0 })
+	})
 	scenario(t, "newer instance", func(t *testing.T, member client) {
 		s := member.site(t)
 		s.join("KEY=instance")

@@ -230,6 +230,14 @@ func TestAClosedClientReportsNoReleaseThatItDidNotMake(t *testing.T) {
 	require.EqualValues(t, 1, s.list("/lock/").Count)
 }
 
+func TestARefusedTryPutsNoKeyThatAnotherCouldTakeForAHolders(t *testing.T) {
+	s := start(t, 1)
+	holder := must(s.session(s.admin).TryLock(s.ctx, "/lock"))
+	_, err := s.session(s.admin).TryLock(s.ctx, "/lock")
+	require.ErrorIs(t, err, tidewater.ErrLocked)
+	require.Equal(t, holder.Token()+1, s.put("/next", ""))
+}
+
 func TestClosingWaitsOnlyATTLForAGrant(t *testing.T) {
 	s := start(t, 1)
 	session := must(s.admin.NewSession(s.ctx, 3*time.Second))

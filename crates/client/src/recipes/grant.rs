@@ -79,9 +79,12 @@ impl Session {
     ) -> Result<Option<Grant>> {
         let client = &self.lease().client;
         loop {
-            let claim = Claim::new(self, name.as_ref())
+            let claim = Claim::for_try(self, name.as_ref())
                 .send(client, value.as_ref())
                 .await?;
+            if !claim.exists {
+                return self.unless_lost(async { Ok(None) }).await;
+            }
             let mut candidate = Candidate::new(claim);
             candidate.look(client).await?;
             return match candidate.turn {

@@ -41,7 +41,9 @@ pub(crate) struct Claim {
     queue: KeyRange,
     /// An attempt to create the key went unanswered, so it may yet be applied.
     pub may_reappear: bool,
-    exists: bool,
+    pub exists: bool,
+    /// The key is put only if the queue is empty, or tries that overlap would take each other for holders.
+    is_try: bool,
     has_seen_queue: bool,
 }
 
@@ -69,9 +71,17 @@ impl Claim {
             },
             queue: keys_of(name),
             may_reappear: false,
+            is_try: false,
             exists: false,
             has_seen_queue: false,
         }
+    }
+
+    /// As [`Self::new`], for a claim that will not wait. If anyone is ahead, its key never exists.
+    pub fn for_try(session: &Session, name: &[u8]) -> Self {
+        let mut claim = Self::new(session, name);
+        claim.is_try = true;
+        claim
     }
 
     /// As [`Self::new`], for a claim that shares its name. Only a node can say where it stands.
@@ -90,6 +100,7 @@ impl Claim {
             queue: KeyRange::Key(fence.key.clone()),
             fence,
             may_reappear: false,
+            is_try: false,
             exists: true,
             has_seen_queue: true,
         }
@@ -107,9 +118,14 @@ impl Claim {
     pub fn entry(&self, value: Bytes, looks: bool) -> Txn {
         let key = &self.fence.key;
         let look = looks.then(|| self.look_ahead());
+        let mut put = Operation::put_leased(key, value, self.session.id());
+        if self.is_try {
+            let is_empty = self.for_whole_queue(Condition::absent);
+            put = Operation::txn(Txn::new().when(is_empty).then(put));
+        }
         look.into_iter()
             .fold(Txn::new().when(Condition::absent(key)), Txn::then)
-            .then(Operation::put_leased(key, value, self.session.id()))
+            .then(put)
             .otherwise(Operation::get(KeyRange::Key(key.clone())))
     }
 
@@ -154,7 +170,7 @@ impl Claim {
             room = session.room_for_claim() => room,
             () = &mut cancelled => return Err(client.unavailable()),
         };
-        let create = self.entry(value, false);
+        let create = self.entry(value, self.is_try);
         let mut attempts = Attempts::new();
         let reply: Result<pb::TxnResponse> = client
             .call(
@@ -167,7 +183,12 @@ impl Claim {
             .await;
         self.may_reappear = attempts.any_unanswered;
         let reply = reply.map_err(Error::in_session)?;
-        self.note_created(revision_of(reply.header), &entries_read(reply));
+        let (revision, found) = (revision_of(reply.header), entries_read(reply));
+        if found.iter().any(|entry| entry.key != self.fence.key) {
+            // A try was turned away.
+            return self.place_behind(found, revision).map(drop);
+        }
+        self.note_created(revision, &found);
         Ok(())
     }
 
@@ -175,6 +196,7 @@ impl Claim {
     pub async fn place(&mut self, client: &Client) -> Result<Place> {
         let read = Txn::new()
             .when(self.fence.condition())
+            .when(Condition::leased_to(&self.fence.key, self.session.id()))
             .then(self.look_ahead());
         let reply = client.txn(read).await?;
         if !reply.succeeded {
@@ -221,11 +243,16 @@ impl Claim {
     }
 
     fn all_are_leased(&self) -> Condition {
+        let mut condition = self.for_whole_queue(|key| Condition::leased_to(key, LeaseId(0)));
+        condition.0.result = CompareResult::NotEqual.into();
+        condition
+    }
+
+    fn for_whole_queue(&self, condition: impl FnOnce(Bytes) -> Condition) -> Condition {
         let (key, range_end) = self.queue.clone().into_wire();
         Condition(pb::Compare {
-            result: CompareResult::NotEqual.into(),
             range_end,
-            ..Condition::leased_to(key, LeaseId(0)).0
+            ..condition(key).0
         })
     }
 

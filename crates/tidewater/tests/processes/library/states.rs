@@ -63,6 +63,33 @@ async fn a_grant_comes_back_from_doubt_only_if_its_key_is_still_there() {
 }
 
 #[tokio::test]
+async fn a_refused_try_puts_no_key_that_another_could_take_for_a_holders() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    let held = session.try_lock("l").await.unwrap().unwrap();
+    assert!(session.try_lock("l").await.unwrap().is_none());
+    assert_eq!(client.put("next", "").await.unwrap().0, held.token().0 + 1);
+}
+
+#[tokio::test]
+async fn a_waiter_does_not_win_with_a_key_that_has_passed_to_another_lease() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    let other = client.session(LONG_TTL).await.unwrap();
+    let held = other.lock("l").await.unwrap();
+    let (next, taken_at) = tokio::join!(soon(session.lock("l")), async {
+        queue_reaches(&client, "l", 2).await;
+        let waiting = client.contenders("l").await.unwrap().remove(1);
+        let taken_at = other.put(waiting.key, "").await.unwrap();
+        held.release().await.unwrap();
+        taken_at
+    });
+    assert!(next.unwrap().token() > taken_at);
+}
+
+#[tokio::test]
 async fn a_waiter_whose_key_is_removed_queues_again() {
     let cluster = TestCluster::start(1).await;
     let client = cluster.client();

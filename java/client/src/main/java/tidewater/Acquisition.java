@@ -23,6 +23,7 @@ final class Acquisition {
   private CompletableFuture<Grant> result;
   /** Ends when the caller will queue no longer. */
   private Scope patience;
+  private boolean mayQueue = true;
   private Claim claim;
 
   Acquisition(Client client, Lease lease, ByteString name, String suffix, ByteString value) {
@@ -58,6 +59,7 @@ final class Acquisition {
 
   /** The result is null if another is still ahead after the wait. */
   private CompletableFuture<Grant> within(long waitNanos) {
+    mayQueue = waitNanos > 0;
     return start(() -> scope.after(waitNanos, () -> {
       scope.after(client.timeoutNanos, () -> result.completeExceptionally(client.gaveUp(false)));
       patience.end();
@@ -82,6 +84,9 @@ final class Acquisition {
 
   private void enter() {
     claim = new Claim(lease, name, suffix, value);
+    if (!mayQueue) {
+      claim.neverQueue();
+    }
     claim.await(scope, patience, this::finish, this::failed);
   }
 

@@ -154,6 +154,13 @@ class LockTest extends OneNode {
   }
 
   @Test
+  void refusedTryPutsNoKeyThatAnotherCouldTakeForAHolders() throws Exception {
+    long token = other.session(LONG).tryLock("a").orElseThrow().token();
+    assertEquals(Optional.empty(), client.session(LONG).tryLock("a"));
+    assertEquals(token + 1, other.put("next", ""));
+  }
+
+  @Test
   void closingEndsGrantsAndWaits() throws Exception {
     other.session(LONG).lock("taken");
     var session = client.session(LONG);

@@ -39,6 +39,7 @@ public final class Claim {
   /** The transaction that creates the key, if this claim has one of its own in progress. */
   private Batch entering;
   private Scope entry;
+  private boolean isTry;
   private boolean mayReturn;
   private boolean isWithdrawn;
   /** The store has said that the claim holds. It then does while its key lasts. */
@@ -96,21 +97,35 @@ public final class Claim {
   }
 
   /**
+   * Has the key put only if the queue is empty. Otherwise tries that overlap would take each other
+   * for holders. A claim that was turned away keeps the token 0.
+   */
+  public void neverQueue() {
+    isTry = !isShared;
+  }
+
+  /**
    * Creates the key once, however often it is sent, and reads those ahead of it: the nearest, or
    * all of them if one has no lease.
    */
   RequestOp creation() {
     var look = Ops.when(Ops.allLeased(queue.getKey(), queue.getRangeEnd()),
         List.of(Ops.get(queue.toBuilder().setLimit(1))), Ops.get(queue.toBuilder()));
-    return Ops.when(
-        Ops.createdAt(key, 0), List.of(look, Ops.put(key, value, lease.id)), Ops.get(key));
+    var put = Ops.put(key, value, lease.id);
+    if (isTry) {
+      put = Ops.when(Ops.noneIn(queue.getKey(), queue.getRangeEnd()), List.of(put));
+    }
+    return Ops.when(Ops.createdAt(key, 0), List.of(look, put), Ops.get(key));
   }
 
   void created(Sighting result, boolean hasLooseCopy) {
     mayReturn |= hasLooseCopy;
     first = result.succeeded() ? result : null;
-    token = result.succeeded() ? result.from().revision()
-                               : Ops.keyIn(result.response()).getCreateRevision();
+    if (!result.succeeded()) {
+      token = Ops.keyIn(result.response()).getCreateRevision();
+    } else if (!isTry || Ops.keysIn(result.response()).isEmpty()) {
+      token = result.from().revision();
+    }
   }
 
   tidewater.wire.Claim onWire() {
@@ -206,7 +221,7 @@ public final class Claim {
       if (isShared && !isAdmitted) {
         lease.waiters.add(queue.getKey(), token, scope);
         askForTurn(scope.child(), 0, this::awaitAdmission);
-      } else if (known != null && Time.since(known.from().sentAt()) < FRESH_FOR) {
+      } else if (known != null && (token == 0 || Time.since(known.from().sentAt()) < FRESH_FOR)) {
         judge(known);
       } else {
         look();

@@ -61,6 +61,10 @@ public final class Ops {
     return compare(key, CompareTarget.LEASE).setLease(lease).build();
   }
 
+  public static Compare noneIn(ByteString key, ByteString end) {
+    return createdAt(key, 0).toBuilder().setRangeEnd(end).build();
+  }
+
   public static Compare allLeased(ByteString key, ByteString end) {
     return leasedTo(key, 0).toBuilder().setRangeEnd(end).setResult(CompareResult.NOT_EQUAL).build();
   }
