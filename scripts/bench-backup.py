@@ -86,7 +86,7 @@ def main() -> None:
         if args.restore:
             subprocess.run(["du", "-sh", *archive.glob("full/*"), archive / "log"], check=True)
             began = time.monotonic()
-            flags = [f"--identity={args.identity}", f"--data-dir={name}/restored"]
+            flags = [f"--identity={args.identity}", f"--data-dir={name}/restored", "--rehearsal"]
             subprocess.run([args.binary, "restore", archive, *flags], check=True)
             print(f"restored in {time.monotonic() - began:.1f} s")
 

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use prost::Message as _;
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{Ancestry, NodeId};
@@ -34,6 +35,9 @@ pub struct Membership {
     pub least_voters: usize,
     /// Where the cluster came from, if a restore of format 4 or later made it. It never changes.
     pub ancestry: Option<Ancestry>,
+    /// What the members tell those of the cluster that this one replaced. Only the node reads it. Empty
+    /// unless the cluster was founded in format 6 or later, and it never changes.
+    pub notice: Bytes,
     /// By incarnation.
     pub members: BTreeMap<NodeId, Member>,
 }
@@ -205,6 +209,9 @@ impl Membership {
                 self.check_exists(id)?;
                 self.check_version(checked)?;
                 next.members.retain(|_, seat| seat.id != id);
+                if std::mem::take(&mut next.least_voters) > 0 {
+                    next.await_founders();
+                }
             }
             MemberChange::Update {
                 id,

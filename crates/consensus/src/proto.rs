@@ -137,7 +137,7 @@ pub struct Membership {
 }
 
 /// See [`tidewater_wire::Ancestry`].
-#[derive(Clone, Copy, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message)]
 pub struct Ancestry {
     #[prost(fixed64, tag = "1")]
     pub predecessor: u64,
@@ -145,6 +145,9 @@ pub struct Ancestry {
     pub origin: u64,
     #[prost(uint64, tag = "3")]
     pub epoch_micros: u64,
+    /// See [`crate::Membership::notice`].
+    #[prost(bytes = "bytes", tag = "4")]
+    pub notice: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -771,6 +774,7 @@ impl From<&crate::Membership> for Membership {
                     predecessor: ancestry.predecessor.0,
                     origin: ancestry.generation.origin.0,
                     epoch_micros: ancestry.generation.epoch_micros,
+                    notice: membership.notice.clone(),
                 })
             }),
             members: members.collect(),
@@ -794,6 +798,8 @@ impl From<Membership> for crate::Membership {
             lineage: membership.lineage,
             format: membership.format.try_into().unwrap_or(u8::MAX).max(1),
             least_voters: membership.least_voters as usize,
+            notice: (membership.ancestry.as_ref())
+                .map_or_else(Bytes::new, |it| Bytes::copy_from_slice(&it.notice)),
             ancestry: membership
                 .ancestry
                 .map(|ancestry| tidewater_wire::Ancestry {

@@ -41,6 +41,9 @@ pub struct RestoreOptions {
     pub keep_lease_ids: bool,
     /// The clock of the node that made the backup was ahead, and this machine's is right.
     pub ignore_backup_date: bool,
+    /// Whether the old cluster is to be left alone. It is needed if the new one takes the place of only
+    /// some of its members.
+    pub is_rehearsal: Option<bool>,
 }
 
 /// A backup that was read to its end and found sound.
@@ -113,13 +116,13 @@ fn restore_with(
     let epoch = epoch::agreed(options.epoch, config, now)?;
     let floor = epoch::floor(options.min_revision)?;
     let recipe = format!(
-        "{epoch:?} {floor} {:?} {}",
-        options.hold_grants, options.keep_lease_ids
+        "{epoch:?} {floor} {:?} {} {:?}",
+        options.hold_grants, options.keep_lease_ids, options.is_rehearsal
     );
     let lineage = derive_number("restore", [fingerprint, recipe.as_bytes(), METHOD]);
     let founding = Founding::begin(config, lineage)?;
     let BackupContents { header, state } = load()?;
-    let founding = founding.succeeding(&header, epoch);
+    let founding = founding.succeeding(&header, state.members(), epoch, options.is_rehearsal)?;
 
     let Beginning { jump, hold } =
         (state.inheritance()).settle(epoch, Some(floor), options.hold_grants)?;

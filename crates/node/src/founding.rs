@@ -18,19 +18,22 @@ use std::{
 
 use tidewater_state::{Change, State};
 use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
-use tidewater_wire::{Ancestry, ClusterId, Revision};
+use tidewater_wire::{Ancestry, ClusterId, Revision, Url, pb};
 
 use crate::{
     BackupHeader, NodeConfig, StartError,
     data_dir::{SIDE_FOLDER, is_unfinished},
     machine::{
         CHECKPOINT_FOLDER, Draft, HISTORY_FOLDER, IDENTITY_FILE, Identity, Point, Tuning,
-        checkpoint::image::FIRST_ENTRY,
+        checkpoint::image::FIRST_ENTRY, takeover::Plan,
     },
 };
 
 /// What a file system puts in its root, which makes a good data folder.
 const HARMLESS: &str = "lost+found";
+const PURPOSE_NEEDED: &str = "the new cluster takes the place of only some of the backup's members, so \
+    the others may still be serving. Add --no-rehearsal to stop them as soon as they can be reached, or \
+    --rehearsal to leave them alone";
 
 /// A data folder in the making. Dropping it unfinished removes all that it wrote.
 pub struct Founding {
@@ -74,14 +77,49 @@ impl Founding {
         })
     }
 
-    /// Records that the new cluster succeeds the one that `backup` is from. `epoch` is the time of
-    /// the restore since 1970, and must be the same on every member.
-    pub fn succeeding(mut self, backup: &BackupHeader, epoch: Duration) -> Self {
-        self.identity.membership.ancestry = Some(Ancestry {
+    /// Records that the new cluster succeeds the one that `backup` is from, which had `members`. `epoch`
+    /// is the time of the restore since 1970, and must be the same on every member.
+    ///
+    /// A rehearsal supersedes nothing. Only a restore that is declared real calls the members that it
+    /// leaves behind, so one at other addresses is harmless without the operator's word.
+    pub fn succeeding(
+        mut self,
+        backup: &BackupHeader,
+        members: &[pb::Member],
+        epoch: Duration,
+        is_rehearsal: Option<bool>,
+    ) -> Result<Self, StartError> {
+        let left = Vec::from_iter(members.iter().filter(|it| !self.takes_the_place_of(it)));
+        let mut ancestry = Ancestry {
             predecessor: backup.cluster,
             generation: backup.generation.successor(epoch.as_micros() as u64),
-        });
-        self
+        };
+        match is_rehearsal {
+            Some(true) => ancestry.generation = ancestry.generation.rehearsed_by(self.cluster()),
+            Some(false) => {
+                let lost_urls = left.iter().flat_map(|it| it.peer_ur_ls.clone()).collect();
+                self.identity.membership.notice =
+                    Plan::notice_of_restore(self.cluster(), ancestry, lost_urls);
+            }
+            None if (1..members.len()).contains(&left.len()) => {
+                return Err(StartError::Config(PURPOSE_NEEDED.into()));
+            }
+            None => {}
+        }
+        self.identity.membership.ancestry = Some(ancestry);
+        Ok(self)
+    }
+
+    /// A backup from before format 6 has no peer URLs. But a founder's id follows from them, and most
+    /// members serve clients and peers on one host.
+    fn takes_the_place_of(&self, old: &pb::Member) -> bool {
+        let host = |url: &String| url.parse::<Url>().ok().map(|it| it.host);
+        let is_its_url = |url: &String| match old.peer_ur_ls.is_empty() {
+            true => old.client_ur_ls.iter().any(|it| host(it) == host(url)),
+            false => old.peer_ur_ls.contains(url),
+        };
+        let mut seats = self.identity.membership.members.values();
+        seats.any(|seat| seat.id.0 == old.id || seat.peer_urls.iter().any(is_its_url))
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -3,6 +3,7 @@
 
 use tidewater_consensus::{Occupant, Role};
 use tidewater_node::Fatal;
+use tidewater_node::machine::takeover::Sighting;
 use tidewater_node::machine::{Call, Description, describe};
 use tidewater_wire::NodeId;
 
@@ -43,6 +44,13 @@ impl World {
     pub fn describe(&self, caller: usize, url: &str) -> Option<Description> {
         let successor = self.machines[self.reach(caller, url)?].successor.clone();
         successor.or_else(|| describe(&mut *self.call(caller, url)?).ok())
+    }
+
+    pub fn probe(&self, caller: usize, urls: &[String]) -> Vec<Sighting> {
+        let answers = urls.iter().map(|url| self.describe(caller, url));
+        Vec::from_iter(
+            answers.map(|it| it.map_or(Sighting::Silent, |it| Sighting::Answered(it.into()))),
+        )
     }
 
     /// The URLs of the members whose calls arrive at this machine.
@@ -112,7 +120,7 @@ impl World {
         let describe =
             |urls: &[String]| Vec::from_iter(urls.iter().filter_map(|it| self.describe(index, it)));
         store.look_for_successor(self.machines[index].clock.read(self.now), describe)?;
-        if store.open_successor(describe)? {
+        if store.open_successor(|urls| self.probe(index, urls))? {
             self.wake_within(index, Task::Consensus, MS);
         }
         Ok(())

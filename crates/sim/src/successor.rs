@@ -24,7 +24,7 @@ impl World {
         self.restart_at_random(&returning);
         taken
             .iter()
-            .for_each(|index| self.hand_to_successor(*index));
+            .for_each(|index| self.hand_to_successor(*index, false));
         let committed = self.oracle.committed();
         for successor_answers in [true, false] {
             if !successor_answers {
@@ -48,18 +48,14 @@ impl World {
     }
 
     /// A backup is restored on one member: first within reach of the others, and then out of it, so
-    /// that it founds a successor. The others must go on, also after they have all restarted.
+    /// that it founds a rehearsal. The others must go on, also after they have all restarted.
     pub fn outlive_a_rehearsal(&mut self) {
         let (taken, rest) = self.split_founders(1);
         self.restore_beside_the_cluster(taken[0]);
         let stops = |world: &Self| -> u32 { rest.iter().map(|it| world.machines[*it].stops).sum() };
         let before = stops(self);
-        self.hand_to_successor(taken[0]);
-        self.demand("P8: a cluster did not outlive a rehearsal", |world| {
-            let identity = |index: &usize| Some(world.machines[*index].loaded()?.store.identity());
-            (rest.iter().map(identity))
-                .all(|it| it.is_some_and(|it| it.ignored_successors == [SUCCESSOR]))
-        });
+        self.hand_to_successor(taken[0], true);
+        self.run_until(self.now + 2 * SECOND);
         for _ in 0..3 {
             let victims = 1 + self.dice.below(rest.len());
             self.restart_at_random(&rest[..victims]);
@@ -103,11 +99,15 @@ impl World {
         }
     }
 
-    fn hand_to_successor(&mut self, index: usize) {
+    fn hand_to_successor(&mut self, index: usize, is_rehearsal: bool) {
         let mut node = self.process(index).store.description();
+        let generation = node.identity.generation().successor(1);
         node.identity.membership.ancestry = Some(Ancestry {
             predecessor: node.identity.cluster,
-            generation: node.identity.generation().successor(1),
+            generation: match is_rehearsal {
+                true => generation.rehearsed_by(SUCCESSOR),
+                false => generation,
+            },
         });
         node.identity.cluster = SUCCESSOR;
         node.identity.membership.lineage ^= 1;

@@ -11,7 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_node::machine::takeover::{
-    Coordinator, Fence, Plan, PledgedNode, TakeoverOptions, TakeoverProgress, config_after_takeover,
+    Coordinator, Duty, Fence, Plan, PledgedNode, TakeoverOptions, TakeoverProgress,
+    config_after_takeover,
 };
 use tidewater_node::machine::{Call, Description, PeerSession, Request, Response, Store};
 use tidewater_node::{Fatal, NodeConfig, StartError};
@@ -48,9 +49,13 @@ impl Call for RunningCall {
             let asked = self.peers.iter().filter(|(url, _)| urls.contains(url));
             asked.map(|(_, peer)| peer.clone()).collect()
         };
-        let (response, stop) = (self.store.answer_takeover(&request, &self.config, describe))
+        let (response, duty) = (self.store.answer_takeover(&request, &self.config, describe))
             .unwrap_or_else(|| (PeerSession::new(self.store.clone()).answer(request), None));
-        self.stops.lock().extend(stop.map(|_| self.machine));
+        match duty {
+            Some(Duty::Stop(_)) => self.stops.lock().push(self.machine),
+            Some(Duty::Propose(_)) => panic!("P1: a takeover gave up on a listed survivor"),
+            None => {}
+        }
         Ok(response)
     }
 }
@@ -242,9 +247,8 @@ impl World {
         };
         machine.volumes.crash_after(ambush);
         let (tuning, mut dice) = (machine.tuning.clone(), Dice::new(self.dice.number()));
-        let describe =
-            |urls: &[String]| Vec::from_iter(urls.iter().filter_map(|it| self.describe(index, it)));
-        let is_waiting = match node.step(&tuning, describe, || dice.number()) {
+        let is_waiting = match node.step(&tuning, |urls| self.probe(index, urls), || dice.number())
+        {
             Ok(reason) => reason.is_some(),
             Err(StartError::Fatal(fatal)) => {
                 self.count("takeover: the power failed as folders were changed");

@@ -15,7 +15,7 @@ use crate::ClusterId;
 /// A cluster's place among those that descend from one `origin`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Generation {
-    /// The restore's epoch, in microseconds since 1970. Zero for the origin itself.
+    /// The restore's epoch, in microseconds since 1970. Zero for a cluster that began empty.
     pub epoch_micros: u64,
     /// The first cluster of the line.
     pub origin: ClusterId,
@@ -50,6 +50,15 @@ impl Generation {
     pub fn successor(self, epoch_micros: u64) -> Self {
         Self {
             epoch_micros: epoch_micros.max(self.epoch_micros.saturating_add(1)),
+            ..self
+        }
+    }
+
+    /// This generation as the first of a line of its own, for a rehearsal that founds `cluster`. Neither
+    /// it nor any of its successors then supersedes the cluster that was copied.
+    pub fn rehearsed_by(self, cluster: ClusterId) -> Self {
+        Self {
+            origin: cluster,
             ..self
         }
     }

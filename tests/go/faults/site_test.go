@@ -250,9 +250,14 @@ func restoreArguments(node *cluster.Node, backup string, epoch time.Time) []stri
 // restore gives the nodes new folders made from the backup. It does not start them.
 func (s *site) restore(backup string, epoch time.Time, nodes ...*cluster.Node) {
 	s.t.Helper()
+	s.restoreAs("--no-rehearsal", backup, epoch, nodes...)
+}
+
+func (s *site) restoreAs(purpose, backup string, epoch time.Time, nodes ...*cluster.Node) {
+	s.t.Helper()
 	s.wipe(nodes...)
 	for _, node := range nodes {
-		tidewater(s.t, restoreArguments(node, backup, epoch)...)
+		tidewater(s.t, append(restoreArguments(node, backup, epoch), purpose)...)
 	}
 }
 

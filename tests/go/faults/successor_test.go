@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -92,13 +93,76 @@ func TestLostSiteServesNothingWhenItReturns(t *testing.T) {
 	}
 }
 
+func TestOldSiteThatServesStopsForARealRestore(t *testing.T) {
+	meet := func(s *site, backup string, restored *cluster.Node, lost ...*cluster.Node) {
+		s.Isolate(restored)
+		s.restoreAsCluster(backup, restored)
+		s.start(restored)
+		s.serve(restored)
+		s.serve(lost...)
+		s.Heal()
+		s.awaitSuperseded(s.clusterID(restored), lost...)
+		s.serve(restored)
+	}
+	t.Run("that it finds at a member's address", func(t *testing.T) {
+		s := openSite(t, 1)
+		// The backup knows neither of the added members, so nobody calls them.
+		backup, second := s.backUp(), s.addMember(s.nodes)
+		meet(s, backup, s.nodes[0], second, s.addMember([]*cluster.Node{s.nodes[0], second}))
+	})
+	t.Run("that calls it from a new address", func(t *testing.T) {
+		s := openSite(t, 1)
+		s.write(s.nodes[0], "before", 10)
+		s.insist(s.nodes[0], func(ctx context.Context, client *clientv3.Client) error {
+			list, err := client.MemberList(ctx)
+			if err == nil && list.Members[0].Name == "" {
+				return errors.New("the member has yet to publish its URLs")
+			}
+			return err
+		})
+		elsewhere, err := s.NewMember(nil)
+		s.must(err)
+		meet(s, s.backUp(), elsewhere, s.nodes...)
+	})
+}
+
+// awaitSuperseded waits until each node has exited for the successor.
+func (s *site) awaitSuperseded(successor string, nodes ...*cluster.Node) {
+	s.t.Helper()
+	for _, node := range nodes {
+		s.awaitLog(node, "superseded by cluster "+successor)
+		s.stops(node)
+	}
+}
+
+func TestNoPeerBringsASupersededMemberBack(t *testing.T) {
+	s := openSite(t, 5)
+	lost, recovered := s.nodes[:4], s.nodes[4]
+	backup := s.backUp()
+	cluster.Kill(s.nodes...)
+	s.restoreAsCluster(backup, recovered)
+	s.start(recovered)
+	successor := s.clusterID(recovered)
+	s.refuseToStart("superseded by cluster "+successor, lost[0])
+
+	recovered.Kill()
+	s.start(lost[1:]...)
+	s.serve(lost[1:]...)
+	s.refuseToStart("superseded by cluster "+successor, lost[0])
+}
+
 func TestRehearsalOnAMemberStopsNothing(t *testing.T) {
 	s := openSite(t, 5)
 	rest, rehearsal := s.nodes[:4], s.nodes[4]
 	s.write(rest[0], "before", 10)
 	backup := s.backUp()
 	s.Isolate(rehearsal)
-	s.restoreAsCluster(backup, rehearsal)
+	rehearsal.SetFlag("--initial-cluster", rehearsal.Name+"="+rehearsal.PeerURL)
+	s.wipe(rehearsal)
+	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), restoreArguments(rehearsal, backup, time.Now())...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(complaint), "--rehearsal to leave them alone")
+	s.restoreAs("--rehearsal", backup, time.Now(), rehearsal)
 	s.start(rehearsal)
 	s.serve(s.nodes...)
 
@@ -106,16 +170,8 @@ func TestRehearsalOnAMemberStopsNothing(t *testing.T) {
 	rest[3].Kill()
 	s.serve(rest[:3]...)
 	s.Heal()
-	for _, node := range rest {
-		s.start(node)
-		s.eventually(node, func() error {
-			log, err := os.ReadFile(node.LogPath)
-			if err == nil && !strings.Contains(string(log), "restored from this one runs") {
-				err = errors.New("it has not reported the other cluster")
-			}
-			return err
-		})
-	}
+	s.start(rest[3])
+	s.tempt(rest...)
 	s.serve(rest...)
 
 	cluster.Kill(rest...)

@@ -55,21 +55,23 @@ func TestTakeoverOnACloneOfAReplicaNeedsTheOperatorsWord(t *testing.T) {
 	})
 }
 
-func TestTakeoverByAReplicaThatHasJustServedFromACopyIsReal(t *testing.T) {
+func TestTakeoverOnACopyThatHasServedNeedsTheOperatorsWord(t *testing.T) {
 	s := openSite(t, 3)
 	moved := s.startCopiesOfReplicas(1)
 	s.Heal()
 	s.eventually(moved[0], func() error { return s.read(moved[0]) })
 	cluster.Kill(s.Nodes()...)
 	s.start(moved...)
-	result, err := s.takeOver(moved)
+	_, err := s.takeOver(moved)
+	require.ErrorContains(t, err, mayBeClone)
+	result, err := s.takeOver(moved, "--no-rehearsal")
 	s.must(err)
 	require.False(t, result.Rehearsal)
 	s.refuseToStart("superseded by cluster "+result.Cluster, s.nodes[0])
 }
 
-func TestTakeoverRehearsedOnACloneOfAMemberLeavesProductionServing(t *testing.T) {
-	s := openSite(t, 3)
+// takeOverOnACloneOfAMember returns the clone, which can reach production again, and its cluster.
+func (s *site) takeOverOnACloneOfAMember(flags ...string) (*cluster.Node, string) {
 	original := s.nodes[2]
 	s.write(original, "before", 10)
 	rehearsal, err := s.NewTwin(original, s.nodes)
@@ -86,12 +88,23 @@ func TestTakeoverRehearsedOnACloneOfAMemberLeavesProductionServing(t *testing.T)
 			rehearsal.PeerURL = url
 		}
 	}
-	_, err = s.takeOver(copies)
+	result, err := s.takeOver(copies, flags...)
 	s.must(err)
-
 	s.Heal()
+	return rehearsal, result.Cluster
+}
+
+func TestTakeoverThatIsDeclaredRealStopsAClusterThatHasItsFoundersOriginal(t *testing.T) {
+	s := openSite(t, 3)
+	_, successor := s.takeOverOnACloneOfAMember("--no-rehearsal")
+	s.awaitSuperseded(successor, s.nodes[:2]...)
+}
+
+func TestTakeoverRehearsedOnACloneOfAMemberLeavesProductionServing(t *testing.T) {
+	s := openSite(t, 3)
+	rehearsal, _ := s.takeOverOnACloneOfAMember()
 	s.awaitLog(rehearsal, "ran on a copy of a node that is still in the old cluster")
-	s.write(original, "after", 10)
+	s.write(s.nodes[2], "after", 10)
 	s.serve(s.nodes...)
 }
 
@@ -122,7 +135,7 @@ func TestTakeoverRehearsedOnCopiesOfReplicasLeavesProductionServing(t *testing.T
 
 	s.serve(copies...)
 	copies[0].Kill()
-	result, err = s.takeOver(copies[1:])
+	result, err = s.takeOver(copies[1:], "--lost-members-stopped")
 	s.must(err)
 	require.True(t, result.Rehearsal, "a takeover from a rehearsal's cluster")
 

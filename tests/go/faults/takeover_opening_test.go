@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -99,6 +100,17 @@ func TestFounderThatHasNeverServed(t *testing.T) {
 
 		_, err := s.takeOver([]*cluster.Node{founder})
 		s.must(err)
+	})
+	t.Run("fails its command though the old cluster falls silent as it restarts", func(t *testing.T) {
+		s := openSite(t, 3)
+		var complaint strings.Builder
+		founder, command := s.startBlindTakeover(&complaint)
+		s.must(command.Process.Signal(syscall.SIGSTOP))
+		s.awaitLog(founder, "is suspended")
+		cluster.Kill(s.nodes...)
+		s.must(command.Process.Signal(syscall.SIGCONT))
+		require.Error(t, command.Wait())
+		require.Contains(t, complaint.String(), "the takeover is suspended")
 	})
 	t.Run("serves once the command is repeated", func(t *testing.T) {
 		s := openSite(t, 3)

@@ -91,9 +91,7 @@ func TestOutdatedTakeoverThatFoundedNothingKeepsItsFounder(t *testing.T) {
 	s.stops(founder)
 	_ = command.Process.Kill()
 	_ = command.Wait()
-	_, err := s.takeOver(survivors[1:])
-	require.ErrorContains(t, err, "--abandon ")
-	takeover := abandonedID.FindStringSubmatch(err.Error())[1]
+	takeover := s.unfinishedTakeover(other)
 
 	s.installProgram(program)
 	founder.SetFlag("--ignore-successor", takeover)
@@ -102,7 +100,7 @@ func TestOutdatedTakeoverThatFoundedNothingKeepsItsFounder(t *testing.T) {
 	s.write(s.nodes[0], "after", 10)
 	s.serve(founder)
 	cluster.Kill(s.nodes...)
-	_, err = s.takeOver(survivors)
+	_, err := s.takeOver(survivors)
 	require.ErrorContains(t, err, "with the same survivors, and --abandon "+takeover)
 	_, err = s.takeOver(survivors, "--abandon="+takeover)
 	s.must(err)

@@ -304,8 +304,30 @@ func TestTakeoverCanBeInterruptedRepeatedAndFollowedByAnother(t *testing.T) {
 	s.refuseToStart("superseded by cluster "+second.Cluster, s.nodes[:4]...)
 }
 
-func TestTakeoverWhoseFounderIsLost(t *testing.T) {
-	// strand leaves one survivor pledged to a takeover whose founder has served, and died.
+// unfinishedTakeover returns the id of the takeover to which a survivor other than the founder is pledged.
+func (s *site) unfinishedTakeover(pledged *cluster.Node) string {
+	_, err := s.takeOver([]*cluster.Node{pledged})
+	require.ErrorContains(s.t, err, "--abandon ")
+	return abandonedID.FindStringSubmatch(err.Error())[1]
+}
+
+func TestMembersThatWereRefilledSinceATakeoverStopTheLostSite(t *testing.T) {
+	s := openSite(t, 1)
+	survivors := []*cluster.Node{s.addReplica(), s.addReplica(), s.addReplica()}
+	s.nodes[0].Kill()
+	result, err := s.takeOver(survivors)
+	s.must(err)
+	s.serve(survivors...)
+	// A member that was added or refilled has the membership, and no record of its own.
+	cluster.Kill(survivors...)
+	s.must(os.Remove(filepath.Join(survivors[0].DataDir, "takeover")))
+	survivors[0].Flags = slices.DeleteFunc(survivors[0].Flags, func(flag string) bool { return strings.HasPrefix(flag, "--replica-of") })
+	s.start(survivors[0], s.nodes[0])
+	s.awaitSuperseded(result.Cluster, s.nodes[0])
+}
+
+func TestTakeoverThatLosesASurvivor(t *testing.T) {
+	// strand leaves one survivor pledged to a takeover whose founder has opened, and waits for it.
 	strand := func(s *site) (founder, pledged *cluster.Node, takeover string) {
 		s.write(s.nodes[0], "before", 10)
 		s.serve(s.nodes...)
@@ -320,17 +342,16 @@ func TestTakeoverWhoseFounderIsLost(t *testing.T) {
 		s.start(founder, pledged)
 		command := s.takeoverCommand(s.nodes[3:])
 		s.must(s.StartBeside(s.nodes[0], command))
-		takeover = s.clusterID(founder)
+		s.awaitLog(founder, "Done")
+		require.Empty(s.t, s.tempt(founder), "it served while it was the only one of two to have the data")
 		_ = command.Process.Kill()
 		_ = command.Wait()
-		founder.Kill()
-		return founder, pledged, takeover
+		return founder, pledged, s.unfinishedTakeover(pledged)
 	}
 	t.Run("can be abandoned", func(t *testing.T) {
 		s := openSite(t, 5)
 		founder, pledged, takeover := strand(s)
-		_, err := s.takeOver(s.nodes[4:])
-		require.ErrorContains(t, err, "--abandon "+takeover)
+		founder.Kill()
 		result, err := s.takeOver(s.nodes[4:], "--abandon="+takeover)
 		s.must(err)
 		s.keys = s.keys[:10]
@@ -338,10 +359,20 @@ func TestTakeoverWhoseFounderIsLost(t *testing.T) {
 		s.Heal()
 		s.refuseToStart("superseded by cluster "+result.Cluster, founder)
 	})
+	t.Run("can go on without the other", func(t *testing.T) {
+		s := openSite(t, 5)
+		founder, pledged, takeover := strand(s)
+		pledged.Kill()
+		result, err := s.takeOver([]*cluster.Node{founder})
+		s.must(err)
+		require.Equal(t, takeover, result.Cluster)
+		s.write(founder, "after", 1)
+		s.serve(founder)
+	})
 	t.Run("can be withdrawn", func(t *testing.T) {
 		s := openSite(t, 5)
-		_, pledged, takeover := strand(s)
-		pledged.Kill()
+		founder, pledged, takeover := strand(s)
+		cluster.Kill(founder, pledged)
 		pledged.SetFlag("--ignore-successor", takeover)
 		s.start(s.nodes[0], s.nodes[1], s.nodes[2], pledged)
 		s.serve(pledged)

@@ -137,6 +137,7 @@ impl Store {
                 false => Stage::Leaderless,
             },
             copied: self.log_facts.is_unproven_copy(),
+            is_unopened: self.view.is_unopened(),
             ..Description::default()
         }
     }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use tidewater_wire::Url;
+use tokio::sync::oneshot;
 
 use super::{
     discovery::listen,
@@ -15,10 +16,10 @@ use super::{
 use crate::{
     Fatal, NodeConfig, PeerTls, StartError,
     machine::{
-        Call, Description, Disks, Request, Response, Tuning, describe,
+        Call, Disks, Request, Response, Tuning, describe,
         takeover::{
-            Coordinator, Fence, Plan, PledgedNode, TakeoverOptions, TakeoverProgress,
-            TakeoverRefusal,
+            Coordinator, Duty, Fence, Plan, PledgedNode, Sighting, TakeoverOptions,
+            TakeoverProgress, TakeoverRefusal,
         },
     },
     peer::{Caller, Credentials, Lobby},
@@ -85,7 +86,7 @@ pub(super) fn finish_pledge(
     })?;
     let caller = Caller::new(credentials);
     let mut reminded_at = Instant::now();
-    while let Some(reason) = node.step(tuning, |urls| describe_all(&caller, urls), rand::random)? {
+    while let Some(reason) = node.step(tuning, |urls| probe_all(&caller, urls), rand::random)? {
         if reminded_at.elapsed() >= REMINDER {
             reminded_at = Instant::now();
             tracing::warn!("{reason}");
@@ -98,17 +99,17 @@ pub(super) fn finish_pledge(
 /// Opens a founder, and then keeps calling the members that its takeover left behind. Each has a thread,
 /// so that a dark machine does not delay the call to one that has returned.
 pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
-    let Some(fence) = Fence::load(&shared.store)? else {
-        return Ok(());
-    };
     let caller = anonymous_caller(&shared.config);
     while shared.store.view.is_unopened() {
-        if (shared.store).open_successor(|urls| describe_all(&caller, urls))? {
+        if (shared.store).open_successor(|urls| probe_all(&caller, urls))? {
             shared.send(Input::Wake);
         } else if !shared.pause(POLL_INTERVAL) {
             return Ok(());
         }
     }
+    let Some(fence) = Fence::load(&shared.store)? else {
+        return Ok(());
+    };
     let keep_calling = |url: &String| {
         while fence.covers(&shared.store, url, now()) && shared.pause(POLL_INTERVAL) {
             if let Ok(mut call) = dial(&caller, url) {
@@ -116,21 +117,25 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
             }
         }
     };
-    let lost_urls = fence.lost_urls();
     std::thread::scope(|scope| {
-        for url in &lost_urls {
+        for url in fence.lost_urls() {
             scope.spawn(|| keep_calling(url));
         }
     });
     Ok(())
 }
 
-/// Answers a peer's call that belongs to a takeover, and stops the node if the call demands it.
+/// Answers a peer's call that belongs to a takeover, and does what the call demands.
 pub(super) fn answer(shared: &Shared, request: &Request) -> Option<Response> {
-    let describe = |urls: &[String]| describe_all(&anonymous_caller(&shared.config), urls);
-    let (response, stop) = (shared.store).answer_takeover(request, &shared.config, describe)?;
-    if let Some(reason) = stop {
-        shared.fail(reason);
+    let describe = |urls: &[String]| {
+        let sightings = probe_all(&anonymous_caller(&shared.config), urls);
+        sightings.into_iter().filter_map(Sighting::answer).collect()
+    };
+    let (response, duty) = (shared.store).answer_takeover(request, &shared.config, describe)?;
+    match duty {
+        Some(Duty::Stop(reason)) => shared.fail(reason),
+        Some(Duty::Propose(change)) => shared.send(Input::Change(change, oneshot::channel().0)),
+        None => {}
     }
     Some(response)
 }
@@ -144,9 +149,12 @@ fn anonymous_caller(config: &NodeConfig) -> Caller {
     })
 }
 
-fn describe_all(caller: &Caller, urls: &[String]) -> Vec<Description> {
-    let calls = dial_all(caller, urls).into_iter().flatten();
-    calls.flat_map(|mut call| describe(&mut *call)).collect()
+fn probe_all(caller: &Caller, urls: &[String]) -> Vec<Sighting> {
+    at_once(urls, |url| {
+        dial(caller, url)
+            .and_then(|mut call| describe(&mut *call))
+            .into()
+    })
 }
 
 fn dial(caller: &Caller, url: &str) -> io::Result<Box<dyn Call>> {
@@ -154,8 +162,12 @@ fn dial(caller: &Caller, url: &str) -> io::Result<Box<dyn Call>> {
 }
 
 fn dial_all(caller: &Caller, urls: &[String]) -> Vec<io::Result<Box<dyn Call>>> {
+    at_once(urls, |url| dial(caller, url))
+}
+
+fn at_once<T: Send>(urls: &[String], ask: impl Fn(&str) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
-        let threads = Vec::from_iter(urls.iter().map(|url| scope.spawn(|| dial(caller, url))));
+        let threads = Vec::from_iter(urls.iter().map(|url| scope.spawn(|| ask(url))));
         let joined = threads.into_iter().map(|thread| thread.join());
         (joined.map(|call| call.expect("dialling does not panic"))).collect()
     })

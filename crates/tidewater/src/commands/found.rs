@@ -92,6 +92,12 @@ pub struct RestoreArgs {
     /// Restore a backup that is dated in the future. Safe only if this machine's clock is right
     #[arg(long)]
     ignore_backup_date: bool,
+    /// Never stop the old cluster's nodes. The same on every member
+    #[arg(long)]
+    rehearsal: bool,
+    /// Stop the old cluster's nodes as soon as they can be reached. The same on every member
+    #[arg(long, conflicts_with = "rehearsal")]
+    no_rehearsal: bool,
     #[command(flatten)]
     archive: RebuildArgs,
 }
@@ -144,6 +150,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         hold_grants: args.found.hold_grants,
         keep_lease_ids: args.keep_lease_ids,
         ignore_backup_date: args.ignore_backup_date,
+        is_rehearsal: (args.rehearsal || args.no_rehearsal).then_some(args.rehearsal),
     };
     let rebuilt = args.archive.rebuild(&file, options.epoch).await;
     let rebuilt = rebuilt.with_context(|| format!("cannot restore {}", file.display()))?;

@@ -56,7 +56,7 @@ pub struct TakeoverArgs {
     /// Never stop the old cluster's nodes: the survivors run on copies
     #[arg(long)]
     rehearsal: bool,
-    /// Stop the old cluster's nodes, even though the survivors have been rebooted, moved or copied since they last served
+    /// Stop the old cluster's nodes, even though the survivors have been rebooted, moved or copied since they first served
     #[arg(long, conflicts_with = "rehearsal")]
     no_rehearsal: bool,
     /// How long to wait for the new cluster to serve, and then for all survivors to vote in it
@@ -87,11 +87,13 @@ pub fn run(args: &TakeoverArgs) -> anyhow::Result<ExitCode> {
         lost_members_stopped: args.lost_members_stopped,
         is_rehearsal: (args.rehearsal || args.no_rehearsal).then_some(args.rehearsal),
     };
-    let (mut reminded_at, mut is_serving) = (Instant::now(), false);
+    let (mut reminded_at, mut is_founded) = (Instant::now(), false);
     let plan = take_over(options, tls, args.timeout, |progress| match progress {
-        TakeoverProgress::Joining(_) if !is_serving => {
-            is_serving = true;
-            eprintln!("the new cluster serves, and the other survivors are copying its data");
+        TakeoverProgress::Joining(_) if !is_founded => {
+            is_founded = true;
+            eprintln!(
+                "the new cluster is founded, and serves once most survivors have copied its data"
+            );
         }
         TakeoverProgress::Waiting(reason) | TakeoverProgress::Joining(reason)
             if reminded_at.elapsed() >= REMINDER =>

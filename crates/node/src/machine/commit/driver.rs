@@ -265,7 +265,11 @@ impl<W, R> Driver<W, R> {
             self.core.report_apply(time, now);
         }
         // A takeover's hold on grants must not run out while the old cluster may still renew leases.
-        let needs_ticks = needs_ticks && !self.store.view.is_unopened();
+        // Nor must inherited leases while their owners cannot be served, for lack of founders.
+        let view = &self.store.view;
+        let awaits_founders =
+            !view.has_been_current() && view.with_membership(|it| it.least_voters > 0);
+        let needs_ticks = needs_ticks && !view.is_unopened() && !awaits_founders;
         if self.applied.replace((applied, needs_ticks)) != Some((applied, needs_ticks)) {
             self.core.handle_applied(applied, needs_ticks);
         }

@@ -24,9 +24,16 @@ pub(crate) struct OwnCommands {
 impl OwnCommands {
     /// What to propose now. Whatever does not take effect is due again at the next call.
     pub fn due(store: &Store, config: &NodeConfig, role: Role) -> Result<Self, StorageError> {
+        // They are for backups, so that a restore knows which members it leaves behind.
+        let peer_urls = store.view.with_membership(|members| {
+            let seat = members.incarnations(store.member).next();
+            seat.filter(|_| members.format >= 6)
+                .map(|(_, seat)| seat.peer_urls.clone())
+        });
         let own = pb::Member {
             id: store.member.0,
             name: config.name.clone(),
+            peer_ur_ls: peer_urls.unwrap_or_default(),
             client_ur_ls: config.advertise_client_urls.clone(),
             ..pb::Member::default()
         };

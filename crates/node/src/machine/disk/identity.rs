@@ -42,8 +42,10 @@ pub struct Identity {
     /// The cluster that this folder must not serve beside: its successor or, if the folder was
     /// restored and has founded nothing, the live cluster that has this node as a member.
     pub yields_to: Option<ClusterId>,
-    /// Clusters that were restored from this one, and beside which it has gone on. Newest first.
+    /// Successors that the operator has overruled on this node. Newest first.
     pub ignored_successors: Vec<ClusterId>,
+    /// The old cluster has reported that the takeover which founded this one ran on a copy.
+    pub is_found_to_be_rehearsal: bool,
 }
 
 /// Tag 13 is retired.
@@ -73,6 +75,8 @@ struct Encoded {
     yields_to: Option<u64>,
     #[prost(fixed64, repeated, tag = "12")]
     ignored_successors: Vec<u64>,
+    #[prost(bool, tag = "30")]
+    is_found_to_be_rehearsal: bool,
 }
 
 impl Identity {
@@ -293,6 +297,7 @@ impl Identity {
             provisional: self.provisional,
             yields_to: self.yields_to.map(|cluster| cluster.0),
             ignored_successors: self.ignored_successors.iter().map(|it| it.0).collect(),
+            is_found_to_be_rehearsal: self.is_found_to_be_rehearsal,
             name: self.name.clone(),
         };
         encoded.encode_to_vec()
@@ -313,6 +318,7 @@ impl Identity {
             provisional: encoded.provisional,
             yields_to: encoded.yields_to.map(ClusterId),
             ignored_successors: (encoded.ignored_successors.into_iter().map(ClusterId)).collect(),
+            is_found_to_be_rehearsal: encoded.is_found_to_be_rehearsal,
             name: encoded.name,
         })
     }

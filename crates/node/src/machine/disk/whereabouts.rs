@@ -1,7 +1,8 @@
 //! Where a data folder last served its cluster.
 //!
 //! A block-level clone has every byte of its original, so only its surroundings give it away. A node
-//! whose whereabouts differ from the saved ones may be a clone, until it has served there too.
+//! whose whereabouts differ from those in which its folders first served may be a clone, and serving there
+//! proves nothing: a whole cluster may have been cloned.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use tidewater_wire::NodeId;
 
 use crate::NodeConfig;
 
-const FILE: &str = "whereabouts";
+pub(crate) const FILE: &str = "whereabouts";
 
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Whereabouts {
@@ -24,15 +25,22 @@ pub(crate) struct Whereabouts {
     /// See [`NodeConfig::host_fingerprint`].
     #[prost(fixed64, tag = "3")]
     host_fingerprint: u64,
+    /// Whether the folders are known to have served nowhere else.
+    #[prost(bool, tag = "4")]
+    pub is_first: bool,
 }
 
 impl Whereabouts {
-    pub fn of(incarnation: NodeId, config: &NodeConfig) -> Self {
-        Self {
+    /// The whereabouts of a node that starts on folders which have saved these.
+    pub fn next(&self, incarnation: NodeId, config: &NodeConfig) -> Self {
+        let mut next = Self {
             incarnation: incarnation.0,
             peer_urls: config.advertise_peer_urls.clone(),
             host_fingerprint: config.host_fingerprint,
-        }
+            is_first: true,
+        };
+        next.is_first = *self == next || *self == Self::default();
+        next
     }
 
     /// A missing or unreadable file gives the default, which matches no node.

@@ -24,6 +24,8 @@ pub struct Description {
     pub founders_seen: Option<u64>,
     /// Of a node that is asking its peers: a random number, by which it knows its own answer.
     pub run: u64,
+    /// Of the founder of a takeover: it may still be cancelled, so it supersedes nobody yet.
+    pub is_unopened: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -57,6 +59,8 @@ struct Encoded {
     founders_seen: Option<u64>,
     #[prost(fixed64, tag = "106")]
     run: u64,
+    #[prost(bool, tag = "130")]
+    is_unopened: bool,
 }
 
 impl Identity {
@@ -92,6 +96,7 @@ impl Description {
             has_data: self.has_data,
             founders_seen: self.founders_seen,
             run: self.run,
+            is_unopened: self.is_unopened,
         };
         [self.identity.encode(), encoded.encode_to_vec()].concat()
     }
@@ -109,6 +114,7 @@ impl Description {
             has_data: encoded.has_data,
             founders_seen: encoded.founders_seen,
             run: encoded.run,
+            is_unopened: encoded.is_unopened,
             identity,
         })
     }

@@ -6,7 +6,10 @@ use tidewater_consensus::FORMAT;
 use tidewater_state::{Beginning, Unsettled};
 use tidewater_wire::{ClusterId, NodeId, Revision};
 
-use super::record::{Action, Phase, Plan, Pledge, Record, Survivor, inheritance, send};
+use super::{
+    record::{Action, Phase, Plan, Pledge, Record, Survivor, inheritance, send},
+    sighting::Sighting,
+};
 use crate::machine::{Call, Description, Identity, Stage, describe};
 
 /// Every survivor becomes a voter, and more voters than this only slow the cluster down.
@@ -25,7 +28,7 @@ pub struct TakeoverOptions {
     /// An unfinished takeover to give up, on the operator's word that its founder is gone for good.
     pub abandon: Option<ClusterId>,
     /// The operator's word that the lost members cannot start again. Before format 4 nothing else stops
-    /// them. It makes the takeover a real one, unless `is_rehearsal` is given.
+    /// them. It makes the takeover a real one, unless it is or follows a rehearsal.
     pub lost_members_stopped: bool,
     /// The operator's word on whether the old cluster is to be left alone. It is needed if the founder
     /// may be a copy.
@@ -108,7 +111,7 @@ pub enum TakeoverRefusal {
     )]
     OlderRelease,
     #[error(
-        "{0} has not served the old cluster since it was rebooted, moved or copied, so it may be a \
+        "{0} may have been rebooted, moved or copied since its folders first served, so it may be a \
          clone. Add --rehearsal to leave the old cluster alone, or --no-rehearsal to stop its nodes \
          as soon as they can be reached"
     )]
@@ -152,7 +155,6 @@ struct Contact {
     description: Description,
     record: Option<Record>,
     is_converting: bool,
-    is_suspended: bool,
     newest_format: u32,
 }
 
@@ -167,7 +169,6 @@ impl Contact {
             description: Description::decode(&report.description).map_err(io::Error::other)?,
             record: report.record,
             is_converting: report.is_converting,
-            is_suspended: report.is_suspended,
             newest_format: report.newest_format,
         })
     }
@@ -179,6 +180,10 @@ impl Contact {
     fn phase_in(&self, plan: ClusterId) -> Option<Phase> {
         let record = self.record.as_ref()?;
         (record.plan.successor() == plan).then(|| record.phase())
+    }
+
+    fn is_suspended(&self) -> bool {
+        self.record.as_ref().is_some_and(|it| it.is_suspended)
     }
 
     fn is_pledged(&self) -> bool {
@@ -255,13 +260,16 @@ impl Coordinator {
             let votes = |it: &Contact| it.is_led_in(plan.successor()) && it.is_voter();
             return Ok(match contacts.iter().find(|it| !votes(it)) {
                 Some(late) => self.wait(&contacts, format!("{}: it has yet to vote", late.url)),
+                None if (contacts.iter()).any(|it| it.identity().membership.least_voters > 0) => {
+                    TakeoverProgress::Joining(leave_out_the_silent(dial, &mut contacts[0]))
+                }
                 None => TakeoverProgress::Done(plan),
             });
         }
 
         // Telling the founder again and again would open it at the old cluster's first silence.
         if self.adopted.is_some()
-            && let Some(founder) = contacts.iter().find(|it| it.is_suspended)
+            && let Some(founder) = contacts.iter().find(|it| it.is_suspended())
         {
             return Err(TakeoverRefusal::Suspended(founder.url.clone()));
         }
@@ -376,22 +384,29 @@ impl Coordinator {
         let generation = (earlier_plans.iter().map(|it| it.plan.generation()))
             .fold(old.generation(), |a, b| if b.supersedes(a) { b } else { a })
             .successor(now.as_micros() as u64);
-        let earlier_urls =
-            (earlier_plans.iter()).flat_map(|it| it.plan.peer_urls().chain(&it.plan.lost_urls));
-        // An earlier rehearsal's lost URLs, which this plan inherits, are production's.
-        let follows_rehearsal =
-            (earlier_plans.iter()).any(|it| it.is_rehearsal || it.plan.is_rehearsal);
+        let follows_rehearsal = contacts.iter().any(|it| it.identity().is_rehearsal())
+            || (earlier_plans.iter()).any(|it| it.is_rehearsal || it.plan.is_rehearsal);
+        // A rehearsal's lost URLs are production's.
+        let notice = Plan::notice_in(&old.membership);
+        let earlier_urls = (earlier_plans.iter().map(|it| &it.plan).chain(&notice))
+            .filter(|_| !follows_rehearsal)
+            .flat_map(|it| it.peer_urls().chain(&it.lost_urls));
         // A wrong guess would either stop production, or let the old site serve beside its successor.
         let is_rehearsal = match self.options.is_rehearsal {
             Some(word) => word,
-            None if self.options.lost_members_stopped => false,
-            None if founder.may_be_copy && !follows_rehearsal => {
+            None if follows_rehearsal => true,
+            None if founder.may_be_copy && !self.options.lost_members_stopped => {
                 return Err(TakeoverRefusal::MayBeCopy(founder.peer_urls.join(",")));
             }
-            None => follows_rehearsal,
+            None => false,
+        };
+        let cluster = ClusterId(entropy.max(1));
+        let generation = match is_rehearsal {
+            true => generation.rehearsed_by(cluster),
+            false => generation,
         };
         Ok(Plan {
-            cluster: entropy.max(1),
+            cluster: cluster.0,
             predecessor: old.cluster.0,
             origin: generation.origin.0,
             epoch_micros: generation.epoch_micros,
@@ -399,6 +414,7 @@ impl Coordinator {
             first_revision: jump.0,
             hold_grants_millis: u64::try_from(hold.as_millis()).unwrap_or(u64::MAX),
             is_rehearsal,
+            is_declared_real: self.options.is_rehearsal == Some(false),
             lost_urls: unlisted(contacts, old, earlier_urls),
             survivors,
         })
@@ -421,6 +437,26 @@ impl Coordinator {
             .iter_mut()
             .filter(|it| it.survivor.id == plan.founder))
         .try_for_each(|founder| tell(founder, Action::Commit(plan.cluster)))
+    }
+}
+
+/// For a successor that cannot serve until survivors vote which this run does not list. Has `member`
+/// give up on one that is silent, and says what the successor waits for.
+fn leave_out_the_silent(dial: Dial, member: &mut Contact) -> String {
+    let members = member.identity().membership.clone();
+    let awaited =
+        Vec::from_iter((members.members.values()).filter(|it| members.voter_of(it.id).is_none()));
+    let is_silent = |call: io::Result<Box<dyn Call>>| {
+        matches!(
+            call.and_then(|mut it| describe(&mut *it)).into(),
+            Sighting::Silent
+        )
+    };
+    let silent = (awaited.iter()).find(|seat| dial(&seat.peer_urls).into_iter().all(is_silent));
+    let urls = Vec::from_iter(awaited.iter().flat_map(|seat| seat.peer_urls.clone()));
+    match silent.map(|seat| send(&mut *member.call, Some(Action::LeaveOut(seat.id.0)))) {
+        Some(Err(error)) => format!("{}: {error}", member.url),
+        _ => format!("too few survivors vote; awaited: {}", urls.join(",")),
     }
 }
 
@@ -507,21 +543,13 @@ fn check_majority_is_gone(
     let mut answering = BTreeSet::from_iter(running.map(|it| it.description.incarnation));
     let mut left_out = None;
     for (url, call) in urls.iter().zip(dial(&urls)) {
-        let mut call = match call {
-            Ok(call) => call,
-            // A failed TLS handshake or a refused greeting comes from a process that runs.
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied
-                ) && error.raw_os_error().is_none() =>
-            {
-                return Err(TakeoverRefusal::Rejected(url.clone(), error.to_string()));
+        let mut open = None;
+        let peer = match call.and_then(|it| describe(&mut **open.insert(it))).into() {
+            Sighting::Answered(peer) => peer,
+            Sighting::Rejected(reason) => {
+                return Err(TakeoverRefusal::Rejected(url.clone(), reason));
             }
-            Err(_) => continue,
-        };
-        let Ok(peer) = describe(&mut *call) else {
-            continue;
+            Sighting::Silent => continue,
         };
         if peer.is_founded() && peer.identity.generation().supersedes(old.generation()) {
             let successor = peer.identity.cluster;
@@ -531,7 +559,7 @@ fn check_majority_is_gone(
         if is_of_old_cluster {
             answering.insert(peer.incarnation);
         }
-        let other = Contact::inspect(url, Ok(call)).ok();
+        let other = open.and_then(|call| Contact::inspect(url, Ok(call)).ok());
         // A node of an older release, or one that is starting, can only describe itself.
         let is_unlisted = is_of_old_cluster
             && contacts

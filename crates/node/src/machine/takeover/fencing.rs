@@ -1,65 +1,60 @@
-//! Stops the members that a takeover left behind, as soon as the successor can reach them.
+//! Stops the members that a takeover or a restore left behind, as soon as the successor can reach them.
 //!
-//! They find the successor by themselves only at an old member's address, and stop only while they
-//! have no leader. So every survivor also keeps calling their peer URLs. Unlike a restore, which may be
-//! a rehearsal, a takeover stops even an old cluster that is serving.
+//! They find the successor by themselves only at an old member's address. So every member of the
+//! successor also keeps calling their peer URLs, which it finds in the membership.
 //!
-//! A real founder has left the old cluster for good. If it still runs there, the takeover was rehearsed
-//! on a copy of its folders: the old cluster goes on, and the calls end.
+//! A real founder has left the old cluster for good. If it still runs there, and the operator did not
+//! state a purpose, the takeover is taken for a rehearsal on a copy: the old cluster goes on, and the
+//! calls end.
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tidewater_storage::StorageError;
 use tidewater_wire::planted::Bug;
 
 use super::record::{Action, Plan, Record, send};
 use crate::{
     Fatal, NodeConfig,
-    machine::{Call, Description, Store},
+    machine::{Call, Description, Identity, Store},
 };
 
 /// How long after a takeover its lost members are called.
 const FENCE_LIFE: Duration = Duration::from_hours(30 * 24);
 
 /// What a member of a successor tells the lost members.
-pub struct Fence(Mutex<Record>);
+pub struct Fence(Plan);
 
 impl Fence {
-    /// Returns `None` unless this node was a survivor in the takeover that founded its cluster.
+    /// Returns `None` unless this node is a member of a cluster that was founded with a notice.
     pub fn load(store: &Store) -> Result<Option<Self>, Fatal> {
-        let record = Record::load(&store.disks.data)?;
-        let own = record.filter(|it| it.plan.successor() == store.cluster);
-        Ok(own.map(|record| Self(record.into())))
+        Ok(store
+            .notice()?
+            .filter(|_| !store.identity().replica)
+            .map(Self))
     }
 
-    pub fn lost_urls(&self) -> Vec<String> {
-        self.0.lock().plan.lost_urls.clone()
+    pub fn lost_urls(&self) -> &[String] {
+        &self.0.lost_urls
     }
 
     /// Whether `url` must still be called at `time`, which counts from 1970. That ends once a node
     /// has joined the successor there. `member add` alone leaves only a placeholder.
     pub fn covers(&self, store: &Store, url: &String, time: Duration) -> bool {
         let mut seats = store.membership().members.into_iter();
-        let record = self.0.lock();
-        time < record.plan.epoch() + FENCE_LIFE
-            && !(record.is_rehearsal || record.plan.is_rehearsal)
+        time < self.0.epoch() + FENCE_LIFE
+            && !store.saved_identity.lock().is_found_to_be_rehearsal
             && !seats.any(|(id, seat)| id != seat.id && seat.peer_urls.contains(url))
     }
 
     /// Has the callee stop if its cluster is superseded. Any other node declines.
     pub fn announce(&self, store: &Store, call: &mut dyn Call) {
-        let plan = self.0.lock().plan.clone();
-        let Ok(report) = send(call, Some(Action::Supersede(plan))) else {
+        let Ok(report) = send(call, Some(Action::Supersede(self.0.clone()))) else {
             return;
         };
         let name = report.survivor.name;
         if !report.is_rehearsal {
             return tracing::warn!(name, "stopped a returning member of the old cluster");
         }
-        let mut record = self.0.lock();
-        record.is_rehearsal = true;
-        if let Err(error) = record.save(&store.disks.data) {
+        if let Err(error) = store.save_identity(|it| it.is_found_to_be_rehearsal = true) {
             tracing::error!(%error, "cannot record that this takeover was a rehearsal");
         }
         tracing::warn!(
@@ -71,6 +66,27 @@ impl Fence {
 }
 
 impl Store {
+    /// The [notice](Plan::notice) that this cluster was founded with, unless it is a rehearsal.
+    pub(super) fn notice(&self) -> Result<Option<Plan>, Fatal> {
+        let identity = self.identity();
+        if identity.is_rehearsal() {
+            return Ok(None);
+        }
+        // Before format 6, only the survivors' own records had it.
+        let record = Record::load(&self.disks.data)?
+            .filter(|it| it.plan.successor() == self.cluster && !it.is_rehearsal);
+        Ok(Plan::notice_in(&identity.membership).or_else(|| record?.plan.notice()))
+    }
+
+    /// Whether `other` is of a cluster that took over on a copy of a node that still runs in this one.
+    pub(crate) fn is_copied_by(
+        &self,
+        other: &Identity,
+        describe: impl Fn(&[String]) -> Vec<Description>,
+    ) -> bool {
+        Plan::notice_in(&other.membership).is_some_and(|it| self.still_has_founder(&it, describe))
+    }
+
     /// Whether the founder of `plan` runs in this cluster on the folders that the plan says it took away.
     pub(super) fn still_has_founder(
         &self,
@@ -104,13 +120,6 @@ impl Store {
         {
             return Err("that cluster does not supersede this one".into());
         }
-        let saved = self.save_identity(|identity| {
-            identity.yields_to = Some(successor);
-            identity.ignored_successors.retain(|it| *it != successor);
-        });
-        Ok(match saved {
-            Ok(()) | Err(StorageError::Full(_)) => Fatal::Superseded(successor),
-            Err(error) => error.into(),
-        })
+        Ok(self.yield_to(successor))
     }
 }

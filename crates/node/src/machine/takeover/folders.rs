@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use prost::Message;
 use tidewater_consensus::{FORMAT, Member, Membership};
 use tidewater_storage::{Disk, Log, Position, StorageError};
 use tidewater_wire::{Ancestry, ClusterId, NodeId};
@@ -17,7 +18,7 @@ use crate::{
             folders::{CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER, LOG_FOLDER, MOVES_FILE},
             identity,
             log_identity::{self, LogIdentity, LogOwner},
-            log_reach,
+            log_reach, whereabouts,
         },
         history::dates::DATES_FILE,
     },
@@ -27,12 +28,13 @@ use crate::{
 pub(super) const STAGING_FOLDER: &str = "takeover";
 
 /// The files at the top of the data folder that belong to one cluster.
-const CLUSTER_FILES: [&str; 5] = [
+const CLUSTER_FILES: [&str; 6] = [
     identity::FILE,
     MOVES_FILE,
     log_reach::FILE,
     DATES_FILE,
     withdrawals::FILE,
+    whereabouts::FILE,
 ];
 
 /// Removes the founder's old log and index. Its runs and its history become the successor's.
@@ -70,7 +72,7 @@ pub(super) fn install_staged(
         };
         (if joins { id } else { incarnation }, seat)
     });
-    let identity = Identity {
+    let mut identity = Identity {
         cluster: plan.successor(),
         id: NodeId(plan.founder),
         name: record.own.name.clone(),
@@ -82,11 +84,17 @@ pub(super) fn install_staged(
                 predecessor: ClusterId(plan.predecessor),
                 generation: plan.generation(),
             }),
+            notice: plan
+                .notice()
+                .map_or_else(Vec::new, |it| it.encode_to_vec())
+                .into(),
             members: seats.collect(),
             ..Membership::default()
         },
         ..Identity::default()
     };
+    // Or the first writes would be on this disk alone.
+    identity.membership.await_founders();
 
     remove_files(&disks.log, log_files(disks)?)?;
     let owner = LogOwner::of(&identity, incarnation);

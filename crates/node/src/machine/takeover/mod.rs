@@ -10,6 +10,7 @@
 //!    as the successor's only voter.
 //! 4. The founder asks the old members once more, and *opens*. Only now is the takeover final.
 //! 5. The other survivors see the successor lead, set their old files aside, and join it.
+//! 6. The successor serves once each of its majorities is more than half of the survivors.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -18,6 +19,7 @@
 //! | `survivor` | A running node's answers, and a pledged node's steps |
 //! | `conversion` | Builds the successor's first checkpoint from the founder's log |
 //! | `folders` | Exchanges the old cluster's files for the successor's |
+//! | `sighting` | Tells a lost member from one that runs |
 //! | `opening` | Lets the founder serve, or cancels the takeover |
 //! | `fencing` | Stops the lost members when they return |
 
@@ -28,10 +30,12 @@ mod folders;
 mod opening;
 mod predecessor;
 mod record;
+mod sighting;
 mod survivor;
 
 pub use coordinator::{Coordinator, TakeoverOptions, TakeoverProgress, TakeoverRefusal};
 pub use fencing::Fence;
 pub(crate) use record::TakeoverCall;
 pub use record::{Plan, Survivor};
-pub use survivor::{PledgedNode, config_after_takeover};
+pub use sighting::Sighting;
+pub use survivor::{Duty, PledgedNode, config_after_takeover};

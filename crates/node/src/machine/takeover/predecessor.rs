@@ -1,15 +1,11 @@
 //! Tells a continuous backup whose archive this cluster inherits.
 
-use super::record::Record;
 use crate::{Fatal, machine::Store};
 
 impl Store {
-    /// The id of the cluster that this node left in a takeover, unless that was a rehearsal.
+    /// The id of the cluster that this one replaced in a takeover, unless that was a rehearsal.
     pub(crate) fn taken_over_from(&self) -> Result<Option<u64>, Fatal> {
-        let is_real = |it: &Record| {
-            it.plan.successor() == self.cluster && !(it.is_rehearsal || it.plan.is_rehearsal)
-        };
-        let record = Record::load(&self.disks.data)?.filter(is_real);
-        Ok(record.map(|it| it.plan.predecessor))
+        let of_takeover = self.notice()?.filter(|it| it.founder != 0);
+        Ok(of_takeover.map(|it| it.predecessor))
     }
 }

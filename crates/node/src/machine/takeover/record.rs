@@ -2,10 +2,12 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use prost::Message;
+use tidewater_consensus::Membership;
 use tidewater_state::Inheritance;
 use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file};
-use tidewater_wire::{ClusterId, Generation, Revision};
+use tidewater_wire::{Ancestry, ClusterId, Generation, Revision};
 
 use crate::{
     Fatal,
@@ -50,7 +52,7 @@ pub struct Survivor {
     /// The Raft ids under which its folders have run in the old cluster.
     #[prost(fixed64, repeated, tag = "13")]
     pub incarnations: Vec<u64>,
-    /// Whether it has never served the old cluster where it runs now, so that its original may be elsewhere.
+    /// Whether its folders first served in another place than this, so that its original may be elsewhere.
     #[prost(bool, tag = "14")]
     pub may_be_copy: bool,
     /// What is left of the old cluster's own hold.
@@ -105,9 +107,44 @@ pub struct Plan {
     /// Whether it is known from the start to be a rehearsal, so that the lost members are not called.
     #[prost(bool, tag = "10")]
     pub is_rehearsal: bool,
+    /// Whether the operator has said that it is no rehearsal, so that no evidence may overrule that.
+    #[prost(bool, tag = "11")]
+    pub is_declared_real: bool,
 }
 
 impl Plan {
+    /// What the lost members are told: the plan, without what they do not need. They look for the
+    /// founder's original only if it is listed. A rehearsal tells them nothing.
+    pub(super) fn notice(&self) -> Option<Self> {
+        let mut notice = self.clone();
+        (notice.survivors).retain(|it| it.id == self.founder && !self.is_declared_real);
+        (!self.is_rehearsal).then_some(notice)
+    }
+
+    /// The encoded notice of a restore, which has no founder.
+    pub(crate) fn notice_of_restore(
+        cluster: ClusterId,
+        ancestry: Ancestry,
+        lost_urls: Vec<String>,
+    ) -> Bytes {
+        let notice = Self {
+            cluster: cluster.0,
+            predecessor: ancestry.predecessor.0,
+            origin: ancestry.generation.origin.0,
+            epoch_micros: ancestry.generation.epoch_micros,
+            lost_urls,
+            ..Self::default()
+        };
+        notice.encode_to_vec().into()
+    }
+
+    /// The [notice](Self::notice) that a cluster was founded with.
+    pub(super) fn notice_in(membership: &Membership) -> Option<Self> {
+        Self::decode(membership.notice.clone())
+            .ok()
+            .filter(|it| it.cluster != 0)
+    }
+
     pub fn successor(&self) -> ClusterId {
         ClusterId(self.cluster)
     }
@@ -170,9 +207,12 @@ pub(super) struct Record {
     /// Where the founder's history segments ended when the plan was committed.
     #[prost(int64, tag = "5")]
     pub sealed_revision: i64,
-    /// Whether a lost member has reported that the takeover ran on a copy of the founder's folders.
+    /// Where builds before format 6 saved what is now `Identity::is_found_to_be_rehearsal`.
     #[prost(bool, tag = "6")]
     pub is_rehearsal: bool,
+    /// Whether the founder saw life in the old cluster after its last [`Action::Commit`].
+    #[prost(bool, tag = "7")]
+    pub is_suspended: bool,
 }
 
 impl Record {
@@ -210,7 +250,7 @@ impl Record {
     }
 }
 
-/// A node's answer to every [`TakeoverCall`] that it accepts.
+/// A node's answer to every [`TakeoverCall`] that it accepts. Tag 6 is retired.
 #[derive(Clone, Message)]
 pub(super) struct Report {
     #[prost(message, required, tag = "1")]
@@ -226,9 +266,6 @@ pub(super) struct Report {
     /// Whether this process of the founder has had its [`Action::Commit`], and is at work on it.
     #[prost(bool, tag = "5")]
     pub is_converting: bool,
-    /// Whether the founder saw life in the old cluster after its last [`Action::Commit`].
-    #[prost(bool, tag = "6")]
-    pub is_suspended: bool,
     /// The newest format that its build knows. Zero before format 6.
     #[prost(uint32, tag = "7")]
     pub newest_format: u32,
@@ -237,7 +274,7 @@ pub(super) struct Report {
 #[derive(Clone, Message)]
 pub(crate) struct TakeoverCall {
     /// `None` only asks for the report.
-    #[prost(oneof = "Action", tags = "1, 2, 3")]
+    #[prost(oneof = "Action", tags = "1, 2, 3, 4")]
     pub(super) action: Option<Action>,
 }
 
@@ -251,6 +288,9 @@ pub(super) enum Action {
     /// Tells a lost member that this plan's successor runs.
     #[prost(message, tag = "3")]
     Supersede(Plan),
+    /// Tells a member of a successor that has yet to serve not to wait for the survivor with this id.
+    #[prost(fixed64, tag = "4")]
+    LeaveOut(u64),
 }
 
 #[derive(Clone, Message)]

@@ -5,31 +5,39 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use tidewater_consensus::FORMAT;
-use tidewater_wire::LogIndex;
+use tidewater_consensus::{FORMAT, MemberChange};
+use tidewater_wire::{LogIndex, NodeId};
 
 use super::{
     conversion, folders,
     opening::OldCluster,
     record::{Action, Phase, Plan, Record, Report, Survivor},
+    sighting::Sighting,
 };
 use crate::{
     Fatal, NodeConfig, StartError,
     machine::{
         Description, Disks, Identity, Request, Response, Stage, Store, Tuning,
-        protocol::calls::Question,
+        disk::whereabouts::Whereabouts, protocol::calls::Question,
     },
 };
 
+/// What a node must do after it has answered a takeover's call.
+pub enum Duty {
+    Stop(Fatal),
+    /// Nobody awaits the outcome. The coordinator asks again until it sees the change.
+    Propose(MemberChange),
+}
+
 impl Store {
-    /// Answers a call that belongs to a takeover, and returns `None` for any other. The node must
-    /// stop if the answer comes with a reason. `describe` gives the answers that come from some URLs.
+    /// Answers a call that belongs to a takeover, and returns `None` for any other. `describe` gives the
+    /// answers that come from some URLs.
     pub fn answer_takeover(
         &self,
         request: &Request,
         config: &NodeConfig,
         describe: impl Fn(&[String]) -> Vec<Description>,
-    ) -> Option<(Response, Option<Fatal>)> {
+    ) -> Option<(Response, Option<Duty>)> {
         let Some(Question::Takeover(call)) = &request.question else {
             return None;
         };
@@ -46,12 +54,15 @@ impl Store {
         );
         let outcome = match call.action.clone() {
             None => Ok(None),
-            Some(Action::Pledge(pledge)) => {
-                self.pledge(pledge.plan, &survivor, &description).map(Some)
-            }
+            Some(Action::Pledge(pledge)) => self
+                .pledge(pledge.plan, &survivor, &description)
+                .map(|it| Some(Duty::Stop(it))),
             Some(Action::Commit(_)) => Err("it has yet to leave the old cluster".into()),
             Some(Action::Supersede(_)) if is_rehearsal => Ok(None),
-            Some(Action::Supersede(plan)) => self.yield_to_takeover(&plan, config).map(Some),
+            Some(Action::Supersede(plan)) => self
+                .yield_to_takeover(&plan, config)
+                .map(|it| Some(Duty::Stop(it))),
+            Some(Action::LeaveOut(id)) => Ok(self.leave_out(NodeId(id)).map(Duty::Propose)),
         };
         let report = || {
             let report = Report {
@@ -60,15 +71,21 @@ impl Store {
                 survivor,
                 is_rehearsal,
                 is_converting: false,
-                is_suspended: false,
                 newest_format: FORMAT.into(),
             };
             Ok(report.encode_to_vec().into())
         };
         Some(match outcome {
-            Ok(stop) => (report().into(), stop),
+            Ok(duty) => (report().into(), duty),
             Err(reason) => (Err(reason).into(), None),
         })
+    }
+
+    fn leave_out(&self, id: NodeId) -> Option<MemberChange> {
+        let members = self.membership();
+        let checked = Some(members.version);
+        (members.least_voters > 0 && members.voter_of(id).is_none())
+            .then_some(MemberChange::Remove { id, checked })
     }
 
     fn as_survivor(&self, config: &NodeConfig) -> Survivor {
@@ -98,8 +115,10 @@ impl Store {
             grants_held_millis: inheritance.grants_held.as_millis() as u64,
             can_found: can_found && last_index.0 > 0,
             has_all_history: self.history.gaps().is_empty(),
-            may_be_copy: self.log_facts.new_whereabouts().is_some()
-                && !self.view.has_been_current(),
+            may_be_copy: !match self.log_facts.new_whereabouts() {
+                Some(unsaved) => unsaved.is_first && self.view.has_been_current(),
+                None => Whereabouts::load(&self.disks.data).is_first,
+            },
             incarnations: (identity.membership.incarnations(identity.id))
                 .map(|(incarnation, _)| incarnation.0)
                 .chain([self.id.0])
@@ -130,8 +149,7 @@ impl Store {
             phase: Phase::Pledged.into(),
             own: own.clone(),
             description: description.encode(),
-            sealed_revision: 0,
-            is_rehearsal: false,
+            ..Record::default()
         };
         (record.save(&self.disks.data)).map_err(|it| it.to_string())?;
         Ok(Fatal::PledgedToTakeover(record.plan.successor()))
@@ -149,8 +167,6 @@ pub struct PledgedNode {
     record: Mutex<Record>,
     /// Whether a coordinator has told this very process to found the successor.
     is_told_to_found: AtomicBool,
-    /// Whether this process has seen life in the old cluster since it was last told to found.
-    is_suspended: AtomicBool,
 }
 
 impl PledgedNode {
@@ -177,7 +193,6 @@ impl PledgedNode {
         Ok(Some(Self {
             disks: disks.clone(),
             is_told_to_found: false.into(),
-            is_suspended: false.into(),
             record: record.into(),
         }))
     }
@@ -217,15 +232,14 @@ impl PledgedNode {
             }
             Some(_) => return Err(pledged_to(&record)),
         }
+        record.is_suspended &= !is_commit;
         if record != *saved {
             (record.save(&self.disks.data)).map_err(|it| it.to_string())?;
             *saved = record.clone();
         }
-        self.is_suspended.fetch_and(!is_commit, SeqCst);
         self.is_told_to_found.fetch_or(is_commit, SeqCst);
         let report = Report {
             is_converting: self.is_told_to_found.load(SeqCst),
-            is_suspended: self.is_suspended.load(SeqCst),
             survivor: record.own.clone(),
             description: record.description.clone(),
             record: Some(record),
@@ -236,22 +250,13 @@ impl PledgedNode {
     }
 
     /// Goes as far as it can. Returns what the node waits for, or `None` once it may start.
-    /// `describe` gives the answers that come from some URLs, and `entropy` draws a random number.
+    /// `probe` says what is at each of some URLs, and `entropy` draws a random number.
     pub fn step(
         &self,
         tuning: &Tuning,
-        describe: impl Fn(&[String]) -> Vec<Description>,
+        probe: impl Fn(&[String]) -> Vec<Sighting>,
         mut entropy: impl FnMut() -> u64,
     ) -> Result<Option<String>, StartError> {
-        // A founder that started now would only be suspended again.
-        let record = self.record.lock().clone();
-        if record.phase() == Phase::Converted
-            && self.is_told_to_found.load(SeqCst)
-            && OldCluster::ask(&record.plan, &describe) != OldCluster::Gone
-        {
-            self.is_suspended.store(true, SeqCst);
-            self.is_told_to_found.store(false, SeqCst);
-        }
         loop {
             let mut record = self.record.lock().clone();
             let next = match record.phase() {
@@ -261,7 +266,7 @@ impl PledgedNode {
                 Phase::Committed | Phase::Staged | Phase::Cleared | Phase::Converted
                     if !self.is_told_to_found.load(SeqCst) =>
                 {
-                    if OldCluster::ask(&record.plan, &describe) != OldCluster::Serving {
+                    if OldCluster::ask(&record, &probe)? != OldCluster::Serving {
                         return Ok(Some(format!(
                             "takeover {} was interrupted before its cluster served. If the old \
                              majority is still gone, run `tidewater takeover` again. Otherwise move \
@@ -271,7 +276,7 @@ impl PledgedNode {
                     }
                     Phase::Cancelled
                 }
-                Phase::Pledged if has_successor_a_leader(&record, &describe) => Phase::Joining,
+                Phase::Pledged if has_successor_a_leader(&record, &probe) => Phase::Joining,
                 Phase::Pledged => {
                     return Ok(Some(format!(
                         "waiting for the takeover that founds cluster {0}. If it was interrupted, \
@@ -308,17 +313,15 @@ impl PledgedNode {
     }
 }
 
-fn has_successor_a_leader(
-    record: &Record,
-    describe: impl Fn(&[String]) -> Vec<Description>,
-) -> bool {
+fn has_successor_a_leader(record: &Record, probe: impl Fn(&[String]) -> Vec<Sighting>) -> bool {
     let others = (record.plan.peer_urls()).filter(|url| !record.own.peer_urls.contains(url));
-    let is_led = |peer: &Description| {
+    let is_led = |peer: Description| {
         peer.stage == Stage::Led && peer.identity.cluster == record.plan.successor()
     };
     !record.is_founder()
-        && describe(&Vec::from_iter(others.cloned()))
-            .iter()
+        && probe(&Vec::from_iter(others.cloned()))
+            .into_iter()
+            .filter_map(Sighting::answer)
             .any(is_led)
 }
 

@@ -290,6 +290,7 @@ impl Enrolment {
             has_data,
             run: self.run,
             founders_seen: self.founders_seen,
+            is_unopened: self.config.starts_unopened,
         }
     }
 

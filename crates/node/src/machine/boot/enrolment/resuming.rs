@@ -93,9 +93,7 @@ impl Enrolment {
         if self.identity.replica {
             return self.resume_replica(heard, entropy);
         }
-        if let Some(step) = self.yield_to_successor(heard)? {
-            return Ok(step);
-        }
+        self.yield_to_successor(heard)?;
         let mut everyone = heard.contacts.iter().chain(&heard.diallers);
         if everyone.any(|peer| self.identity.is_stray_beside(peer, &self.config)) {
             return Err(Fatal::Foreign.into());

@@ -1,30 +1,29 @@
-//! Keeps a cluster and its successor, which a restore has made from it, from both serving.
+//! Keeps a cluster and its successor, which a restore or a takeover has made from it, from both serving.
 //!
-//! Of two clusters that meet at a member's peer URL, the one that already runs goes on. The one that
-//! is starting stops, and keeps its data.
+//! A successor that has been founded wins wherever the two meet. A rehearsal is of another line, and so
+//! is no successor. Whoever stops keeps its data.
 //!
-//! | This node | Meets | And |
+//! | This node | Meets at a member's peer URL | And |
 //! |---|---|---|
 //! | Was restored or imported, and has not founded yet | A live cluster that has it as a member | Stops, at this start and every later one |
-//! | Has had no leader since it started, or for a long time | A successor | The same |
-//! | Has a leader, or a peer that has one | A successor | Goes on, logs an error, and ignores that successor for good |
-//! | Is a replica that has long been without its leader | A successor, and no voter that goes on | Stops |
+//! | Is a member, even with a leader | A successor | The same |
+//! | Is a replica that has long been without its leader | A successor that no voter ignores | Stops |
 //!
 //! A member's verdict is saved in the identity file, since the other cluster may be out of reach at the
-//! next start. So an old site stays down while its successor restarts, and a cluster that has
-//! outlived a rehearsal comes back from a power cut. `--ignore-successor` overrules the second row.
+//! next start. Only `--ignore-successor` on that node lifts it. Nothing that a peer says does, since a
+//! peer may have been paused or cut off while the successor was founded.
 //!
 //! A start waits for nothing here. The node's dials find any stranger while the survey waits for
 //! stragglers, and the driver then holds elections up until the stranger has said what it is.
 //!
-//! Clusters that cannot reach each other as the second one starts both serve.
+//! Clusters that cannot reach each other both serve, until they can.
 
 use std::time::Duration;
 
 use tidewater_storage::StorageError;
-use tidewater_wire::{ClusterId, Generation, planted::Bug};
+use tidewater_wire::{Ancestry, ClusterId, Generation, planted::Bug};
 
-use super::{Enrolment, Heard, Step};
+use super::{Enrolment, Heard};
 use crate::machine::{Description, Identity, Stage, Store};
 use crate::{Fatal, NodeConfig, StartError};
 
@@ -38,17 +37,19 @@ impl Identity {
 
     fn is_superseded_by(&self, peer: &Description) -> bool {
         peer.is_founded()
+            && !peer.identity.is_found_to_be_rehearsal
             && peer.identity.generation().supersedes(self.generation())
             && !Bug::IgnoredSuccessor.is_planted()
     }
 
-    /// Whether this node or `peers` show that its cluster has gone on in spite of `successor`.
-    fn has_outlived(&self, successor: ClusterId, peers: &[Description]) -> bool {
-        let ignores = |identity: &Self| identity.ignored_successors.contains(&successor);
-        ignores(self)
-            || (peers.iter())
-                .filter(|peer| peer.is_founded() && !self.is_foreign_to(&peer.identity))
-                .any(|peer| peer.stage == Stage::Led || ignores(&peer.identity))
+    /// Whether the cluster was founded by a rehearsal.
+    pub(crate) fn is_rehearsal(&self) -> bool {
+        let begins_a_line = |it: Ancestry| it.generation.origin == self.cluster;
+        self.is_found_to_be_rehearsal || self.membership.ancestry.is_some_and(begins_a_line)
+    }
+
+    fn ignores(&self, successor: ClusterId) -> bool {
+        self.ignored_successors.contains(&successor)
     }
 
     fn ignore_successor(&mut self, successor: ClusterId) {
@@ -70,32 +71,22 @@ impl Identity {
 }
 
 impl Enrolment {
-    /// For a member's used folders. Returns `None` if no successor keeps the node from starting.
-    pub(super) fn yield_to_successor(&mut self, heard: &Heard) -> Result<Option<Step>, StartError> {
+    /// For a member's used folders. Fails if a successor keeps the node from starting.
+    pub(super) fn yield_to_successor(&mut self, heard: &Heard) -> Result<(), StartError> {
         let mut identity = self.identity.clone();
         if let Some(successor) = self.config.ignore_successor {
             identity.ignore_successor(successor);
         }
         let met = (heard.contacts.iter())
-            .filter(|peer| self.identity.is_superseded_by(peer))
-            .map(|peer| peer.identity.cluster);
-        for successor in self.identity.yields_to.into_iter().chain(met) {
-            match identity.has_outlived(successor, &heard.contacts) {
-                true => identity.ignore_successor(successor),
-                false => identity.yields_to = Some(successor),
-            }
-        }
+            .filter(|peer| self.identity.is_superseded_by(peer) && !peer.is_unopened)
+            .map(|peer| peer.identity.cluster)
+            .find(|successor| !identity.ignores(*successor));
+        identity.yields_to = identity.yields_to.or(met);
         if identity != self.identity {
             identity.save(&self.disks.data)?;
             self.identity = identity;
         }
-        match self.identity.yields_to {
-            None => Ok(None),
-            Some(successor) if heard.complete => Err(Fatal::Superseded(successor).into()),
-            Some(successor) => Ok(Some(Step::Waiting(format!(
-                "asking whether this cluster has gone on beside its successor {successor}"
-            )))),
-        }
+        (self.identity.yields_to).map_or(Ok(()), |it| Err(Fatal::Superseded(it).into()))
     }
 
     /// For a restored or imported folder that has agreed to no founding. Fails if the node is a
@@ -140,10 +131,22 @@ impl Store {
         let seats = due.iter().filter_map(|dialled| members.get(dialled));
         let urls: Vec<_> = seats.flat_map(|seat| seat.peer_urls.clone()).collect();
         for stranger in describe(&urls) {
-            let is_successor = self.identity().is_superseded_by(&stranger);
-            if !is_successor || self.outlives(stranger.identity.cluster, now, &describe)? {
-                (self.view.strangers()).clear(stranger.identity.membership.lineage, now);
+            let (identity, other) = (self.identity(), &stranger.identity);
+            if identity.is_superseded_by(&stranger) {
+                // It is asked again, and holds elections up, until it has opened or given up.
+                if stranger.is_unopened {
+                    continue;
+                }
+                if !identity.ignores(other.cluster) && !self.is_copied_by(other, &describe) {
+                    return Err(self.yield_to(other.cluster));
+                }
+                tracing::error!(
+                    successor = %other.cluster,
+                    "a cluster that was restored from this one runs at a member's address, and both \
+                     may be serving: stop the nodes of one of the two, and move their folders away"
+                );
             }
+            (self.view.strangers()).clear(other.membership.lineage, now);
         }
         Ok(())
     }
@@ -164,38 +167,19 @@ impl Store {
         let successor = (answers.iter())
             .filter(|peer| identity.is_superseded_by(peer))
             .map(|peer| peer.identity.cluster)
-            .find(|successor| !identity.has_outlived(*successor, &answers));
+            .find(|successor| !answers.iter().any(|peer| peer.identity.ignores(*successor)));
         successor.map_or(Ok(()), |it| Err(Fatal::ReplicaSuperseded(it)))
     }
 
-    /// Fails if this node must stop for `successor`. False if it is too early to tell.
-    fn outlives(
-        &self,
-        successor: ClusterId,
-        now: Duration,
-        describe: impl Fn(&[String]) -> Vec<Description>,
-    ) -> Result<bool, Fatal> {
-        let identity = self.identity();
-        // A full disk must neither stop a cluster that serves, nor let a superseded one start.
-        let save = |change: &dyn Fn(&mut Identity)| match self.save_identity(change) {
-            Err(StorageError::Full(_)) => Ok(()),
-            saved => saved,
-        };
-        if identity.has_outlived(successor, &[self.description()])
-            || identity.has_outlived(successor, &describe(&identity.urls_of_others()))
-        {
-            tracing::error!(
-                %successor,
-                "a cluster that was restored from this one runs at a member's address, and both may \
-                 be serving: stop the nodes of one of the two, and move their folders away"
-            );
-            save(&|identity| identity.ignore_successor(successor))?;
-            return Ok(true);
+    /// Records that this node must never serve again, and returns why it must stop.
+    pub(crate) fn yield_to(&self, successor: ClusterId) -> Fatal {
+        let saved = self.save_identity(|identity| {
+            identity.yields_to = Some(successor);
+            identity.ignored_successors.retain(|it| *it != successor);
+        });
+        match saved {
+            Ok(()) | Err(StorageError::Full(_)) => Fatal::Superseded(successor),
+            Err(error) => error.into(),
         }
-        if !self.view.strangers().is_in_outage(now) {
-            return Ok(false);
-        }
-        save(&|identity| identity.yields_to = Some(successor))?;
-        Err(Fatal::Superseded(successor))
     }
 }
