@@ -140,6 +140,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The continuous backup of {{ $labels.job }} has fallen behind. See the log of `tidewater backup --follow`."
+      # Remove this rule if you take no continuous backup.
+      - alert: TidewaterBackupMissing
+        expr: max by (job) (max_over_time(tidewater_backup_timestamp_seconds[7d])) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No continuous backup of {{ $labels.job }} has worked in the last week. Run `tidewater backup --follow`, or see its log."
       - alert: TidewaterVersionsMixed
         expr: count by (job) (count by (job, version, format) (tidewater_build_info)) > 1
         for: 4h

@@ -159,3 +159,21 @@ tests:
           - exp_labels: {severity: warning, job: restarted}
             exp_annotations:
               summary: The continuous backup of restarted has fallen behind. See the log of `tidewater backup --follow`.
+  - name: a backup is missing if no node has heard of one
+    interval: 1m
+    input_series:
+      - series: tidewater_backup_timestamp_seconds{job="never", instance="a"}
+        values: 0x70
+      - series: tidewater_backup_timestamp_seconds{job="working", instance="a"}
+        values: 0x70
+      - series: tidewater_backup_timestamp_seconds{job="working", instance="b"}
+        values: 0+60x70
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: TidewaterBackupMissing
+      - eval_time: 65m
+        alertname: TidewaterBackupMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: never}
+            exp_annotations:
+              summary: No continuous backup of never has worked in the last week. Run `tidewater backup --follow`, or see its log.

@@ -188,6 +188,19 @@ impl Archive {
         Ok(self.segments_after(known).await?.pop().unwrap_or(known))
     }
 
+    /// Whether a full backup, or the checksum of one, names a segment after the last that is there.
+    pub(crate) async fn has_lost_its_end(&self) -> Result<bool> {
+        let mut all = self.list(SUMS, FullBackup::checksum_path).await?;
+        all.extend(self.full_backups().await?);
+        Ok(match all.iter().map(|full| full.segment).max() {
+            Some(named) => self
+                .segments_after(named.saturating_sub(1))
+                .await?
+                .is_empty(),
+            None => false,
+        })
+    }
+
     /// That includes the checksums of uploads that never finished.
     pub(crate) async fn delete_checksums_before(&self, kept: FullBackup) -> Result<()> {
         let all = self

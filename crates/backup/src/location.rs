@@ -10,8 +10,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use object_store::{
-    ClientConfigKey, ObjectStore, RetryConfig,
+    ClientConfigKey, ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey::Client},
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+        HttpService, ReqwestConnector,
+    },
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
@@ -21,7 +25,9 @@ const RETRY_TIME: Duration = Duration::from_secs(15);
 /// How long an S3 request may take in all. One request downloads a whole full backup.
 const REQUEST_TIME: &str = "24h";
 /// How long the S3 server may take to begin its answer, or to send more of it.
-const SILENCE_TIME: &str = "30s";
+const SILENCE_TIME: Duration = Duration::from_secs(30);
+/// The library does not tell how far an upload has come, so one gets the time that this rate needs.
+const SLOWEST_BYTES_PER_SECOND: usize = 32 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -86,11 +92,48 @@ impl Location {
 fn with_time_limits(builder: AmazonS3Builder) -> AmazonS3Builder {
     builder
         .with_config(Client(ClientConfigKey::Timeout), REQUEST_TIME)
-        .with_config(Client(ClientConfigKey::ReadTimeout), SILENCE_TIME)
+        .with_http_connector(Connector)
         .with_retry(RetryConfig {
             retry_timeout: RETRY_TIME,
             ..RetryConfig::default()
         })
+}
+
+#[derive(Debug)]
+struct Connector;
+
+/// A client's limit on silence also runs while it sends, so uploads need one without it.
+#[derive(Debug)]
+struct Clients {
+    uploads: HttpClient,
+    others: HttpClient,
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let connect = |options| ReqwestConnector::default().connect(&options);
+        Ok(HttpClient::new(Clients {
+            uploads: connect(options.clone())?,
+            others: connect(options.clone().with_read_timeout(SILENCE_TIME))?,
+        }))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Clients {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let seconds = request.body().content_length() / SLOWEST_BYTES_PER_SECOND;
+        if seconds == 0 {
+            return self.others.execute(request).await;
+        }
+        let upload = async {
+            let (head, body) = self.uploads.execute(request).await?.into_parts();
+            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        };
+        let limit = SILENCE_TIME + Duration::from_secs(seconds as u64);
+        (tokio::time::timeout(limit, upload).await)
+            .map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?
+    }
 }
 
 impl fmt::Display for Location {
@@ -114,8 +157,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_download_may_take_long_but_not_fall_silent() -> Result<()> {
+    async fn store_on_loopback() -> Result<(TcpListener, impl ObjectStore)> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let store = with_time_limits(AmazonS3Builder::new())
             .with_endpoint(format!("http://{}", listener.local_addr()?))
@@ -124,6 +166,31 @@ mod tests {
             .with_secret_access_key("secret")
             .with_bucket_name("bucket")
             .build()?;
+        Ok((listener, store))
+    }
+
+    #[tokio::test]
+    async fn an_upload_may_take_longer_than_a_silence() -> Result<()> {
+        const BYTES: usize = 8 << 20;
+        let (listener, store) = store_on_loopback().await?;
+        let upload =
+            tokio::spawn(async move { store.put(&"part".into(), vec![0; BYTES].into()).await });
+        let (mut server, _) = listener.accept().await?;
+        drop(listener);
+        while server.read_u8().await? != 0 {}
+        time::pause();
+        time::advance(4 * SILENCE_TIME).await;
+        time::resume();
+        server.read_exact(&mut vec![0; BYTES - 1]).await?;
+        let head = "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\n\r\n";
+        server.write_all(head.as_bytes()).await?;
+        upload.await??;
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_download_may_take_long_but_not_fall_silent() -> Result<()> {
+        let (listener, store) = store_on_loopback().await?;
         let download = tokio::spawn(async move { store.get(&"full".into()).await });
         let (mut server, _) = listener.accept().await?;
         server.read_u8().await?;

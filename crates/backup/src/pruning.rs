@@ -1,4 +1,6 @@
-//! Deletes what `--keep` no longer needs, once a full backup that replaces it has been read back.
+//! Deletes what `--keep` no longer needs, once two full backups that replace it have been read back.
+//!
+//! The older of the two is a spare, since the other may be damaged at any time afterwards.
 
 use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
@@ -16,6 +18,7 @@ use crate::{
 /// Each attempt downloads a full backup, so the pause after a failure doubles, up to this.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
 const FIRST_BACKOFF: Duration = Duration::from_secs(1);
+const SOUND_COPIES: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Pruner {
@@ -67,21 +70,26 @@ impl Pruner {
         all: &[FullBackup],
         period: RangeInclusive<u64>,
     ) -> Result<()> {
-        let mut old = all;
-        while let Some((&kept, unneeded @ [_, ..])) = old.split_last() {
-            old = unneeded;
+        let is_old_enough = |&at: &usize| {
+            let seconds = all[at].seconds;
             // Of two dates that are out of order either may be wrong, unless one is yet to come.
-            let contradicts = |earlier: &FullBackup| {
-                (kept.seconds + 1..=*period.end()).contains(&earlier.seconds)
-            };
-            if kept.seconds > *period.start()
-                || self.unsound.contains(&kept)
-                || unneeded.iter().any(contradicts)
-            {
-                continue;
-            }
+            let contradicts =
+                |earlier: &FullBackup| (seconds + 1..=*period.end()).contains(&earlier.seconds);
+            seconds <= *period.start() && !all[..at].iter().any(contradicts)
+        };
+        let candidates = (1..all.len()).filter(|&at| !self.unsound.contains(&all[at]));
+        let mut candidates = Vec::from_iter(candidates.filter(is_old_enough));
+        let mut wanted = SOUND_COPIES;
+        while candidates.len() >= wanted
+            && let Some(at) = candidates.pop()
+        {
+            let (kept, unneeded) = (all[at], &all[..at]);
             let link = archive.link(kept.segment).await?;
-            if link.is_some_and(|link| link.timeline.is_some()) && archive.is_sound(kept).await? {
+            if link.is_none_or(|link| link.timeline.is_none()) || !archive.is_sound(kept).await? {
+                self.unsound.insert(kept);
+            } else if wanted > 1 {
+                wanted -= 1;
+            } else {
                 // The full backups go last, so that a deletion that is interrupted is taken up again.
                 let segments = archive.segments_after(0).await?.into_iter();
                 let segments = segments.filter(|&number| number < kept.segment);
@@ -91,7 +99,6 @@ impl Pruner {
                     .await?;
                 return archive.delete_checksums_before(kept).await;
             }
-            self.unsound.insert(kept);
         }
         Ok(())
     }

@@ -57,6 +57,20 @@ pub async fn rebuild(
         bail!("the backup starts later, at {}", format_time(start));
     };
     let rebuilt = rebuild_from(archive, identities, &all, chosen, until_seconds).await?;
+    if until_seconds.is_none() && archive.has_lost_its_end().await? {
+        bail!(
+            "the backup's newest objects are missing, and what is left ends at {}. Give an earlier --at, or restore {} as a file",
+            format_time(
+                rebuilt
+                    .contents
+                    .header
+                    .taken_at
+                    .duration_since(UNIX_EPOCH)?
+                    .as_secs()
+            ),
+            all[chosen].path()
+        );
+    }
     if let Some(until) = until_seconds
         && (!rebuilt.is_agreed || archive.has_reversal_since(*oldest).await?)
     {

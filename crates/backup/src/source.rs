@@ -1,5 +1,7 @@
 //! The calls that an uploader makes to a cluster.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures_util::{
     StreamExt,
@@ -24,6 +26,9 @@ pub struct NodeIdentity {
 pub trait Source {
     fn read_log(&self, request: ReadLogRequest) -> impl Future<Output = Result<ReadLogResponse>>;
 
+    /// The same client, with another limit on each call.
+    fn with_timeout(&self, timeout: Duration) -> Self;
+
     fn snapshot(&self) -> impl Future<Output = Result<Pieces>>;
 
     /// Which node answers.
@@ -35,6 +40,10 @@ pub trait Source {
 impl Source for Client {
     async fn read_log(&self, request: ReadLogRequest) -> Result<ReadLogResponse> {
         self.read(Method::ReadLog, &request).await
+    }
+
+    fn with_timeout(&self, timeout: Duration) -> Self {
+        Client::with_timeout(self, timeout)
     }
 
     async fn snapshot(&self) -> Result<Pieces> {

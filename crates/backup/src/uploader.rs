@@ -38,6 +38,8 @@ const SILENT_INTERVALS: u32 = 3;
 /// is read at least this often, and is stored early if [`BURST_BYTES`] of it wait.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const BURST_BYTES: usize = 1 << 20;
+/// How long a few MiB of log may take to arrive, from a node that answers short calls in time.
+const SLOW_READ_TIME: Duration = Duration::from_secs(180);
 /// A command that does not follow gives up on the time after this many intervals of doubt.
 const DOUBTFUL_INTERVALS: u32 = 5;
 
@@ -422,6 +424,11 @@ impl<S: Source> Uploader<S> {
             saved_seconds,
         };
         let mut reply = self.client.read_log(request(after)).await;
+        if after.is_some() && matches!(reply, Err(Error::Unavailable(_))) {
+            self.client.read_log(request(None)).await?;
+            let patient = self.client.with_timeout(SLOW_READ_TIME.max(self.timeout));
+            reply = patient.read_log(request(after)).await;
+        }
         if let Some(last) = after
             && reply
                 .as_ref()

@@ -16,7 +16,7 @@ use tidewater_wire::{
     LogIndex,
     operatorpb::{LogEntry, LogPosition, ReadLogRequest, ReadLogResponse},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::bucket::Bucket;
 use crate::{
@@ -38,10 +38,13 @@ pub struct Cluster {
     /// The nodes from this one on do not answer.
     pub reachable: Cell<usize>,
     pub trimmed: Cell<u64>,
+    /// How long a reply with entries takes to arrive.
+    pub read_time: Cell<Duration>,
     pub bucket: Bucket,
 }
 
-pub struct Node(Rc<Cluster>, usize);
+/// A client of the node with that number, and its timeout.
+pub struct Node(Rc<Cluster>, usize, Duration);
 
 fn image(index: u64) -> Image {
     let (point, state) = Default::default();
@@ -59,6 +62,7 @@ impl Cluster {
             misdated: Cell::default(),
             reachable: Cell::new(nodes),
             trimmed: Cell::new(0),
+            read_time: Cell::default(),
             bucket: Bucket::default(),
         })
     }
@@ -91,13 +95,13 @@ impl Cluster {
     pub fn uploader(self: &Rc<Self>, keep_seconds: Option<u32>) -> Uploader<Node> {
         let (own, searched) = (self.clone(), self.clone());
         let search = move || {
-            let others = (1..searched.errors.len()).map(|at| Node(searched.clone(), at));
+            let others = (1..searched.errors.len()).map(|at| Node(searched.clone(), at, SECOND));
             std::future::ready(Ok(others.collect())).boxed_local()
         };
         Uploader {
             id: self.now(),
-            client: Node(self.clone(), 0),
-            nodes: vec![Node(self.clone(), 0), Node(self.clone(), 0)],
+            client: Node(self.clone(), 0, SECOND),
+            nodes: vec![Node(self.clone(), 0, SECOND), Node(self.clone(), 0, SECOND)],
             timeout: SECOND,
             archive: self.archive(),
             recipients: Recipients::default(),
@@ -137,6 +141,10 @@ impl Source for Node {
         if after < self.0.trimmed.get() {
             return Err(Error::Rejected(LOG_DISCONTINUED));
         }
+        let time = self.0.read_time.get();
+        if after < index && !time.is_zero() {
+            (timeout(self.2, sleep(time)).await).map_err(|_| Error::Unavailable(LOG_BEHIND))?;
+        }
         let entry = |index: u64| {
             let (from, to, error) = self.0.misdated.get();
             let error = error * i64::from(from < index && index <= to);
@@ -156,6 +164,10 @@ impl Source for Node {
             ended_seconds: seconds,
             taken_over_from: None,
         })
+    }
+
+    fn with_timeout(&self, timeout: Duration) -> Self {
+        Self(self.0.clone(), self.1, timeout)
     }
 
     async fn snapshot(&self) -> Result<Pieces> {

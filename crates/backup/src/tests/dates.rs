@@ -62,7 +62,7 @@ async fn a_followers_wrong_clock_costs_no_second_and_pruning_goes_on() {
         let events = async {
             blip(&cluster, 0, error).await;
             assert_eq!(refused(&cluster, 50..118).await, [0; 0]);
-            sleep(100 * SECOND).await;
+            sleep(140 * SECOND).await;
         };
         cluster.uploader(Some(71)).follow_during(events).await;
         assert_eq!(refused(&cluster, 1..100).await.len(), 99);

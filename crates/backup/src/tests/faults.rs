@@ -69,3 +69,53 @@ async fn an_uploader_knows_its_own_segment_when_a_put_is_repeated() {
     let reached = cluster.uploader(None).catch_up().await.unwrap() - START_SECONDS;
     assert_eq!(cluster.restore(Some(reached)).await, Ok(reached));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_outlasts_the_timeout_is_waited_for() {
+    let cluster = Cluster::new(3);
+    cluster.uploader(None).catch_up().await.unwrap();
+    cluster.read_time.set(15 * SECOND);
+    cluster
+        .uploader(None)
+        .follow_during(sleep(39 * SECOND))
+        .await;
+    assert_eq!(cluster.restore(Some(10)).await, Ok(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_one_full_backup_of_a_pruned_archive_may_rot() {
+    let cluster = Cluster::new(3);
+    cluster
+        .uploader(Some(10))
+        .follow_during(sleep(150 * SECOND))
+        .await;
+    assert!(!cluster.archive().has_segment(1).await.unwrap());
+    for full in cluster.archive().full_backups().await.unwrap() {
+        cluster.bucket.faults().unreadable = vec![full.path()];
+        assert_eq!(cluster.restore(Some(141)).await, Ok(141));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_shows_the_loss_of_its_end_gives_no_latest_state() {
+    let cluster = Cluster::new(3);
+    cluster
+        .uploader(None)
+        .follow_during(sleep(50 * SECOND))
+        .await;
+    let archive = cluster.archive();
+    let segments = archive.segments_after(10).await.unwrap();
+    let newest = archive.full_backups().await.unwrap()[1];
+    for lost in [
+        segments.into_iter().map(segment_path).collect(),
+        vec![newest.path()],
+    ] {
+        archive.delete(lost).await.unwrap();
+        let complaint = cluster.restore(None).await.unwrap_err();
+        assert!(
+            complaint.contains("newest objects are missing"),
+            "{complaint}"
+        );
+        assert_eq!(cluster.restore(Some(15)).await, Ok(15));
+    }
+}

@@ -91,6 +91,7 @@ impl Scene {
     }
 }
 
+#[derive(Clone)]
 pub struct Endpoints {
     pub scene: Rc<RefCell<Scene>>,
     pub luck: Arc<Mutex<Luck>>,
@@ -132,6 +133,10 @@ impl Source for Endpoints {
             scene.reported.insert(request.saved_seconds);
         }
         Ok(log)
+    }
+
+    fn with_timeout(&self, _: Duration) -> Self {
+        self.clone()
     }
 
     async fn snapshot(&self) -> Result<Pieces> {

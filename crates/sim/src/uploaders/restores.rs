@@ -105,8 +105,10 @@ impl Restores {
         });
         rewritten.expect("it was just listed");
         tracing::info!(%path, "rots");
-        // The earlier ones may rightly be on their way out.
-        let has_no_spare = self.cleared.contains(&path);
+        // If it and its spare have both rotted, the earlier ones may rightly be on their way out.
+        let is_lost =
+            |it: &Path| *it != path && self.cleared.contains(it) && self.rotten.contains(it);
+        let has_no_spare = self.cleared.contains(&path) && all.iter().any(is_lost);
         self.rotten.push(path);
         let mut promised = std::mem::take(&mut self.promised);
         promised.retain(|second| match self.restore(scene, *second, coverage) {

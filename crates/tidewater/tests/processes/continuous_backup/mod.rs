@@ -160,7 +160,7 @@ async fn a_single_run_outlasts_a_slow_deletion_and_takes_the_full_backup_that_is
     let cluster = TestCluster::start(1).await;
     let archive = Archive::in_folder_of(&cluster);
     let flags = ["--full-interval=1s", "--keep=1s"];
-    while !Path::new(&archive.location).exists() || archive.files("full").len() < 2 {
+    while !Path::new(&archive.location).exists() || archive.files("full").len() < 3 {
         succeed(&mut archive.back_up(&cluster, &flags[..1]));
         end_second().await;
     }
@@ -181,15 +181,15 @@ async fn a_single_run_outlasts_a_slow_deletion_and_takes_the_full_backup_that_is
 async fn an_archive_that_can_store_nothing_is_pruned_but_only_by_its_cluster() {
     let (cluster, stranger) = tokio::join!(TestCluster::start(1), TestCluster::start(1));
     let archive = Archive::in_folder_of(&cluster);
-    for _ in 0..2 {
+    for _ in 0..3 {
         succeed(&mut archive.back_up(&cluster, &["--full-interval=1s"]));
         end_second().await;
     }
     let before = archive.files("full");
-    assert!(before.len() > 1);
+    assert!(before.len() > 2);
     for (source, left) in [
         (&stranger, &before[..]),
-        (&cluster, &before[before.len() - 1..]),
+        (&cluster, &before[before.len() - 2..]),
     ] {
         folder::back_up_without_room(&archive, source);
         assert_eq!(archive.files("full"), left);
@@ -201,12 +201,12 @@ async fn an_archive_that_can_store_nothing_is_pruned_but_only_by_its_cluster() {
 async fn a_damaged_full_backup_replaces_no_sound_one_and_is_itself_replaced() {
     let mut cluster = TestCluster::start(1).await;
     let (archive, key) = (Archive::in_folder_of(&cluster), Key::new());
-    for value in ["first", "second"] {
+    for value in ["zeroth", "first", "second"] {
         cluster.client().put("key", value).await.unwrap();
         succeed(&mut archive.back_up(&cluster, &[&key.encrypt_to, "--full-interval=1s"]));
     }
     let before = archive.files("full");
-    assert!(before.len() > 1);
+    assert!(before.len() > 2);
     for file in &before[1..] {
         let mut bytes = fs::read(file).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
