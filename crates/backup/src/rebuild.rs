@@ -157,9 +157,7 @@ async fn roll_forward(
     let outcome = replay_segments(archive, full, identities, &mut replay, &mut is_agreed).await;
 
     let timeline = replay.timeline;
-    let last_seconds = (full.date().unwrap_or(0))
-        .max(replay.passed_seconds)
-        .max(timeline.newest_seconds);
+    let last_seconds = replay.passed_seconds.max(timeline.newest_seconds);
     // Nothing will complete the last second before a gap, so it stands for the chain's end.
     let chain_end = (matches!(outcome, Ok(End::Gap))
         && last_seconds >= timeline.sound_from_seconds)
@@ -217,7 +215,7 @@ async fn roll_forward(
                 );
             }
             let claimed = replay.head.header.taken_at.duration_since(UNIX_EPOCH)?;
-            let known = Some(last_seconds).filter(|&seconds| seconds > 0);
+            let known = (Some(last_seconds).filter(|&seconds| seconds > 0)).max(full.date());
             (replay.head, known.unwrap_or(claimed.as_secs()))
         }
     };
