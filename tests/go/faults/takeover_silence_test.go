@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"tidewater/tests/internal/cluster"
 )
 
 // Offering the call's withdrawal to each silent voter would outlast the deadline of the survivor's stop.
@@ -37,4 +40,29 @@ func TestTakeoverFromASilentSiteWhileALockCallWaits(t *testing.T) {
 	_, err = s.takeOver(survivors)
 	require.NoError(t, err, survivors[0].LogTail())
 	s.serve(survivors...)
+}
+
+func TestPausedSiteServesNothingWhenItResumesAfterATakeover(t *testing.T) {
+	// With this timeout the site still believes in its leader when it resumes.
+	s := openSite(t, 3, func(node *cluster.Node) { node.SetFlag("--election-timeout", "2000") })
+	s.write(s.nodes[0], "before", 1)
+	s.serve(s.nodes...)
+	leader, err := s.Leader(s.ctx)
+	s.must(err)
+	survivors := cluster.Except(s.nodes, leader)[:1]
+	lost := cluster.Except(s.nodes, survivors...)
+	for _, node := range lost {
+		node.Pause()
+	}
+	_, err = s.takeOver(survivors)
+	s.must(err)
+	s.write(survivors[0], "after", 1)
+
+	distant := cluster.Link{Delay: 20 * time.Millisecond}
+	s.SetLinks(lost, survivors, distant)
+	s.SetLinks(survivors, lost, distant)
+	for _, node := range lost {
+		node.Resume()
+	}
+	s.stops(leader)
 }

@@ -53,6 +53,13 @@ pub struct Driver<W, R> {
     removed_at: Option<Duration>,
     /// Whether the core's last status named a leader.
     has_leader: bool,
+    /// The calls that wait while this cluster may have been superseded, and when each came.
+    held: Vec<(ClientCall<W, R>, Duration)>,
+}
+
+enum ClientCall<W, R> {
+    Write(Bytes, W, Option<W>),
+    Read(usize, R),
 }
 
 /// What the driver asks of the threads and sockets, in order.
@@ -139,6 +146,7 @@ impl<W, R> Driver<W, R> {
             next_sweep: Duration::ZERO,
             removed_at: None,
             has_leader: false,
+            held: Vec::new(),
         }
     }
 
@@ -184,8 +192,33 @@ impl<W, R> Driver<W, R> {
 
     /// `late` gets the outcome instead, if the write is applied after `caller` has timed out.
     pub fn write(&mut self, payload: Bytes, caller: W, late: Option<W>, now: Duration) {
-        let seq = self.core.propose(payload, now).ok();
-        self.track(seq, caller, late, now);
+        self.held
+            .push((ClientCall::Write(payload, caller, late), now));
+        self.release_calls(now);
+    }
+
+    /// Passes the clients' calls to the core, unless they must wait. Their time limits run meanwhile.
+    fn release_calls(&mut self, now: Duration) {
+        if self.store.view.strangers().hold_clients(now) {
+            return;
+        }
+        let mut held = std::mem::take(&mut self.held);
+        for (call, came_at) in held.drain(..) {
+            match call {
+                ClientCall::Write(payload, caller, late) => {
+                    let seq = self.core.propose(payload, came_at).ok();
+                    self.track(seq, caller, late, came_at);
+                }
+                ClientCall::Read(reads, caller) => {
+                    let ticket = self.core.read_for(reads);
+                    self.apply_wait
+                        .waiters
+                        .lock()
+                        .add_read(ticket, caller, came_at);
+                }
+            }
+        }
+        self.held = held;
     }
 
     pub fn change_members(&mut self, change: MemberChange, caller: W, now: Duration) {
@@ -202,8 +235,8 @@ impl<W, R> Driver<W, R> {
 
     /// One caller may stand for many `reads`.
     pub fn read(&mut self, reads: usize, caller: R, now: Duration) {
-        let ticket = self.core.read_for(reads);
-        self.apply_wait.waiters.lock().add_read(ticket, caller, now);
+        self.held.push((ClientCall::Read(reads, caller), now));
+        self.release_calls(now);
     }
 
     /// A peer's checkpoint is durable. Returns what to install, unless it is no longer wanted.
@@ -226,6 +259,7 @@ impl<W, R> Driver<W, R> {
 
     /// Replaces `effects`, which must be empty. Act on them even if the node must then stop.
     pub fn round(&mut self, now: Duration, effects: &mut Vec<Effect<W, R>>) -> Result<(), Fatal> {
+        self.release_calls(now);
         let send = |peer, notice| self.effects.push(Effect::SendFullDisk(peer, notice));
         (self.limits).before_poll(&self.store, &mut self.core, now, send);
         self.take_progress(now);

@@ -2,6 +2,9 @@
 //!
 //! One of them may be of a cluster that supersedes this one. Until that is known, a node that has
 //! no leader must not help to elect one. `boot/enrolment/successor.rs` has the rules.
+//!
+//! A site that was paused still has its leader, and may have been replaced meanwhile. So after a long
+//! pause a node holds its clients' new calls back, until its dials have had time to find any stranger.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,6 +22,12 @@ const OUTAGE: Duration = Duration::from_secs(10);
 const REMINDER: Duration = Duration::from_secs(60);
 /// How often a replica that has lost its leader looks for a successor.
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// No takeover fits in a shorter pause, since it twice waits for the paused members to answer.
+const LONG_PAUSE: Duration = Duration::from_secs(2);
+/// After such a pause, the time for a dial to a distant site, or for a successor's call to arrive.
+const LOOK_AROUND: Duration = Duration::from_millis(500);
+/// After such a pause, a stranger that does not say what it is holds clients up for this long.
+const LONGEST_LOOK: Duration = Duration::from_secs(3);
 
 /// Times are those of the node's monotonic clock.
 #[derive(Default)]
@@ -28,6 +37,11 @@ pub(crate) struct Strangers {
     /// When this node last lost its leader. `None` if it has had none since it started.
     lost_leader_at: Option<Duration>,
     next_replica_poll: Duration,
+    last_ran_at: Option<Duration>,
+    /// When the last long pause ended.
+    resumed_at: Option<Duration>,
+    /// How many claims to have superseded this cluster are being checked, or have been upheld.
+    open_claims: usize,
 }
 
 struct Stranger {
@@ -85,6 +99,25 @@ impl Strangers {
         self.is_in_outage(now) && self.present(now).any(is_suspect)
     }
 
+    /// Whether clients' new calls must wait. Call it several times a second, since a gap counts as a pause.
+    pub fn hold_clients(&mut self, now: Duration) -> bool {
+        if self.last_ran_at.is_some_and(|at| now >= at + LONG_PAUSE) {
+            self.resumed_at = Some(now);
+        }
+        self.last_ran_at = self.last_ran_at.max(Some(now));
+        let has_suspect = || self.present(now).any(|(_, it)| it.cleared_at.is_none());
+        let is_looking = |at| now < at + LOOK_AROUND || (now < at + LONGEST_LOOK && has_suspect());
+        self.open_claims > 0 || self.resumed_at.is_some_and(is_looking)
+    }
+
+    pub fn open_claim(&mut self) {
+        self.open_claims += 1;
+    }
+
+    pub fn dismiss_claim(&mut self) {
+        self.open_claims -= 1;
+    }
+
     /// The incarnations at whose URLs a stranger should be asked what it is. The caller must ask now.
     pub fn begin_asking(&mut self, now: Duration) -> Vec<NodeId> {
         let is_due =
@@ -111,6 +144,17 @@ impl Strangers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn after_a_long_pause_clients_wait_until_no_stranger_is_suspect() {
+        let (mut strangers, at) = (Strangers::default(), Duration::from_millis);
+        let held = [0, 1900, 4000, 4499, 4500, 7000].map(|now| strangers.hold_clients(at(now)));
+        assert_eq!(held, [false, false, true, true, false, true]);
+        strangers.note(NodeId(1), 7, at(7400));
+        assert!(strangers.hold_clients(at(8000)));
+        strangers.clear(7, at(8100));
+        assert!(!strangers.hold_clients(at(8100)));
+    }
 
     #[test]
     fn the_hold_on_elections_runs_out_only_after_the_stranger_has_been_asked() {

@@ -105,7 +105,10 @@ impl Store {
                 && peer.identity.cluster == self.cluster
                 && founder.incarnations.contains(&peer.incarnation.0)
         };
-        is_original(&self.description()) || describe(urls).iter().any(is_original)
+        self.view.strangers().open_claim();
+        let is_running = is_original(&self.description()) || describe(urls).iter().any(is_original);
+        self.view.strangers().dismiss_claim();
+        is_running
     }
 
     pub(super) fn yield_to_takeover(

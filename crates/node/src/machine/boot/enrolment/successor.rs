@@ -173,6 +173,7 @@ impl Store {
 
     /// Records that this node must never serve again, and returns why it must stop.
     pub(crate) fn yield_to(&self, successor: ClusterId) -> Fatal {
+        self.view.strangers().open_claim();
         let saved = self.save_identity(|identity| {
             identity.yields_to = Some(successor);
             identity.ignored_successors.retain(|it| *it != successor);
