@@ -126,9 +126,12 @@ pub struct SurveyWait {
     pub missing: usize,
     /// A peer URL of each member that does not answer.
     pub absent_urls: Vec<String>,
+    /// A peer URL of each that answers and does not count, since its log is a copy or is known to be old.
+    pub old_urls: Vec<String>,
     pub doubt: LogDoubt,
     /// Whether the operator's word would count. It does not for a copy, or for a log that is known to
-    /// have been rolled back. A [displaced](LogDoubt::Displaced) log needs
+    /// have been rolled back, which need [`Core::accept_loss`](crate::Core::accept_loss).
+    /// A [displaced](LogDoubt::Displaced) log needs
     /// [`Core::vouch_despite_later_run`](crate::Core::vouch_despite_later_run).
     pub may_be_vouched_for: bool,
 }

@@ -6,12 +6,13 @@
 //!
 //! | Answers | Then |
 //! |---|---|
-//! | From every voter and every learner that awaits its vote | Pass, unless this log is among a majority that is known to have lost entries |
-//! | From enough *witnesses* to meet every majority, the leader among them | Pass |
+//! | From enough [`witnesses`], and from everyone who may vote | Pass |
+//! | From enough witnesses, the leader among them | Pass |
 //! | The same, without the leader | Fence them into a later term, then pass |
-//! | From a bare majority, and the log meets its [restart note](crate::RestartNote) | Pass, from format 4 with no floor |
-//! | From a bare majority, and the operator vouches for the disk | As if they were enough, with a warning |
-//! | From a bare majority | Wait, however long: the absent voters may share a write with this disk's lost state |
+//! | From a majority, and the log meets its [restart note](crate::RestartNote) | Pass, from format 4 with no floor |
+//! | From a majority, and the operator vouches for the disk | As if they were enough, with a warning |
+//! | From every voter, and the operator accepts the loss of what they all lack | The same |
+//! | Any others | Wait, however long: a write may be only on disks that are absent, or have been replaced by old ones |
 //!
 //! The fence is for acknowledgements sent before the rollback. A leader that was not asked may
 //! still count one, and complete its majority with a node that has already answered. Nodes in a
@@ -20,15 +21,20 @@
 //! The log that sets the floor may be that of a node which cannot be elected. So if no leader comes,
 //! the floor leaves out what the answers prove that nobody can have been promised: see [`claim_of`].
 
+mod witnesses;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{NodeId, Term};
 
+use self::witnesses::{Trust, electorates, shortfall};
 use crate::proto::{Answer, Mark, Standing};
 use crate::timing::RecoveryTiming;
-use crate::{Config, LogDoubt, Membership, Position, SurveyWait, TermNonces};
+use crate::{
+    Config, LogDoubt, Member, Membership, Position, RunId, SurveyState, SurveyWait, TermNonces,
+};
 
 /// How long to wait for the last answers before forcing an election, in heartbeats.
 const STRAGGLER_HEARTBEATS: u32 = 3;
@@ -51,18 +57,18 @@ pub struct Asker<'a> {
     pub term: Term,
     pub last: Position,
     pub committed: Option<Mark>,
+    /// The newest version of the membership in its log, committed or not.
+    pub logged_version: u64,
     /// It has passed, and no leader has come of it.
     pub is_stranded: bool,
-    pub doubt: LogDoubt,
+    pub state: &'a SurveyState,
     /// Its log meets its restart note, and so has forgotten nothing.
     pub meets_note: bool,
-    /// Its log is known to be old, and its machine has kept running.
-    pub is_short_of_note: bool,
-    /// The operator has vouched for its disk since it started.
-    pub is_vouched_for: bool,
+    /// The gravest doubt that the operator has overruled since it started.
+    pub vouched_despite: Option<LogDoubt>,
     /// A majority of the present voters is known to hold all that earlier voters committed.
     pub is_settled: bool,
-    /// Its log is a copy, so the voters that it knows may not be all that there are.
+    /// Its log is a copy that may be old.
     pub copied: bool,
 }
 
@@ -86,6 +92,21 @@ pub enum Grounds {
     RestartNote,
     /// Too few answered to rule out a rollback, and the operator vouched for the disk.
     Vouched,
+}
+
+/// What the answers so far come to.
+struct Tally<'a> {
+    /// Those of the other voters.
+    answers: Vec<&'a Answer>,
+    /// The voters that answer, the asker included.
+    heard: usize,
+    term: Term,
+    floor: Position,
+    /// No voter is unheard, nor any learner that may have become one.
+    everyone: bool,
+    logs: BTreeMap<NodeId, Trust>,
+    /// How many more intact logs the rule asks for.
+    missing: usize,
 }
 
 impl Gate {
@@ -113,23 +134,35 @@ impl Gate {
         self.fence
     }
 
-    /// Any answers given since the start will do, but old ones are dropped: a floor that only a
-    /// dead node's log reaches would keep this node from ever voting.
-    pub fn judge(&mut self, asker: &Asker, now: Duration) -> Option<Pass> {
-        let Asker {
-            config, membership, ..
-        } = *asker;
-        self.answers
-            .retain(|_, (_, at)| now < *at + asker.timing.answer_lapse);
-        let answer_of = |id: NodeId| self.answers.get(&id).map(|(answer, _)| answer);
-        let answers: Vec<_> = membership.voters().filter_map(answer_of).collect();
-        let heard = answers.len() + usize::from(membership.is_voter(config.id));
-        let count =
-            |test: &dyn Fn(&Answer) -> bool| answers.iter().filter(|answer| test(answer)).count();
+    fn answer_of(&self, id: NodeId) -> Option<&Answer> {
+        self.answers.get(&id).map(|(answer, _)| answer)
+    }
 
-        let highest =
-            |term: fn(&Answer) -> u64| Term(answers.iter().map(|a| term(a)).max().unwrap_or(0));
-        let term = highest(|answer| answer.term);
+    fn trust_in(&self, id: NodeId, asker: &Asker) -> Option<Trust> {
+        if id == asker.config.id {
+            return Some(match asker.is_old() {
+                true => Trust::Old,
+                false => Trust::Unchecked,
+            });
+        }
+        let run_in = |answer: &Answer| Some(RunId(*answer.runs.as_ref()?.latest.get(&id.0)?));
+        let answer = self.answer_of(id)?;
+        // It may have answered before anyone could tell it of its later run.
+        let is_displaced = run_in(answer).is_some_and(|run| {
+            let recorded = self.answers.values().filter_map(|(it, _)| run_in(it));
+            (recorded.chain([asker.state.run_of(id)])).any(|latest| latest.displaces(run))
+        });
+        Some(match answer.standing() {
+            _ if is_displaced || answer.is_rolled_back => Trust::Old,
+            Standing::Sound => Trust::Sound,
+            _ => Trust::Unchecked,
+        })
+    }
+
+    fn tally(&self, asker: &Asker) -> Tally<'_> {
+        let (own, membership) = (asker.config.id, asker.membership);
+        let answers = Vec::from_iter(membership.voters().filter_map(|id| self.answer_of(id)));
+        let term = Term(answers.iter().map(|it| it.term).max().unwrap_or(0));
         let floor = answers
             .iter()
             .map(|answer| match asker.is_stranded {
@@ -138,27 +171,65 @@ impl Gate {
             })
             .max()
             .unwrap_or_default();
-        // A learner may have been promoted in a change that only it and this node knew to be
-        // committed. Its log cannot be the floor, which no voter might ever reach.
+        let is_change_logged = (answers.iter().map(|answer| answer.logged_version))
+            .chain([Some(asker.logged_version)])
+            .any(|logged| logged.is_none_or(|version| version > membership.version));
+        let electorates = electorates(membership, is_change_logged, asker.is_settled);
+
+        // A learner's log cannot be the floor, which no voter might ever reach.
         let has_nothing_more = |id: NodeId| {
-            id == config.id
-                || answer_of(id).is_some_and(|answer| {
-                    answer.term <= term.0.max(asker.term.0)
-                        && Position::from(answer.last) <= floor.max(asker.last)
-                })
+            self.answer_of(id).is_some_and(|answer| {
+                answer.term <= term.0.max(asker.term.0)
+                    && Position::from(answer.last) <= floor.max(asker.last)
+            })
         };
-        let every_voter = heard == membership.voters().count();
-        let everyone = every_voter
+        let heard = answers.len() + usize::from(membership.is_voter(own));
+        let everyone = heard == membership.voters().count()
             && (membership.members.iter())
-                // A placeholder has no log, and cannot have been promoted.
-                .all(|(id, member)| {
-                    !member.awaits_vote || *id == member.id || has_nothing_more(*id)
-                });
+                .filter(|(id, member)| member.learner && ![own, member.id].contains(id))
+                .filter(|(_, member)| member.awaits_vote || is_change_logged)
+                .all(|(id, _)| has_nothing_more(*id));
+        // Nor is a learner fenced, so it counts only where no fence is needed.
+        let logs = (membership.members.keys())
+            .filter(|id| everyone || membership.is_voter(**id) || **id == own)
+            .filter_map(|id| Some((*id, self.trust_in(*id, asker)?)))
+            .collect();
+        let shortfalls = electorates.iter().map(|voters| shortfall(voters, &logs));
+        Tally {
+            missing: shortfalls.max().unwrap_or(0),
+            answers,
+            heard,
+            term,
+            floor,
+            everyone,
+            logs,
+        }
+    }
+
+    /// Any answers given since the start will do, but old ones are dropped: a floor that only a
+    /// dead node's log reaches would keep this node from ever voting.
+    pub fn judge(&mut self, asker: &Asker, now: Duration) -> Option<Pass> {
+        let Asker {
+            config, membership, ..
+        } = *asker;
+        self.answers
+            .retain(|_, (_, at)| now < *at + asker.timing.answer_lapse);
+        let Tally {
+            answers,
+            heard,
+            term,
+            floor,
+            everyone,
+            missing,
+            ..
+        } = self.tally(asker);
+        let has_leader = (answers.iter()).any(|answer| answer.leading && answer.term == term.0);
+        let lowest_term = answers.iter().map(|answer| Term(answer.term)).min();
         // An unheard candidate may hold this node's vote, but only in a term that a majority polled.
         let possible_term = if everyone {
             term
         } else {
-            term.max(highest(|answer| answer.polled))
+            (answers.iter()).fold(term, |term, answer| term.max(Term(answer.polled)))
         };
         let pass = |grounds| {
             Some(Pass {
@@ -171,7 +242,6 @@ impl Gate {
         let has_majority = heard >= membership.majority();
         let majority_for = lasted(&mut self.majority_since, has_majority, now);
         let stragglers = config.heartbeat * STRAGGLER_HEARTBEATS;
-        let has_leader = count(&|answer| answer.leading && answer.term == term.0) > 0;
         if asker.meets_note && notes_are_proof(membership) {
             // The wait lets this node hear of a later run, or of a cluster that has succeeded its own.
             let has_waited = has_majority && (has_leader || majority_for >= stragglers);
@@ -181,24 +251,19 @@ impl Gate {
                 grounds: Grounds::RestartNote,
             });
         }
-        // A write that only such a majority held is in nobody's answer. A sole voter has nobody to wait
-        // for, and may have been put back to a snapshot on purpose.
-        let most_lack_entries = asker.doubt.shows_lost_entries()
-            && membership.is_voter(config.id)
-            && !answers.is_empty()
-            && count(&|answer| answer.lacks_entries) + 1 >= membership.majority();
-        if everyone && !most_lack_entries {
+        let witnessed = missing == 0;
+        if everyone && witnessed {
             return pass(Grounds::Everyone);
         }
 
-        let witnessed =
-            count(&|answer| asker.is_witness(answer)) >= asker.witnesses_needed(&answers);
+        let accepts_loss = asker.vouched_despite == Some(LogDoubt::RolledBack)
+            && heard == membership.voters().count();
         let is_vouched_for = has_majority
-            && asker.may_be_vouched_for()
-            && (asker.is_vouched_for
+            && (asker.may_be_vouched_for() || accepts_loss)
+            && (asker.vouched_despite >= Some(asker.state.doubt)
                 || asker.meets_note
                 || ((config.trusts_disk || Bug::TimedPass.is_planted())
-                    && asker.doubt == LogDoubt::None
+                    && asker.state.doubt == LogDoubt::None
                     && majority_for >= asker.timing.trusted_disk_wait));
         let may_disturb = lasted(&mut self.enough_since, witnessed, now) >= stragglers
             || (is_vouched_for && majority_for >= stragglers);
@@ -214,7 +279,7 @@ impl Gate {
                 Grounds::Vouched
             }
         };
-        if count(&|answer| answer.leading && answer.term == term.0) > 0 {
+        if has_leader {
             return if possible_term == term || may_disturb {
                 pass(grounds(Grounds::Leader))
             } else {
@@ -225,7 +290,7 @@ impl Gate {
             return None;
         }
         let fence = *self.fence.get_or_insert(Term(term.0 + 1));
-        if count(&|answer| answer.term < fence.0) == 0 {
+        if lowest_term.is_none_or(|lowest| lowest >= fence) {
             pass(grounds(Grounds::Fence))
         } else {
             None
@@ -235,24 +300,26 @@ impl Gate {
     /// What the asker lacks, as of the last [`judge`](Self::judge), if it lacks witnesses.
     pub fn wait(&self, asker: &Asker) -> Option<SurveyWait> {
         let membership = asker.membership;
-        let answer_of = |id: NodeId| self.answers.get(&id).map(|(answer, _)| answer);
-        let answers: Vec<_> = membership.voters().filter_map(answer_of).collect();
-        let answering = answers.len() + usize::from(membership.is_voter(asker.config.id));
-        let witnesses = answers.iter().filter(|answer| asker.is_witness(answer));
+        let tally = self.tally(asker);
         let missing = match asker.meets_note {
-            true => membership.majority().saturating_sub(answering),
-            false => (asker.witnesses_needed(&answers)).saturating_sub(witnesses.count()),
+            true => membership.majority().saturating_sub(tally.heard),
+            false => tally.missing,
         };
-        let absent = (membership.members.iter()).filter(|(id, member)| {
-            member.is_entitled() && **id != asker.config.id && !self.has_heard(**id)
-        });
+        let urls_of = |is_meant: &dyn Fn(NodeId, &Member) -> bool| {
+            let meant = (membership.members.iter()).filter(|(id, member)| is_meant(**id, member));
+            Vec::from_iter(meant.filter_map(|(_, member)| member.peer_urls.first().cloned()))
+        };
+        let voters = membership.voters().count();
         (missing > 0).then(|| SurveyWait {
-            voters: membership.voters().count(),
-            answering,
+            voters,
+            answering: tally.heard,
             missing,
-            absent_urls: (absent.filter_map(|(_, member)| member.peer_urls.first().cloned()))
-                .collect(),
-            doubt: asker.doubt,
+            absent_urls: urls_of(&|id, member| {
+                let is_needed = member.is_entitled() || (tally.heard == voters && !tally.everyone);
+                is_needed && id != asker.config.id && !self.has_heard(id)
+            }),
+            old_urls: urls_of(&|id, _| tally.logs.get(&id) == Some(&Trust::Old)),
+            doubt: asker.state.doubt,
             may_be_vouched_for: asker.may_be_vouched_for(),
         })
     }
@@ -265,35 +332,13 @@ pub fn notes_are_proof(membership: &Membership) -> bool {
 }
 
 impl Asker<'_> {
-    /// How many other voters meet every majority that this node can have been part of.
-    ///
-    /// With an even number of voters, half of them meet every majority of the present voters. It takes
-    /// one more to meet those before or after a change, so half will do only while there is none.
-    fn witnesses_needed(&self, answers: &[&Answer]) -> usize {
-        let membership = self.membership;
-        let holds_no_change = |answer: &&Answer| {
-            (answer.logged_version).is_some_and(|logged| logged <= membership.version)
-        };
-        match self.is_settled && answers.iter().all(holds_no_change) {
-            true => membership.voters().count().div_ceil(2),
-            false => membership.majority(),
-        }
-    }
-
-    /// A node that has not finished its own survey counts, since only one disk is assumed to be old: if
-    /// it is that node's, it is not the asker's. Copies, proved rollbacks and outrun logs are beyond that
-    /// assumption.
-    ///
-    /// A log that is short of its note counts as dark, so that one more disk may be silently old. A log
-    /// that is found to be old after a reboot cannot: four of five must go on after a power cut.
-    fn is_witness(&self, answer: &Answer) -> bool {
-        let are_both_old = self.doubt >= LogDoubt::Outrun && answer.is_rolled_back;
-        let is_either_dark = self.is_short_of_note || answer.is_short_of_note;
-        answer.standing() == Standing::Sound || !(self.copied || are_both_old || is_either_dark)
+    /// Whether its log is a copy, or something has seen a later state of it.
+    pub fn is_old(&self) -> bool {
+        self.copied || self.state.doubt >= LogDoubt::Outrun
     }
 
     fn may_be_vouched_for(&self) -> bool {
-        !self.copied && self.doubt != LogDoubt::RolledBack
+        !self.copied && self.state.doubt != LogDoubt::RolledBack
     }
 }
 

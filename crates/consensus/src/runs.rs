@@ -62,15 +62,6 @@ pub struct RestartNote {
     pub was_detached: bool,
 }
 
-/// How a log compared with its machine's [`RestartNote`] when the process started.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum NoteCheck {
-    /// There was no note, as after a reboot.
-    Absent,
-    Met,
-    Unmet,
-}
-
 /// What suggests that a log lacks something that its node has acknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LogDoubt {

@@ -53,7 +53,6 @@ use crate::lease_clock::Loads;
 use crate::log::Log;
 use crate::proto::Body;
 use crate::raft::{Raft, State};
-use crate::runs::NoteCheck;
 use crate::timing::Timing;
 use crate::{
     ApplyTime, Committed, Config, Event, FORMAT, LogDoubt, Message, Origin, Output, Position,
@@ -136,12 +135,8 @@ impl Core {
             false => LogDoubt::None,
         };
         let note = restart_note.filter(|_| !copied);
-        let note_check = match survey_state.resume(note, state.writes, doubt, rng.random()) {
-            true => NoteCheck::Met,
-            false if restart_note.is_some() => NoteCheck::Unmet,
-            false => NoteCheck::Absent,
-        };
-        if note_check != NoteCheck::Met && !config.replica {
+        let meets_note = survey_state.resume(note, state.writes, doubt, rng.random());
+        if !meets_note && !config.replica {
             durability.write_survey_state();
         }
         // Entries and checkpoints can reach the disk before the state that goes with them.
@@ -181,7 +176,7 @@ impl Core {
             last_led: None,
             role: match config.replica {
                 true => RoleState::Replica(Box::default()),
-                false => RoleState::Recovering(Box::new(Recovery::new(copied, note_check))),
+                false => RoleState::Recovering(Box::new(Recovery::new(copied, meets_note))),
             },
             survey_state,
             settling: None,

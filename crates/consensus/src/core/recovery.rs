@@ -14,7 +14,6 @@ use super::role::RoleState;
 use crate::gate::{Asker, Gate, Grounds, Pass, notes_are_proof};
 use crate::health::Symptom;
 use crate::proto::{Abdication, Answer, Body, LogPiece, Standing, Survey};
-use crate::runs::NoteCheck;
 use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
 
 /// How often a node that waits to be admitted says so in its log.
@@ -26,7 +25,7 @@ pub struct Recovery {
     passed_at: Option<Duration>,
     fetch: LogFetch,
     copied: bool,
-    note_check: NoteCheck,
+    meets_note: bool,
     /// The gravest doubt that the operator has overruled, if they have vouched for the disk.
     vouched_despite: Option<LogDoubt>,
     next_survey: Duration,
@@ -34,11 +33,11 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(copied: bool, note_check: NoteCheck) -> Self {
+    pub fn new(copied: bool, meets_note: bool) -> Self {
         Self {
             gate: Gate::default(),
             copied,
-            note_check,
+            meets_note,
             vouched_despite: None,
             floor: None,
             passed_at: None,
@@ -49,11 +48,7 @@ impl Recovery {
     }
 
     pub fn meets_note(&self) -> bool {
-        self.note_check == NoteCheck::Met
-    }
-
-    fn is_short_of_note(&self, doubt: LogDoubt) -> bool {
-        self.note_check == NoteCheck::Unmet && (self.copied || doubt >= LogDoubt::Displaced)
+        self.meets_note
     }
 }
 
@@ -66,6 +61,12 @@ impl Core {
     /// The same, and also that the later run of this log that peers know of never took part.
     pub fn vouch_despite_later_run(&mut self) {
         self.vouch_despite(LogDoubt::Displaced);
+    }
+
+    /// The operator's word that the cluster is to go on with the logs that its voters have, even if this
+    /// one is a copy or was rolled back. It counts only while every voter answers.
+    pub fn accept_loss(&mut self) {
+        self.vouch_despite(LogDoubt::RolledBack);
     }
 
     fn vouch_despite(&mut self, doubt: LogDoubt) {
@@ -86,12 +87,8 @@ impl Core {
     /// Takes no more part until a new survey has passed, as after a reboot.
     pub(super) fn survey_again(&mut self) {
         let copied = (self.role.recovery()).is_some_and(|recovery| recovery.copied);
-        let note_check = match self.role.recovery().map(|recovery| recovery.note_check) {
-            Some(NoteCheck::Met | NoteCheck::Unmet) => NoteCheck::Unmet,
-            Some(NoteCheck::Absent) | None => NoteCheck::Absent,
-        };
         self.become_follower(self.term());
-        self.role = RoleState::Recovering(Box::new(Recovery::new(copied, note_check)));
+        self.role = RoleState::Recovering(Box::new(Recovery::new(copied, false)));
     }
 
     pub(super) fn may_take_part(&self) -> bool {
@@ -136,10 +133,10 @@ impl Core {
             membership: &self.members.current,
             term: self.term(),
             last: self.raft.log().last(),
-            doubt: self.survey_state.doubt,
-            meets_note: recovery.meets_note(),
-            is_short_of_note: recovery.is_short_of_note(self.survey_state.doubt),
-            is_vouched_for: recovery.vouched_despite >= Some(self.survey_state.doubt),
+            logged_version: self.members.logged_version(),
+            state: &self.survey_state,
+            meets_note: recovery.meets_note,
+            vouched_despite: recovery.vouched_despite,
             is_settled: self.is_settled(),
             copied: recovery.copied,
         }
@@ -236,8 +233,8 @@ impl Core {
         tracing::info!(grounds = ?pass.grounds, term = %pass.term, floor = %pass.floor.index, "taking part");
         if pass.grounds == Grounds::Vouched {
             tracing::warn!(
-                "going ahead with a bare majority on the operator's word: if this disk was rolled back, \
-                 a write that only the absent members share with it can be lost"
+                "going ahead on the operator's word: if this disk is old, a write that no answering \
+                 member has is lost"
             );
         }
         self.count(Event::Passed(pass.grounds));
@@ -296,14 +293,20 @@ impl Core {
                 term: term.0,
                 reached: inherited.max(self.committed_position()).into(),
             });
-        let (doubt, recovery) = (self.survey_state.doubt, self.role.recovery());
+        let is_old = (self.role.recovery()).is_some_and(|it| self.asker(it).is_old());
+        let mut runs = self.known_runs();
+        if self.members.current.format >= 6 {
+            // The asker may know that this run has been displaced, before this node does.
+            let own_run = self.durability.synced_survey_state.own_run;
+            runs.latest.insert(self.config.id.0, own_run.0);
+        }
         let answer = Answer {
-            runs: Some(self.known_runs()),
+            runs: Some(runs),
             settled_version: self.survey_state.settled_version,
             logged_version: Some(self.members.logged_version()),
-            is_rolled_back: doubt >= LogDoubt::Outrun || recovery.is_some_and(|it| it.copied),
-            is_short_of_note: recovery.is_some_and(|it| it.is_short_of_note(doubt)),
-            lacks_entries: doubt.shows_lost_entries(),
+            is_rolled_back: is_old,
+            is_short_of_note: is_old,
+            lacks_entries: self.survey_state.doubt.shows_lost_entries(),
             saved_version: Some(self.members.saved),
             stalled_at: stalled_at.map(Into::into),
             abdication,

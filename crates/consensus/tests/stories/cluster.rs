@@ -38,7 +38,7 @@ impl Disk {
 
 pub struct Node {
     pub core: Core,
-    membership: Membership,
+    pub membership: Membership,
     pub disk_stalled: bool,
     /// How far its clock is behind the cluster's.
     pub clock_lag: Duration,

@@ -220,6 +220,10 @@ fn a_log_is_copied_from_a_node_that_cannot_stand() {
         cluster.restart_with(2, disk);
         cluster.snapshots_stalled = true;
         cluster.cut.clear();
+        if is_a_copy {
+            // The other three are a bare majority.
+            cluster.core(3).vouch();
+        }
         cluster.write(4, "a");
         assert_eq!(cluster.payloads(4), ["unknown", "a"]);
         assert!(cluster.saw(3, Event::LogCopied));

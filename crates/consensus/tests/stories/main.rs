@@ -16,6 +16,7 @@ mod log_fetch;
 mod mass_expiry;
 mod members;
 mod messages;
+mod old_disks;
 mod pipes;
 mod reads;
 mod reboots;

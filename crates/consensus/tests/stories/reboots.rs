@@ -21,6 +21,17 @@ fn assert_waits(cluster: &mut Cluster) {
     assert_eq!(cluster.leader(), None);
 }
 
+/// Beside the logs that are known to be old, any one of these may be silently so.
+fn assert_waits_until_vouched_for(cluster: &mut Cluster, whole: &[u64]) {
+    assert_waits(cluster);
+    for id in whole {
+        let wait = cluster.core(*id).survey_wait().expect("it says why");
+        assert!(wait.may_be_vouched_for && !wait.old_urls.is_empty());
+        cluster.core(*id).vouch();
+    }
+    cluster.within(3 * SECOND, Cluster::all_serve);
+}
+
 #[test]
 fn a_rolled_back_disk_waits_for_the_machines_that_boot_late() {
     let mut cluster = Cluster::new(5);
@@ -169,9 +180,7 @@ fn a_majority_of_outrun_logs_waits_for_the_operator_though_every_voter_answers()
         disk.survey_state.note_outrun();
     }
     power_cut(&mut cluster, &[1, 2, 3]);
-    assert_waits(&mut cluster);
-    cluster.core(2).vouch();
-    cluster.within(5 * SECOND, Cluster::all_serve);
+    assert_waits_until_vouched_for(&mut cluster, &[1, 2]);
 }
 
 #[test]
@@ -193,7 +202,7 @@ fn two_outrun_logs_are_no_witnesses_for_each_other() {
         assert!(wait.doubt == LogDoubt::Outrun && wait.may_be_vouched_for);
     }
     cluster.reboot(1);
-    cluster.within(5 * SECOND, Cluster::all_serve);
+    assert_waits_until_vouched_for(&mut cluster, &[1, 4, 5]);
 }
 
 #[test]
@@ -408,13 +417,13 @@ fn image_of_an_earlier_run(cluster: &mut Cluster) -> Disk {
 }
 
 #[test]
-fn four_of_five_go_on_after_a_power_cut_even_if_one_log_is_known_to_be_old() {
+fn four_of_five_wait_after_a_power_cut_if_one_log_is_known_to_be_old() {
     let mut cluster = Cluster::new(5);
     let old = image_of_an_earlier_run(&mut cluster);
     write_on_a_bare_majority(&mut cluster);
     cluster.disks.insert(3, old);
     power_cut(&mut cluster, &[2, 3, 4, 5]);
-    cluster.within(SECOND, Cluster::all_serve);
+    assert_waits_until_vouched_for(&mut cluster, &[2, 4, 5]);
     assert!(cluster.saw(3, Event::RunDisplaced));
     assert_eq!(cluster.payloads(3), ["a"]);
 }
@@ -433,8 +442,40 @@ fn a_copy_is_no_witness_for_a_log_that_is_known_to_be_old() {
     power_cut(&mut cluster, &[2, 3, 4, 5]);
     assert_waits(&mut cluster);
     cluster.start(1);
-    cluster.within(3 * SECOND, Cluster::all_serve);
+    assert_waits_until_vouched_for(&mut cluster, &[1, 4, 5]);
     assert_eq!(cluster.payloads(3), ["a"]);
+}
+
+#[test]
+fn all_five_go_on_after_a_power_cut_even_if_one_log_is_known_to_be_old() {
+    let mut cluster = Cluster::new(5);
+    let old = image_of_an_earlier_run(&mut cluster);
+    write_on_a_bare_majority(&mut cluster);
+    cluster.disks.insert(3, old);
+    power_cut(&mut cluster, &[1, 2, 3, 4, 5]);
+    cluster.within(SECOND, Cluster::all_serve);
+    assert_eq!(cluster.payloads(3), ["a"]);
+}
+
+#[test]
+fn a_loss_can_be_accepted_only_while_every_voter_answers_and_spares_the_newest_log() {
+    let mut cluster = Cluster::new(3);
+    let old = cluster.disks.clone();
+    cluster.write(3, "a");
+    cluster.run(10 * MS);
+    cluster
+        .disks
+        .extend([1, 2].map(|id| (id, old[&id].clone())));
+    cluster
+        .disks
+        .values_mut()
+        .for_each(|disk| disk.copied = true);
+    power_cut(&mut cluster, &[1, 2]);
+    (1..=2).for_each(|id| cluster.core(id).accept_loss());
+    assert_waits(&mut cluster);
+    cluster.start(3);
+    cluster.within(5 * SECOND, Cluster::all_serve);
+    assert_eq!(cluster.payloads(1), ["a"]);
 }
 
 /// Only nodes 1 and 2 hear of the run on the other machine, since the operator vouches for it.

@@ -187,6 +187,7 @@ impl Consensus {
                 }
             }
             Input::Vouch => core.vouch(),
+            Input::AcceptLoss => core.accept_loss(),
             Input::VouchDespiteLaterRun => core.vouch_despite_later_run(),
             Input::Wake => {}
         }

@@ -46,4 +46,4 @@ pub use change_listeners::{ChangeListener, WAKE_ALL_INTERVAL};
 pub use shared::{Answer, Input, Shared};
 pub use start::{Threads, start};
 pub use takeover::{TakeoverError, take_over};
-pub use vouching::{VouchError, vouch};
+pub use vouching::{Despite, VouchError, vouch};

@@ -60,6 +60,8 @@ pub enum Input {
     Vouch,
     /// The operator has also vouched that the later run of its log never took part.
     VouchDespiteLaterRun,
+    /// The operator has accepted the loss of any write that no voter has.
+    AcceptLoss,
     /// Something changed that the thread would otherwise notice only at its next deadline.
     Wake,
 }

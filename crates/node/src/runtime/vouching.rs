@@ -21,11 +21,13 @@ use crate::{Fatal, machine::IDENTITY_FILE};
 
 const REQUEST: &str = "vouch-request";
 const REQUEST_DESPITE_LATER_RUN: &str = "vouch-request-despite-later-run";
+const REQUEST_DESPITE_LOSS: &str = "vouch-request-despite-loss";
 const ACCEPTED: &str = "vouch-accepted";
 const REFUSED: &str = "vouch-refused";
 const REFUSED_AS_DISPLACED: &str = "vouch-refused-as-displaced";
-const REQUESTS: [&str; 2] = [REQUEST, REQUEST_DESPITE_LATER_RUN];
-const ANSWERS: [&str; 3] = [ACCEPTED, REFUSED, REFUSED_AS_DISPLACED];
+const REFUSED_AS_LOSS: &str = "vouch-refused-as-loss";
+const REQUESTS: [&str; 3] = [REQUEST, REQUEST_DESPITE_LATER_RUN, REQUEST_DESPITE_LOSS];
+const ANSWERS: [&str; 4] = [ACCEPTED, REFUSED, REFUSED_AS_DISPLACED, REFUSED_AS_LOSS];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a node waits before it first says so in its log, and then between reminders.
@@ -35,8 +37,20 @@ const REMINDER: Duration = Duration::from_secs(10);
 const KNOWN_TO_BE_OLD: &str =
     "log is a copy, or is known to have been rolled back, so nobody can vouch for it";
 const DISPLACED: &str = "peers know a later run of its log, so its disk was rolled back, or another \
-    image or a clone of it was started. Start an absent voter. If none can come back, this disk is \
+    image or a clone of it was started. Start any absent voter. If none can come back, this disk is \
     the newest, and the other never took part and is stopped for good,";
+const MAY_BE_LOST: &str = "Put the newest folders back, or vouch for the voters whose disks are whole. \
+    If those are no majority, and this folder is current or the newest that is left,";
+
+/// What the operator's word overrules.
+#[derive(Clone, Copy)]
+pub enum Despite {
+    Nothing,
+    /// The peers know a later run of the log.
+    LaterRun,
+    /// The log is a copy, or was rolled back. Every voter must be answering.
+    Loss,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum VouchError {
@@ -50,17 +64,14 @@ pub enum VouchError {
     Refused,
     #[error("its {DISPLACED} add --despite-later-run")]
     Displaced,
+    #[error("its {KNOWN_TO_BE_OLD}. {MAY_BE_LOST} add --accept-loss")]
+    MayHaveLost,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
-/// Tells the node that is waiting on `data_dir` that its disk has lost nothing. With
-/// `despite_later_run`, that holds even if its peers know a later run of its log.
-pub fn vouch(
-    data_dir: &Path,
-    despite_later_run: bool,
-    timeout: Duration,
-) -> Result<(), VouchError> {
+/// Tells the node that is waiting on `data_dir` that its disk has lost nothing.
+pub fn vouch(data_dir: &Path, despite: Despite, timeout: Duration) -> Result<(), VouchError> {
     if !fs::exists(data_dir.join(IDENTITY_FILE))? {
         return Err(VouchError::NotADataFolder);
     }
@@ -73,9 +84,10 @@ pub fn vouch(
         })
     };
     clear()?;
-    let request = match despite_later_run {
-        true => REQUEST_DESPITE_LATER_RUN,
-        false => REQUEST,
+    let request = match despite {
+        Despite::Nothing => REQUEST,
+        Despite::LaterRun => REQUEST_DESPITE_LATER_RUN,
+        Despite::Loss => REQUEST_DESPITE_LOSS,
     };
     let started = Instant::now();
     let outcome = loop {
@@ -91,6 +103,8 @@ pub fn vouch(
             break Err(VouchError::Refused);
         } else if fs::exists(data_dir.join(REFUSED_AS_DISPLACED))? {
             break Err(VouchError::Displaced);
+        } else if fs::exists(data_dir.join(REFUSED_AS_LOSS))? {
+            break Err(VouchError::MayHaveLost);
         } else if started.elapsed() >= timeout {
             break Err(VouchError::NobodyWaits);
         }
@@ -134,9 +148,12 @@ fn answer_request(shared: &Shared, data: &dyn Disk, wait: &SurveyWait) {
     for (request, input) in [
         (REQUEST, Input::Vouch),
         (REQUEST_DESPITE_LATER_RUN, Input::VouchDespiteLaterRun),
+        (REQUEST_DESPITE_LOSS, Input::AcceptLoss),
     ] {
-        if !wait.may_be_vouched_for {
+        if !wait.may_be_vouched_for && wait.answering < wait.voters {
             let _ = data.rename(request, REFUSED);
+        } else if !wait.may_be_vouched_for && request != REQUEST_DESPITE_LOSS {
+            let _ = data.rename(request, REFUSED_AS_LOSS);
         } else if wait.doubt == LogDoubt::Displaced && request == REQUEST {
             let _ = data.rename(request, REFUSED_AS_DISPLACED);
         } else if data.rename(request, ACCEPTED).is_ok() {
@@ -160,8 +177,22 @@ fn explain(wait: &SurveyWait, data_dir: &Path) -> String {
     if !wait.absent_urls.is_empty() {
         text += &format!(" (absent: {})", wait.absent_urls.join(", "));
     }
+    if !wait.old_urls.is_empty() {
+        text += &format!(
+            " (copied or old, and not counted: {})",
+            wait.old_urls.join(", ")
+        );
+    }
+    let path = std::path::absolute(data_dir).unwrap_or_else(|_| data_dir.to_owned());
+    let command = format!(
+        "run this on the node's machine: tidewater vouch --data-dir '{}'",
+        path.to_string_lossy().replace('\'', r"'\''")
+    );
     if !wait.may_be_vouched_for {
         text += &format!(". Its {KNOWN_TO_BE_OLD}");
+        if answering == voters {
+            text += &format!(". {MAY_BE_LOST} {command} --accept-loss");
+        }
     } else if answering > voters / 2 {
         if wait.doubt == LogDoubt::DroppedFrame {
             text += ". Its last write was torn or damaged, and may have been acknowledged";
@@ -170,13 +201,11 @@ fn explain(wait: &SurveyWait, data_dir: &Path) -> String {
             text +=
                 ". Its log ended before its checkpoint, so it may have run with another --wal-dir";
         }
-        let path = std::path::absolute(data_dir).unwrap_or_else(|_| data_dir.to_owned());
-        let command = format!(
-            "run this on the node's machine: tidewater vouch --data-dir '{}'",
-            path.to_string_lossy().replace('\'', r"'\''")
-        );
         text += &match wait.doubt {
             LogDoubt::Displaced => format!(". Its {DISPLACED} {command} --despite-later-run"),
+            _ if wait.absent_urls.is_empty() => {
+                format!(". If this disk has not been rolled back or damaged, {command}")
+            }
             _ => format!(
                 ". Start an absent voter. If none can come back, and this disk has not been rolled \
                  back or damaged, {command}"

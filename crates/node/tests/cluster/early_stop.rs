@@ -23,6 +23,7 @@ async fn moved_folders_are_no_longer_copies_once_their_nodes_are_ready() {
         member.disk = member.disk.noticed_copy();
     }
     cluster.start_all();
+    cluster.accept_copies().await;
     for member in &cluster.members {
         let disks = Disks::new(disk_when_ready(member).await.disk()).unwrap();
         let enrolment = Enrolment::open(disks, &member.config, &member.tuning, 1).unwrap();

@@ -614,6 +614,7 @@ async fn a_cluster_moves_whole_to_new_disks() {
             member.disk = member.disk.noticed_copy();
         }
         cluster.start_all();
+        cluster.accept_copies().await;
         cluster.assert_holds("key", 1).await;
     }
 }

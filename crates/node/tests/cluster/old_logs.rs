@@ -317,6 +317,25 @@ async fn after_a_crash_a_sole_voter_takes_a_copy_of_its_log_only_on_the_operator
     }
 }
 
+#[tokio::test]
+async fn a_crash_is_known_even_if_the_node_had_started_on_a_full_disk() {
+    let (mut member, _) = with_old_copy().await;
+    member.stop().await;
+    let (data, log, copy) = (
+        member.disk.image(),
+        member.disk.image(),
+        member.disk.noticed_copy(),
+    );
+    data.set_capacity(Some(0));
+    assert_eq!(refusal(&member, with_log(&data, &log)), None);
+    data.set_capacity(None);
+    data.power_loss(1);
+    let reason = refusal(&member, with_log(&data, &copy)).expect("it stops");
+    assert!(reason.contains("delete the file `log-in-use`"), "{reason}");
+    assert_eq!(salvage(with_log(&data, &log)).loss, None);
+    assert_eq!(refusal(&member, with_log(&data, &log)), None);
+}
+
 /// A voter, and a stopped replica of it whose log is as 0.1.0 left it: unstamped, and marked as
 /// having lost entries.
 async fn with_replica_of_format_1() -> (Cluster, Member) {

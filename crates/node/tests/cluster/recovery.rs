@@ -402,6 +402,8 @@ async fn a_power_cut_soon_after_a_start_on_a_fresh_copy_loses_nothing() {
     let original = std::mem::take(&mut member.disk);
     copy_files(&original, "", &member.disk, "");
     member.start();
+    cluster.accept_copies().await;
+    let member = &mut cluster.members[0];
     put(member.node(), "late").await;
     member.stop().await;
     let used = member.disk.image();

@@ -311,6 +311,7 @@ async fn a_lone_node_passes_over_what_it_does_not_need() {
             member.start();
             cluster.assert_holds("key", KEYS).await;
             cluster.members[0].stop().await;
+            cluster.members[0].lose_restart_note();
         }
     }
 
@@ -464,6 +465,7 @@ async fn a_log_that_the_node_has_left_behind_is_refused() {
     assert!(whole.get(key(KEYS).as_bytes()).is_some());
 
     // The other way round, the node has gone on with the log in its data folder.
+    member.lose_restart_note();
     member.start();
     put(member.node(), &key(KEYS)).await;
     member.stop().await;

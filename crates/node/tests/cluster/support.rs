@@ -138,6 +138,10 @@ impl Member {
     /// Takes from a stopped node what a power cut would: its unsynced writes and its restart note.
     pub fn cut_power(&self, seed: u64) {
         self.disk.power_loss(seed);
+        self.lose_restart_note();
+    }
+
+    pub fn lose_restart_note(&self) {
         for notes in std::fs::read_dir(self.runtime_dir.path()).unwrap() {
             std::fs::remove_dir_all(notes.unwrap().path()).unwrap();
         }
@@ -166,6 +170,18 @@ impl Cluster {
 
     pub async fn start_with(size: usize, adjust: impl Fn(&mut NodeConfig)) -> Self {
         Self::start_members(size, |member| adjust(&mut member.config)).await
+    }
+
+    /// Does what `tidewater vouch --accept-loss` would on each member, until all serve.
+    pub async fn accept_copies(&self) {
+        eventually("the copies serve", || {
+            for member in &self.members {
+                // It fails if the node takes the request before it is opened.
+                let _ = member.disk.disk().create("vouch-request-despite-loss");
+            }
+            (self.members.iter()).all(|it| it.node().health().borrow().serving)
+        })
+        .await;
     }
 
     pub async fn start_members(size: usize, adjust: impl Fn(&mut Member)) -> Self {

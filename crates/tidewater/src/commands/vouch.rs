@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Context;
 use serde_json::json;
+use tidewater_node::Despite;
 
 use crate::{connect::parse_duration, output::Format};
 
@@ -21,6 +22,10 @@ pub struct VouchArgs {
     /// stopped for good
     #[arg(long)]
     despite_later_run: bool,
+    /// Go on although this folder is a copy or was rolled back. Every voter must be running, and a
+    /// write that none of them has is lost
+    #[arg(long)]
+    accept_loss: bool,
     /// How long to wait for the node's answer
     #[arg(long, default_value = "5s", value_parser = parse_duration, value_name = "TIME")]
     timeout: Duration,
@@ -29,7 +34,12 @@ pub struct VouchArgs {
 }
 
 pub fn run(args: VouchArgs) -> anyhow::Result<ExitCode> {
-    tidewater_node::vouch(&args.data_dir, args.despite_later_run, args.timeout)
+    let despite = match (args.accept_loss, args.despite_later_run) {
+        (true, _) => Despite::Loss,
+        (false, true) => Despite::LaterRun,
+        (false, false) => Despite::Nothing,
+    };
+    tidewater_node::vouch(&args.data_dir, despite, args.timeout)
         .with_context(|| format!("cannot vouch for {}", args.data_dir.display()))?;
     args.format.print(
         || "vouched: this node now needs only a majority".into(),

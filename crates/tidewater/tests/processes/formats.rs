@@ -31,6 +31,30 @@ pub fn with_recorded_folder(folder: &[u8]) -> TestCluster {
     cluster
 }
 
+/// Unpacked folders are copies, so from format 2 on their voters wait for the operator.
+async fn start_on_copies(cluster: &mut TestCluster) {
+    let voters = cluster.spec().voters;
+    cluster
+        .nodes()
+        .for_each(|node| cluster.restart(node).unwrap());
+    for node in 0..=voters / 2 {
+        let mut command = tidewater(["vouch", "--accept-loss", "--timeout=60s", "--data-dir"]);
+        command.arg(cluster.data_dir(node));
+        // It is refused until every voter answers.
+        eventually(async || command.output().unwrap().status.success()).await;
+    }
+    for node in cluster.nodes() {
+        cluster.wait_for(node).await;
+    }
+}
+
+async fn start_recorded(cluster: &mut TestCluster, are_copies: bool) {
+    match are_copies {
+        true => start_on_copies(cluster).await,
+        false => cluster.start_all().await,
+    }
+}
+
 /// `leased_at` is the revision that wrote the one leased key.
 async fn holds_the_recorded_keys(cluster: &TestCluster, leased_at: i64) {
     let root = logged_in(cluster, "root", "secret");
@@ -53,12 +77,13 @@ async fn holds_the_recorded_keys(cluster: &TestCluster, leased_at: i64) {
 #[tokio::test]
 async fn a_data_folder_in_each_format_opens_with_its_history() {
     for folder in FOLDERS {
-        opens_with_its_history(with_recorded_folder(folder)).await;
+        let mut cluster = with_recorded_folder(folder);
+        start_recorded(&mut cluster, folder != FOLDER).await;
+        has_its_history(cluster).await;
     }
 }
 
-async fn opens_with_its_history(mut cluster: TestCluster) {
-    cluster.start_all().await;
+async fn has_its_history(cluster: TestCluster) {
     holds_the_recorded_keys(&cluster, 6).await;
     let root = logged_in(&cluster, "root", "secret");
     let mut watch = root.watch(prefix(""), from(Revision(3))).await.unwrap();
@@ -134,7 +159,7 @@ async fn an_upgraded_folder_is_closed_to_older_builds() {
         let identity = cluster.data_dir(0).join("identity");
         let version = || fs::read(&identity).unwrap()[12];
         assert_eq!(version(), format);
-        cluster.start_all().await;
+        start_recorded(&mut cluster, format > 1).await;
         eventually(async || version() == FORMAT).await;
     }
 }

@@ -183,3 +183,41 @@ async fn a_block_level_clone_makes_no_majority_with_one_other_voter() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn voters_that_all_start_on_copies_wait_until_the_operator_accepts_a_loss() {
+    for voters in [1, 3] {
+        let mut cluster = start_ready(voters).await;
+        cluster.client().put("key", "value").await.unwrap();
+        let all = Vec::from_iter(cluster.nodes());
+        cluster.kill_together(&all).unwrap();
+        for data_dir in all.iter().map(|node| cluster.data_dir(*node)) {
+            let original = data_dir.with_extension("original");
+            fs::rename(&data_dir, &original).unwrap();
+            copy_in_place(&original, &data_dir);
+        }
+        start(&mut cluster, &all);
+        for node in 0..=voters / 2 {
+            says(&cluster, node, "--accept-loss").await;
+            let mut command = vouch(&cluster.data_dir(node));
+            let refusal = fail(command.arg("--timeout=60s"), 1);
+            assert!(refusal.contains("add --accept-loss"), "{refusal}");
+            succeed(command.arg("--accept-loss"));
+        }
+        assert_has_the_write(&cluster, voters - 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_sole_voter_whose_log_was_moved_after_a_clean_stop_needs_no_operator() {
+    let mut cluster = start_ready(1).await;
+    cluster.client().put("key", "value").await.unwrap();
+    assert!(cluster.terminate(0).unwrap().success());
+    let moved = cluster.dir().join("moved");
+    copy_in_place(&cluster.data_dir(0).join("log"), &moved);
+    cluster
+        .extra_flags_mut()
+        .extend(["--wal-dir".into(), moved.into()]);
+    start(&mut cluster, &[0]);
+    assert_has_the_write(&cluster, 0).await;
+}

@@ -42,6 +42,7 @@ use crate::{
             folders::{Disks, HISTORY_FOLDER},
             identity::Identity,
             log_identity::{LogIdentity, LogOwner},
+            log_reach::is_note_original,
         },
         membership::view::ClusterView,
         store::Store,
@@ -216,7 +217,9 @@ pub(super) fn open(
     history.values().lend_from(&checkpoint_store.checkpoints);
     history.values().begin(loading);
 
-    let recovered = for_consensus(&log, &identity, &point, is_copy)?;
+    // A log that has only been moved was checked against the data folder that it was used with.
+    let may_be_old = is_copy && (identity.incomplete || !is_note_original(&disks.data)?);
+    let recovered = for_consensus(&log, &identity, &point, may_be_old)?;
     let checkpoint = NewestCheckpoint::unloaded(point.work);
     if !is_deferred {
         checkpoint.adopt(&point, contents);
@@ -313,7 +316,7 @@ fn stamp_log(
         (Tenure::KeptByCopy, Some(kept)) => {
             tracing::warn!(
                 "keeping the incarnation of a copied folder, since too few originals are left: \
-                 the copies must be current, and their originals must never run again"
+                 its original must never run again"
             );
             return Ok((
                 kept,

@@ -77,7 +77,10 @@ pub(super) fn weigh_folders(
         recovered.copied = true;
         LogReach::BEYOND_ANY.save(data, store.id)?;
     }
-    let is_marked = recovered.copied || identity.incomplete || identity.may_be_incomplete;
+    let is_marked = recovered.copied
+        || store.log_facts.is_unproven_copy()
+        || identity.incomplete
+        || identity.may_be_incomplete;
     store.log_facts.set_marked_as_behind(is_marked);
     Ok(())
 }

@@ -2,11 +2,16 @@
 //!
 //! A clean stop records where the log ends, so a copy of the log can be checked against that. After
 //! a crash this file is still there, and says that the log may have grown past every record of it.
+//! On a full disk the file is empty, and so names no log that a copy could pass for.
 
 use bytes::Buf;
 use tidewater_storage::{Birthmark, StorageError, read_small_file, write_birthmarked_file};
 
-use super::{folders::Disks, log_identity::log_birthmark};
+use super::{
+    folders::Disks,
+    log_identity::{LogIdentity, log_birthmark},
+};
+use crate::Fatal;
 
 pub(crate) const FILE: &str = "log-in-use";
 
@@ -21,7 +26,13 @@ impl Disks {
             let fields = [log.inode, log.born, own.inode, own.born];
             fields.map(u64::to_le_bytes).concat()
         };
-        match write_birthmarked_file(&self.data, FILE, contents) {
+        let written = match write_birthmarked_file(&self.data, FILE, contents) {
+            Err(StorageError::Full(_)) => {
+                (self.data.create(FILE)).and_then(|_| self.data.sync_folder())
+            }
+            written => written,
+        };
+        match written {
             // A node must start on a full disk, to be given the deletions that make room.
             Err(StorageError::Full(_)) => Ok(()),
             written => written,
@@ -37,8 +48,15 @@ impl Disks {
     }
 
     /// Whether the node last ran on this very data folder with another log, and did not stop cleanly.
-    pub(crate) fn has_crashed_with_another_log(&self) -> Result<bool, StorageError> {
+    pub(crate) fn has_crashed_with_another_log(&self) -> Result<bool, Fatal> {
         let log = log_birthmark(&self.log)?.unwrap_or_default();
+        let names_none = match self.data.open(FILE) {
+            Err(StorageError::NotFound(_)) => false,
+            file => file?.size()? == 0,
+        };
+        if names_none && let Some(stamp) = LogIdentity::load(&self.log)? {
+            return Ok(stamp.is_copied(&self.log)?);
+        }
         Ok(self.log_in_use()?.is_some_and(|named| !named.matches(log)))
     }
 

@@ -86,7 +86,7 @@ impl Recording {
         }
     }
 
-    async fn assert_upgrades_whole(&self, format: u8) {
+    async fn assert_upgrades_whole(&self, format: u8, are_copies: bool) {
         let _addresses = self.lock_addresses().await;
         let mut cluster = TestCluster::stopped(Spec {
             replicas: 1,
@@ -102,7 +102,7 @@ impl Recording {
                 .map(|file| fs::read(file).unwrap()[12])
         };
         assert_eq!(formats(), [format; 4]);
-        cluster.start_all().await;
+        super::start_recorded(&mut cluster, are_copies).await;
         self.assert_answers_are_unchanged(&cluster).await;
         let early_login = Root::log_in(&cluster, 0).await;
         eventually(async || formats() == [FORMAT; 4]).await;
@@ -241,15 +241,15 @@ fn comparable(mut reply: Value) -> Value {
 
 #[tokio::test]
 async fn format_1_upgrades_whole() {
-    Recording::unpack(1).assert_upgrades_whole(1).await;
+    Recording::unpack(1).assert_upgrades_whole(1, false).await;
 }
 
 async fn originals_and_copies_upgrade_whole(format: u8) {
     let originals = Recording::unpack(format);
     originals.pass_for_originals();
-    originals.assert_upgrades_whole(format).await;
+    originals.assert_upgrades_whole(format, false).await;
     Recording::unpack(format)
-        .assert_upgrades_whole(format)
+        .assert_upgrades_whole(format, true)
         .await;
 }
 
