@@ -167,6 +167,10 @@ impl<'a> Pager<'a> {
         self.effort += effort;
     }
 
+    pub fn effort(&self) -> usize {
+        self.effort
+    }
+
     pub fn push(&mut self, change: Change) {
         self.bytes += wire_bytes(&change);
         if let Some(measured) = &mut self.measured {

@@ -89,6 +89,11 @@ impl History {
     /// Like [`read`](Self::read), but `None` if it would need the disk, take long, or begin with a
     /// revision that is [long](Long::USUAL). It takes no lock.
     pub fn read_recent(&self, query: &Query) -> Option<Page> {
+        self.read_recent_counting(query, &mut 0)
+    }
+
+    /// The same, and adds to `effort` about the number of changes that it looked at.
+    pub fn read_recent_counting(&self, query: &Query, effort: &mut usize) -> Option<Page> {
         let mut pager = Pager::hurried(query, self.head());
         if query.after < pager.through() {
             let view = self.view.load();
@@ -96,6 +101,7 @@ impl History {
                 return None;
             }
             view.tail.read(&mut pager);
+            *effort += pager.effort();
             if pager.through() <= query.after {
                 return None;
             }

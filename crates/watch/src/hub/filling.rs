@@ -14,6 +14,8 @@ use crate::{
 
 /// A fill stops after this many watches, since a filtered one writes nothing.
 const FILL_WATCHES: usize = 256;
+/// Or once it has looked at this many changes, whether or not it wrote them.
+const FILL_EFFORT: usize = 2048;
 /// The size of one read from the disk, far below the 4 MiB that stock clients accept.
 const FETCH_BYTES: usize = 256 << 10;
 /// First reads go ahead of later ones. At full size, those of busy ranges would hold up the quiet
@@ -45,15 +47,16 @@ impl<T> Hub<T> {
     /// Follow it with [`Hub::next_fetch`].
     pub fn fill(&mut self, stream: StreamId, history: &History, out: &mut Output) -> bool {
         self.streams[stream.0].due = None;
+        let mut effort = 0;
         for _ in 0..FILL_WATCHES {
-            if out.len() >= out.step_bytes() {
+            if out.len() >= out.step_bytes() || effort >= FILL_EFFORT {
                 break;
             }
             let Some(slot) = self.streams[stream.0].owed.pop_front() else {
                 break;
             };
             if !self.free_if_ended(slot) {
-                self.advance(slot, history, out);
+                self.advance(slot, history, out, &mut effort);
             }
         }
         while !self.streams[stream.0].fetching
@@ -148,11 +151,12 @@ impl<T> Hub<T> {
     }
 
     /// Moves one cursor forward from memory, and puts the watch where it now belongs.
-    fn advance(&mut self, slot: usize, history: &History, out: &mut Output) {
+    fn advance(&mut self, slot: usize, history: &History, out: &mut Output, effort: &mut usize) {
         let watch = &self.watches[slot];
         let stream = watch.stream;
-        if watch.sent < self.groups[watch.group].floor || !self.write_latest(slot, out) {
-            let Some(page) = history.read_recent(&self.query(slot, out.step_bytes())) else {
+        if watch.sent < self.groups[watch.group].floor || !self.write_latest(slot, out, effort) {
+            let query = self.query(slot, out.step_bytes());
+            let Some(page) = history.read_recent_counting(&query, effort) else {
                 return self.streams[stream.0].behind.push_back(slot);
             };
             self.write_page(slot, &page, out);
@@ -172,7 +176,7 @@ impl<T> Hub<T> {
 
     /// False, with nothing written, if the next revision is long, or a previous value that the watch
     /// wants is not loaded yet.
-    fn write_latest(&mut self, slot: usize, out: &mut Output) -> bool {
+    fn write_latest(&mut self, slot: usize, out: &mut Output, effort: &mut usize) -> bool {
         let watch = &mut self.watches[slot];
         let latest = &self.groups[watch.group].latest;
         let start = latest.first_after(watch.sent);
@@ -188,6 +192,7 @@ impl<T> Hub<T> {
                 return false;
             };
             watch.note_events(out.events(watch.id, watch.options, latest.changes(start..end)));
+            *effort += end - start;
             end
         };
         watch.sent = if end < latest.len() {

@@ -35,6 +35,10 @@ impl Rig {
             compaction_grace: Duration::ZERO,
             ..HistoryOptions::default()
         };
+        Self::with(options, kept_bytes)
+    }
+
+    pub fn with(options: HistoryOptions, kept_bytes: usize) -> Self {
         let history = History::open(MemDisk::new().disk(), options, Revision(1), Revision(-1));
         Self {
             history: history.unwrap(),

@@ -410,3 +410,34 @@ fn the_hub_leaves_a_long_revision_to_one_read_for_all_who_want_the_same() {
         assert_eq!(revisions(&rig.drain(stream)), [after]);
     }
 }
+
+#[test]
+fn a_fill_is_charged_for_the_changes_that_filters_drop() {
+    const PUTS: usize = 500;
+    const WATCHES: usize = 200;
+    // Watches that were there before the puts read them from their group, and later ones from history.
+    for resumes in [false, true] {
+        let mut rig = Rig::with(Default::default(), 16 << 20);
+        let stream = rig.hub.open(0);
+        let mut deletions = watch("k", "", 2);
+        deletions.push_filters(pb::watch_create_request::FilterType::Noput);
+        let open = |rig: &mut Rig| (0..WATCHES).for_each(|_| drop(rig.create(stream, &deletions)));
+        if !resumes {
+            open(&mut rig);
+        }
+        (0..PUTS).for_each(|_| _ = rig.write([("k", 1)]));
+        rig.follow();
+        if resumes {
+            open(&mut rig);
+        }
+        let (mut fills, mut more) = (0, true);
+        while more {
+            responses(|out| more = rig.hub.fill(stream, &rig.history, out));
+            fills += 1;
+        }
+        assert!(fills > PUTS * WATCHES / 5000, "{fills} fills");
+        let deleted = rig.write([("k", 0)]);
+        rig.follow();
+        assert_eq!(revisions(&rig.drain(stream)), [deleted.0; WATCHES]);
+    }
+}
