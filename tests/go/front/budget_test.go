@@ -1,6 +1,7 @@
 package front
 
 import (
+	"context"
 	"bytes"
 	"encoding/json"
 	"fmt"
@@ -143,6 +144,40 @@ func TestFastWatcherPassesSlowOnesThatHoldLargeRevisions(t *testing.T) {
 	}
 	r.await("them to hold their room", func() bool { return r.counted() > 100<<20 })
 	deleteBefore("list/2000")
+}
+
+func TestWatchersThatFellSilentInLineForLargeRevisionsBlockNobody(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	r.putList(client)
+	deleted, err := client.Delete(r.ctx, "list/", clientv3.WithPrefix())
+	r.must(err)
+	upTo := func(end int) *pb.WatchCreateRequest {
+		return &pb.WatchCreateRequest{Key: []byte("list/"), RangeEnd: fmt.Appendf(nil, "list/%04d", end), PrevKv: true, StartRevision: deleted.Header.Revision}
+	}
+	watch := func(f *framer, end int) *framer {
+		f.callGRPC("/etcdserverpb.Watch/Watch", &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: upTo(end)}})
+		return f
+	}
+	var slow []*framer
+	for number := range 50 {
+		slow = append(slow, watch(r.shut(), 1200+number))
+		go slow[number].readSlowly()
+	}
+	r.await("the slow ones to hold the room", func() bool { return r.counted() > 100<<20 })
+	for number := range 50 {
+		watch(r.framer("node"), 1300+number)
+	}
+	// These answer no ping, so their deliveries are paused after 5 s. Only then do they get the room.
+	time.Sleep(7 * time.Second)
+	for _, f := range slow {
+		f.conn.Close()
+	}
+
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	live := <-client.Watch(ctx, "list/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(deleted.Header.Revision))
+	require.Len(t, live.Events, listKeys)
 }
 
 func TestListCountsTheValuesThatTheStoreHasReplaced(t *testing.T) {

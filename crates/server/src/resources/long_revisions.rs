@@ -144,12 +144,13 @@ impl SharedRevision {
         drop(self.read.set(read));
     }
 
-    pub async fn wait(&self) -> Result<(), Failure> {
+    /// Returns the bytes that it holds, once it has been read.
+    pub async fn wait(&self) -> Result<usize, Failure> {
         self.read
             .wait()
             .await
             .as_ref()
-            .map(drop)
+            .map(|(_, claim)| claim.bytes())
             .map_err(Failure::clone)
     }
 

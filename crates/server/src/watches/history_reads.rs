@@ -11,11 +11,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_flow::memory::{Budget, Claim, Pace, Standing, Use};
+use tidewater_flow::memory::{Account, Budget, Claim, Pace, Standing, Use};
 use tidewater_storage::{History, HistoryError, Long, Page};
 use tidewater_watch::{Fetch, LongRevision, Output, Selection};
 use tidewater_wire::{Code, Status};
-use tokio::{task::spawn_local, time::sleep};
+use tokio::{sync::oneshot, task::spawn_local, time::sleep};
 
 use crate::{
     front::{connection::Connection, shard::Shard},
@@ -43,7 +43,8 @@ const NO_ROOM: Status = Status::constant(
 
 pub(super) enum Fetched {
     Page(Page, Claim),
-    Long(Arc<SharedRevision>),
+    /// It counts against its client until the sender is dropped.
+    Long(Arc<SharedRevision>, oneshot::Sender<()>),
 }
 
 /// What the first look at history finds.
@@ -103,13 +104,30 @@ pub(super) async fn read(
         Found::Crowded(bytes) => Some(bytes),
         Found::Long => None,
     };
-    // A stream that has no room stops polling this, and goes on holding the revision.
+    // A stream whose window is shut gives up its place in line.
     let _owed = connection.memory.owe(Use::Events, 0);
     // Only now has the stream's last revision been sent, and timed.
     let pace = pacer.0.lock().pace();
     let shared = join(shard, selection, pace, bytes);
+    let (booking, let_go) = oneshot::channel();
+    spawn_local(book(
+        Rc::clone(&connection.memory),
+        Arc::clone(&shared),
+        let_go,
+    ));
     shared.wait().await?;
-    Ok(Fetched::Long(shared))
+    Ok(Fetched::Long(shared, booking))
+}
+
+/// Counts a revision against a client from the moment that it is read. A stream that has no room
+/// does not take it, and goes on holding it until it is cut off for that.
+async fn book(memory: Rc<Account>, shared: Arc<SharedRevision>, mut let_go: oneshot::Receiver<()>) {
+    let bytes = tokio::select! {
+        Ok(bytes) = shared.wait() => bytes,
+        _ = &mut let_go => return,
+    };
+    let _owed = memory.owe(Use::Events, bytes);
+    let _ = let_go.await;
 }
 
 fn look(history: &History, fetch: &Fetch, budget: &Arc<Budget>) -> Result<Found, HistoryError> {

@@ -248,7 +248,7 @@ impl Subscription {
                 hub.fetched(self.id, Ok(page), out);
                 self.pacer.keep(claim, out);
             }
-            Some(Ok(Fetched::Long(shared))) => {
+            Some(Ok(Fetched::Long(shared, _booking))) => {
                 hub.fetched_long(self.id, shared.events(), out);
                 self.pacer.keep(shared, out);
             }
