@@ -1,10 +1,13 @@
 //! What the operating system tells: the time since boot, and facts about processes.
+//! Also the one parser of lengths of time.
 
+mod duration;
 mod process;
 mod release;
 
 use std::{io, time::Duration};
 
+pub use duration::parse_duration;
 pub use process::{ProcessStat, children_of, has_exited};
 pub use release::retry_while_held;
 use rustix::{

@@ -7,7 +7,7 @@ use arc_swap::ArcSwap;
 use rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    server::{NoClientAuth, danger::ClientCertVerifier},
+    server::{NoClientAuth, NoServerSessionStorage, danger::ClientCertVerifier},
     sign::SingleCertAndKey,
 };
 use tidewater_x509::{Authorities, certified_key};
@@ -96,6 +96,9 @@ impl TlsFiles {
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
         config.alpn_protocols = protocols.iter().map(|&name| name.into()).collect();
+        // A resumed session would skip the check of the client's certificate.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
         Ok(config)
     }
 }

@@ -200,5 +200,5 @@ impl ConnectArgs {
 pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
     text.parse()
         .map(Duration::from_secs)
-        .or_else(|_| humantime::parse_duration(text))
+        .or_else(|_| tidewater_host::parse_duration(text))
 }

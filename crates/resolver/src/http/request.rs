@@ -91,6 +91,6 @@ fn resource_at(path: &str) -> Option<Resource> {
 fn parse_wait(text: &str) -> Option<Duration> {
     let seconds = text.parse().ok().map(Duration::from_secs);
     seconds
-        .or_else(|| humantime::parse_duration(text).ok())
+        .or_else(|| tidewater_host::parse_duration(text).ok())
         .filter(|wait| *wait <= MAX_WAIT)
 }

@@ -299,5 +299,6 @@ fn advertised_urls(
 
 /// Reads a duration as Go writes it: `90s`, `1h30m`, `0.5s`.
 fn parse_duration(text: &str) -> Result<Duration, &'static str> {
-    humantime::parse_duration(text).map_err(|_| "expected a duration such as 500ms, 30s or 1h30m")
+    tidewater_host::parse_duration(text)
+        .map_err(|_| "expected a duration such as 500ms, 30s or 1h30m")
 }

@@ -67,7 +67,7 @@ pub struct RebuildArgs {
 
 /// A bare number is refused, since `--keep 30` would keep 30 seconds and not 30 days.
 fn parse_period(text: &str) -> Result<Duration, &'static str> {
-    let period = humantime::parse_duration(text).ok();
+    let period = tidewater_host::parse_duration(text).ok();
     (period.filter(|period| period.as_secs() > 0))
         .ok_or("expected a time of at least 1s with its unit, such as 12h or 30d")
 }

@@ -30,7 +30,9 @@ impl FromStr for Moment {
         let moment = |seconds, is_age| Self { seconds, is_age };
         match OffsetDateTime::parse(text, &Rfc3339) {
             Ok(date) => (date.unix_timestamp().try_into().ok()).map(|time| moment(time, false)),
-            Err(_) => (humantime::parse_duration(text).ok()).map(|age| moment(age.as_secs(), true)),
+            Err(_) => {
+                (tidewater_host::parse_duration(text).ok()).map(|age| moment(age.as_secs(), true))
+            }
         }
         .ok_or("expected an age such as 90m, or a time such as 2027-01-07T09:30:00Z")
     }

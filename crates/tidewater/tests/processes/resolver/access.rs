@@ -1,6 +1,6 @@
 //! Who may see what.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use super::{curl, dig, fetch, saved_state, start};
 use crate::{
@@ -97,6 +97,22 @@ async fn the_listeners_offer_tls_and_can_require_a_client_certificate() {
     );
     assert_eq!([get("https", &[]), get("http", &[])], [0, 0]);
 
+    // A resumed session would outlive its certificate.
+    for version in ["-tls1_2", "-tls1_3"] {
+        let connect = format!(
+            "printf 'GET /metrics HTTP/1.0\\r\\n\\r\\n' | openssl s_client -connect {} {version} \
+             -ign_eof -cert client.pem -key client.key -sess_out session 2>&1; true",
+            at.http
+        );
+        let said = succeed(
+            Command::new("sh")
+                .args(["-c", &connect])
+                .current_dir(cluster.dir()),
+        );
+        assert!(said.contains("HTTP/1.0 "), "{said}");
+        assert!(!cluster.dir().join("session").exists(), "{version}");
+    }
+
     let finds = |flags: &str| {
         dig(
             at.dns_tls.unwrap(),
@@ -116,4 +132,15 @@ async fn the_listeners_offer_tls_and_can_require_a_client_certificate() {
     authority.issue("client", &[]);
     eventually(async || get("https", &["--cert", "client.pem", "--key", "client.key"]) == 200)
         .await;
+}
+
+#[tokio::test]
+async fn a_wait_that_overflows_is_refused() {
+    let cluster = TestCluster::start(1).await;
+    let (_resolver, at) = start(&cluster, &[]);
+    for seconds in ["18446744073709551615", "1844674407%203709551615"] {
+        let path = format!("services/api?wait={seconds}s1000000000ns");
+        assert_eq!(at.get(&path).0, 400);
+    }
+    assert_eq!(at.get("services/api?wait=50s500ms").0, 200);
 }
