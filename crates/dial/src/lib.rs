@@ -6,6 +6,7 @@
 
 mod knock;
 mod listen;
+mod places;
 mod resolver;
 
 use std::{
@@ -19,6 +20,7 @@ use std::{
 
 pub use knock::{KNOCK_AFTER, KNOCK_PATIENCE, KnockBudget, find_stand_in, knock};
 pub use listen::{bind, listen};
+pub use places::{Place, Places};
 pub use resolver::resolve;
 use tokio::{
     net::{TcpSocket, TcpStream},

@@ -8,10 +8,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{
-    net::TcpListener,
-    sync::{Semaphore, oneshot},
-};
+use tidewater_dial::Places;
+use tokio::{net::TcpListener, sync::oneshot};
 
 use super::{
     call::answer_calls,
@@ -117,16 +115,19 @@ impl Desk {
     }
 
     async fn attend(self: Arc<Self>, listener: TcpListener, secure: bool) {
-        let places = Arc::new(Semaphore::new(MAX_VISITORS));
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let Ok((socket, _)) = listener.accept().await else {
+        let mut places = Places::new(MAX_VISITORS);
+        loop {
+            let Ok((socket, address)) = listener.accept().await else {
                 tokio::time::sleep(SLOWEST_REDIAL).await;
                 continue;
             };
             let (desk, arrived) = (self.clone(), Instant::now());
             self.unheard.lock().push(arrived);
+            let mut place = places.take(address.ip()).await;
             tokio::spawn(async move {
-                match desk.credentials.receive(socket, secure, desk.lineage).await {
+                let greeting = desk.credentials.receive(socket, secure, desk.lineage);
+                let visitor = place.unless_needed(greeting).await;
+                match visitor.unwrap_or(Err(io::ErrorKind::TimedOut.into())) {
                     Ok(Visitor::Caller(connection)) => {
                         let desk = desk.clone();
                         // One that finds no thread is hung up on, and asks again.

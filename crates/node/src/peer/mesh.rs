@@ -19,11 +19,12 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use tidewater_consensus::{Listing, Membership, Occupant};
+use tidewater_dial::Places;
 use tidewater_wire::{NodeId, Url};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::{Semaphore, mpsc},
+    sync::mpsc,
     task::AbortHandle,
 };
 
@@ -78,7 +79,7 @@ pub struct Mesh {
     events: VecDeque<Event>,
     links: HashMap<Slot, Arc<Link>>,
     /// Every open link by the token of its events, also one whose slot a newer link has taken.
-    polled: HashMap<u64, Arc<Link>>,
+    polled: HashMap<u64, (Slot, Arc<Link>)>,
     /// The links that may have something to write, in the order in which they got it.
     unflushed: Vec<Arc<Link>>,
     scratch: Vec<u8>,
@@ -241,7 +242,7 @@ impl Mesh {
     pub fn poll(&mut self) -> bool {
         let (poller, queueing) = (&self.tasks.poller, &self.tasks.metrics.queueing);
         let has_event = poller.poll(|token| {
-            if let Some(link) = self.polled.get(&token) {
+            if let Some((_, link)) = self.polled.get(&token) {
                 link.receive(&mut self.scratch, &mut self.events, queueing);
                 link.flush();
             }
@@ -276,7 +277,7 @@ impl Mesh {
             Event::Source(peer) => self.at_sources.insert(peer).then_some(Arrival::Source),
             Event::Occupied(peer, by) => Some(Arrival::Occupied(peer, by)),
             Event::Opened(slot, link) => {
-                self.polled.insert(link.register()?, link.clone());
+                self.polled.insert(link.register()?, (slot, link.clone()));
                 // TLS may hold frames that came with the greeting, of which the poller knows nothing.
                 link.receive(
                     &mut self.scratch,
@@ -289,11 +290,14 @@ impl Mesh {
                 (!was_up && self.is_up(slot.peer)).then_some(Arrival::Up(slot.peer))
             }
             Event::Closed(slot, link) => {
-                self.polled.retain(|_, open| !Arc::ptr_eq(open, &link));
+                self.polled.retain(|_, (_, open)| !Arc::ptr_eq(open, &link));
                 let was_up = self.is_up(slot.peer);
                 // The peer may have dialled again before we noticed the old link's end.
                 if Arc::ptr_eq(self.links.get(&slot)?, &link) {
                     self.links.remove(&slot);
+                    // Nothing is written to a link that has lost its slot, so its peer must dial again.
+                    let ousted = self.polled.values().filter(|(its, _)| *its == slot);
+                    ousted.for_each(|(_, link)| link.close());
                 }
                 if LANES
                     .iter()
@@ -330,14 +334,15 @@ impl Tasks {
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener, secure: bool) {
-        let greetings = Arc::new(Semaphore::new(MAX_GREETINGS));
-        while let Ok(permit) = greetings.clone().acquire_owned().await {
+        let mut greetings = Places::new(MAX_GREETINGS);
+        loop {
             match listener.accept().await {
                 Ok((socket, address)) => {
-                    let tasks = self.clone();
+                    let (tasks, mut place) = (self.clone(), greetings.take(address.ip()).await);
                     tokio::spawn(async move {
-                        let connection = tasks.greet(socket, address, secure).await;
-                        drop(permit);
+                        let greeting = tasks.greet(socket, address, secure);
+                        let connection = place.unless_needed(greeting).await.flatten();
+                        drop(place);
                         match connection {
                             Some(call) if call.lane == Lane::Calls => (tasks.answer_calls)(call),
                             Some(call) if call.lane == Lane::Answers => {
@@ -600,6 +605,23 @@ mod tests {
         let _second = run_sender(2, url);
         timeout(PATIENCE, hear(&mut mesh, 2)).await.unwrap();
         assert_eq!(*mesh.tasks.last_complaint.lock(), None);
+    }
+
+    #[tokio::test]
+    async fn a_peer_is_up_again_after_another_link_in_its_name_has_come_and_gone() {
+        let (mut mesh, url) = start_listening();
+        let story = async {
+            let _original = run_sender(1, url.clone());
+            while mesh.next().await != Arrival::Up(NodeId(2)) {}
+            let other = run_sender(2, url);
+            while mesh.polled.len() < 2 * LANES.len() {
+                _ = timeout(Duration::from_millis(10), mesh.next()).await;
+            }
+            drop(other);
+            while mesh.next().await != Arrival::Down(NodeId(2)) {}
+            while mesh.next().await != Arrival::Up(NodeId(2)) {}
+        };
+        timeout(PATIENCE, story).await.unwrap();
     }
 
     #[tokio::test]

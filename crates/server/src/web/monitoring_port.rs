@@ -8,10 +8,10 @@ use hyper::{
     service::{Service, service_fn},
 };
 use hyper_util::rt::TokioIo;
+use tidewater_dial::Places;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    task::JoinSet,
 };
 use tokio_rustls::TlsAcceptor;
 
@@ -42,7 +42,7 @@ pub(crate) async fn serve(server: Arc<Server>, listener: TcpListener, tls: Optio
         }
     });
     let serve = |stream| answer(stream, tls.clone(), service.clone());
-    accept(&listener, &mut JoinSet::new(), serve).await;
+    accept(&listener, serve).await;
 }
 
 pub(super) fn for_http1(acceptor: &TlsAcceptor) -> TlsAcceptor {
@@ -54,15 +54,16 @@ pub(super) fn for_http1(acceptor: &TlsAcceptor) -> TlsAcceptor {
 /// Never returns.
 pub(super) async fn accept<F: Future<Output = ()> + Send + 'static>(
     listener: &TcpListener,
-    connections: &mut JoinSet<()>,
     serve: impl Fn(TcpStream) -> F,
 ) {
+    let mut places = Places::new(MAX_CONNECTIONS);
     loop {
-        while connections.len() >= MAX_CONNECTIONS {
-            connections.join_next().await;
-        }
         match listener.accept().await {
-            Ok((stream, _)) => _ = connections.spawn(serve(stream)),
+            Ok((stream, address)) => {
+                let mut place = places.take(address.ip()).await;
+                let serving = serve(stream);
+                tokio::spawn(async move { place.unless_needed(serving).await });
+            }
             Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
         }
     }

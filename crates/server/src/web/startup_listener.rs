@@ -87,13 +87,11 @@ pub(crate) async fn keep_monitoring(
     tls: Option<&TlsAcceptor>,
     mut started: watch::Receiver<()>,
 ) {
-    let mut connections = JoinSet::new();
     let tls = tls.map(monitoring_port::for_http1);
     tokio::select! {
         _ = started.changed() => {}
-        () = monitoring_port::accept(listener, &mut connections, |stream| answer(stream, tls.clone())) => {}
+        () = monitoring_port::accept(listener, |stream| answer(stream, tls.clone())) => {}
     }
-    connections.detach_all();
 }
 
 /// Returns the client unless it is being answered.

@@ -344,6 +344,40 @@ async fn a_member_is_added_promoted_and_left_in_charge() {
     cluster.client_of(&[1]).put("key", "alone").await.unwrap();
 }
 
+async fn silent_connections(address: &str, count: usize) -> Vec<TcpStream> {
+    tidewater_host::raise_descriptor_limit().unwrap();
+    eventually(async || TcpStream::connect(address).await.is_ok()).await;
+    let mut streams = Vec::new();
+    for _ in 0..count {
+        streams.push(soon(TcpStream::connect(address)).await.unwrap());
+    }
+    streams
+}
+
+#[tokio::test]
+async fn silent_connections_do_not_keep_probes_from_the_monitoring_port() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    let monitoring = spare_address(&cluster);
+    let flag = format!("--listen-metrics-urls=http://{monitoring}");
+    cluster.extra_flags_mut().push(flag.into());
+    cluster.start_all().await;
+    let _silent = silent_connections(&monitoring.to_string(), 500).await;
+    assert_eq!(soon(get(monitoring, "/livez")).await.0, 200);
+}
+
+#[tokio::test]
+async fn silent_connections_do_not_keep_peers_from_the_peer_port() {
+    let mut cluster = TestCluster::stopped(tidewater_cluster::Spec {
+        replicas: 1,
+        ..spec(1)
+    });
+    cluster.restart(0).unwrap();
+    cluster.wait_for(0).await;
+    let _silent = silent_connections(&cluster.peer_url(0)["http://".len()..], 3500).await;
+    cluster.restart(1).unwrap();
+    cluster.wait_for(1).await;
+}
+
 #[tokio::test]
 async fn a_node_that_waits_for_its_founders_is_alive_and_keeps_its_callers() {
     let mut cluster = TestCluster::stopped(spec(3));
