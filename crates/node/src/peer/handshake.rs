@@ -196,8 +196,10 @@ impl Credentials {
     pub async fn dial(&self, url: &Url, to: Option<NodeId>, lane: Lane) -> io::Result<Connection> {
         let socket =
             tidewater_dial::connect(url.bare_host(), url.port, None, CONNECT_TIMEOUT).await?;
+        let address = socket.peer_addr()?;
         timeout(GREETING_TIMEOUT, async {
-            let mut stream = if url.tls {
+            // The membership may still have the plain URLs of the time before certificates.
+            let mut stream = if url.tls || self.tls.is_some() {
                 let name =
                     ServerName::try_from(url.bare_host().to_owned()).map_err(frame::invalid)?;
                 let connector = TlsConnector::from(self.tls()?.client.clone());
@@ -218,6 +220,9 @@ impl Credentials {
             stream.send(&hello).await?;
             let welcome: Welcome = stream.receive().await?;
             if let Some(reason) = welcome.refusal {
+                if self.same_user_only {
+                    same_user::require_listener(address)?;
+                }
                 let by = welcome.names.map(|names| Occupant {
                     id: NodeId(welcome.id),
                     member: NodeId(names.member),
@@ -478,6 +483,48 @@ mod tests {
                     "{peer_format} in {cluster_format}"
                 );
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_refusal_names_an_occupant_only_if_it_comes_from_this_user() {
+        if !rustix::process::geteuid().is_root() {
+            return eprintln!("skipped: only root can listen as another user");
+        }
+        let own = Credentials {
+            same_user_only: true,
+            ..Credentials::default()
+        };
+        for user in [0, 65_534] {
+            let listen = move || {
+                rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(user)).unwrap();
+                std::net::TcpListener::bind("127.0.0.1:0").unwrap()
+            };
+            let listener = std::thread::spawn(listen).join().unwrap();
+            listener.set_nonblocking(true).unwrap();
+            let listener = TcpListener::from_std(listener).unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap())
+                .parse()
+                .unwrap();
+            let refuse = async {
+                let mut peer = Stream::Plain(listener.accept().await.unwrap().0);
+                peer.receive::<Hello>().await.unwrap();
+                let (refusal, names) = (Some("no".into()), names_of(FORMAT.into()));
+                peer.send(&Welcome {
+                    id: 2,
+                    refusal,
+                    names,
+                })
+                .await
+                .unwrap();
+            };
+            let (dialled, ()) = tokio::join!(own.dial(&url, None, Lane::Control), refuse);
+            let error = dialled.err().unwrap();
+            assert_eq!(
+                error.get_ref().unwrap().is::<Refusal>(),
+                user == 0,
+                "{error}"
+            );
         }
     }
 

@@ -27,7 +27,16 @@ const TCP_LISTEN: u8 = 10;
 /// Passes if the other end of `socket` belongs to this process's user, or to root. That end must
 /// have spoken already, because a connection has no owner until it is accepted.
 pub fn require(socket: &TcpStream) -> io::Result<()> {
-    let who = match owner(socket.peer_addr()?, socket.local_addr()?) {
+    judge(owner(socket.peer_addr()?, socket.local_addr()?))
+}
+
+/// The same for whoever listens at `address`. A peer that refuses a connection closes its end at once.
+pub fn require_listener(address: SocketAddr) -> io::Result<()> {
+    judge(owner(address, SocketAddr::new(address.ip(), 0)))
+}
+
+fn judge(owner: io::Result<Option<u32>>) -> io::Result<()> {
+    let who = match owner {
         Ok(Some(user)) if user == 0 || user == rustix::process::geteuid().as_raw() => return Ok(()),
         Ok(Some(user)) => format!("it belongs to user {user}"),
         Ok(None) => "it is not a running process of this machine".to_owned(),
@@ -40,7 +49,7 @@ pub fn require(socket: &TcpStream) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
 }
 
-/// The user whose open socket at `local` is connected to `remote`.
+/// The user whose open socket at `local` is connected to `remote`, or listens if that has port 0.
 fn owner(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<u32>> {
     let family = match local.ip().to_canonical() {
         IpAddr::V4(_) => libc::AF_INET,
@@ -71,7 +80,8 @@ fn owner(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<u32>> {
     let found = reply[KIND_AT..][..2] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
     // A closed socket has no inode and passes for root's. Without a connection, the kernel
     // describes whatever listens on that port.
-    let open = found && word(INODE_AT) != 0 && reply[STATE_AT] != TCP_LISTEN;
+    let open =
+        found && word(INODE_AT) != 0 && (reply[STATE_AT] == TCP_LISTEN) == (remote.port() == 0);
     Ok(open.then(|| word(USER_AT)))
 }
 

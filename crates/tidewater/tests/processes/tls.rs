@@ -331,6 +331,35 @@ async fn peers_can_encrypt_without_any_files() {
     cluster.client().put("key", "value").await.unwrap();
 }
 
+#[tokio::test]
+async fn a_plain_cluster_moves_to_certificates_and_leaves_out_a_member_that_has_none() {
+    let mut cluster = TestCluster::start(5).await;
+    cluster.client().put("key", "value").await.unwrap();
+    Authority::new(cluster.dir(), "ca").issue("peer", &peer_hosts(&cluster));
+    for node in cluster.nodes() {
+        cluster.terminate(node).unwrap();
+    }
+    cluster.restart(4).unwrap();
+    let flags = peer_files(&cluster, "peer");
+    (0..4).for_each(|node| start_peer(&mut cluster, node, flags.clone()));
+    cluster.wait_for(0).await;
+    cluster
+        .client_of(&[0])
+        .put("secret", "value")
+        .await
+        .unwrap();
+    assert_eq!(get(cluster.client_address(4), "/readyz").await.0, 503);
+
+    cluster.terminate(4).unwrap();
+    start_peer(&mut cluster, 4, flags);
+    cluster.wait_for(4).await;
+    for node in cluster.nodes() {
+        let url = cluster.peer_url(node).replace("http:", "https:");
+        cluster.run(&["member", "update", &cluster.name(node), "--peer-urls", &url]);
+    }
+    assert!(cluster.client_of(&[4]).get("key").await.unwrap().is_some());
+}
+
 /// Judged by order, not by time. A paused node is sent a wave of handshakes and then one call, and
 /// the call's reply says how many of the handshakes were still to be done.
 #[tokio::test]
