@@ -11,15 +11,12 @@
 //! pings   A 9   B 40   A 30      waits 7, 0, 28: A is slow, and we are not
 //! ```
 
-mod link_queue;
-
 use std::time::{Duration, Instant};
 
-pub(crate) use self::link_queue::LinkQueue;
 use crate::Tuning;
 
-/// A path that has become longer keeps its old baseline for up to twice this long. `LinkQueue`
-/// discounts the difference meanwhile.
+/// A path that has become longer keeps its old baseline for up to twice this long. Until then it
+/// passes for a queue, since a full one that drops packets is just as level.
 const BASELINE_MEMORY: Duration = Duration::from_secs(60);
 
 /// The least of a queue's recent waits.
@@ -105,8 +102,6 @@ impl Baseline {
 pub struct Delays {
     /// The machine's network, as pings to peers show it. A queue near a client does not show.
     pub link: Duration,
-    /// What pings take beyond `link`, because a path has become longer or jitters. It is no queue.
-    pub path: Duration,
     /// The shard's tasks, as the lateness of its ticks shows it.
     pub shard: Duration,
     /// Committed entries, beyond what is tolerated of apply.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use crate::{
     Timetable, Tuning,
-    delay::{Delays, LinkQueue, StandingDelay},
+    delay::{Delays, StandingDelay},
     deliveries::Deliveries,
     handshakes::Handshakes,
     starts::Starts,
@@ -24,8 +24,6 @@ const TICKS_PER_TRIP: u32 = 3;
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// A shard that has work for less than this part of its time has room for more starts at once.
 const IDLE_BELOW: f64 = 0.5;
-/// A shard that is busier than this may be delaying the pings itself, by crowding its host.
-const CALM_BELOW: f64 = 0.25;
 
 /// One shard's. `C` stands for a client's connection, and `D` for a write's worth of events.
 ///
@@ -40,7 +38,6 @@ pub struct Scheduler<C, D> {
     pub teardown: Timetable,
     retries: Timetable,
     tuning: Tuning,
-    link: LinkQueue,
     lateness: StandingDelay,
     /// The ticks of the present trip, and how late they were in all.
     trip: (u32, Duration),
@@ -85,7 +82,6 @@ impl<C: Clone, D> Scheduler<C, D> {
             teardown: Timetable::new(tuning.teardown_spacing, 4 * tuning.patience),
             retries: Timetable::new(tuning.retry_spacing, tuning.longest_retry - tuning.patience),
             tuning,
-            link: LinkQueue::new(tuning),
             lateness: StandingDelay::new(tuning),
             trip: Default::default(),
             ticked: now,
@@ -114,11 +110,8 @@ impl<C: Clone, D> Scheduler<C, D> {
         if self.trip.0 == TICKS_PER_TRIP {
             self.lateness.observe(std::mem::take(&mut self.trip).1, now);
         }
-        let is_calm = self.starts.are_few() && self.busy < CALM_BELOW;
-        let queue = self.link.queue_in(link, is_calm, now);
         let delays = Delays {
-            link: queue,
-            path: link - queue,
+            link,
             shard: self.lateness.get(now),
             apply: apply_lag.saturating_sub(self.tuning.tolerated_apply),
         };
@@ -133,7 +126,7 @@ impl<C: Clone, D> Scheduler<C, D> {
             0 => 0.0,
             _ => self.starts.recent(),
         };
-        self.deliveries.tick(passed, queue, self.busy, starts);
+        self.deliveries.tick(passed, link, self.busy, starts);
     }
 
     /// Adds this pass's turns to `turns`, in the order of service. Returns when to call again, or

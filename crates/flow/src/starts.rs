@@ -163,11 +163,6 @@ impl<T: Clone> Starts<T> {
         self.is_badly_linked && self.delays.link.max(self.delays.apply) > self.tuning.patience / 4
     }
 
-    /// Whether so few are starting that the window could not make them fewer.
-    pub(crate) fn are_few(&self) -> bool {
-        self.starting.len().min(self.window()) <= self.tuning.least_window
-    }
-
     pub(crate) fn recent(&self) -> f64 {
         self.recent
     }
@@ -205,7 +200,7 @@ impl<T: Clone> Starts<T> {
         let tuning = &self.tuning;
         // A client whose reply stands in the link's queue has not finished. If it passed for that, a
         // longer queue would free places faster, and so grow without end.
-        let quiet = tuning.quiet + 2 * (delays.link + delays.path);
+        let quiet = tuning.quiet + 2 * delays.link;
         self.starting.retain_mut(|start| {
             start.quiet += tuning.tick;
             if is_busy(&start.client) {

@@ -18,8 +18,6 @@ pub struct Tuning {
     pub tolerated: Duration,
     /// Past this standing delay, starting more clients only makes each start slower.
     pub crowded: Duration,
-    /// No path on earth grows by more than this, so a longer delay is always a queue.
-    pub longest_detour: Duration,
     /// Apply works in long steps, as in an expiry, and only a wait beyond this counts as its queue.
     pub tolerated_apply: Duration,
 
@@ -80,7 +78,6 @@ impl Tuning {
         stale_after: Duration::from_secs(2),
         tolerated: Duration::from_millis(3),
         crowded: Duration::from_millis(20),
-        longest_detour: Duration::from_millis(350),
         tolerated_apply: Duration::from_millis(250),
         least_window: 8,
         usual_window: 32,

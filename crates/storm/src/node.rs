@@ -138,7 +138,7 @@ impl World {
         // The log and apply keep a machine busy however few clients it admits.
         let crowding = (0.5 / node.speed + node.utilization.min(1.0)) * luck;
         node.contention = self.setting.contention.mul_f64(crowding);
-        let wait = node.contention + node.link.wait(self.now);
+        let wait = node.contention + node.link.wait(self.now).min(self.setting.longest_queue);
         node.link_delay.observe(wait + detour, now);
         for shard in (index * self.setting.shards..).take(self.setting.shards) {
             let stall = -self.between(1e-9, 1.0).ln();

@@ -63,6 +63,9 @@ pub struct Setting {
     pub round_trip: Duration,
     /// Packets both ways, and bytes out, in a second.
     pub link: (f64, f64),
+    /// The link drops what would wait for longer. Clients' packets are sent again, and so wait for all
+    /// that is ahead of them, but a ping that gets through shows no more than this.
+    pub longest_queue: Duration,
     /// What a packet waits for the network's thread to get a core, on a machine about half busy.
     pub contention: Duration,
     /// For how long a shard is kept off its core in each 20 ms, on average.
@@ -108,6 +111,7 @@ impl Setting {
         speeds: [0.8, 0.75, 0.8, 0.65, 0.9],
         round_trip: Duration::from_millis(2),
         link: (17_000.0, 20e6),
+        longest_queue: Duration::MAX,
         contention: Duration::from_millis(20),
         stall: Duration::from_millis(8),
         sync: Duration::from_millis(2),

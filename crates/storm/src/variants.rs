@@ -32,10 +32,7 @@ pub fn shipping() -> Variant {
 }
 
 pub fn entrance() -> Variant {
-    variant("entrance", BLIP, |it| {
-        // The build that real machines ran took every delay for a queue.
-        (it.entrance, it.flow.longest_detour) = (true, Duration::ZERO);
-    })
+    variant("entrance", BLIP, |it| it.entrance = true)
 }
 
 pub fn ablations() -> Vec<Variant> {
@@ -48,9 +45,6 @@ pub fn ablations() -> Vec<Variant> {
         }),
         variant("without places lent when idle", ELECTION, |it| {
             it.flow.idle_window = 0
-        }),
-        variant("without the trial of a level delay", DETOUR, |it| {
-            it.flow.longest_detour = Duration::ZERO
         }),
         variant("without the held greeting", LAGGING_NODE, |it| {
             it.flow.longest_greeting = INSTANT
@@ -134,7 +128,6 @@ pub fn perturbations() -> Vec<Variant> {
         stale_after: NARROW_LINK,
         tolerated: BLIP,
         crowded: BLIP,
-        longest_detour: DETOUR,
         tolerated_apply: LAGGING_NODE,
         least_window: NARROW_LINK,
         usual_window: SLOW_COMMITS,

@@ -57,9 +57,8 @@ func (s scene) audience(node *cluster.Node, key string, size int) (watchers []*l
 	return watchers
 }
 
-// fillLink delays the node's peer traffic, and waits until the node takes that for a queue. The delay
-// surges as a queue's does, since a level one is a longer path. The returned function ends it.
-func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) (drain func()) {
+// fillLink delays the node's peer traffic, and waits until the node takes that for a queue.
+func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) {
 	require.Eventually(t, func() bool {
 		// A link that has only ever been timed with the delay takes it for distance.
 		c.Delay(0, node)
@@ -69,23 +68,6 @@ func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) (drain func(
 		queue, err := node.Metric("tidewater_network_queue_seconds")
 		return err == nil && queue >= linkQueue.Seconds()*0.9
 	}, trial.Patience, pause, "the node never saw the queue")
-	ctx, stop := context.WithCancel(t.Context())
-	var surging sync.WaitGroup
-	surging.Go(func() {
-		for step := 0; ctx.Err() == nil; step++ {
-			// A node's pings show about half of a surge, and that must stay well over the 40 ms of jitter.
-			c.Delay(linkQueue/2+linkQueue/15*time.Duration(step%12), node)
-			load.Sleep(ctx, linkQueue/2)
-		}
-		c.Delay(0, node)
-	})
-	drain = func() {
-		stop()
-		surging.Wait()
-	}
-	t.Cleanup(drain)
-	awaitMetric(t, node, "tidewater_event_hold_seconds", 1)
-	return drain
 }
 
 // awaitLine waits until most of so many new clients stand in line at the node.
@@ -358,7 +340,7 @@ func TestFullLinkRenewsASessionThatMustLogIn(t *testing.T) {
 		return err
 	}))
 
-	drain := fillLink(t, c, node)
+	fillLink(t, c, node)
 	var admitted atomic.Int64
 	var crowd errgroup.Group
 	for i := range line {
@@ -376,6 +358,6 @@ func TestFullLinkRenewsASessionThatMustLogIn(t *testing.T) {
 		return err
 	}))
 	require.Less(t, admitted.Load(), int64(line/2), "the renewal waited behind new clients")
-	drain()
+	c.Heal()
 	require.NoError(t, crowd.Wait())
 }

@@ -56,7 +56,7 @@ func TestLongLineAtOneNodeHoldsUpNoInstance(t *testing.T) {
 	_, followers := s.roles()
 	slow := followers[0]
 	s.narrow(slow)
-	drain := fillLink(t, s.Cluster, slow)
+	fillLink(t, s.Cluster, slow)
 	endLine := s.keepLine(slow, line)
 	s.must(each(instances, instances, func(i int) error {
 		client, err := cluster.Dial(cluster.Endpoints(s.Voters)...)
@@ -71,29 +71,8 @@ func TestLongLineAtOneNodeHoldsUpNoInstance(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		return register(s.ctx, client, bulkKey(i), false)
 	}))
-	drain()
+	s.Heal()
 	endLine()
-}
-
-// Holding events and starts back does not shorten a path, so a node soon stops doing it.
-func TestPathThatGetsLongerIsNotThrottled(t *testing.T) {
-	c := cluster.StartT(t, cluster.Config{Size: 3, Dir: keptDir(t), Prepare: (*cluster.Node).Confine})
-	node := c.Nodes()[0]
-	for _, oneWay := range []time.Duration{20 * time.Millisecond, 75 * time.Millisecond} {
-		c.Delay(oneWay, c.Nodes()...)
-		// The path's baseline alone would catch up only after a minute.
-		require.Eventually(t, func() bool {
-			delay, _ := node.Metric("tidewater_network_queue_seconds")
-			hold, _ := node.Metric("tidewater_event_hold_seconds")
-			return delay >= 1.5*oneWay.Seconds() && hold > 0
-		}, 20*time.Second, pause, "the node never saw the delay")
-		require.Eventually(t, func() bool {
-			hold, holdErr := node.Metric("tidewater_event_hold_seconds")
-			greeting, greetingErr := node.Metric("tidewater_greeting_delay_seconds")
-			window, _ := node.Metric("tidewater_start_window")
-			return holdErr == nil && greetingErr == nil && hold == 0 && greeting == 0 && window >= 32
-		}, 20*time.Second, pause, "the node went on taking %v each way for a queue", oneWay)
-	}
 }
 
 // Distance is not load. A node that took it for a full link would need a minute for these.
