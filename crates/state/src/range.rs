@@ -34,7 +34,7 @@ const HISTORY_COST: usize = 4096;
 
 /// What one request may still spend while it holds the state.
 pub(crate) struct Budget {
-    /// Keys to look at.
+    /// Keys to look at. A look at the revisions in one node of the tree counts as one.
     keys: usize,
     /// Bytes to copy into the reply. Records past this are held by reference.
     pub bytes: usize,
@@ -174,13 +174,16 @@ impl Query {
             return Some(self.encode(&[], false, count, budget));
         }
         if self.target == SortTarget::Create && self.limit == 1 && self.modified == ANY_REVISION {
-            let matches = keys.summarize(span.clone(), &self.created);
+            let matches = keys.try_summarize(span.clone(), &self.created, &mut budget.keys)?;
             let created = if self.descending {
                 matches.newest
             } else {
                 matches.oldest
             };
-            let first = keys.created_at(span, created);
+            let first = match matches.count {
+                0 => None,
+                _ => Some(keys.try_created_at(span, created, &mut budget.keys)?),
+            };
             return Some(self.encode(first.as_slice(), matches.count > 1, count, budget));
         }
         let span = self.narrow(span);

@@ -7,6 +7,7 @@ use std::{
     future::poll_fn,
     sync::Arc,
     task::{Context, Poll, Wake, Waker},
+    time::{Duration, Instant},
 };
 
 use futures_util::future::LocalBoxFuture;
@@ -16,6 +17,9 @@ use tokio::task::{spawn_local, unconstrained};
 
 /// Calls may wake each other this many times in one turn.
 const PASSES: usize = 4;
+/// After this long, the calls that have yet to run wait for the shard's other work. Thousands of reads
+/// may be confirmed at once.
+const LONGEST_RUN: Duration = Duration::from_millis(1);
 /// Room for this many calls is kept when a flock of them has ended.
 const KEPT_CALLS: usize = 4;
 const KEPT_WAKE_UPS: usize = 32;
@@ -69,14 +73,20 @@ impl Running {
         self.poll_slot(slot);
     }
 
-    /// Runs the calls that have been woken, in that order.
+    /// Runs the calls that have been woken, in that order, for up to [`LONGEST_RUN`].
     pub fn run(&mut self) {
+        let mut began = None;
         for _ in 0..PASSES {
             std::mem::swap(&mut self.pass, &mut self.woken.lock().slots);
             if self.pass.is_empty() {
                 break;
             }
+            let began = *began.get_or_insert_with(Instant::now);
             for at in 0..self.pass.len() {
+                if at > 0 && began.elapsed() > LONGEST_RUN {
+                    let rest = self.pass.drain(..).skip(at);
+                    return drop(self.woken.lock().slots.splice(..0, rest));
+                }
                 self.poll_slot(self.pass[at]);
             }
             self.pass.clear();
@@ -158,7 +168,9 @@ mod tests {
         let mut senders: Vec<_> = (0..1000).map(&mut start).collect();
         let last = senders.pop();
         senders.into_iter().rev().for_each(drop);
-        running.run();
+        while ended.borrow().len() < 999 {
+            running.run();
+        }
         assert!(ended.take().into_iter().eq((0..999).rev()));
         assert_eq!(running.wakers.len(), 1);
 
@@ -166,5 +178,24 @@ mod tests {
         drop(last);
         running.run();
         assert_eq!(ended.take(), [999]);
+    }
+
+    #[test]
+    fn slow_calls_that_are_woken_together_take_a_turn_each_in_order() {
+        let (mut running, ended) = (Running::default(), Rc::new(RefCell::new(Vec::new())));
+        let senders = [0, 1, 2].map(|number| {
+            let ((sender, receiver), ended) = (oneshot::channel::<()>(), Rc::clone(&ended));
+            running.start(Box::pin(async move {
+                let _ = receiver.await;
+                std::thread::sleep(2 * LONGEST_RUN);
+                ended.borrow_mut().push(number);
+            }));
+            sender
+        });
+        drop(senders);
+        for number in 0..3 {
+            running.run();
+            assert_eq!(ended.take(), [number]);
+        }
     }
 }

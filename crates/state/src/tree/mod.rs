@@ -223,38 +223,60 @@ impl Tree {
 
     /// Sums up the records in `span` that were created within `window`.
     pub fn summarize(&self, span: Span, window: &RangeInclusive<Revision>) -> Summary {
+        let summary = self.try_summarize(span, window, &mut { usize::MAX });
+        summary.expect("no tree has so many nodes")
+    }
+
+    /// The same, or `None` if that would enter more nodes than there are `visits` left.
+    pub fn try_summarize(
+        &self,
+        span: Span,
+        window: &RangeInclusive<Revision>,
+        visits: &mut usize,
+    ) -> Option<Summary> {
         let Summary { oldest, newest, .. } = self.summary;
         if newest < *window.start() || oldest > *window.end() {
-            return Summary::default();
+            return Some(Summary::default());
         }
         if span.len() == self.len() && window.contains(&oldest) && window.contains(&newest) {
-            return self.summary;
+            return Some(self.summary);
         }
+        *visits = visits.checked_sub(1)?;
         match &*self.root {
             Node::Leaf(entries) => entries[span]
                 .iter()
                 .filter(|entry| window.contains(&entry.created))
-                .map(Entry::summary)
+                .map(|entry| Some(entry.summary()))
                 .sum(),
             Node::Branch(children, _) => overlapping(children, span)
-                .map(|(tree, span)| tree.summarize(span, window))
+                .map(|(tree, span)| tree.try_summarize(span, window, visits))
                 .sum(),
         }
     }
 
     /// The first record in `span` that was created at `revision`.
     pub fn created_at(&self, span: Span, revision: Revision) -> Option<&Record> {
+        self.try_created_at(span, revision, &mut { usize::MAX })
+    }
+
+    /// The same, but also `None` if that would enter more nodes than there are `visits` left.
+    pub fn try_created_at(
+        &self,
+        span: Span,
+        revision: Revision,
+        visits: &mut usize,
+    ) -> Option<&Record> {
         if revision < self.summary.oldest || revision > self.summary.newest {
             return None;
         }
+        *visits = visits.checked_sub(1)?;
         match &*self.root {
             Node::Leaf(entries) => entries[span]
                 .iter()
                 .find(|entry| entry.created == revision)
                 .map(|entry| &entry.record),
-            Node::Branch(children, _) => {
-                overlapping(children, span).find_map(|(tree, span)| tree.created_at(span, revision))
-            }
+            Node::Branch(children, _) => overlapping(children, span)
+                .find_map(|(tree, span)| tree.try_created_at(span, revision, visits)),
         }
     }
 

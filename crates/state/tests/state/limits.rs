@@ -232,3 +232,28 @@ fn a_transaction_that_only_deletes_does_not_count_as_growth() {
     let nested_put = Request::RequestTxn(txn([], [writes("b")]));
     assert!(may_grow(&Op::Txn(txn([deletes("a", "")], [nested_put]))));
 }
+
+#[test]
+fn a_search_by_age_is_left_for_later_if_names_say_nothing_of_ages() {
+    const KEYS: i64 = 50_021;
+    for (stride, is_cheap) in [(1, true), (7919, false)] {
+        let mut store = Store::default();
+        let first = store.state.revision().0 + 1;
+        for number in 0..KEYS {
+            let key = format!("k{:05}", number * stride % KEYS);
+            store.apply(Op::Put(put(&key, "", 0))).unwrap();
+        }
+        let last_before = pb::RangeRequest {
+            limit: 1,
+            sort_target: pb::range_request::SortTarget::Create.into(),
+            sort_order: pb::range_request::SortOrder::Descend.into(),
+            max_create_revision: first + KEYS / 2,
+            ..range("k", "l")
+        };
+        let reply = store.state.range(&Caller::Anonymous, &last_before).unwrap();
+        assert_eq!(reply.is_cheap(), is_cheap);
+        let found: pb::RangeResponse = reply.finish(&store).unwrap().decode().unwrap();
+        assert_eq!(found.kvs[0].create_revision, first + KEYS / 2);
+        assert_eq!((found.kvs.len(), found.more, found.count), (1, true, KEYS));
+    }
+}
