@@ -1,5 +1,7 @@
 # Distance and jitter are not overload
 
+The discount that this entry chose [was removed](bug-full-link-lost-sessions.md), since a full queue that drops packets is level too.
+
 ## The problem
 
 All that a ping took beyond its path's quickest counted as the node's own queue, for up to two minutes. With paths 25 ms longer, a blip

@@ -32,6 +32,7 @@ pub mod fair_queue;
 pub mod freshness;
 pub mod handshakes;
 mod line;
+pub mod long_work;
 pub mod memory;
 pub mod rate;
 pub mod rebalance;

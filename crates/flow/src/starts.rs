@@ -16,11 +16,16 @@
 //! admission. Their renewals pass. Their other calls wait at the connection's place in line, however
 //! often they are repeated, or ahead of all new clients if the instance has begun.
 
+mod losses;
 pub mod shedding;
 
 use std::time::{Duration, Instant};
 
-use self::shedding::{Shedder, Trouble};
+pub use self::losses::Packets;
+use self::{
+    losses::Losses,
+    shedding::{Shedder, Trouble},
+};
 use crate::{
     Ticket, Tuning,
     delay::Delays,
@@ -66,6 +71,7 @@ pub struct Starts<T> {
     window: usize,
     /// Places beyond the window, lent while the shard is idle.
     spare: usize,
+    losses: Losses,
     /// The starts of the present storm that have finished since the node was last crowded.
     carried: usize,
     delays: Delays,
@@ -99,6 +105,7 @@ impl<T: Clone> Starts<T> {
             lapsed: Vec::new(),
             window: tuning.usual_window,
             spare: 0,
+            losses: Losses::new(tuning),
             carried: 0,
             delays: Delays::default(),
             mean_delay: Duration::ZERO,
@@ -176,7 +183,7 @@ impl<T: Clone> Starts<T> {
     }
 
     pub(crate) fn window(&self) -> usize {
-        self.window + self.spare
+        (self.window + self.spare).min(self.losses.ceiling())
     }
 
     pub(crate) fn greeting_delay(&self) -> Duration {
@@ -187,6 +194,22 @@ impl<T: Clone> Starts<T> {
             Some(Trouble::Late) => self.tuning.longest_greeting,
             None if self.is_badly_linked => self.tuning.longest_greeting,
             None => self.mean_delay.saturating_sub(self.tuning.crowded) * ROUND_TRIPS,
+        }
+    }
+
+    /// Call before each tick. `packets` tells what a client has been sent since it was last asked. That
+    /// takes a system call, so it is asked only while losses would count.
+    pub fn count_packets(&mut self, mut packets: impl FnMut(&T) -> Packets) {
+        if !self.losses.has_seen_queue() {
+            return;
+        }
+        for start in &mut self.starting {
+            let packets = packets(&start.client);
+            self.losses.count(packets);
+            // If one that waits for a lost reply passed for finished, losses would free places.
+            if packets.are_overdue && start.has_called {
+                start.quiet = Duration::ZERO;
+            }
         }
     }
 
@@ -235,6 +258,7 @@ impl<T: Clone> Starts<T> {
                 .count();
             (self.window + part(tuning.tick)).min(tuning.usual_window.max(2 * used))
         };
+        (self.losses).tick(now, passed, delays.link, self.window + self.spare);
         let telling = tuning.crowded + tuning.longest_greeting / ROUND_TRIPS;
         let kept = tuning.fading(tuning.tick);
         self.mean_delay =
@@ -257,6 +281,7 @@ impl<T: Clone> Starts<T> {
         } else if self.waiting() == 0 {
             self.spare.min(2 * in_use)
         } else if is_idle
+            && !self.losses.has_seen_queue()
             && self.carried >= tuning.usual_window
             && self.starting.len() + tuning.usual_window > self.window()
         {
@@ -277,7 +302,7 @@ impl<T: Clone> Starts<T> {
     /// short, so one that `is_crowded` closes it to its least at once.
     pub(crate) fn admit(&mut self, now: Instant, is_crowded: bool) -> Option<T> {
         let window = match is_crowded {
-            true => self.tuning.least_window,
+            true => self.tuning.least_window.min(self.window()),
             false => self.window(),
         };
         if self.starting.len() >= window {

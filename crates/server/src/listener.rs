@@ -18,8 +18,8 @@ pub(crate) const BACKLOG: i32 = 65_535;
 /// Unsent bytes that the kernel holds for one connection, so that thousands of dead ones cost
 /// little. Bytes in flight do not count, so a fast link is not slowed.
 const UNSENT_BYTES: u32 = 64 << 10;
-/// Finds dead HTTP/1 clients, which cannot be pinged. `TCP_USER_TIMEOUT` would also end a live one
-/// that pauses its reading, which is for the memory budget to judge.
+/// Finds dead HTTP/1 clients that are sent nothing, and cannot be pinged. `TCP_USER_TIMEOUT` would
+/// also end a live one that pauses its reading, which is for the memory budget to judge.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(15))
     .with_interval(Duration::from_secs(2))

@@ -1,8 +1,12 @@
 //! What every thread of the front end shares.
 
-use std::{io, num::NonZero, sync::Arc};
+use std::{io, num::NonZero, sync::Arc, time::Instant};
 
-use tidewater_flow::memory::{Budget, Stock, Tuning};
+use parking_lot::Mutex;
+use tidewater_flow::{
+    long_work::{self, Congestion},
+    memory::{Budget, Stock, Tuning},
+};
 use tidewater_node::Node;
 use tidewater_state::ListCache;
 use tidewater_wire::Generation;
@@ -14,7 +18,7 @@ use crate::{
     config::{self, Config},
     generation::OwnGeneration,
     resources::{
-        connection_limit::ConnectionLimit, load::Load, long_revisions::LongRevisions,
+        connection_limit::ConnectionLimit, gate::Gate, load::Load, long_revisions::LongRevisions,
         metrics_registry::Metrics, read_workers::Workers, rebalancing::Sessions,
         vanished_replicas::SeenReplicas, write_credit::SharedCredit,
     },
@@ -49,6 +53,9 @@ pub(crate) struct Server {
     pub sessions: Sessions,
     pub seen_replicas: SeenReplicas,
     pub workers: Arc<Workers>,
+    pub long_reads: Gate,
+    pub long_replies: Gate,
+    pub congestion: Mutex<Congestion>,
     pub credit: Arc<SharedCredit>,
     pub tenants: Tenants,
     last_summary: LastSummary,
@@ -83,6 +90,9 @@ impl Server {
             sessions: Sessions::default(),
             seen_replicas: SeenReplicas::default(),
             workers,
+            long_reads: Gate::new(long_work::Gate::for_reads(shards, Instant::now())),
+            long_replies: Gate::new(long_work::Gate::for_replies(Instant::now())),
+            congestion: Mutex::default(),
             credit: Arc::new(SharedCredit::new()),
             tenants: Tenants::default(),
             last_summary: LastSummary::default(),

@@ -227,6 +227,7 @@ impl World {
     pub fn pass(&mut self, index: usize) {
         let (now, mut turns) = (self.instant(), Vec::new());
         let apply_lag = self.apply_lag(self.shards[index].node);
+        let packet = self.next_packet(self.shards[index].node);
         let shard = &mut self.shards[index];
         if now >= shard.scheduler.tick_due() {
             let (node, ticked) = (&self.nodes[shard.node], shard.ticked);
@@ -236,6 +237,9 @@ impl World {
                     it.has_called && !it.is_closed && (it.heard >= ticked || it.unanswered > 0)
                 })
             };
+            if self.policy.counts_losses {
+                shard.scheduler.starts.count_packets(|_| packet);
+            }
             let link = node.link_delay.get(now);
             // A timer that finds the shard at work waits for it, so what is queued has been done.
             let busy = std::mem::take(&mut shard.cpu.worked);

@@ -16,6 +16,7 @@
 //! | `node`, `front` | a machine's queues, and the front end that drives the policies |
 //! | `flood` | writers on replicas |
 //! | `entrance` | an admission that is known to collapse, by which the model is checked |
+//! | [`lists`] | a smaller model, of long lists that wait for one link or worker |
 //! | [`replicas`] | a coarser model, of hundreds of thousands of instances behind replicas |
 //! | [`scenarios`], [`variants`] | the loads with their bounds, and the policies with a part changed |
 
@@ -23,6 +24,7 @@ mod client;
 mod entrance;
 mod flood;
 mod front;
+pub mod lists;
 mod node;
 mod outcome;
 pub mod replicas;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_flow::{Tuning, delay::StandingDelay};
+use tidewater_flow::{Tuning, delay::StandingDelay, starts::Packets};
 
 use crate::world::{BEAT, World};
 
@@ -83,6 +83,20 @@ impl World {
     /// A client's packet shares the link's capacity, but not the queue of what the node sends.
     pub fn receive(&mut self, node: usize) -> Duration {
         self.transmit(node, 1.0, false) - self.nodes[node].link.wait(self.now)
+    }
+
+    /// What becomes of a packet that the node sends now. The more that is offered, the more is lost.
+    pub fn next_packet(&mut self, node: usize) -> Packets {
+        let (wait, room) = (
+            self.nodes[node].link.wait(self.now),
+            self.setting.longest_queue,
+        );
+        let is_lost = wait > room && wait.mul_f64(self.between(0.0, 1.0)) > room;
+        Packets {
+            sent: 1,
+            resent: is_lost.into(),
+            are_overdue: is_lost,
+        }
     }
 
     fn one_way(&self, node: usize) -> Duration {

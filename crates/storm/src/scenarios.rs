@@ -218,7 +218,8 @@ pub const NARROW_LINK: Scenario = scenario(
     },
     |it| it.renewal_p99 <= 1300 * MS,
 );
-/// A queue that is full cannot grow, so its delay is as level as a longer path's.
+/// A queue that is full cannot grow, so its delay is as level as a longer path's. The fleet is about
+/// 40 s of traffic.
 pub const DROPPING_LINK: Scenario = scenario(
     "burst on a narrow link that drops packets",
     Setting {
@@ -227,7 +228,20 @@ pub const DROPPING_LINK: Scenario = scenario(
         spread: seconds(10),
         ..NARROW_LINK.setting
     },
-    |it| it.all_ready <= seconds(50),
+    |it| it.all_ready <= seconds(80) && it.renewal_p99 <= SECOND,
+);
+/// The same link, for which the least windows of so many shards are far too much.
+pub const DROPPING_LINK_OF_MANY: Scenario = scenario(
+    "eight shards on a narrow link that drops packets",
+    Setting {
+        shards: 8,
+        link: (
+            NARROW_LINK.setting.link.0 / 8.0,
+            NARROW_LINK.setting.link.1 / 8.0,
+        ),
+        ..DROPPING_LINK.setting
+    },
+    DROPPING_LINK.bounds,
 );
 pub const BARE_LINK: Scenario = scenario(
     "a link that barely carries the fleet",
@@ -343,7 +357,7 @@ pub const DETOUR: Scenario = scenario(
     |it| it.all_ready <= seconds(50),
 );
 
-pub const ALL: [Scenario; 28] = [
+pub const ALL: [Scenario; 29] = [
     BLIP,
     SINGLE_BLIP,
     WIDE_BLIP,
@@ -361,6 +375,7 @@ pub const ALL: [Scenario; 28] = [
     TWO_CUT_OFF_LATE,
     NARROW_LINK,
     DROPPING_LINK,
+    DROPPING_LINK_OF_MANY,
     BARE_LINK,
     STALLED,
     MANY_WATCHERS,

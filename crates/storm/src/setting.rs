@@ -29,6 +29,7 @@ pub struct Policy {
     pub begun_go_first: bool,
     pub events_ride_on_renewals: bool,
     pub sends_away: bool,
+    pub counts_losses: bool,
 }
 
 impl Policy {
@@ -39,6 +40,7 @@ impl Policy {
         begun_go_first: true,
         events_ride_on_renewals: true,
         sends_away: true,
+        counts_losses: true,
     };
 }
 

@@ -43,6 +43,11 @@ pub fn ablations() -> Vec<Variant> {
         variant("without a window below the usual", NARROW_LINK, |it| {
             it.flow.least_window = it.flow.usual_window
         }),
+        variant(
+            "without a ceiling for losses",
+            DROPPING_LINK_OF_MANY,
+            |it| it.counts_losses = false,
+        ),
         variant("without places lent when idle", ELECTION, |it| {
             it.flow.idle_window = 0
         }),

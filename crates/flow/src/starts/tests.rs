@@ -149,15 +149,7 @@ fn nobody_waits_for_a_greeting_for_longer_than_a_session_can() {
 #[test]
 fn only_a_long_line_at_a_full_link_or_a_lagging_node_is_worth_leaving() {
     let is_worth_leaving = |time, link, shard, apply| {
-        let (mut node, delays) = (
-            Shard::with_line(500),
-            Delays {
-                link,
-                shard,
-                apply,
-                ..Delays::default()
-            },
-        );
+        let (mut node, delays) = (Shard::with_line(500), Delays { link, shard, apply });
         node.run(time, delays, true);
         node.starts.is_worth_leaving(node.now)
     };
@@ -178,4 +170,26 @@ fn a_badly_linked_node_greets_last_but_holds_up_no_call() {
     let almost = TUNING.longest_greeting - TUNING.tick;
     assert_eq!(shard.run(almost, link(0), true), 0);
     assert_eq!(shard.run(TUNING.tick, link(0), true), 1);
+}
+
+#[test]
+fn only_heavy_losses_beside_a_queue_take_the_window_below_its_least_and_not_for_good() {
+    for (link_ms, resent, window) in [
+        (65, 20, 1),
+        (65, 2, TUNING.least_window),
+        (0, 20, TUNING.usual_window),
+    ] {
+        let mut shard = Shard::with_line(5000);
+        for _ in 0..200 {
+            shard.starts.count_packets(|_| Packets {
+                sent: 100,
+                resent,
+                are_overdue: false,
+            });
+            shard.run(TUNING.tick, link(link_ms), false);
+        }
+        assert_eq!(shard.starts.window(), window);
+        shard.run(30_000 * MS, link(0), false);
+        assert_eq!(shard.starts.window(), TUNING.usual_window);
+    }
 }

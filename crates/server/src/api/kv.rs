@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tidewater_flow::starts::shedding::Trouble;
+use futures_util::future::OptionFuture;
+use tidewater_flow::{long_work::reply_weight, starts::shedding::Trouble};
 use tidewater_state::{
     Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
@@ -62,15 +63,17 @@ pub(super) async fn range(
 ) -> Result<Answer, Status> {
     allow_for_staleness(call, outbound, request.serializable)?;
     validate_range(&request)?;
-    let reply = call.read(request.serializable, |state, caller| {
+    let mut lapsed_token = None;
+    let found = call.read_reply(request.serializable, |state, caller| {
         let reply = state.range_through(&call.server().lists, caller, &request)?;
-        Ok((reply, state.lapsed_token(&request)?))
+        lapsed_token = state.lapsed_token(&request)?;
+        Ok(reply)
     });
-    let (reply, lapsed_token) = reply.await?;
+    let (revision, body) = found.await?;
     if let Some(token) = lapsed_token {
         Box::pin(require_no_candidate(call, &request.key, token)).await?;
     }
-    call.answer(reply).await
+    Ok(Answer::with_header(call.shard().header(revision), body))
 }
 
 pub(super) async fn range_stream(
@@ -94,17 +97,24 @@ pub(super) async fn range_stream(
         return Err(UNSTREAMABLE_FILTER);
     }
     let read = |state: &State, caller: &Caller| state.range(caller, &request);
-    let reply = call.read(request.serializable, read).await?;
-    let header = call.shard().header(reply.revision);
-    let mut body = call.body(reply).await?;
+    let (revision, mut body) = call.read_reply(request.serializable, read).await?;
+    let header = call.shard().header(revision);
     let _memory = refusal::reply_permit(&call.connection, body.len(), body.held_bytes())?;
     let mut review = call.reviewer();
-    while let Some(chunk) = body.split_records(STREAM_CHUNK_BYTES) {
-        let chunk = Answer::without_header(chunk).nested_in(RANGE_RESPONSE);
-        (outbound.send_reviewed(chunk, |rest| review(&[rest, &body]))).await?;
+    let turn = reply_weight(body.len()).map(|it| call.turn_on_link(it, || review(&[&body])));
+    let turn = OptionFuture::from(turn).await.transpose()?;
+    let sending = async {
+        while let Some(chunk) = body.split_records(STREAM_CHUNK_BYTES) {
+            let chunk = Answer::without_header(chunk).nested_in(RANGE_RESPONSE);
+            (outbound.send_reviewed(chunk, |rest| review(&[rest, &body]))).await?;
+        }
+        let last = Answer::with_header(header, body).nested_in(RANGE_RESPONSE);
+        outbound.send_reviewed(last, |rest| review(&[rest])).await
+    };
+    match turn {
+        Some(turn) => turn.send(outbound, sending).await,
+        None => sending.await,
     }
-    let last = Answer::with_header(header, body).nested_in(RANGE_RESPONSE);
-    outbound.send_reviewed(last, |rest| review(&[rest])).await
 }
 
 pub(super) async fn put(call: &Call, request: pb::PutRequest) -> Result<Answer, Status> {
@@ -134,19 +144,19 @@ pub(super) async fn txn(
         Box::pin(call.node().prefetch(|state| state.cold_for_txn(&request))).await?;
     }
     let slow = call.keys_compared(&request) > QUICK_COMPARISON_KEYS;
-    let reply = if slow {
+    let (revision, body) = if slow {
         let server = Arc::clone(call.server());
         let read =
             move |state: &State, caller: &Caller| state.read_txn(&server.lists, caller, &request);
-        Box::pin(call.read_slowly(serializable, read)).await
+        Box::pin(call.read_reply_slowly(serializable, read)).await?
     } else {
         let lists = &call.server().lists;
-        call.read(serializable, |state, caller| {
+        call.read_reply(serializable, |state, caller| {
             state.read_txn(lists, caller, &request)
         })
-        .await
+        .await?
     };
-    call.answer(reply?).await
+    Ok(Answer::with_header(call.shard().header(revision), body))
 }
 
 pub(super) async fn compact(call: &Call, request: pb::CompactionRequest) -> Result<Answer, Status> {

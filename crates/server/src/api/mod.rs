@@ -28,6 +28,7 @@ use futures_util::{
 };
 use prost::Message;
 use tidewater_flow::{
+    long_work::reply_weight,
     memory::{Held, Use},
     starts::shedding::Trouble,
 };
@@ -269,7 +270,21 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
             false => refusal::reply_permit(&call.connection, answer.len(), answer.held_bytes())?,
         };
         let mut review = call.reviewer();
-        outbound.send_reviewed(answer, |rest| review(&[rest])).await
+        let is_list = kv::may_be_serializable(call.method) && !call.has_proposed();
+        let Some(weight) = reply_weight(answer.len()).filter(|_| is_list) else {
+            return outbound.send_reviewed(answer, |rest| review(&[rest])).await;
+        };
+        Box::pin(async {
+            let turn = call
+                .turn_on_link(weight, || review(&[answer.body()]))
+                .await?;
+            turn.send(
+                outbound,
+                outbound.send_reviewed(answer, |rest| review(&[rest])),
+            )
+            .await
+        })
+        .await
     };
     sending
         .await

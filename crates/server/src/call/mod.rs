@@ -2,6 +2,7 @@
 
 pub(crate) mod audit_trail;
 mod inbound;
+mod long_work;
 mod metadata;
 mod outbound;
 mod pacing;
@@ -35,7 +36,6 @@ use self::audit_trail::{AuditedWrite, Trail};
 use crate::{
     auth::{Shown, backup_role, cluster_time},
     front::{connection::Connection, rounds::Fresh, shard::Shard},
-    resources::read_workers::Length,
     server::Server,
 };
 
@@ -222,10 +222,21 @@ impl Call {
         serializable: bool,
         read: impl FnOnce(&State, &Caller) -> Result<T, Status>,
     ) -> Result<T, Status> {
+        self.catch_up(serializable).await?;
+        self.read_now(read).await
+    }
+
+    async fn catch_up(&self, serializable: bool) -> Result<(), Status> {
         match serializable {
-            true => self.confirm_rules().await?,
-            false => self.shard().confirm().await?,
+            true => self.confirm_rules().await,
+            false => self.shard().confirm().await,
         }
+    }
+
+    async fn read_now<T>(
+        &self,
+        read: impl FnOnce(&State, &Caller) -> Result<T, Status>,
+    ) -> Result<T, Status> {
         let caller = self.caller()?;
         self.node().read(|state| read(state, &caller)).await
     }
@@ -236,13 +247,9 @@ impl Call {
         serializable: bool,
         read: impl FnOnce(&State, &Caller) -> Result<T, Status> + Send + 'static,
     ) -> Result<T, Status> {
-        let snapshot = self.read(serializable, |state, caller| {
-            Ok((state.clone(), caller.clone()))
-        });
-        let (state, caller) = snapshot.await?;
-        let job = move || read(&state, &caller);
-        let _turn = self.connection.heavy_reads.acquire().await;
-        self.server().workers.run(Length::Short, job).await?
+        let (found, turn) = self.read_on_worker(serializable, read).await?;
+        turn.finish();
+        Ok(found)
     }
 
     pub fn has_proposed(&self) -> bool {
@@ -334,8 +341,17 @@ impl Call {
         let body = if reply.is_cheap() {
             reply.into_body(&**self.node().history())?
         } else {
-            Box::pin(self.finish_on_worker(reply)).await?
+            // Its snapshot has been taken, so it does not stand in line with those that have none.
+            Box::pin(async {
+                let _turn = self.connection.heavy_reads.acquire().await;
+                self.finish_on_worker(reply).await
+            })
+            .await?
         };
+        self.loaded(body).await
+    }
+
+    async fn loaded(&self, body: Body) -> Result<Body, Status> {
         let cold = body.cold();
         if !cold.is_empty() {
             Box::pin(self.node().load(cold)).await?;

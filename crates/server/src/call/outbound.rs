@@ -79,6 +79,10 @@ impl Answer {
         self.head.len() + self.block.len() + self.body.len()
     }
 
+    pub fn body(&self) -> &Body {
+        &self.body
+    }
+
     /// The memory that it shares with nothing else.
     pub fn held_bytes(&self) -> usize {
         self.head.len() + self.body.held_bytes()

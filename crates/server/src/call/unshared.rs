@@ -69,7 +69,6 @@ impl Past for Claiming {
 
 impl Call {
     pub(super) async fn finish_on_worker(&self, reply: Reply) -> Result<Body, Status> {
-        let _turn = self.connection.heavy_reads.acquire().await;
         let past = Claiming {
             history: Arc::clone(self.node().history()),
             claim: RefCell::new(self.take_claim()),

@@ -2,6 +2,7 @@
 
 pub(crate) mod call_metrics;
 pub(crate) mod connection_limit;
+pub(crate) mod gate;
 pub(crate) mod load;
 pub(crate) mod long_revisions;
 pub(crate) mod memory_limit;

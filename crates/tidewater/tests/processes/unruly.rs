@@ -17,7 +17,11 @@ use tokio::{
 use crate::{
     signals::metric,
     support::{LONG_TTL, TestCluster, eventually, prefix, soon, status},
+    web_client::base64,
 };
+
+/// The BPF instruction `ret #0`.
+const DROP_EVERY_PACKET: socket2::SockFilter = socket2::SockFilter::new(6, 0, 0, 0);
 
 fn watch_request(key: impl Into<Bytes>) -> Bytes {
     let create = pb::WatchCreateRequest {
@@ -196,8 +200,6 @@ async fn a_client_that_goes_silent_is_hung_up_on_and_one_that_answers_pings_is_n
 
 #[tokio::test]
 async fn a_frozen_client_keeps_its_watch_and_a_dead_machine_is_hung_up_on() {
-    /// The BPF instruction `ret #0`.
-    const DROP_EVERY_PACKET: socket2::SockFilter = socket2::SockFilter::new(6, 0, 0, 0);
     let cluster = TestCluster::start(1).await;
     let options = Options {
         keepalive: None,
@@ -237,6 +239,46 @@ async fn a_frozen_client_keeps_its_watch_and_a_dead_machine_is_hung_up_on() {
         _ = tokio::io::copy_bidirectional(&mut relay, &mut frozen) => panic!("the frozen client was hung up on"),
         response = next_response(&mut events) => assert_eq!(response.events.len(), 1),
     }
+}
+
+/// The kernel sends no keepalives while it is repeating an event.
+#[tokio::test]
+async fn a_dead_machine_that_is_owed_an_event_over_http_1_is_hung_up_on() {
+    let cluster = TestCluster::start(1).await;
+    let read_until = async |socket: &mut TcpStream, end: &[u8]| {
+        let mut received = Vec::new();
+        while !received.ends_with(end) {
+            received.push(soon(socket.read_u8()).await.unwrap());
+        }
+    };
+    let watch = async || {
+        let (address, body) = (
+            cluster.client_address(0),
+            r#"{"create_request":{"key":"a2V5"}}"#,
+        );
+        let head = format!(
+            "POST /v3/watch HTTP/1.1\r\nHost: {address}\r\nContent-Length: {}",
+            body.len()
+        );
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let request = format!("{head}\r\n\r\n{body}");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        read_until(&mut socket, b"created").await;
+        socket
+    };
+    let (mut frozen, dead) = (watch().await, watch().await);
+    socket2::SockRef::from(&dead)
+        .attach_filter(&[DROP_EVERY_PACKET])
+        .unwrap();
+    // More than the frozen client's kernel takes.
+    let client = cluster.client();
+    client.put("key", vec![0; 1 << 19]).await.unwrap();
+    let watches = async || metric(cluster.client_address(0), "tidewater_watches").await;
+    eventually(async || watches().await == 2.0).await;
+    eventually(async || watches().await < 2.0).await;
+
+    client.put("key", "the end").await.unwrap();
+    read_until(&mut frozen, base64("the end").as_bytes()).await;
 }
 
 #[tokio::test]

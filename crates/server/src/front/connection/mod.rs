@@ -46,7 +46,7 @@ use super::{
     scheduling::{connection_admission::Start, event_outbox::Outbox, memory_grants::Grants},
     shard::Shard,
 };
-use crate::{audit::Outcome, auth::Credentials, counted::Counted};
+use crate::{audit::Outcome, auth::Credentials, counted::Counted, resources::gate::Approach};
 
 pub(crate) const CHECK_EVERY: Duration = Duration::from_secs(1);
 // These count checks.
@@ -76,6 +76,8 @@ pub(crate) struct Connection {
     pub writes: Flow,
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
+    pub to_workers: Approach,
+    pub to_link: Approach,
     pub memory: Rc<Account>,
     pub uploads: Rc<Grants>,
     /// Only an HTTP/2 connection has one.
@@ -95,7 +97,7 @@ pub(crate) struct Connection {
     pub shedding: ShedState,
     /// Checks since the client was last heard.
     silence: Cell<u64>,
-    /// Only HTTP/2 can ask whether the client is there. The kernel watches the others.
+    /// Only HTTP/2 can ask whether the client is there. For the others, the kernel's repeats are the ping.
     pingable: bool,
     /// It has lost its user or certificate, and its calls have until the next check to say so.
     is_dismissed: Cell<bool>,
@@ -136,6 +138,8 @@ impl Connection {
             writes: Flow::default(),
             backlogs: Backlogs::new(&memory),
             heavy_reads: Semaphore::new(HEAVY_READS),
+            to_workers: Approach::default(),
+            to_link: Approach::default(),
             uploads: Grants::new(&memory, &shard.lines),
             link: RefCell::default(),
             memory,
@@ -211,7 +215,11 @@ impl Connection {
 
     pub(super) fn heard(&self) {
         self.start.note_heard();
-        if self.silence.replace(0) >= PAUSE_AT {
+        self.set_silence(0);
+    }
+
+    fn set_silence(&self, checks: u64) {
+        if self.silence.replace(checks) >= PAUSE_AT {
             self.backlogs.streams.set_paused(false);
         }
     }
@@ -227,9 +235,13 @@ impl Connection {
         if !self.intake.is_open() {
             return self.heard();
         }
-        let watched = self.pingable && self.open_calls.get() > 0;
-        if !watched && self.silence.get() + 1 >= PING_AT {
-            return;
+        if self.silence.get() + 1 >= PING_AT {
+            if self.open_calls.get() == 0 {
+                return;
+            }
+            if !self.pingable && !self.is_ignored() {
+                return self.set_silence(PING_AT - 1);
+            }
         }
         self.silence.update(|checks| checks + 1);
         match self.silence.get() {
@@ -244,9 +256,8 @@ impl Connection {
     fn is_lost_after(&self, checks: u64) -> bool {
         let silence = Duration::from_secs(checks * CHECK_EVERY.as_secs());
         let limit = self.shard.server.config.limits.max_client_silence;
-        let is_host_dead = |link: Rc<Link>| link.socket.borrow().is_host_dead();
         limit.is_some_and(|limit| silence >= limit)
-            || (checks >= DEAD_HOST_AT && self.link.borrow().upgrade().is_none_or(is_host_dead))
+            || (checks >= DEAD_HOST_AT && self.is_host_dead())
     }
 
     fn check_memory(&self) {

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    ops::Range,
     os::fd::AsRawFd,
     pin::Pin,
     rc::Rc,
@@ -14,6 +15,7 @@ use futures_util::{
     FutureExt,
     future::{LocalBoxFuture, MaybeDone, maybe_done},
 };
+use tidewater_flow::starts::Packets;
 use tidewater_state::prefetch::prefetch;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
@@ -149,6 +151,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(io: Box<dyn Io>, start: Bytes, connection: Rc<Connection>) -> Self {
         connection.descriptor.set(Some(io.tcp().as_raw_fd()));
+        connection.start.attach(&connection);
         Self {
             io,
             start,
@@ -183,10 +186,6 @@ impl Socket {
 
     pub(super) fn prefetch(&self) {
         prefetch(&*self.io);
-    }
-
-    pub(super) fn is_host_dead(&self) -> bool {
-        tcp_state::is_host_dead(self.io.tcp().as_raw_fd())
     }
 
     /// hyper does not read, and so does not see the socket's end, while it holds any byte beyond the
@@ -231,6 +230,22 @@ impl Connection {
     /// Whether the kernel has seen the connection's end, even if the shard has yet to read that far.
     pub fn has_hung_up(&self) -> bool {
         (self.descriptor.get()).is_none_or(tcp_state::has_ended)
+    }
+
+    pub(super) fn is_host_dead(&self) -> bool {
+        (self.descriptor.get()).is_some_and(tcp_state::is_host_dead)
+    }
+
+    pub(super) fn is_ignored(&self) -> bool {
+        (self.descriptor.get()).is_some_and(tcp_state::is_ignored)
+    }
+
+    pub fn packets(&self) -> Option<Packets> {
+        tcp_state::packets(self.descriptor.get()?)
+    }
+
+    pub fn in_flight(&self) -> Option<Range<u64>> {
+        tcp_state::in_flight(self.descriptor.get()?)
     }
 
     /// Lets the socket be read again. Call it whenever the driver is polled. A socket that began its

@@ -13,7 +13,7 @@ use tidewater_flow::{
 };
 
 use super::{Progress, Scheduling, Stage};
-use crate::counted::Counted;
+use crate::{counted::Counted, front::connection::Connection};
 
 pub(crate) struct Start {
     scheduling: Rc<Scheduling>,
@@ -51,6 +51,11 @@ impl Start {
             has_watched_health: Cell::new(false),
             greeted_at: Cell::new(None),
         }
+    }
+
+    /// Lets the scheduler see how the connection's packets fare.
+    pub fn attach(&self, connection: &Rc<Connection>) {
+        self.progress.connection.replace(Rc::downgrade(connection));
     }
 
     pub async fn turn_for_handshake(&self, address: IpAddr) {

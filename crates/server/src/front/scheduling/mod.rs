@@ -8,12 +8,15 @@ pub(crate) mod work_line;
 use std::{
     cell::{Cell, RefCell, RefMut},
     pin::pin,
-    rc::Rc,
+    rc::{Rc, Weak},
     time::Instant,
 };
 
 use smallvec::SmallVec;
-use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn, starts::shedding::Trouble};
+use tidewater_flow::{
+    Gauges, Scheduler, Ticket, Tuning, Turn,
+    starts::{Packets, shedding::Trouble},
+};
 use tidewater_node::Node;
 use tidewater_state::prefetch::prefetch;
 use tokio::{
@@ -24,6 +27,7 @@ use tokio::{
 };
 
 use self::work_line::WorkLine;
+use super::connection::Connection;
 
 /// Held deliveries come due one by one, and waking for each would cost as much as writing it.
 const WAKE_UPS_PER_HOLD: u32 = 40;
@@ -47,6 +51,9 @@ pub(super) struct Progress {
     pub was_heard: Cell<bool>,
     pub has_called: Cell<bool>,
     pub unary_calls: Cell<usize>,
+    pub connection: RefCell<Weak<Connection>>,
+    /// All that it had been sent when the scheduler last asked.
+    counted: Cell<Option<Packets>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -87,6 +94,18 @@ impl Progress {
     pub fn reach(&self, stage: Stage) {
         self.stage.set(stage);
         self.changed.notify_waiters();
+    }
+
+    fn take_packets(&self) -> Option<Packets> {
+        let all = self.connection.borrow().upgrade()?.packets()?;
+        // Losses from before its admission say nothing of the link as it is now.
+        let first = Packets { sent: 0, ..all };
+        let counted = self.counted.replace(Some(all)).unwrap_or(first);
+        Some(Packets {
+            sent: all.sent.wrapping_sub(counted.sent),
+            resent: all.resent.wrapping_sub(counted.resent),
+            ..all
+        })
     }
 
     fn is_busy(&self) -> bool {
@@ -176,6 +195,8 @@ impl Scheduling {
                 self.flow().starts.is_badly_linked = node.health().borrow().badly_linked;
                 let busy = runtime.worker_total_busy_duration(0);
                 let busy = busy - std::mem::replace(&mut was_busy, busy);
+                (self.flow().starts)
+                    .count_packets(|client| client.take_packets().unwrap_or_default());
                 self.flow()
                     .tick(now, link, apply_lag, busy, |client| client.is_busy());
             }

@@ -1,0 +1,206 @@
+//! A call's wait for a worker, or for room on the link. [`tidewater_flow::long_work`] has the rules.
+
+use std::{
+    pin::pin,
+    rc::Rc,
+    time::{Duration, Instant},
+};
+
+use tidewater_flow::long_work::{Tenure, patience};
+use tidewater_state::{Body, Caller, Reply, State};
+use tidewater_wire::{Revision, Status, errors};
+use tokio::{
+    sync::SemaphorePermit,
+    task::spawn_local,
+    time::{sleep, timeout},
+};
+
+use super::{Call, Outbound, unshared::REVIEW_INTERVAL};
+use crate::{
+    front::connection::Connection,
+    resources::{gate::Place, read_workers::Length},
+};
+
+/// HTTP's clients do not say when they will give up, and lose their place with their connection.
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the kernel is asked about a long reply.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// Leave to give the workers one job.
+pub(super) struct WorkerTurn<'a> {
+    place: Place,
+    _of_connection: Option<SemaphorePermit<'a>>,
+}
+
+/// Leave to send one long reply.
+pub(crate) struct LinkTurn<'a> {
+    connection: &'a Rc<Connection>,
+    place: Option<Place>,
+    began: Instant,
+    is_over: bool,
+}
+
+impl WorkerTurn<'_> {
+    pub fn finish(self) {
+        self.place.finish();
+    }
+}
+
+impl Call {
+    /// `None` if the call waits for as long as it takes. One that has written must not be refused.
+    fn time_left(&self) -> Option<Duration> {
+        let stated = self.deadline.map(|at| at - tokio::time::Instant::now());
+        let time_left = stated.or(self.on_gateway.then_some(GATEWAY_TIMEOUT));
+        time_left.filter(|_| !self.has_proposed())
+    }
+
+    /// Refuses the call unless its `turn` comes while there is time to use it.
+    async fn in_time<T>(&self, turn: impl AsyncFnOnce(Duration) -> T) -> Result<T, Status> {
+        match self.time_left() {
+            Some(left) => (timeout(patience(left), turn(left)).await).map_err(|_| errors::REFUSED),
+            None => Ok(turn(Duration::MAX).await),
+        }
+    }
+
+    /// Take the job's snapshot only after this, or it would keep every value that is replaced meanwhile.
+    async fn turn_at_workers(&self) -> Result<WorkerTurn<'_>, Status> {
+        let (connection, gate) = (&self.connection, &self.server().long_reads);
+        self.in_time(async |left| WorkerTurn {
+            _of_connection: connection.heavy_reads.acquire().await.ok(),
+            place: gate.enter(&connection.to_workers, 1, left).await,
+        })
+        .await
+    }
+
+    /// As [`Call::read`], for a reply that may be left to a worker. It is then read again at its turn.
+    pub async fn read_reply(
+        &self,
+        serializable: bool,
+        mut read: impl FnMut(&State, &Caller) -> Result<Reply, Status>,
+    ) -> Result<(Revision, Body), Status> {
+        let reply = self.read(serializable, &mut read).await?;
+        if reply.is_cheap() {
+            return Ok((reply.revision, self.body(reply).await?));
+        }
+        drop(reply);
+        Box::pin(async {
+            let turn = self.turn_at_workers().await?;
+            self.finish_in_turn(self.read_now(read).await?, turn).await
+        })
+        .await
+    }
+
+    /// The same, for a `read` that is itself too slow for the shard.
+    pub async fn read_reply_slowly(
+        &self,
+        serializable: bool,
+        read: impl FnOnce(&State, &Caller) -> Result<Reply, Status> + Send + 'static,
+    ) -> Result<(Revision, Body), Status> {
+        let (reply, turn) = self.read_on_worker(serializable, read).await?;
+        self.finish_in_turn(reply, turn).await
+    }
+
+    pub(super) async fn read_on_worker<T: Send + 'static>(
+        &self,
+        serializable: bool,
+        read: impl FnOnce(&State, &Caller) -> Result<T, Status> + Send + 'static,
+    ) -> Result<(T, WorkerTurn<'_>), Status> {
+        self.catch_up(serializable).await?;
+        // A stranger takes no place in line.
+        self.caller()?;
+        let turn = self.turn_at_workers().await?;
+        let snapshot = self.read_now(|state, caller| Ok((state.clone(), caller.clone())));
+        let (state, caller) = snapshot.await?;
+        let job = move || read(&state, &caller);
+        Ok((self.server().workers.run(Length::Short, job).await??, turn))
+    }
+
+    async fn finish_in_turn(
+        &self,
+        reply: Reply,
+        turn: WorkerTurn<'_>,
+    ) -> Result<(Revision, Body), Status> {
+        let (revision, body) = (reply.revision, self.finish_on_worker(reply).await?);
+        turn.finish();
+        Ok((revision, self.loaded(body).await?))
+    }
+
+    /// Waits until a reply of this `weight` may be sent, and calls `review` now and then meanwhile.
+    pub async fn turn_on_link(
+        &self,
+        weight: usize,
+        mut review: impl FnMut() -> Result<(), Status>,
+    ) -> Result<LinkTurn<'_>, Status> {
+        let (connection, gate) = (&self.connection, &self.server().long_replies);
+        let enter = async |left| gate.enter(&connection.to_link, weight, left).await;
+        let mut entering = pin!(self.in_time(enter));
+        loop {
+            review()?;
+            if let Ok(place) = timeout(REVIEW_INTERVAL, &mut entering).await {
+                return Ok(LinkTurn {
+                    connection,
+                    place: Some(place?),
+                    began: Instant::now(),
+                    is_over: false,
+                });
+            }
+        }
+    }
+}
+
+impl LinkTurn<'_> {
+    /// Runs `sending`. The place is kept until the reply has crossed the link, or waits for its client
+    /// to read, so neither the kernel's buffers nor slow readers mislead the gate.
+    pub async fn send<T>(mut self, outbound: &Outbound, sending: impl Future<Output = T>) -> T {
+        let (connection, began) = (self.connection, self.began);
+        let waits_for_client = || !outbound.has_room() && connection.in_flight().is_none();
+        let mut sending = pin!(sending);
+        let outcome = tokio::select! {
+            biased;
+            outcome = &mut sending => outcome,
+            () = keep(&mut self.place, connection, began, waits_for_client) => sending.await,
+        };
+        self.is_over = true;
+        if self.place.is_some() {
+            let (mut place, connection) = (self.place.take(), Rc::clone(connection));
+            spawn_local(async move {
+                let mut end = None;
+                let has_left = || {
+                    (connection.in_flight()).is_none_or(|it| it.start >= *end.get_or_insert(it.end))
+                };
+                keep(&mut place, &connection, began, has_left).await;
+            });
+        }
+        outcome
+    }
+}
+
+impl Drop for LinkTurn<'_> {
+    fn drop(&mut self) {
+        if !self.is_over {
+            let congestion = &self.connection.shard.server.congestion;
+            (congestion.lock()).note_abandoned(self.began.elapsed(), Instant::now());
+        }
+    }
+}
+
+/// Gives up the `place` of a reply once that `needs_no_link`, or has had its time.
+async fn keep(
+    place: &mut Option<Place>,
+    connection: &Connection,
+    began: Instant,
+    mut needs_no_link: impl FnMut() -> bool,
+) {
+    let (server, mut tenure) = (&connection.shard.server, Tenure::Kept);
+    while tenure == Tenure::Kept {
+        sleep(LOOK_EVERY).await;
+        let (link, waiting) = (server.node.network_queue(), server.long_replies.waiting());
+        tenure = (server.congestion.lock()).judge(began.elapsed(), link, waiting, Instant::now());
+        if needs_no_link() {
+            tenure = Tenure::Excused;
+        }
+    }
+    if let Some(place) = place.take().filter(|_| tenure == Tenure::Excused) {
+        place.finish();
+    }
+}
