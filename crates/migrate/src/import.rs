@@ -112,10 +112,11 @@ pub fn import(
     builder.date_epoch(epoch);
     founding.add_history(Gap { after, through }, &[])?;
     if !options.keep_sessions {
+        builder.hold_grants(hold);
         let changes = sessions::end_all(&builder.clone().finish(), &mut builder, lineage);
         add_to_history(&founding, &changes)?;
     }
-    write_state(founding, builder, hold, progress)
+    write_state(founding, builder, progress)
 }
 
 /// Writes the changes of consecutive revisions as segments of the usual size.

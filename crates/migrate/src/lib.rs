@@ -28,6 +28,7 @@ use progress::Meter;
 pub use progress::{Progress, Stage};
 pub use restore::{RestoreOptions, Verified, restore, restore_contents, verify, verify_contents};
 pub use source::{StreamCheck, check_download};
+pub use tidewater_state::Inheritance;
 
 /// Part of the cluster's id. Change it whenever one file and the same options give another state,
 /// so that members which different builds made refuse each other.
@@ -67,20 +68,14 @@ impl Contents {
 }
 
 /// The last step of both an import and a restore.
-fn write_state(
-    founding: Founding,
-    mut builder: Builder,
-    grants_held: Duration,
-    progress: Progress,
-) -> Result<Founded, Error> {
-    builder.hold_grants(grants_held);
+fn write_state(founding: Founding, builder: Builder, progress: Progress) -> Result<Founded, Error> {
     let cluster = founding.cluster();
     let state = builder.finish();
     let founded = Founded {
         cluster,
         contents: Contents::of(&state),
         oldest_revision: state.compact_revision().max(Revision(1)),
-        grants_held,
+        grants_held: state.grants_held(),
     };
     let mut meter = Meter::new(progress, Stage::Writing, state.live_bytes());
     founding.finish(state, |bytes| meter.advance(bytes))?;

@@ -132,6 +132,7 @@ fn restore_with(
     let mut builder = Builder::from(state.clone());
     builder.begin_epoch(jump);
     builder.date_epoch(epoch);
+    builder.hold_grants(hold);
     if options.keep_lease_ids {
         builder.recreate_leased_keys(&state, |id| id);
     } else {
@@ -143,7 +144,7 @@ fn restore_with(
     builder.compact_to(through);
     let after = through.previous();
     founding.add_history(Gap { after, through }, &[])?;
-    write_state(founding, builder, hold, progress)
+    write_state(founding, builder, progress)
 }
 
 /// Fails if the backup's date suggests that the clock's count at `epoch` is below revisions that were

@@ -1,6 +1,6 @@
 //! How a restore or an import ends the sessions that its file holds. See [`Builder::end_sessions`].
 
-use tidewater_state::{Builder, Change, State};
+use tidewater_state::{Builder, Change, State, renamed_lease};
 use tidewater_wire::LeaseId;
 
 use crate::derive_number;
@@ -12,6 +12,8 @@ pub(crate) fn end_all(state: &State, builder: &mut Builder, lineage: u64) -> Vec
 
 fn renamed(id: LeaseId, lineage: u64) -> LeaseId {
     let inputs = [lineage.to_le_bytes(), id.0.to_le_bytes()];
-    let number = derive_number("lease", inputs.iter().map(|input| &input[..]));
-    LeaseId((number >> 1).max(1).cast_signed())
+    renamed_lease(
+        id,
+        derive_number("lease", inputs.iter().map(|input| &input[..])),
+    )
 }

@@ -47,14 +47,19 @@ pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
     let program = env::current_exe();
     let outcome = configure_and_run(&args);
     let fatal = (outcome.as_ref().err()).and_then(|error| error.downcast_ref::<Arc<Fatal>>());
-    if let Some(Fatal::PledgedToTakeover(_) | Fatal::TakeoverIsSuspended(_)) =
-        fatal.map(Arc::as_ref)
-    {
+    if fatal.is_some_and(|it| restarts_after(it)) {
         logging::finish(false);
         return restart_in_place(&program?);
     }
     logging::finish(outcome.is_err());
     outcome
+}
+
+fn restarts_after(fatal: &Fatal) -> bool {
+    matches!(
+        fatal,
+        Fatal::PledgedToTakeover(_) | Fatal::TakeoverIsSuspended(_)
+    )
 }
 
 /// Runs the program again with the same arguments and process id, so no supervisor is needed.
@@ -140,6 +145,10 @@ async fn run(config: Config, mut stop: StopSignals, deadline: StopDeadline) -> a
             deadline.start();
             // Calls in flight are told that the node has gone, not left to time out.
             front.drain().await;
+            // A restart would swallow a signal that came meanwhile.
+            if restarts_after(&fatal) && stop.has_come().await {
+                return Ok(());
+            }
             return Err(fatal.into());
         }
     };

@@ -28,6 +28,12 @@ impl StopSignals {
         })
     }
 
+    /// Whether a signal has come that [`Self::next`] has not returned.
+    pub async fn has_come(&mut self) -> bool {
+        // The runtime takes signals in only when it waits.
+        timeout(Duration::from_millis(1), self.next()).await.is_ok()
+    }
+
     pub async fn next(&mut self) {
         tokio::select! {
             _ = self.terminate.recv() => {}

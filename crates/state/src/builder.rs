@@ -82,7 +82,7 @@ impl Builder {
         state.revision = earlier.revision;
         state.compacted = earlier.compacted.max(earlier.skipped.end);
         state.chronicle = earlier.chronicle.clone();
-        state.chronicle.note_time(earlier.revision.next(), None);
+        state.chronicle.note_ignorance(earlier.revision.next());
     }
 
     /// Raises the revision to at least `revision`.
@@ -157,13 +157,19 @@ impl Builder {
     /// holders whom a backup does not know have lapsed before anyone takes their place.
     /// Leases last that much longer, since their owners can take no new ones meanwhile.
     pub fn hold_grants(&mut self, hold: Duration) {
-        self.state.grants_from_ms = millis_up(hold);
+        // A hold also marks the state as restored, so one of no length is saved as one that is over.
+        self.state.leases.clock_ms = hold.is_zero().into();
+        self.state.grants_from_ms = millis_up(hold).max(1);
     }
 
     /// A key whose lease is unknown was about to be deleted, so that lease gets the shortest TTL.
     /// Lease ids and the signing secret wait for [`State::begin_lineage`].
     pub fn finish(mut self) -> State {
         let hold = self.state.grants_held();
+        if self.state.grants_from_ms > 0 {
+            let longest = self.ttls.values().copied().fold(0, i64::max);
+            self.state.inherited_ttl_ms = longest.unsigned_abs().saturating_mul(1000);
+        }
         let State { keys, leases, .. } = &mut self.state;
         for (id, ttl) in self.ttls {
             leases.grant(id, ttl, hold);

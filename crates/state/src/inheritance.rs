@@ -96,13 +96,18 @@ impl Inheritance {
         if count.max(floor) <= self.reached {
             return Err(Unsettled::ClockBehind(self.reached));
         }
-        let longest_ttl = Duration::from_secs(self.longest_ttl_seconds.unsigned_abs());
-        if hold_grants.is_none() && longest_ttl > LONGEST_UNASKED_HOLD {
-            return Err(Unsettled::LongLease(self.longest_ttl_seconds));
-        }
         Ok(Beginning {
             jump: count.max(RevisionClock::counted_from(floor, epoch)),
-            hold: hold_grants.unwrap_or(LEAST_HOLD.max(longest_ttl).max(self.grants_held)),
+            hold: hold_grants.map_or_else(|| self.default_hold(), Ok)?,
         })
+    }
+
+    pub fn default_hold(&self) -> Result<Duration, Unsettled> {
+        match Duration::from_secs(self.longest_ttl_seconds.unsigned_abs()) {
+            ttl if ttl > LONGEST_UNASKED_HOLD => {
+                Err(Unsettled::LongLease(self.longest_ttl_seconds))
+            }
+            ttl => Ok(ttl.max(LEAST_HOLD).max(self.grants_held)),
+        }
     }
 }

@@ -29,7 +29,8 @@ impl State {
         let mut found: BTreeMap<&[u8], BinaryHeap<(Revision, &[u8])>> = BTreeMap::new();
         let mut has_more = false;
         for record in self.records(&KeyRange::prefix(prefix.clone())) {
-            let Some(under) = queue_of(record) else {
+            let is_its_lease = |id| id == record.lease() || self.is_renamed(record.lease(), id);
+            let Some((under, _)) = split_name(record).filter(|it| is_its_lease(it.1)) else {
                 continue;
             };
             let oldest = found.entry(under).or_default();
@@ -111,6 +112,11 @@ impl State {
 
 /// The name that `record` contends for, with the slash after it.
 pub(crate) fn queue_of(record: &Record) -> Option<&[u8]> {
+    split_name(record).and_then(|(under, id)| (id == record.lease()).then_some(under))
+}
+
+/// For a leased key that is shaped like a contender's: its queue, and the lease that its name gives.
+fn split_name(record: &Record) -> Option<(&[u8], LeaseId)> {
     let (key, lease) = (record.key(), record.lease().0);
     if lease == 0 {
         return None;
@@ -122,7 +128,7 @@ pub(crate) fn queue_of(record: &Record) -> Option<&[u8]> {
         Some((id, claim)) if !id.is_empty() && claim.parse::<u64>().is_ok() => id,
         _ => last,
     };
-    (parse_lease(id)?.0 == lease).then_some(under)
+    Some((under, parse_lease(id)?))
 }
 
 /// Reads a lease's id in hex. Go writes a negative id with a sign, and Rust in two's complement.

@@ -18,6 +18,23 @@ use tidewater_wire::{KeyRange, LeaseId};
 
 use crate::{Builder, Change, Record, State};
 
+/// The bits of a lease's id that its successors keep. A lock's key is named after its first lease, and
+/// is known by them under any later one.
+const KEPT_ID_BITS: i64 = (1 << 20) - 1;
+
+/// The id that the lease `former` gets in a new cluster. `digest` is a hash of both.
+pub fn renamed_lease(former: LeaseId, digest: u64) -> LeaseId {
+    let fresh = (digest >> 1).cast_signed() & !KEPT_ID_BITS;
+    LeaseId((fresh | (former.0 & KEPT_ID_BITS)).max(1))
+}
+
+impl State {
+    /// Whether `lease` stands for `former`. One other lease in a million passes too.
+    pub(crate) fn is_renamed(&self, lease: LeaseId, former: LeaseId) -> bool {
+        self.grants_from_ms > 0 && (lease.0 ^ former.0) & KEPT_ID_BITS == 0
+    }
+}
+
 impl Builder {
     /// Gives each leased key of `state` a new revision, in the order of their creation, which is the
     /// order of a lock's queue. Returns the changes, and the leases that the keys now name, with their

@@ -50,6 +50,9 @@ pub struct State {
     pub(crate) chosen: ChosenIds,
     /// Until the lease clock reaches this, no lease or lock is granted. An import or a restore sets it.
     pub(crate) grants_from_ms: u64,
+    /// The longest TTL among the leases that were inherited then. It is saved but not hashed, and is zero
+    /// if that was before format 6.
+    pub(crate) inherited_ttl_ms: u64,
     /// Sorted by id.
     pub(crate) members: Arc<Vec<pb::Member>>,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
@@ -86,6 +89,7 @@ impl Default for State {
             longest_lock_ttl: 0,
             chosen: ChosenIds::default(),
             grants_from_ms: 0,
+            inherited_ttl_ms: 0,
             members: Arc::default(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),

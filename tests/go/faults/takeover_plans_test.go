@@ -2,8 +2,11 @@ package faults
 
 import (
 	"context"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,4 +126,36 @@ func TestTakeoverLeavesTheOperatorsFilesInTheLogsFolder(t *testing.T) {
 	for _, file := range files {
 		require.FileExists(t, file)
 	}
+}
+
+func TestTakeoverSaysWhyAMemberOnACopiedFolderCannotTakePart(t *testing.T) {
+	s := openSite(t, 3)
+	copied := s.nodes[2]
+	cluster.Kill(s.nodes...)
+	s.must(os.Rename(copied.DataDir, copied.DataDir+".original"))
+	s.must(os.CopyFS(copied.DataDir, os.DirFS(copied.DataDir+".original")))
+	s.start(copied)
+	_, err := s.takeOver(s.nodes[2:], "--rehearsal")
+	require.ErrorContains(t, err, "file-by-file copy")
+}
+
+func TestSurvivorThatIsStoppedAsItLeavesForATakeoverDoesNotRestart(t *testing.T) {
+	s := openSite(t, 3)
+	survivor := s.nodes[2]
+	// A call that never ends keeps the survivor draining.
+	slow, err := net.Dial("tcp", strings.TrimPrefix(survivor.ClientURL, "http://"))
+	s.must(err)
+	defer slow.Close()
+	_, err = io.WriteString(slow, "POST /v3/kv/range HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 100\r\n\r\n{")
+	s.must(err)
+	cluster.Kill(s.nodes[:2]...)
+	command := s.takeoverCommand(s.nodes[2:])
+	s.must(s.StartBeside(s.nodes[0], command))
+	s.awaitLog(survivor, "the node is stopping")
+	ctx, cancel := context.WithTimeout(s.ctx, 25*time.Second)
+	defer cancel()
+	s.must(survivor.Stop(ctx))
+	require.NotContains(t, survivor.LogTail(), "taking over")
+	_ = command.Process.Kill()
+	_ = command.Wait()
 }

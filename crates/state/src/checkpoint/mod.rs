@@ -119,6 +119,8 @@ struct Head {
     skipped_earlier_from: i64,
     #[prost(int64, tag = "42")]
     skipped_earlier_to: i64,
+    #[prost(uint64, tag = "43")]
+    inherited_ttl_ms: u64,
 }
 
 #[derive(Message)]
@@ -347,6 +349,7 @@ impl State {
             clock_ms: self.leases.clock_ms,
             last_picked_lease: self.leases.last_picked.0,
             grants_from_ms: self.grants_from_ms,
+            inherited_ttl_ms: self.inherited_ttl_ms,
             members: self.members.to_vec(),
             alarms: self.alarms.to_vec(),
             chronicle: self.chronicle.save(),
@@ -369,6 +372,7 @@ impl State {
             longest_lock_ttl: head.longest_lock_ttl,
             chosen: head.chosen.map(Into::into).unwrap_or_default(),
             grants_from_ms: head.grants_from_ms,
+            inherited_ttl_ms: head.inherited_ttl_ms,
             members: Arc::new(head.members),
             alarms: Arc::new(head.alarms),
             chronicle: head.chronicle.into(),

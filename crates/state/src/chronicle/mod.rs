@@ -104,6 +104,12 @@ impl Chronicle {
         self.causes.note(next, cause as i64);
     }
 
+    /// Leaves `next` and the revisions after it without a date or a cause.
+    pub(crate) fn note_ignorance(&mut self, next: Revision) {
+        self.note_time(next, None);
+        self.causes.note(next, 0);
+    }
+
     pub(crate) fn compact(&mut self, oldest: Revision) {
         self.times.forget_before(oldest.previous(), OLD_TIMES_BYTES);
         self.causes.forget_before(oldest, 0);

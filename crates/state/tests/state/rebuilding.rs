@@ -412,3 +412,66 @@ fn a_later_first_start_goes_further_however_late_it_is() {
     assert_eq!(steps[3], Duration::from_hours(6));
     assert!(steps[8] < Duration::from_hours(12));
 }
+
+/// What a restore makes of `state`, in a cluster that `digest` stands for.
+fn restored(state: &State, hold: Duration, digest: u64) -> Store {
+    let mut builder = Builder::from(state.clone());
+    builder.begin_epoch(Revision(state.revision().0 + 1000));
+    builder.hold_grants(hold);
+    builder.end_sessions(state, |id| tidewater_state::renamed_lease(id, digest));
+    builder.compact_to(builder.revision().next());
+    Store {
+        state: reload(&builder.finish()),
+        ..Store::default()
+    }
+}
+
+/// A lock under a lease of 610 s, and an instance whose name only looks like a lock's.
+fn locked() -> Store {
+    let mut store = Store::default();
+    let lease = store.grant(0, 610).unwrap().id;
+    for key in [&format!("lock/{lease:x}"), "instances/abc"] {
+        store.apply(Op::Put(put(key, "", lease))).unwrap();
+    }
+    store
+}
+
+#[test]
+fn a_hold_of_no_length_grants_at_once_and_still_refuses_old_waiters() {
+    let mut store = restored(&locked().state, Duration::ZERO, 1 << 60);
+    assert!(ahead_of(&store.state, 5).is_err());
+    store.grant(0, 5).unwrap();
+}
+
+#[test]
+fn old_waiters_are_refused_until_well_after_the_last_inherited_key_has_gone() {
+    let mut store = restored(&locked().state, Duration::from_secs(1), 1 << 60);
+    assert_eq!(store.pass(620_000), 1);
+    assert!(ahead_of(&store.state, 5).is_err());
+    store.pass(600_000);
+    assert_eq!(ahead_of(&store.state, 5), Ok(0));
+}
+
+#[test]
+fn inherited_locks_are_listed_after_any_number_of_restores() {
+    let mut store = locked();
+    for digest in [1 << 60, 1 << 61] {
+        store = restored(&store.state, Duration::from_secs(1), digest);
+        let (queues, _) = store.state.queues(&"".into(), 10, 10);
+        assert_eq!(Vec::from_iter(queues.iter().map(|it| &it.name)), ["lock"]);
+    }
+}
+
+#[test]
+fn a_deletion_in_a_takeovers_tail_does_not_take_the_cause_of_an_earlier_one() {
+    let mut store = locked();
+    store.apply(Op::Put(put("config", "", 0))).unwrap();
+    assert_eq!(store.pass(620_000), 1);
+    let mut builder = Builder::from(store.state.clone());
+    builder.rewind_keys(&store.state);
+    builder.skip_to(JUMP);
+    builder.replay(Record::tombstone(b"config", JUMP.next()));
+    let state = reload(&builder.finish());
+    let causes = [store.state.revision(), JUMP.next()].map(|it| state.chronicle().cause_of(it));
+    assert_eq!(causes, [Some(tidewater_state::Cause::Expired), None]);
+}

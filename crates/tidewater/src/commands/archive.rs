@@ -14,6 +14,7 @@ use tidewater_backup::{
     Archive, Clocks, Identities, Location, Rebuilt, Recipients, Schedule, Uploader, rebuild,
 };
 use tidewater_client::Client;
+use tidewater_migrate::Inheritance;
 
 use super::{
     daemon::log_to_stderr,
@@ -148,6 +149,25 @@ impl RebuildArgs {
         source: &Path,
         epoch_seconds: Option<u64>,
     ) -> anyhow::Result<Option<Rebuilt>> {
+        let now_seconds = epoch_seconds.unwrap_or(UNIX_EPOCH.elapsed()?.as_secs());
+        let until_seconds = self.at.map(|moment| moment.seconds_since_1970(now_seconds));
+        self.rebuild_until(source, until_seconds).await
+    }
+
+    /// With `--at`, what the archive knows at its end: locks that were taken later may still be held.
+    pub async fn inheritance_at_end(&self, source: &Path) -> anyhow::Result<Option<Inheritance>> {
+        if self.at.is_none() {
+            return Ok(None);
+        }
+        let latest = self.rebuild_until(source, None).await?;
+        Ok(latest.map(|it| it.contents.state.inheritance()))
+    }
+
+    async fn rebuild_until(
+        &self,
+        source: &Path,
+        until_seconds: Option<u64>,
+    ) -> anyhow::Result<Option<Rebuilt>> {
         let location = Location::parse(source)?;
         if matches!(location, Location::Folder(_)) && !source.is_dir() {
             if self.at.is_some() || self.identity.is_some() {
@@ -164,8 +184,6 @@ impl RebuildArgs {
                 .context("cannot use the file of --identity")?,
             None => Identities::default(),
         };
-        let now_seconds = epoch_seconds.unwrap_or(UNIX_EPOCH.elapsed()?.as_secs());
-        let until_seconds = self.at.map(|moment| moment.seconds_since_1970(now_seconds));
         let rebuilt = rebuild(&Archive::open(location)?, &identities, until_seconds).await?;
         for warning in rebuilt.damage.iter().chain(&rebuilt.warnings) {
             eprintln!("warning: {warning}");

@@ -34,6 +34,9 @@ const SHOWN: [&str; 7] = [
 const RESTORE_SOURCE: &str = "A backup file, or the folder or s3://BUCKET/PREFIX of a continuous \
                               backup. The same on every member";
 
+const END_UNREADABLE: &str = "cannot tell which locks were held at the archive's end, so set \
+                              --hold-grants to the longest TTL under which your clients hold locks";
+
 pub(super) const REPEAT_THE_FLOOR: &str = "warning: give this --min-revision again whenever you \
                                            restore or import a file from before now, or tokens fall";
 
@@ -144,7 +147,7 @@ pub async fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
 
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let file = args.found.file.clone();
-    let options = RestoreOptions {
+    let mut options = RestoreOptions {
         epoch: args.found.epoch,
         min_revision: args.found.min_revision.map(Revision),
         hold_grants: args.found.hold_grants,
@@ -152,10 +155,18 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         ignore_backup_date: args.ignore_backup_date,
         is_rehearsal: (args.rehearsal || args.no_rehearsal).then_some(args.rehearsal),
     };
+    // This comes first, so that only one state is in memory at a time.
+    let at_end = match options.hold_grants {
+        None => args.archive.inheritance_at_end(&file).await,
+        Some(_) => Ok(None),
+    };
     let rebuilt = args.archive.rebuild(&file, options.epoch).await;
     let rebuilt = rebuilt.with_context(|| format!("cannot restore {}", file.display()))?;
     let rebuilt = rebuilt.map(|rebuilt| rebuilt.contents);
     if let Some(backup) = &rebuilt {
+        if let Some(at_end) = at_end.context(END_UNREADABLE)? {
+            options.hold_grants = Some(at_end.merge(backup.state.inheritance()).default_hold()?);
+        }
         let (source, revision) = (header_text(backup.header), backup.state.revision());
         eprintln!("restoring {source}, revision {revision}");
     }

@@ -16,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewater_consensus::{Committed, Content, Origin};
-use tidewater_state::{Builder, Change, Proposal, Record, State};
+use tidewater_state::{Builder, Change, Proposal, Record, State, renamed_lease};
 use tidewater_storage::{Checkpoints, Gap, History, Log, LogReader, Pace, Query, StorageError};
 use tidewater_wire::{KeyRange, LeaseId, LogIndex, Revision, Term};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -210,8 +210,10 @@ fn successor_state(
         return Err(unfit(plan, "has a damaged value"));
     }
     let rename = |lease: LeaseId| {
-        let number = xxh3_64_with_seed(&lease.0.to_le_bytes(), plan.cluster);
-        LeaseId((number >> 1).max(1).cast_signed())
+        renamed_lease(
+            lease,
+            xxh3_64_with_seed(&lease.0.to_le_bytes(), plan.cluster),
+        )
     };
     changes.extend(builder.end_sessions(&with_tail, rename));
     Ok((builder.finish(), changes))

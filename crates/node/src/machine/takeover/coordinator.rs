@@ -81,6 +81,12 @@ pub enum TakeoverRefusal {
     OtherTakeover(ClusterId, String),
     #[error("takeover {0} has founded its cluster, so it cannot be abandoned: run it again")]
     AlreadyFounded(ClusterId),
+    #[error(
+        "the member at {0} is on a file-by-file copy of its folders, and does not start without the \
+         other voters. Use the original or a block-level clone. Or stop it, save the copy with \
+         `tidewater backup --from-data-dir`, and restore that"
+    )]
+    CopiedFolder(String),
     #[error("no survivor has both a log and its checkpoint: restore a backup")]
     NoData,
     #[error(transparent)]
@@ -231,6 +237,13 @@ impl Coordinator {
         for (url, call) in urls.iter().zip(dial(urls)) {
             match Contact::inspect(url, call) {
                 Ok(contact) => contacts.push(contact),
+                Err(_)
+                    if dial(std::slice::from_ref(url))
+                        .into_iter()
+                        .any(waits_on_a_copy) =>
+                {
+                    return Err(TakeoverRefusal::CopiedFolder(url.clone()));
+                }
                 Err(error) => silence = Some(format!("{url}: {error}")),
             }
         }
@@ -458,6 +471,12 @@ fn leave_out_the_silent(dial: Dial, member: &mut Contact) -> String {
         Some(Err(error)) => format!("{}: {error}", member.url),
         _ => format!("too few survivors vote; awaited: {}", urls.join(",")),
     }
+}
+
+/// Whether a member's start is held up by a log that was copied file by file.
+fn waits_on_a_copy(call: io::Result<Box<dyn Call>>) -> bool {
+    (call.and_then(|mut it| describe(&mut *it)))
+        .is_ok_and(|it| it.copied && it.run != 0 && it.is_founded() && !it.identity.replica)
 }
 
 fn is_committed(contacts: &[Contact], plan: ClusterId) -> bool {

@@ -66,6 +66,27 @@ async fn a_deletion_is_undone_and_the_successor_needs_an_archive_of_its_own() {
 }
 
 #[tokio::test]
+async fn a_restore_to_an_earlier_time_waits_out_the_leases_at_the_archives_end() {
+    let cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    let _uploader = archive.follow(&cluster, &[]);
+    let before = saved(&cluster).await;
+    let _session = cluster
+        .client()
+        .session(std::time::Duration::from_secs(300))
+        .await
+        .unwrap();
+    saved(&cluster).await;
+    let mut restore = archive.command(&["restore"], &[&at(before)]);
+    let report = succeed(
+        restore
+            .arg("--data-dir")
+            .arg(cluster.dir().join("restored")),
+    );
+    assert!(report.contains("for the first 5m"), "{report}");
+}
+
+#[tokio::test]
 async fn a_wrong_key_a_wrong_time_damage_and_a_gap_each_restore_nothing() {
     let cluster = TestCluster::start(1).await;
     let (archive, client) = (Archive::in_folder_of(&cluster), cluster.client());
