@@ -39,8 +39,10 @@ impl World {
     pub fn run_backup(&mut self) {
         self.schedule(self.now + INTERVAL, Event::BackUp);
         self.backup.turns += 1;
-        let machine = &self.machines[self.backup.turns % self.machines.len()];
-        let Some(process) = machine.loaded().filter(|_| machine.is_serving()) else {
+        let index = self.backup.turns % self.machines.len();
+        let machine = &self.machines[index];
+        let is_source = machine.is_serving() && self.old_site.is_in_view(index);
+        let Some(process) = machine.loaded().filter(|_| is_source) else {
             return;
         };
         let store = &*process.store;

@@ -14,6 +14,7 @@
 //! | `scenario` | fixed layouts and kinds of fault, which make a rare path likely |
 //! | `space`, `member_checks` | the checks on quotas, on full disks and on changes of members |
 //! | `successor` | a cluster that was restored from this one, at some members' addresses |
+//! | `old_site` | the site that a takeover leaves behind, with its own oracle and sessions |
 //! | `takeover` | the loss of the majority's site, and the successor that the survivors found |
 //! | `backup`, `uploaders` | the export and replay of the log, and uploaders that share a bucket |
 //! | `copies` | the check that no node destroys the only copy of a write |
@@ -37,6 +38,7 @@ mod machine;
 mod member_checks;
 mod nemesis;
 mod network;
+mod old_site;
 mod operator;
 mod oracle;
 mod process;

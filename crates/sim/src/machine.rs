@@ -350,7 +350,12 @@ impl World {
                 self.count("node: refused another cluster's folder");
             }
             Fatal::Superseded(SUCCESSOR) => self.count("node: stopped for a successor"),
-            Fatal::Superseded(_) if machine.stranger && self.oracle.predecessor.is_some() => {
+            Fatal::TakeoverIsSuspended(_) | Fatal::TakeoverIsCancelled(_)
+                if self.old_site.returns_at.is_some_and(|at| at <= self.now) =>
+            {
+                self.count("takeover: the founder gave way");
+            }
+            Fatal::Superseded(_) if self.old_site.is_entered => {
                 self.count("node: stopped after a takeover");
             }
             Fatal::RestoredBeside(_) if machine.stranger => {

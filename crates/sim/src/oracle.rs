@@ -30,8 +30,8 @@ pub struct Oracle {
     restored: Option<ClusterId>,
     /// The oracle of the cluster that a takeover has replaced with this one.
     pub predecessor: Option<Box<Self>>,
-    /// The revision that the cluster began with.
-    first_revision: Revision,
+    /// What the cluster began with.
+    pub first_state: State,
     /// The revision after each entry.
     revisions: BTreeMap<LogIndex, Revision>,
     retired: BTreeSet<NodeId>,
@@ -79,7 +79,7 @@ impl Oracle {
     pub fn revision_synced_by(&self, node: NodeId) -> Revision {
         let mut newest_first = self.revisions.iter().rev();
         let synced = newest_first.find(|(index, _)| self.has_synced(node, **index));
-        synced.map_or(self.first_revision, |(_, revision)| *revision)
+        synced.map_or(self.first_state.revision(), |(_, revision)| *revision)
     }
 
     pub fn was_restored(&self) -> bool {
@@ -157,7 +157,7 @@ impl Oracle {
             self.earlier_membership = self.membership.clone();
             self.restored
                 .take_if(|cluster| *cluster != recovery.store.cluster);
-            self.first_revision = self.state.revision();
+            self.first_state = self.state.clone();
             if self.restored.is_some() || self.predecessor.is_some() {
                 let Position { term, index } = RESTORED_ENTRY;
                 let data = Bytes::new();
@@ -255,7 +255,9 @@ impl Oracle {
             let last = self
                 .changes
                 .last()
-                .map_or(self.first_revision, |last| last.record.mod_revision());
+                .map_or(self.first_state.revision(), |last| {
+                    last.record.mod_revision()
+                });
             let revision = change.record.mod_revision();
             assert!(
                 revision == last || revision == last.next(),

@@ -1,9 +1,13 @@
 //! The majority's site is lost under load, and two operators take over while the survivors crash.
 //!
+//! In the scenario `takeover` the [old site](crate::old_site) mostly returns, at any step, and the hold is
+//! the default one. Exactly one of the two clusters must serve in the end.
+//!
 //! The oracle knows one history. When the founder has converted its folders, the old oracle is put
 //! aside and a new one follows the successor. The successor's history is then compared with the old one.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +22,9 @@ use tidewater_node::machine::{Call, Description, PeerSession, Request, Response,
 use tidewater_node::{Fatal, NodeConfig, StartError};
 use tidewater_state::{Change, Record};
 use tidewater_storage::Query;
-use tidewater_wire::{KeyRange, NodeId, Revision};
+use tidewater_wire::{KeyRange, LeaseId, NodeId, Revision};
 
+use crate::Scenario;
 use crate::boot::Lobby;
 use crate::dice::{Dice, MS, SECOND};
 use crate::machine::Task;
@@ -28,6 +33,7 @@ use crate::world::World;
 /// The operators' wall clock when the run began, since 1970.
 const WALL_CLOCK: Duration = Duration::from_secs(1_800_000_000);
 const FAULTS_LAST: Duration = Duration::from_secs(8);
+const LONG_TTL: Duration = Duration::from_secs(75);
 const TAKEOVER_LIMIT: Duration = Duration::from_secs(40);
 
 /// The machines that must stop because of a call that they have answered.
@@ -76,10 +82,29 @@ impl World {
         self.demand("P8: a healed cluster did not serve", |world| {
             (world.machines.iter()).all(|it| it.is_whole_at(Revision(1)))
         });
+        let long_lock =
+            (self.scenario == Scenario::Takeover).then(|| self.lock_just_before_the_loss());
         let (survivors, lost) = self.lose_a_site();
         let logs = Vec::from_iter(survivors.iter().filter_map(|it| self.machines[*it].id));
         self.excuse_history_that_no_survivor_has(&survivors);
-        let plan = self.run_operators(&survivors);
+        let mut unopened_at = self.now;
+        let mut plan = self.run_operators(&survivors, &mut unopened_at);
+        if plan.is_none() {
+            self.run_until(self.now + 3 * SECOND);
+            if !self.has_opened(&survivors) {
+                return self.demand_that_the_old_cluster_goes_on(&survivors);
+            }
+            plan = self.run_operators(&survivors, &mut unopened_at);
+        }
+        let plan = plan.expect("P8: a takeover that had opened could not be finished");
+        if let Some(returns_at) = self.old_site.returns_at {
+            self.run_until(returns_at.max(self.now));
+        }
+        self.heal();
+        if self.old_site.returns_at.is_some() {
+            let caller = self.dice.pick(&survivors);
+            self.fence(caller, &lost);
+        }
         self.check_that_it_cannot_withdraw(survivors[0], &plan);
         self.demand("P9: a survivor did not catch up", |world| {
             let revision = world.oracle.revision();
@@ -94,11 +119,80 @@ impl World {
         self.demand("P8: the successor did not commit", |world| {
             world.machines[writer].wrote_at >= since
         });
+        if let Some((lease, ttl)) = long_lock {
+            self.wait_out_the_hold(
+                writer,
+                self.was_synced(lease, &logs).then_some(unopened_at + ttl),
+            );
+            self.run_until(self.now + ttl);
+        }
         self.demand("P7: an inherited lease did not expire", |world| {
-            world.oracle.leases() == 0
+            (world.machines[writer].loaded()).is_some_and(|it| it.store.state().lease_count() == 0)
         });
-        self.fence(writer, lost[0]);
+        if self.old_site.returns_at.is_none() {
+            self.bring_back_out_of_reach(lost[0]);
+            self.fence(writer, &lost[..1]);
+        }
         self.count("takeover: done");
+    }
+
+    /// Takes a lock whose TTL is longer than the least hold. The survivors may have it only in their tails.
+    fn lock_just_before_the_loss(&mut self) -> (LeaseId, Duration) {
+        let machine = self.pick_server().expect("the cluster serves");
+        let lease = self.take_a_long_lock(machine, LONG_TTL.as_secs() as i64);
+        let latency = self.network.0.lock().latency;
+        let moment = self.dice.time(MS..=10 * MS + latency * 10);
+        self.run_until(self.now + moment);
+        (lease, LONG_TTL)
+    }
+
+    /// Whether the old cluster committed a key under `lease` that one of `logs` had.
+    fn was_synced(&self, lease: LeaseId, logs: &[NodeId]) -> bool {
+        let old = self.oracle.predecessor.as_ref().expect("it has taken over");
+        let every_key = KeyRange::From(Bytes::new());
+        let mut synced = logs.iter().map(|log| old.revision_synced_by(*log));
+        synced.any(|at| old.records_at(&every_key, at).any(|it| it.lease() == lease))
+    }
+
+    /// The old site may have renewed a lock up to the opening, and so until `held_until`.
+    fn wait_out_the_hold(&mut self, index: usize, held_until: Option<Duration>) {
+        let deadline = self.now + 2 * LONG_TTL;
+        while !self.process(index).store.state().grants_held().is_zero() {
+            assert!(self.now < deadline, "P8: a takeover's hold did not end");
+            self.run_until(self.now + SECOND / 2);
+        }
+        assert!(
+            held_until <= Some(self.now),
+            "P6: a takeover's hold ended beside a known holder"
+        );
+        self.coverage.add(
+            "takeover: a known holder was waited out",
+            held_until.is_some().into(),
+        );
+    }
+
+    /// Whether a running survivor shows that the founder has opened.
+    fn has_opened(&self, survivors: &[usize]) -> bool {
+        let mut running = survivors
+            .iter()
+            .filter_map(|it| self.machines[*it].loaded());
+        self.oracle.predecessor.is_some() && running.any(|it| !it.store.view.is_unopened())
+    }
+
+    fn demand_that_the_old_cluster_goes_on(&mut self, survivors: &[usize]) {
+        let (since, lost) = (self.now, self.old_site.machines.clone());
+        self.demand(
+            "P8: a takeover that never opened stopped the old cluster",
+            |world| {
+                lost.iter().all(|it| world.machines[*it].is_serving())
+                    && world.machines.iter().any(|it| it.wrote_at > since)
+            },
+        );
+        assert!(
+            !self.has_opened(survivors),
+            "P9: a founder opened beside a cluster that served"
+        );
+        self.count("takeover: the old cluster went on");
     }
 
     /// Returns the survivors, which are a minority of the voters and the replicas, and the others.
@@ -116,12 +210,16 @@ impl World {
         let until = self.now + apart;
         self.network.0.lock().separate(&survivors, &lost, until);
         self.run_until(until);
-        for &index in &lost {
-            self.crash(index, true, MS);
-            self.machines[index].departed = true;
+        self.old_site.machines.clone_from(&lost);
+        if self.scenario == Scenario::Takeover && !self.dice.one_in(4) {
+            self.lose_the_old_site_for_a_while(&survivors);
+        } else {
+            for &index in &lost {
+                self.crash(index, true, MS);
+                self.machines[index].departed = true;
+            }
         }
         self.run_until(self.now + 300 * MS);
-        self.clients.stop();
         self.watchers.clear();
         (survivors, lost)
     }
@@ -136,19 +234,24 @@ impl World {
         self.excused_history.extend(lost.map(|gap| gap.through));
     }
 
-    /// Two operators run the command until both have seen it succeed. Either may be interrupted.
-    fn run_operators(&mut self, survivors: &[usize]) -> Plan {
+    /// Two operators run the command until both have seen it succeed. Either may be interrupted. They
+    /// give up if the old site returns first. `unopened_at` is the last time before the founder started.
+    fn run_operators(&mut self, survivors: &[usize], unopened_at: &mut Duration) -> Option<Plan> {
         let urls = survivors.iter().map(|it| self.machines[*it].url().into());
         let options = TakeoverOptions {
             survivors: urls.collect(),
-            hold_grants: Some(2 * SECOND),
-            lost_members_stopped: true,
+            hold_grants: (self.scenario != Scenario::Takeover).then_some(2 * SECOND),
+            is_rehearsal: Some(false),
             ..TakeoverOptions::default()
         };
         let new = || Coordinator::new(options.clone()).expect("there are survivors");
         let (mut operators, mut plans, began) = (vec![new(), new()], Vec::new(), self.now);
         while !operators.is_empty() {
             let is_faulty = self.now < began + FAULTS_LAST;
+            if self.oracle.predecessor.is_none() {
+                *unopened_at = self.now;
+            }
+            self.check_that_most_survivors_get_each_write(survivors);
             let turn = self.dice.below(operators.len());
             if is_faulty && self.dice.one_in(10) {
                 operators[turn] = new();
@@ -160,6 +263,10 @@ impl World {
             let (stops, entropy) = (Stops::default(), self.dice.number());
             let dice = RefCell::new(Dice::new(entropy));
             let dial = |url: &String| -> io::Result<Box<dyn Call>> {
+                let is_lost = |it: &usize| self.machines[*it].url() == url;
+                if self.old_site.machines.iter().any(is_lost) && !self.has_the_old_site_returned() {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
                 let call = self.takeover_call(url, &stops)?;
                 let dice = Dice::new(dice.borrow_mut().number());
                 Ok(if is_faulty {
@@ -169,7 +276,16 @@ impl World {
                 })
             };
             let dial_all = |urls: &[String]| urls.iter().map(dial).collect();
-            match operators[turn].step(&dial_all, WALL_CLOCK + self.now, entropy) {
+            let step = operators[turn].step(&dial_all, WALL_CLOCK + self.now, entropy);
+            for index in stops.lock().drain(..) {
+                self.crash(index, false, 50 * MS);
+            }
+            let is_stuck = step.is_err() || self.now >= began + TAKEOVER_LIMIT;
+            if is_stuck && self.has_the_old_site_returned() {
+                self.heal();
+                return None;
+            }
+            match step {
                 Ok(TakeoverProgress::Done(plan)) => {
                     operators.remove(turn);
                     plans.push(plan);
@@ -180,15 +296,20 @@ impl World {
                 ),
                 Err(refusal) => panic!("P8: a takeover was refused: {refusal}"),
             }
-            for index in stops.lock().drain(..) {
-                self.crash(index, false, 50 * MS);
-            }
             let pause = self.dice.time(MS..=200 * MS);
             self.run_until(self.now + pause);
         }
         assert_eq!(plans[0], plans[1], "P9: two operators founded two clusters");
-        self.heal();
-        plans.remove(0)
+        plans.pop()
+    }
+
+    fn check_that_most_survivors_get_each_write(&self, survivors: &[usize]) {
+        let serves = survivors.iter().any(|it| self.machines[*it].is_serving());
+        assert!(
+            !(serves && self.oracle.predecessor.is_some())
+                || 2 * self.oracle.membership.majority() > survivors.len(),
+            "P1: a successor served while too few survivors voted"
+        );
     }
 
     /// A member of the successor must not start if its operator means it to rejoin the old cluster.
@@ -271,10 +392,10 @@ impl World {
         if config.cluster_state_existing && !machine.config.cluster_state_existing {
             machine.volumes.log_notes = Default::default();
             if self.oracle.predecessor.is_none() {
-                self.oracle.begin_successor();
+                self.leave_the_old_site();
             }
         }
-        machine.config = config;
+        self.machines[index].config = config;
         Ok(())
     }
 
@@ -310,10 +431,11 @@ impl World {
             (before.iter().map(Record::wire)).eq(owed(oldest, kept).map(Record::wire)),
             "P5: the history before a takeover differs from the old cluster's"
         );
-        if oldest > kept {
-            return;
-        }
         let synced = logs.iter().map(|log| old.revision_synced_by(*log)).max();
+        self.check_inherited_keys(kept, jump, synced.unwrap_or_default().max(kept));
+        if oldest > kept {
+            return self.count("takeover: all history was dropped");
+        }
         let tail = Vec::from_iter(owed(kept, synced.unwrap_or_default()));
         let is_same = |(a, b): (&Record, &&Record)| (a.key(), a.value()) == (b.key(), b.value());
         assert!(
@@ -333,30 +455,70 @@ impl World {
         }
     }
 
-    /// A lost member returns where it cannot dial the successor. It must stop, and stay stopped.
-    fn fence(&mut self, survivor: usize, returning: usize) {
+    /// The successor must begin with the old keys as of `synced`, apart from the changes of entries that
+    /// were not committed. This needs no history. Revisions after `kept` were moved past `jump`.
+    fn check_inherited_keys(&self, kept: Revision, jump: Revision, synced: Revision) {
+        let old = self.oracle.predecessor.as_ref().expect("it has taken over");
+        let (first, every_key) = (&self.oracle.first_state, KeyRange::From(Bytes::new()));
+        let moved = |it: Revision| Revision(it.0 + if it > kept { jump.0 - kept.0 } else { 0 });
+        let recreated = first.records(&every_key).filter(|it| it.lease().0 != 0);
+        let tail_end = (recreated.map(|it| it.create_revision().previous()))
+            .fold(first.revision(), Revision::min);
+        assert!(
+            tail_end >= moved(synced),
+            "P3: a takeover lost a committed write that a survivor had"
+        );
+        let has_later_changes = tail_end > moved(synced).max(jump);
+        for owed in old.records_at(&every_key, synced) {
+            let is_current = |found: &Record| {
+                found.mod_revision() > moved(synced)
+                    || found.mod_revision() == moved(owed.mod_revision())
+            };
+            assert!(
+                first.get(owed.key()).map_or(has_later_changes, is_current),
+                "P3: a takeover lost a key that a survivor had"
+            );
+        }
+    }
+
+    /// A lost member returns where it cannot dial the successor.
+    fn bring_back_out_of_reach(&mut self, returning: usize) {
         let others = Vec::from_iter((0..self.machines.len()).filter(|it| *it != returning));
         let until = self.now + TAKEOVER_LIMIT * 2;
         self.network.0.lock().separate(&[returning], &others, until);
         let machine = &mut self.machines[returning];
         (machine.departed, machine.stranger) = (false, true);
         self.wake_within(returning, Task::Start, 10 * MS);
-        self.demand("P8: a lost member did not start", |world| {
-            world.machines[returning].loaded().is_some()
-        });
+    }
 
+    /// The `returned` members get the calls of `survivor`. They must stop, and stay stopped.
+    fn fence(&mut self, survivor: usize, returned: &[usize]) {
         let store = self.process(survivor).store.clone();
         let fence = Fence::load(&store).expect("the disk is sound");
         let (fence, stops) = (fence.expect("it is a survivor"), Stops::default());
-        for mut call in (fence.lost_urls().iter()).flat_map(|url| self.takeover_call(url, &stops)) {
-            fence.announce(&store, &mut *call);
+        let before = Vec::from_iter(self.machines.iter().map(|it| it.stops));
+        let deadline = self.now + TAKEOVER_LIMIT;
+        while returned
+            .iter()
+            .any(|it| self.machines[*it].stops < before[*it] + 2)
+        {
+            assert!(self.now < deadline, "P9: a superseded node started again");
+            let mut running = returned.to_vec();
+            running.retain(|it| self.machines[*it].loaded().is_some());
+            for mut call in
+                (fence.lost_urls().iter()).flat_map(|url| self.takeover_call(url, &stops))
+            {
+                fence.announce(&store, &mut *call);
+            }
+            let stopped = std::mem::take(&mut *stops.lock());
+            assert_eq!(
+                BTreeSet::from_iter(&stopped),
+                BTreeSet::from_iter(&running),
+                "P9: a superseded node ran on"
+            );
+            stopped.into_iter().for_each(|it| self.crash(it, true, MS));
+            self.run_until(self.now + 100 * MS);
         }
-        assert_eq!(*stops.lock(), [returning], "P9: a superseded node ran on");
-        self.crash(returning, true, MS);
-        let before = self.machines[returning].stops;
-        self.demand("P9: a superseded node started again", |world| {
-            world.machines[returning].stops >= before + 2
-        });
     }
 }
 

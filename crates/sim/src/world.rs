@@ -23,6 +23,7 @@ use crate::dice::{Dice, MS, SECOND};
 use crate::machine::{Machine, Task};
 use crate::nemesis::{Move, Nemesis};
 use crate::network::Network;
+use crate::old_site::OldSite;
 use crate::operator::Operator;
 use crate::oracle::Oracle;
 use crate::process::Input;
@@ -109,6 +110,7 @@ pub struct World {
     pub backup: ContinuousBackup,
     pub uploaders: Option<Uploaders>,
     pub oracle: Oracle,
+    pub old_site: OldSite,
     pub copies: Copies,
     pub coverage: Coverage,
 }
@@ -175,6 +177,7 @@ impl World {
             backup: ContinuousBackup::default(),
             uploaders: None,
             oracle: Oracle::default(),
+            old_site: OldSite::default(),
             copies: Copies::default(),
             coverage: Coverage::default(),
             dice,
@@ -307,6 +310,9 @@ impl World {
             self.set_time(at);
             let _span = tracing::info_span!("at", t = ?at).entered();
             match event {
+                Event::Wake(machine, task) if !self.old_site.is_in_view(machine) => {
+                    self.in_the_old_site(|world| world.run_task(machine, task));
+                }
                 Event::Wake(machine, task) => self.run_task(machine, task),
                 Event::Arrive { from, to, bytes } => {
                     let machine = self.network.0.lock().machine_of(to);
@@ -316,7 +322,7 @@ impl World {
                 }
                 Event::Refused { by, to } => self.give(to, Input::Refused(by)),
                 Event::Client => self.run_client(),
-                Event::Renew(session) => self.run_session(session),
+                Event::Renew(session) => self.in_the_old_site(|world| world.run_session(session)),
                 Event::Watch(watcher) => self.run_watcher(watcher),
                 Event::BackUp => self.run_backup(),
                 Event::Upload => self.run_uploaders(),

@@ -264,6 +264,12 @@ fn takeover() {
         "takeover: from replicas alone",
         "takeover: history was kept",
         "takeover: writes were lost",
+        "takeover: the old site was dead",
+        "takeover: the old site was paused",
+        "takeover: the old site was cut off",
+        "takeover: the old cluster went on",
+        "takeover: the founder gave way",
+        "takeover: a known holder was waited out",
         "takeover: the power failed as folders were changed",
     ];
     assert_reaches(Scenario::Takeover, &goals);

@@ -134,7 +134,7 @@ impl World {
     /// Any node that takes requests. It may be paused or cut off, and not know it.
     pub fn pick_server(&mut self) -> Option<usize> {
         let serving: Vec<_> = (0..self.machines.len())
-            .filter(|index| self.machines[*index].is_serving())
+            .filter(|index| self.machines[*index].is_serving() && self.old_site.is_in_view(*index))
             .collect();
         (!serving.is_empty()).then(|| self.dice.pick(&serving))
     }
@@ -310,6 +310,32 @@ impl World {
         self.begin_round(machine).slack
     }
 
+    /// Asks for a lease of so many seconds, and for a lock of its own under it.
+    pub fn take_a_long_lock(&mut self, machine: usize, ttl: i64) -> LeaseId {
+        let grant = pb::LeaseGrantRequest {
+            ttl,
+            ..self.next_grant()
+        };
+        let (key, lease) = (Bytes::from("/long lock"), grant.id);
+        let put = pb::PutRequest {
+            key: key.clone(),
+            lease,
+            ..Default::default()
+        };
+        let lock = put_if(
+            key,
+            CompareTarget::Create,
+            TargetUnion::CreateRevision(0),
+            put,
+        );
+        self.write(
+            machine,
+            proposal([Op::LeaseGrant(grant), lock]),
+            Intent::Other,
+        );
+        LeaseId(lease)
+    }
+
     fn next_grant(&self) -> pb::LeaseGrantRequest {
         pb::LeaseGrantRequest {
             id: self.clients.requests as i64 + 1,
@@ -327,6 +353,7 @@ impl World {
         self.schedule(self.now + pause, Event::Renew(index));
         // Like a real client, it stays with a node that is paused or cut off, and so puts its lease at risk.
         let home = self.clients.homes[index]
+            .filter(|home| self.old_site.is_in_view(*home))
             .filter(|home| self.machines[*home].is_serving() && !self.dice.one_in(16));
         self.clients.homes[index] = home.or_else(|| self.pick_server());
         let Some(machine) = self.clients.homes[index] else {

@@ -1,0 +1,14 @@
+# An old site that lives in the simulator
+
+The scenario `takeover` killed the lost site, stopped every client, and held grants for 2 s. So it reached neither a living old majority, nor the default hold, nor a holder that outlives a takeover. It also skipped its check for lost writes when all history was dropped.
+
+The old site is now dead, paused or cut off, and in three runs of four it returns at a random time. The oracle knows one history, so the old site's steps run with the old oracle and sessions swapped in. Teaching every check two histories was weighed, and would have touched all of them.
+
+| New check | It fails with this put back |
+|---|---|
+| The hold outlasts a lock of 75 s that a survivor had logged | A hold that ignores the log's tail |
+| The successor serves only while its majorities are most of the survivors | A founder that serves alone |
+| A takeover that never opened leaves the old cluster serving, and one that opened stops it for good | Not tried |
+| The successor's first keys are the old ones, whatever became of history | Not tried |
+
+**Left.** The successor has no sessions, since the oracle's reads know nothing of inherited keys. The operators give up at the first refusal once the old site is back.
