@@ -13,22 +13,23 @@
 | takeover-6 | The same after 61 s | The hold ignored grants in the log's tail |
 | takeover-4 | The same after 6 s, or revisions below the floor | A repeated takeover ignored its flags |
 
-**Fix.** `Inheritance::settle` decides for all three. The jump is the clock's count, plus the greater of the inherited lead and the floor. A backup's date can only cause a refusal. Each survivor reads its log's tail for grants when it is inspected. A repeated takeover refuses flags that its plan does not meet.
+**Fix.** `Inheritance::settle` decides for all three. The jump is the clock's count, plus the inherited lead. If a floor is above that, it is the floor plus the clock's count. A backup's date can only cause a refusal. Each survivor reads its log's tail for grants when it is inspected. A repeated takeover refuses flags that its plan does not meet.
 
 | Weighed, and not built | Why not |
 |---|---|
 | Count on from the floor by the backup's age | An older file then jumps further than a newer one |
-| Add the count only to a floor that is ahead of the clock | The same command then jumps lower once the clock has passed the floor |
 | Raise the hold while the founder converts its folders | That is too late to refuse a long lease, and misses the other survivors' tails |
 | Raise the hold in a plan that has begun | Two operators could then hold two plans under one id |
 
 **Cost.**
 
-- Every `--min-revision` now gives a lasting lead, even one that is behind the clock. Giving a restored cluster's latest revision uses up as much of the 14 digits as the time since 2024 has.
-- A file from before that flag needs it again, for good. Before, that ended when the clock passed the floor.
+- A `--min-revision` that is ahead of the count gives a lasting lead, and uses up as much of the 14 digits as the time since 2024 has.
+- A file from before such a floor needs the flag again, for good. Before, that ended when the clock passed the floor.
 - A cluster that outran the count, and an import under a clock that was reset, now need `--min-revision`.
 - A takeover refuses survivors of another release, which would not report their tails or holds. That also gives `0.4/J22` its reason, where the command used to time out.
 
 **Left.** A file is the same bytes whatever happened after it was made, and a restore asks nobody. So no rule can learn of a later floor, a later restore by 0.3.0, or a later flood of writes. Jumping past all that might have happened would give every cluster 16 digits. That part of J12 still needs `--min-revision`.
+
+**A first version gave every floor a lead** (`0.4/ops3-2`, found by a tester's script). Naming the last revision seen, which had been harmless, then made a token fall by 9.5 × 10¹² at the next plain restore. A floor that the count has passed now has no effect again. One case is the price: the same floor is given twice, and the clock passes it in between. The second command sees exactly what a harmless first use shows, so no rule serves both. The command and the manual therefore ask for the latest revision each time.
 
 **Tests.** `tokens_rise_and_no_known_holder_is_overlapped` draws chains from any file. It fails with each of three old rules put back alone: the standing floor, the lead that lapses, and the forgotten hold. Also `the_same_min_revision_jumps_further_each_time`, `a_backups_date_adds_nothing_to_the_jump`, and `tests/go/faults/takeover_plans_test.go`.

@@ -97,7 +97,11 @@ impl Inheritance {
             return Err(Unsettled::ClockBehind(self.reached));
         }
         Ok(Beginning {
-            jump: count.max(RevisionClock::counted_from(floor, epoch)),
+            // A floor that the count has passed gives no lead, since older files would lack that lead.
+            jump: match floor > count {
+                true => RevisionClock::counted_from(floor, epoch),
+                false => count,
+            },
             hold: hold_grants.map_or_else(|| self.default_hold(), Ok)?,
         })
     }

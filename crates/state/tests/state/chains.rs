@@ -96,15 +96,18 @@ impl Chain {
         self.now += Duration::from_secs(1);
         let source = file.map_or(&self.live, |it| it.get(&self.files)).clone();
         let clock = RevisionClock::Short.revision_at(self.now).0;
-        let floor = floor_lead
-            .map_or(0, |lead| clock + lead)
-            .max(self.live.floor);
-        // The manual has the operator repeat a floor that the file does not know.
-        let given = (floor > source.floor).then_some(Revision(floor));
-        let beginning = source
-            .state
-            .inheritance()
-            .settle(self.now, given, None)
+        let inheritance = source.state.inheritance();
+        let count = inheritance.count_at(self.now).0;
+        // A file that does not know the last floor needs it again, or the last token once that is passed.
+        let needed = match self.live.floor {
+            last if last <= source.floor => 0,
+            last if last > count => last,
+            _ => self.last_token.0,
+        };
+        let given = floor_lead.map_or(0, |lead| clock + lead).max(needed);
+        let floor = if given > count { given } else { source.floor };
+        let beginning = inheritance
+            .settle(self.now, Some(Revision(given)), None)
             .unwrap();
         let mut builder = Builder::from(source.state.clone());
         builder.skip_to(beginning.jump);
@@ -124,7 +127,7 @@ impl Chain {
 fn steps() -> impl Strategy<Value = Step> {
     let time = || prop_oneof![0..3_000_u64, 0..200_000_u64].prop_map(Duration::from_millis);
     let lead = prop_oneof![
-        8 => -1_000_000..20_000_000_i64,
+        8 => -10_000_000..20_000_000_i64,
         1 => Just(985_000_000_000_000),
         1 => Just(2_000_000_000_000_000),
     ];
