@@ -12,16 +12,20 @@ use crate::{shortcuts::*, support::*};
 /// A version that no file of this build has.
 const LATER: u32 = FORMAT as u32 + 1;
 pub const FOLDER: &[u8] = include_bytes!("../data/format-1.tar.gz");
-const FOLDERS: [&[u8]; 3] = [
+const FOLDERS: [&[u8]; 5] = [
     FOLDER,
     include_bytes!("../data/format-2.tar.gz"),
     include_bytes!("../data/format-3.tar.gz"),
+    include_bytes!("../data/format-4.tar.gz"),
+    include_bytes!("../data/format-5.tar.gz"),
 ];
 const WITH_DELTA: &[u8] = include_bytes!("../data/format-1-delta.tar.gz");
-const BACKUPS: [&str; 3] = [
+const BACKUPS: [&str; 5] = [
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-2.backup"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-3.backup"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4.backup"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-5.backup"),
 ];
 
 pub fn with_recorded_folder(folder: &[u8]) -> TestCluster {
@@ -134,6 +138,34 @@ async fn a_backup_in_each_format_restores() {
         cluster.start_all().await;
         holds_the_recorded_keys(&cluster, report["revision"].as_i64().unwrap() - 1).await;
     }
+}
+
+#[tokio::test]
+async fn an_archive_of_format_5_restores_and_goes_on() {
+    let mut cluster = with_recorded_folder(include_bytes!("../data/archive-5.tar.gz"));
+    let second = fs::read_to_string(cluster.data_dir(0).join("second")).unwrap();
+    let archive = cluster.dir().join("archive");
+    fs::rename(cluster.data_dir(0).join("archive"), &archive).unwrap();
+    let archive = archive.to_str().unwrap();
+    let colour = async |flags: &[&str]| {
+        let mut restored = TestCluster::stopped(spec(1));
+        found(&restored, &[&["restore", archive], flags].concat());
+        restored.start_all().await;
+        restored
+            .client()
+            .get("colour")
+            .await
+            .unwrap()
+            .unwrap()
+            .value
+    };
+    assert_eq!(colour(&[]).await, "blue");
+
+    start_recorded(&mut cluster, true).await;
+    cluster.client().put("colour", "teal").await.unwrap();
+    cluster.run(&["backup", "--to", archive]);
+    assert_eq!(colour(&[]).await, "teal");
+    assert_eq!(colour(&["--at", second.trim()]).await, "green");
 }
 
 #[tokio::test]

@@ -264,8 +264,18 @@ async fn format_3_upgrades_whole() {
 }
 
 #[tokio::test]
+async fn format_4_upgrades_whole() {
+    originals_and_copies_upgrade_whole(4).await;
+}
+
+#[tokio::test]
+async fn format_5_upgrades_whole() {
+    originals_and_copies_upgrade_whole(5).await;
+}
+
+#[tokio::test]
 async fn each_releases_backup_restores_whole() {
-    for recording in (1..=3).map(Recording::unpack) {
+    for recording in (1..=5).map(Recording::unpack) {
         let backup = recording.dir.path().join("backup");
         recording.assert_restores_whole(&backup).await;
     }
@@ -274,7 +284,7 @@ async fn each_releases_backup_restores_whole() {
 /// After a lost majority, the survivor that holds the most may be a voter or a replica.
 #[tokio::test]
 async fn each_releases_voter_and_replica_are_backed_up_from_their_folders() {
-    for recording in (1..=3).map(Recording::unpack) {
+    for recording in (1..=5).map(Recording::unpack) {
         for survivor in ["n3", "r1"] {
             let folder = recording.dir.path().join(survivor);
             let backup = folder.with_extension("backup");
