@@ -7,10 +7,12 @@
 **Cause.** [The check on that read](bug-lapsed-candidate.md) had two exceptions. It took a key with an empty value for a `Mutex`'s, to spare `ErrSessionExpired`.
 And it took a page of history that had stopped before a revision of over 4 MiB for proof that the revision made no candidate.
 
-**Fix.** Both exceptions are gone. A revision that is too long to read counts as a candidate's, unless the prefix is plainly no queue.
+**Fix.** A revision that is too long to read counts as a candidate's, unless the prefix is plainly no queue.
 
-Only the transaction that made the key tells a `Mutex` from an `Election`, and history does not keep it. Remembering it for each ended key would cost every expiry in a blip.
+Only the transaction that made the key tells a `Mutex` from an `Election`, and history does not keep it.
+The first fix failed both, so that `Mutex.Lock` no longer returned `ErrSessionExpired`. The check of that change objected (`0.4/locks3-4`).
+Now the state remembers one revision: the last at which anything but a `Mutex` put such a key with an empty value, or at which a checkpoint was loaded. Only a later key is spared.
 
-**Cost.** A lapsed `Mutex.Lock` fails with a gRPC error that has the text of `ErrSessionExpired`, and is not that value. It failed before too, and still holds nothing.
+**Cost.** With an earlier key, a lapsed `Mutex.Lock` still fails with a gRPC error that has the text of `ErrSessionExpired`, and is not that value. It failed before too, and still holds nothing.
 
-**Tests.** `TestOnlyARecipesWaiterThatStillHasItsKeyWins` and `TestLapsedCandidateWithAVeryLongValueDoesNotWin`.
+**Tests.** `TestOnlyARecipesWaiterThatStillHasItsKeyWins`, `TestLapsedCandidateWithAnEmptyValueDoesNotWinAfterARestart` and `TestLapsedCandidateWithAVeryLongValueDoesNotWin`.

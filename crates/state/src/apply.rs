@@ -201,6 +201,7 @@ impl State {
         self.check_put(put)?;
         self.admit_puts(caller, &[put], &Deletions::default(), terms)?;
         self.move_charges(&[put], terms)?;
+        self.note_empty_candidates(&[put], None);
         let reply = Writer::new(self, out).put(put);
         self.note_use_of_leases(caller, &[put], bytes_before, terms);
         Ok(reply)
@@ -235,6 +236,7 @@ impl State {
         if !txn.compare.is_empty() {
             self.note_lock_ttls(&puts);
         }
+        self.note_empty_candidates(&puts, Some(txn));
         let may_take_over = !plan.succeeded && terms.rules == Rules::Format3;
         let takeover = may_take_over.then(|| self.format_3_takeover(txn)).flatten();
         let mut writer = Writer::new(self, out);

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,8 +49,17 @@ func TestOnlyARecipesWaiterThatStillHasItsKeyWins(t *testing.T) {
 	require.ErrorContains(t, outcome(true, campaign), "session is expired")
 	require.NoError(t, outcome(false, nameless))
 	require.ErrorContains(t, outcome(true, nameless), "session is expired")
-	require.NoError(t, outcome(false, lock))
-	require.ErrorContains(t, outcome(true, lock), concurrency.ErrSessionExpired.Error())
+	require.ErrorIs(t, outcome(true, lock), concurrency.ErrSessionExpired)
+}
+
+func TestLapsedCandidateWithAnEmptyValueDoesNotWinAfterARestart(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	session := r.session(client, r.grant(client))
+	election := concurrency.NewElection(session, "line")
+	r.must(errors.Join(election.Campaign(r.ctx, ""), session.Close()))
+	r.must(errors.Join(r.first.Stop(r.ctx), r.first.Start(), r.first.WaitReady(r.ctx)))
+	require.ErrorContains(t, r.readAhead(r.client(r.first), "line/", election.Rev()), "session is expired")
 }
 
 func TestLapsedCandidateWithAVeryLongValueDoesNotWin(t *testing.T) {

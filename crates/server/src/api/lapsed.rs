@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_state::State;
 use tidewater_storage::{HistoryError, Long, Page, Query};
 use tidewater_wire::{KeyRange, Revision, Status, errors};
 
@@ -15,10 +16,14 @@ pub(super) async fn require_no_candidate(
     token: Revision,
 ) -> Result<(), Status> {
     let doubt = match changes_at(call, prefix, token).await? {
-        Ok(page) if page.changes.iter().any(|it| it.creates_candidate(prefix)) => {
-            return Err(errors::SESSION_EXPIRED);
+        Ok(page) if page.through >= token => {
+            let has_candidate =
+                |state: &State| (page.changes.iter()).any(|it| state.creates_candidate(it, prefix));
+            return match call.node().read(has_candidate).await {
+                true => Err(errors::SESSION_EXPIRED),
+                false => Ok(()),
+            };
         }
-        Ok(page) if page.through >= token => return Ok(()),
         Ok(_) => errors::SESSION_EXPIRED,
         // Candidates often wait for longer than history is kept, so a lost revision must not pass.
         Err(error) => error.into(),

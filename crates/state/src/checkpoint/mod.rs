@@ -368,6 +368,7 @@ impl State {
             skipped_earlier: Revision(head.skipped_earlier_from)..Revision(head.skipped_earlier_to),
             epoch_micros: head.epoch_micros,
             withdrawals_forgotten_at: Revision(head.revision),
+            empty_candidate_at: Revision(head.revision),
             epoch: Revision(head.epoch),
             longest_lock_ttl: head.longest_lock_ttl,
             chosen: head.chosen.map(Into::into).unwrap_or_default(),

@@ -5,20 +5,22 @@
 //! `max_create_revision` is the candidate's token less one, so a node can look for the key instead:
 //!
 //! 1. [`State::lapsed_token`] finds an empty read of that form whose token has no live key.
-//! 2. The node fetches that revision from history, and [`Change::creates_candidate`] says whether it
+//! 2. The node fetches that revision from history, and [`State::creates_candidate`] says whether it
 //!    made a candidate's key. If so, or if the revision is compacted, the read fails.
 //!
 //! Only a plain Range is checked. Nodes keep different amounts of history, so apply must not ask.
 
 use tidewater_wire::{
-    Revision, Status,
+    LeaseId, Revision, Status,
     pb::{
         self,
         range_request::{SortOrder, SortTarget},
+        request_op::Request,
     },
 };
 
-use crate::{Change, State, queues::queue_of, range::key_range};
+use super::is_key_of;
+use crate::{Change, State, queues::queue_of, range::key_range, validate::requests};
 
 impl State {
     /// The token that `read` names, if it is a waiter's read that finds nobody ahead although no
@@ -43,15 +45,32 @@ impl State {
     pub fn may_be_queue(&self, prefix: &[u8]) -> bool {
         (self.oldest(prefix)).is_none_or(|holder| queue_of(holder).is_some())
     }
-}
 
-impl Change {
-    /// Whether this change created the key of a candidate in the election under `prefix`.
+    /// Call it before `puts` are made. Only the transaction tells the key of etcd's `Mutex` from that of a
+    /// candidate with an empty value: a `Mutex` reads the holder after its put.
+    pub(crate) fn note_empty_candidates(
+        &mut self,
+        puts: &[&pb::PutRequest],
+        txn: Option<&pb::TxnRequest>,
+    ) {
+        let is_empty =
+            |put: &&pb::PutRequest| put.value.is_empty() && is_key_of(&put.key, LeaseId(put.lease));
+        let reads = |txn: &pb::TxnRequest| {
+            requests(&txn.success).any(|it| matches!(it, Request::RequestRange(_)))
+        };
+        if puts.iter().any(is_empty) && !txn.is_some_and(reads) {
+            self.empty_candidate_at = self.revision.next();
+        }
+    }
+
+    /// Whether `change` created the key of a candidate in the election under `prefix`.
     ///
-    /// That of etcd's `Mutex` counts too, since a candidate with an empty value has the same key and read.
-    pub fn creates_candidate(&self, prefix: &[u8]) -> bool {
-        let record = &self.record;
-        record.version() == 1 && queue_of(record) == Some(prefix)
+    /// A key that is known to be that of etcd's `Mutex` does not count. It checks its own key after
+    /// the read and gives its caller `ErrSessionExpired`, which a failed read would hide.
+    pub fn creates_candidate(&self, change: &Change, prefix: &[u8]) -> bool {
+        let record = &change.record;
+        let is_mutex = record.value_len() == 0 && record.mod_revision() > self.empty_candidate_at;
+        record.version() == 1 && !is_mutex && queue_of(record) == Some(prefix)
     }
 }
 
