@@ -23,6 +23,8 @@ pub(crate) struct Arrival {
     opened_at: Duration,
     came_at: Cell<Duration>,
     is_drained: Cell<bool>,
+    /// After a pause, how many more bytes may have waited it out.
+    old_bytes: Cell<Option<usize>>,
 }
 
 impl Arrival {
@@ -32,6 +34,7 @@ impl Arrival {
             opened_at,
             came_at: Cell::new(opened_at.saturating_sub(waited)),
             is_drained: Cell::new(false),
+            old_bytes: Cell::new(None),
         }
     }
 
@@ -54,6 +57,18 @@ impl Arrival {
     /// Call it when a read finds nothing.
     pub fn note_drained(&self) {
         self.is_drained.set(true);
+        self.old_bytes.set(None);
+    }
+
+    /// Call it when a read has taken so many `bytes`. A busy client's socket is never empty, so after a
+    /// pause it counts as drained once the bytes that were then `unread` have been taken.
+    pub fn note_read(&self, bytes: usize, pauses: &Pauses, unread: impl FnOnce() -> usize) {
+        if self.date() < pauses.drained_at.get() {
+            match (self.old_bytes.get()).map_or_else(unread, |left| left.saturating_sub(bytes)) {
+                0 => self.note_drained(),
+                left => self.old_bytes.set(Some(left)),
+            }
+        }
     }
 }
 

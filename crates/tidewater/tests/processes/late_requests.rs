@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use tidewater_client::{EventType, WatchOptions};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::oneshot,
 };
@@ -159,4 +159,38 @@ async fn a_pipelined_write_that_waited_out_a_pause_is_refused_however_late_it_is
         "{replies}"
     );
     assert_eq!(client.get("k").await.unwrap().unwrap().value, "new");
+}
+
+#[tokio::test]
+async fn a_pipeline_that_never_empties_writes_again_after_a_pause() {
+    const BODY: &str = r#"{"key":"aw=="}"#;
+    let cluster = TestCluster::start(1).await;
+    let (client, address) = (cluster.client(), cluster.client_address(0));
+    let length = BODY.len();
+    let put = format!(
+        "POST /v3/kv/put HTTP/1.1\r\nHost: {address}\r\nContent-Length: {length}\r\n\r\n{BODY}"
+    );
+    let mut stream = BufReader::new(TcpStream::connect(address).await.unwrap());
+    stream.get_ref().set_nodelay(true).unwrap();
+    stream.write_all(put.repeat(64).as_bytes()).await.unwrap();
+    tokio::spawn(async move {
+        let mut line = String::new();
+        while stream.read_line(&mut line).await? > 0 {
+            if std::mem::take(&mut line).contains("HTTP/1.1 ") {
+                stream.write_all(put.as_bytes()).await?;
+            }
+        }
+        std::io::Result::Ok(())
+    });
+    let is_written = async || client.get("k").await.unwrap().is_some();
+    eventually(is_written).await;
+
+    cluster.pause(0).unwrap();
+    tokio::time::sleep(Duration::from_millis(3500)).await;
+    cluster.resume(0).unwrap();
+    // The put that was proposed before the pause may still land.
+    for _ in 0..2 {
+        eventually(async || client.delete(prefix("k")).await.is_ok()).await;
+        eventually(is_written).await;
+    }
 }

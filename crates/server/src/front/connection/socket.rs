@@ -34,6 +34,8 @@ const HANG_UP_CHECK: Duration = Duration::from_millis(50);
 const RENEWAL_BYTES: i32 = 25;
 /// What a TLS 1.3 record adds to its contents.
 const TLS_RECORD_BYTES: i32 = 22;
+/// The most that rustls takes from the kernel ahead of its reader: a record, and one read more.
+const TLS_BUFFER_BYTES: usize = 24 << 10;
 
 /// A plain or TLS stream.
 pub(crate) trait Io: AsyncRead + AsyncWrite + Unpin {
@@ -329,6 +331,8 @@ impl Socket {
         self.connection.read_in_turn.set(read_in_turn + read);
         self.connection.heard();
         let shard = &self.connection.shard;
+        let unread = || self.io.unread() + TLS_BUFFER_BYTES * usize::from(self.connection.is_tls);
+        (self.connection.arrival).note_read(read, &shard.pauses, unread);
         shard.load().bytes_received.add(read as u64);
         self.connection.usage.count(|it| it.bytes_in += read as u64);
         Poll::Ready(Ok(()))
