@@ -29,9 +29,17 @@ class BlockingTest(NodeTest):
         self.assertTrue(all(grant.is_held() for grant in grants))
         self.assertIsNone(self.session.try_acquire("l/0"))
         self.assertEqual(threading.active_count(), threads)
-        for grant in grants:
-            grant.release()
+
+        def work() -> None:
+            for grant in grants:
+                grant.wait_ended()
+            for grant in grants:
+                grant.release()
+
+        holder = threading.Thread(target=work, daemon=True)
+        holder.start()
         self.blocking.close()
+        holder.join(30)
         self.assertEqual(threading.active_count(), threads - 1)
         self.assertTrue(all(grant.wait_ended() for grant in grants))
         self.assertEqual((await self.view("l/")).snapshot().values, {})

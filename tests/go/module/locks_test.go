@@ -217,6 +217,12 @@ func TestASessionClosedInAnOutageIsRevokedAfterIt(t *testing.T) {
 
 	require.NoError(t, s.StartAll())
 	s.untilCount("/lock/", 0)
+	etcd := must(s.Nodes()[0].Client())
+	defer etcd.Close()
+	require.Eventually(t, func() bool {
+		listed, err := etcd.Leases(s.ctx)
+		return err == nil && len(listed.Leases) == 0
+	}, 30*time.Second, 20*time.Millisecond)
 }
 
 func TestAClosedClientReportsNoReleaseThatItDidNotMake(t *testing.T) {

@@ -349,10 +349,21 @@ impl Registration {
         self.session()
     }
 
-    /// Removes the instance, and waits until that is done.
+    /// Removes the instance, and waits until that is done. Its session ends once no grant holds it.
     pub async fn deregister(self) -> Result<()> {
         self.stop().await;
         match self.sessions.latest() {
+            // The revocation waits for those, and the listing must not.
+            Some(session) if session.lease().has_grants() => {
+                let lease = session.lease();
+                lease.strays.add(self.key.clone());
+                let deleted = lease
+                    .strays
+                    .delete_now(&lease.client, vec![self.key.clone()])
+                    .await;
+                lease.close();
+                deleted
+            }
             Some(session) => session.close().await,
             None => Ok(()),
         }

@@ -227,6 +227,10 @@ impl Lease {
         }
     }
 
+    pub fn has_grants(&self) -> bool {
+        !self.grants.is_closed()
+    }
+
     /// Counts a grant until the result is dropped.
     pub fn count_grant(&self) -> watch::Receiver<()> {
         self.grants.subscribe()

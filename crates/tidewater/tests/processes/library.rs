@@ -298,6 +298,18 @@ async fn an_instance_registers_again_after_losing_its_session() {
 }
 
 #[tokio::test]
+async fn deregistering_waits_for_no_lock_and_frees_none_under_its_holder() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let registration = client.register("api", "a", "", LONG_TTL).await.unwrap();
+    let session = registration.session().unwrap();
+    let _grant = session.lock("l").await.unwrap();
+    registration.deregister().await.unwrap();
+    assert_eq!(client.discover("api").await.unwrap().instances(), []);
+    assert_eq!(client.contenders("l").await.unwrap().len(), 1);
+}
+
+#[tokio::test]
 async fn a_client_logs_in_when_it_must_and_again_when_its_token_expires() {
     let mut cluster = TestCluster::stopped(spec(1));
     cluster.extra_flags_mut().push("--auth-token-ttl=1".into());

@@ -83,6 +83,12 @@ async fn a_session_that_is_dropped_or_closed_in_a_long_outage_frees_its_locks_at
     let hold = async |client: Client, name: &str| loop {
         if let Ok(session) = client.session(LONG_TTL).await {
             let grant = session.lock(name).await.unwrap();
+            let only_revoked =
+                tidewater_client::Operation::put_leased(format!("leased/{name}"), "", session.id());
+            client
+                .txn(tidewater_client::Txn::new().then(only_revoked))
+                .await
+                .unwrap();
             return (session, grant);
         }
     };
@@ -97,4 +103,14 @@ async fn a_session_that_is_dropped_or_closed_in_a_long_outage_frees_its_locks_at
     for name in ["dropped", "closed"] {
         queue_reaches(&cluster.client(), name, 0).await;
     }
+    let client = cluster.client();
+    eventually(async || {
+        client
+            .list(prefix("leased/"))
+            .await
+            .unwrap()
+            .entries
+            .is_empty()
+    })
+    .await;
 }
