@@ -13,9 +13,11 @@ A hidden process's children get SIGTERM through their group, and SIGKILL once th
 
 With that alone, 2,048 commands that ignore SIGTERM stopped in time on two cores. Of 4,096, 344 still overlapped, by up to 0.8 s.
 So a command's deadline is now 3 ms sooner for each that was running when it started, divided by the number of cores. With 1 ms, 28 still overlapped.
-`assign` refuses a TTL under twice the largest such head start. The default TTL allows 1,666 commands for each core.
 
-**Cost.** The last of 256 commands on four cores rides out an outage that is 0.2 s shorter. A kernel without `CONFIG_PROC_CHILDREN` runs no job, and says why.
+At first the head start could be half of the TTL. The check of this change showed that commands were then stopped in outages of 0.44 TTL, which they must outlast (`0.4/locks3-1`).
+Now `assign` renews ten times in each TTL, and refuses a head start that this does not make up for. The default TTL allows 633 partitions for each core.
+
+**Cost.** Twice the renewals for each worker. Many partitions on few cores need a longer TTL, however many workers share them. A kernel without `CONFIG_PROC_CHILDREN` runs no job, and says why.
 
 **Left.** Separate `lock` commands on one machine do not know of each other, so thousands of them with one deadline get no head start.
 A hidden process's child in a group of its own gets SIGKILL without SIGTERM.

@@ -17,7 +17,7 @@ use crate::{
     interrupt::{Interrupt, Interrupts},
     job::{
         Outcome, Strangers,
-        held::{HeldJob, RENEWALS_PER_TTL, head_start},
+        held::{HeldJob, RENEWALS_PER_TTL, head_start, longest_head_start},
         make_room_for_many_jobs,
     },
     output::{Format, with_bytes},
@@ -58,8 +58,8 @@ type End = Option<anyhow::Result<ExitCode>>;
 pub async fn run(args: AssignArgs) -> anyhow::Result<ExitCode> {
     let stopping = head_start(args.partitions);
     anyhow::ensure!(
-        args.command.is_empty() || stopping <= args.ttl.ttl / 2,
-        "stopping {} commands can take {stopping:.1?} on this machine's cores: give a --ttl of twice that or more",
+        args.command.is_empty() || stopping <= longest_head_start(args.ttl.ttl),
+        "stopping {} commands can take {stopping:.1?} on this machine's cores: give a --ttl of ten times that, or more cores",
         args.partitions
     );
     // A worker that is refused keeps asking, and only this log says why its share has no owner.
@@ -68,7 +68,7 @@ pub async fn run(args: AssignArgs) -> anyhow::Result<ExitCode> {
     let client = args
         .connect
         .client()?
-        .with_renewals_per_ttl(RENEWALS_PER_TTL);
+        .with_renewals_per_ttl(2 * RENEWALS_PER_TTL);
     let mut interrupts = Interrupts::catch()?;
     loop {
         let mut session = None;

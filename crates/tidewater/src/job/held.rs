@@ -12,7 +12,7 @@ use anyhow::Context;
 use tidewater_client::{Fence, Grant};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::{Deadline, Job, LONGEST_GRACE, Outcome, Strangers, descendants};
+use super::{Deadline, Job, KILL_MARGIN, LONGEST_GRACE, Outcome, Strangers, descendants};
 use crate::interrupt::Interrupt;
 
 /// A job must outlast an outage of 0.45 TTL, and doubt begins at 0.8. If the outage begins as a renewal
@@ -34,6 +34,12 @@ pub fn head_start(others: u32) -> Duration {
     static CORES: LazyLock<usize> =
         LazyLock::new(|| available_parallelism().map_or(1, usize::from));
     STOPPING_COST * others / *CORES as u32
+}
+
+/// The most that a job can spare, and still outlast an outage of 0.45 TTL: what twice the renewals gain,
+/// and the part of the time in doubt for which it would otherwise run on.
+pub fn longest_head_start(ttl: Duration) -> Duration {
+    ttl / (2 * RENEWALS_PER_TTL) + (ttl / 5).saturating_sub(LONGEST_GRACE + KILL_MARGIN)
 }
 
 impl<'a> HeldJob<'a> {

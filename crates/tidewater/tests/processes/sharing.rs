@@ -311,7 +311,7 @@ async fn a_command_that_is_slow_to_die_keeps_its_partition_and_spares_the_others
 #[tokio::test]
 async fn a_worker_refuses_more_commands_than_it_could_stop_in_time() {
     let cluster = TestCluster::start(1).await;
-    let script = r#"exec taskset -c "$(cut -d' ' -f39 /proc/$$/stat)" "$0" assign s --partitions=4096 --ttl=8s --gather=60s -- true 2>&1"#;
+    let script = r#"exec taskset -c "$(cut -d' ' -f39 /proc/$$/stat)" "$0" assign s --partitions=320 --ttl=4s --gather=60s -- true 2>&1"#;
     let worker = shell(&cluster, script);
     assert!(worker.line().contains("give a --ttl"));
     assert_eq!(worker.finish(), Some(1));
