@@ -25,6 +25,8 @@ at each tick. One with an overdue packet keeps its place. Over 5% of repeats low
 
 These are runs on four cores of a busy machine. In the last row the fleet was up in 43 to 57 s. Later runs of the scripts gave their founders `--initial-cluster-state new`, which a network now needs.
 
+The fleet of `0.4/load-8` lost 3,089 sessions on 0.4.0, and none in three runs now. In one of those, beside other load on its cores, 1 instance of 3,000 was never ready. That was not traced.
+
 **What failed.** Removing the discount alone, as above: the script has one shard a node, which hid most of the second cause. A ceiling that fell
 at full speed at any loss over 5% was ratcheted down by short bursts, and took up to 90 s in the storm model for 40 s of traffic. It now falls in proportion to the
 excess, and takes 47 s, though the model's losses were made gradual in the same step.
@@ -33,7 +35,7 @@ excess, and takes 47 s, though the model's losses were made gradual in the same 
 lost: it would let a queue stand until it overflowed.
 
 **Cost.** cliff-3 is as in 0.3.0 again. A path that grows passes for a queue for a minute or two, and jitter for as long as it lasts. In the storm model, paths that get 40 ms longer
-just before a blip of 1,500 give a ready p99 of 32 s against 0.6 s, and events 2.7 s late. No session is lost. `TestPathThatGetsLongerIsNotThrottled` went with the discount.
+just before a blip of 1,500 give a ready p99 of 32 s against 0.6 s, and events 2.7 s late. No session is lost. `TestPathThatGetsLongerIsNotThrottled` and `paths_that_get_longer_slow_no_start_and_no_event` keep the old bounds, and are expected to fail.
 
 **What is left.** Each shard still starts one client at a time, so very many shards on a very narrow link can overfill it. A node that loses
 over 5% of its packets for another reason, beside a queue, starts clients that slowly too. A lone node sees no queue.

@@ -27,7 +27,8 @@ instances were up after 62 s. With the greater of the two, 80 are.
 A call that might have been served in the second half of its time is refused. While the link looks full, two replies to clients with slow paths can hold others' long replies up for 5 s at a time.
 
 **What is left.** A transaction that writes cannot be refused afterwards, and its snapshot is fixed. So its long reads and replies wait as before.
-A full link behind a proxy looks like slow readers. Two replies are always let through, so a deadline must allow for twice a reply's time on the link, and as long again in line.
+A full link behind a proxy looks like slow readers. So does a client that is short of CPU, and its lists then all begin: one with 1,000 lists of 2 MB at a time
+finished 399 in a minute on crowded cores, and 1,967 otherwise. Two replies are always let through, so a deadline must allow for twice a reply's time on the link, and as long again in line.
 
 **Tests.** `crates/storm/tests/lists.rs` plays twenty fleets with and without the gate. On real processes, `TestListsThatWaitForAWorkerAreNotAllLate`,
 `TestListThatWaitsForAWorkerHoldsNoSnapshot` and `TestFullLinkCarriesFewListsAtATimeAndRefusesThoseThatWouldBeLate` fail on 0.4.0. `TestFullLinkIsNotKeptForClientsThatStopReading` guards the fix.

@@ -57,6 +57,16 @@ fn the_shipping_policies_meet_every_scenario() {
 }
 
 #[test]
+#[should_panic = "the open bug cliff-3"]
+fn paths_that_get_longer_slow_no_start_and_no_event() {
+    let it = play(scenarios::DETOUR.setting, Policy::SHIPPING);
+    assert!(
+        it.calls_timed_out == 0 && it.ready_p99 <= 5 * SECOND / 2 && it.oldest_event <= SECOND,
+        "the open bug cliff-3: {it}"
+    );
+}
+
+#[test]
 fn two_nodes_cut_off_in_a_blip_cost_no_session_with_any_seed() {
     let runs = [TWO_CUT_OFF, TWO_CUT_OFF_LATE].into_par_iter();
     let runs = runs.flat_map(|it| (1..=32_u64).into_par_iter().map(move |seed| (it, seed)));

@@ -75,6 +75,34 @@ func TestLongLineAtOneNodeHoldsUpNoInstance(t *testing.T) {
 	endLine()
 }
 
+// Holding events and starts back does not shorten a path, so a node should soon stop doing it.
+// This is expected to fail, by the open bug cliff-3.
+func TestPathThatGetsLongerIsNotThrottled(t *testing.T) {
+	c := cluster.StartT(t, cluster.Config{Size: 3, Dir: keptDir(t), Prepare: (*cluster.Node).Confine})
+	node := c.Nodes()[0]
+	for _, oneWay := range []time.Duration{20 * time.Millisecond, 75 * time.Millisecond} {
+		c.Delay(oneWay, c.Nodes()...)
+		// The path's baseline alone would catch up only after a minute.
+		require.Eventually(t, func() bool {
+			delay, _ := node.Metric("tidewater_network_queue_seconds")
+			hold, _ := node.Metric("tidewater_event_hold_seconds")
+			return delay >= 1.5*oneWay.Seconds() && hold > 0
+		}, 20*time.Second, pause, "the node never saw the delay")
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		isUnthrottled := load.Until(ctx, func() bool {
+			hold, holdErr := node.Metric("tidewater_event_hold_seconds")
+			greeting, greetingErr := node.Metric("tidewater_greeting_delay_seconds")
+			window, _ := node.Metric("tidewater_start_window")
+			return holdErr == nil && greetingErr == nil && hold == 0 && greeting == 0 && window >= 32
+		})
+		cancel()
+		if !isUnthrottled {
+			t.Skipf("failed as expected: the node went on taking %v each way for a queue", oneWay)
+		}
+	}
+	t.Fatal("cliff-3 did not show: if it is fixed, expect this test to pass")
+}
+
 // Distance is not load. A node that took it for a full link would need a minute for these.
 func TestSlowCommitsAdmitAFleet(t *testing.T) {
 	const instances = 400
