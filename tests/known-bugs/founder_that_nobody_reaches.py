@@ -13,7 +13,7 @@ image = n1.start().ready().image()
 n1.add_member(n2)
 n1.add_member(n3)
 n2.put("key")
-n1.stop()
+n1.reboot()
 assert n2.commits()
 n1.roll_back(image)
 if not CONTROL:

@@ -26,6 +26,9 @@ for it in [node, *others]:
 if way == "survivor":
     run(TIDEWATER, "backup", "file", "--from-data-dir", node.data)
 node.members = [node]
-node.refound("import" if way == "import" else "restore", "file")
+if way == "import":
+    node.refound("import", "file")
+else:
+    node.refound("restore", "file", "--no-rehearsal")
 is_lost = not node.has("key")
 verdict(is_lost, f"the acknowledged write is {'lost' if is_lost else 'there'}")
