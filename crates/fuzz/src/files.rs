@@ -233,7 +233,8 @@ pub const ETCD_SNAPSHOT: Target = Target {
                 hold_grants: Some(std::time::Duration::ZERO),
                 ..Default::default()
             },
-            std::time::UNIX_EPOCH,
+            // An import refuses a clock that has been reset.
+            std::time::UNIX_EPOCH + std::time::Duration::from_secs(1_800_000_000),
             &|_, _, _| true,
         )
         .is_ok()
