@@ -326,6 +326,8 @@ pub enum Event {
     BadLink,
     /// Heartbeats passed between the leader and a majority, and entries or batches did not.
     LinkBlocked,
+    /// A leader whose entries had long gone uncommitted gave way.
+    NothingCommitted,
     /// A leader that was paused again and again gave way.
     Stuttered,
     /// A leader began a transfer to a voter in a preferred site.

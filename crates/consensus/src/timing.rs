@@ -111,6 +111,8 @@ pub struct GiveWayTiming {
     pub step_down_cooldown: Duration,
     /// How long a peer's word that it is in that cooldown holds: 1 s.
     pub peer_cooldown_lapse: Duration,
+    /// How long a leader at least commits nothing before it gives way for that: 3 s.
+    pub standstill_after: Duration,
     /// How long a leader that has stepped down does not stand: 3 s.
     pub abstain_for: Duration,
     /// How much later a voter stands if it would have to give way once elected: 1 s.
@@ -268,6 +270,7 @@ impl Timing {
                 transfer_cooldown: patience * 3,
                 step_down_cooldown: patience * 30,
                 peer_cooldown_lapse: patience,
+                standstill_after: patience * 3,
                 abstain_for: patience * 3,
                 unfit_candidate_delay: patience,
             },

@@ -101,6 +101,7 @@ impl Core {
                 self.monitors.links.are_late_in_office(),
             )
             .with(Symptom::MajorityBlocked, self.is_majority_blocked())
+            .with(Symptom::InTheWay, self.stands_in_the_way())
             // A leader that is elected while no step-down is allowed could not leave a bad link.
             .with(
                 Symptom::Misplaced,

@@ -36,6 +36,8 @@ pub enum Symptom {
     LinksLateInOffice,
     /// Leader: only small messages pass on links that every majority needs.
     MajorityBlocked,
+    /// Leader: nothing has committed for seconds, and a majority is not the cause.
+    InTheWay,
     /// Its writes do not reach its upstream, although small messages do. Renewals wait behind them.
     WritesBlocked,
     /// Its front end, writes or reads are so late that it may be sitting on renewals.
@@ -62,7 +64,7 @@ pub enum Symptom {
 
 /// One row for each symptom, in the same order. Of two reasons to give way, the first is acted on.
 #[rustfmt::skip]
-pub(super) const TABLE: [Row; 26] = {
+pub(super) const TABLE: [Row; 27] = {
     use {Condition::*, Lead::*, LeaseHold::*, Serve::*, Symptom as S};
     [
         //  symptom               serve         lead                    membership  lease clock
@@ -81,6 +83,7 @@ pub(super) const TABLE: [Row; 26] = {
         row(S::Bypassed,          ShedClients,  Fit,                    Current,    Run),
         row(S::LinksLateInOffice, Everything,   Unfit(LATE_LINKS),      Current,    Run),
         row(S::MajorityBlocked,   Everything,   Unfit(BLOCKED_LINKS),   Current,    Run),
+        row(S::InTheWay,          Everything,   Unfit(STANDSTILL),      Current,    Run),
         row(S::WritesBlocked,     StaleReads,   Fit,                    Current,    Run),
         row(S::Lagging,           Everything,   Fit,                    Current,    StopOnBudget),
         row(S::FarBehind,         Everything,   Fit,                    Current,    SlowDown),
@@ -116,6 +119,12 @@ const LATE_LINKS: GiveWay = GiveWay {
 const BLOCKED_LINKS: GiveWay = GiveWay {
     event: Event::LinkBlocked,
     ..LATE_LINKS
+};
+const STANDSTILL: GiveWay = GiveWay {
+    method: Method::Resign,
+    successor: Successor::KeptWaiting,
+    event: Event::NothingCommitted,
+    reason: "nothing commits under this node, though a majority could go on",
 };
 const STUTTER: GiveWay = GiveWay {
     event: Event::Stuttered,
@@ -233,6 +242,8 @@ pub enum Method {
     /// Tell the successor to stand and step down at once, since a transfer would wait for the bad link.
     /// If the successor lacks entries, the others elect one of themselves after the usual timeout.
     StepDown,
+    /// The same, without its cooldown: while nothing commits, an election costs nothing.
+    Resign,
 }
 
 /// The voters among whom the fittest is picked. If there is none, the leader stays.
@@ -242,6 +253,8 @@ pub enum Successor {
     Any,
     /// Those that have applied what the leader is stuck at, and have not lately waited nearly as long.
     AppliesFaster,
+    /// Those that have long synced what the leader cannot commit, or are sent nothing.
+    KeptWaiting,
     /// Those that a majority answers promptly.
     WellLinked,
     /// Those whose site is preferred to the leader's, and that have been healthy for a while.

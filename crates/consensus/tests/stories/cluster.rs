@@ -40,6 +40,8 @@ pub struct Node {
     pub core: Core,
     pub membership: Membership,
     pub disk_stalled: bool,
+    /// Entries that it asks its disk for never come.
+    pub reads_stalled: bool,
     /// How far its clock is behind the cluster's.
     pub clock_lag: Duration,
     /// How long a sync takes. Writes that come meanwhile wait for the next one.
@@ -270,6 +272,7 @@ impl Cluster {
             core: Core::new(config, recovered, self.now),
             membership: self.membership.clone(),
             disk_stalled: false,
+            reads_stalled: false,
             clock_lag: Duration::ZERO,
             sync_time: Duration::ZERO,
             syncing: None,
@@ -521,6 +524,7 @@ impl Cluster {
             }
             Output::ReadReady { through, index } => node.confirmed = (through, index),
             Output::Abandoned { seq, fate } => node.abandoned.push((seq, fate)),
+            Output::Fetch { .. } if node.reads_stalled => {}
             Output::Fetch { from, through, .. } => {
                 let entries = &self.disks[&id].entries[from.0 as usize - 1..through.0 as usize];
                 node.core.handle_fetched(from, entries.to_vec());

@@ -25,4 +25,5 @@ mod relays;
 mod replicas;
 mod sites;
 mod spares;
+mod standstills;
 mod tiers;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_wire::NodeId;
+use tidewater_wire::{LogIndex, NodeId};
 
 use crate::health::{Method, Report, Successor};
 use crate::timing::GiveWayTiming;
@@ -27,6 +27,8 @@ pub struct Cooldowns {
     next_step_down: Duration,
     /// The end of the cooldown that this node's own step-down began. Its probes tell the others.
     own_step_down_until: Duration,
+    /// The commit index at this node's last resignation, and how often it has resigned there.
+    resigned: (LogIndex, u32),
 }
 
 impl Cooldowns {
@@ -42,6 +44,10 @@ impl Cooldowns {
     pub fn note_step_down(&mut self, now: Duration, timing: &GiveWayTiming) {
         self.next_step_down = now + timing.step_down_cooldown;
         self.own_step_down_until = self.next_step_down;
+    }
+
+    pub fn resignations_at(&self, committed: LogIndex) -> u32 {
+        self.resigned.1 * u32::from(self.resigned.0 == committed)
     }
 
     pub fn allows_step_down(&self, now: Duration) -> bool {
@@ -80,6 +86,7 @@ impl Core {
                     self.lead().transfer.is_none() && self.now >= self.cooldowns.next_transfer
                 }
                 Method::StepDown => self.cooldowns.allows_step_down(self.now),
+                Method::Resign => true,
             };
             if is_allowed && let Some(successor) = self.successor(reason.successor) {
                 tracing::warn!(%successor, "giving way: {}", reason.reason);
@@ -110,6 +117,9 @@ impl Core {
             Successor::InBetterSite => heard
                 .filter(|id| self.is_ready_in_better_site(*id))
                 .max_by_key(fitness),
+            Successor::KeptWaiting => heard
+                .filter(|id| self.is_kept_waiting(*id))
+                .max_by_key(fitness),
             Successor::WellLinked => {
                 (self.monitors.links.well_linked_peers(self.now)).max_by_key(fitness)
             }
@@ -125,12 +135,22 @@ impl Core {
             }
             Method::StepDown => {
                 self.cooldowns.note_step_down(now, &timing);
-                self.raft.send_timeout_now(successor);
-                self.send_raft_messages();
-                self.become_follower(self.term());
-                self.take_turn_after(now + timing.abstain_for, self.config.id);
+                self.step_down_for(successor);
+            }
+            Method::Resign => {
+                let committed = self.committed();
+                self.cooldowns.resigned =
+                    (committed, self.cooldowns.resignations_at(committed) + 1);
+                self.step_down_for(successor);
             }
         }
+    }
+
+    fn step_down_for(&mut self, successor: NodeId) {
+        self.raft.send_timeout_now(successor);
+        self.send_raft_messages();
+        self.become_follower(self.term());
+        self.take_turn_after(self.now + self.timing.give_way.abstain_for, self.config.id);
     }
 
     fn start_transfer(&mut self, to: NodeId) {

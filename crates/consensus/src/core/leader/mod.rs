@@ -11,6 +11,7 @@ mod replication;
 mod roll_call;
 mod signals;
 mod spares;
+mod standstill;
 mod succession;
 
 use std::collections::BTreeMap;
@@ -70,6 +71,10 @@ pub struct Follower {
     is_resting: bool,
     /// What it has acknowledged, and since when, while more than that is committed.
     pub stands_at: Option<(LogIndex, Duration)>,
+    /// Since when it has acknowledged more than is committed.
+    ahead_since: Option<Duration>,
+    /// The voters that its last probe said it does not hear.
+    unheard: Option<Vec<u64>>,
     /// Its batches have lately not got through. Each new connection carries a few bytes.
     writes_blocked_until: Duration,
     pub readiness: Readiness,
@@ -180,6 +185,7 @@ impl Core {
         }
         self.note_commit();
         self.note_standstills();
+        self.note_followers_ahead();
         self.renew_grant();
         let health = self.leader_health();
         self.give_way_if_unfit(health);

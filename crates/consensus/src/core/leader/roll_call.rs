@@ -95,6 +95,9 @@ impl Core {
 
     /// Takes a voter's probe, which covers the heartbeat before it.
     pub(in crate::core) fn note_unheard(&mut self, by: NodeId, unheard: &[u64]) {
+        if let Some(follower) = self.follower_if_leading(by) {
+            follower.unheard = Some(unheard.into());
+        }
         if let Some(call) = self.role.leading_mut().and_then(|it| it.roll_call.as_mut())
             && self.now >= call.since + self.config.heartbeat
         {

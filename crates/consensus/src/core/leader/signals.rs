@@ -12,7 +12,7 @@ use crate::Core;
 use crate::health::{Condition, Serve, WAIT_UNIT};
 
 /// Equal disks differ by up to 2, since a write may wait out the sync before its own.
-const OUTRUN_FACTOR: u32 = 4;
+pub(super) const OUTRUN_FACTOR: u32 = 4;
 /// One write to the log can take seven syncs: the one before it, one to end a segment, two for which
 /// the log's keeper is making a spare, two to make its own, and its frame's.
 const LOG_OUTRUN_FACTOR: u32 = 8;
