@@ -33,6 +33,9 @@ const MAX_PROBES_ON_PATH: u64 = 2;
 const BAD_BEATS: u32 = 9;
 /// Links are prompt at this many overdue beats or fewer.
 const GOOD_BEATS: u32 = BAD_BEATS / 3;
+/// The overdue beats that may count for each at which no majority was prompt. Followers that are away
+/// in turn never stall together. Lossy links do, though at few of their overdue beats.
+const BEATS_PER_JOINT_BEAT: u32 = 3;
 /// The bytes a second, 100 Mbit, that a link is taken to carry until it has been seen to carry more.
 const LEAST_CAPACITY: f64 = 12.5e6;
 /// A full link may deliver less than its best, since it drops packets.
@@ -242,7 +245,13 @@ impl LinkMonitor {
         let mut counts: Vec<_> = counts.chain([0]).collect();
         counts.sort_unstable();
         // With this node's own zero there is one count for each voter.
-        counts[counts.len() / 2]
+        let needed = counts.len() / 2;
+        let lacks_majority = |beat: &u32| {
+            let is_prompt = |link: &&Link| ((link.overdue | also) & beats) >> beat & 1 == 0;
+            self.peers.values().filter(is_prompt).count() < needed
+        };
+        let together = (0..u32::BITS).filter(lacks_majority).count() as u32;
+        counts[needed].min(together * BEATS_PER_JOINT_BEAT)
     }
 }
 

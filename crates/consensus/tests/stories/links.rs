@@ -136,6 +136,23 @@ fn a_leader_whose_link_alone_is_bad_gives_way_for_good() {
     }
 }
 
+#[test]
+fn followers_that_are_away_in_turn_cause_no_election() {
+    for (voters, millis) in [3, 5]
+        .into_iter()
+        .flat_map(|voters| [1000, 1150, 1400, 2500].map(|it| (voters, it)))
+    {
+        let mut cluster = settled(voters);
+        for id in (2..=voters).cycle().take(8) {
+            cluster.separate(&[1], &[id]);
+            cluster.run(millis * MS);
+            cluster.cut.clear();
+            cluster.run(200 * MS);
+        }
+        assert_eq!(cluster.status(1).term.0, 1, "{voters} voters, {millis} ms");
+    }
+}
+
 /// The request to take over finds the successor syncing, or overtakes the leader's last entries.
 #[test]
 fn a_busy_successor_takes_over_without_waiting_for_an_election_timeout() {
