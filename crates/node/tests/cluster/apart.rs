@@ -194,14 +194,37 @@ fn a_lone_voter_refuses_an_old_copy_of_its_log_and_goes_on_with_the_original() {
 }
 
 #[test]
-fn a_lone_voter_starts_on_a_copy_of_both_folders_whichever_was_copied_first() {
+fn a_lone_voter_opens_a_copy_of_both_folders_unless_the_log_was_copied_too_early() {
     let (disk, config) = (MemDisk::new(), lone_config());
     let old = advance(&disk, &config);
-    for (data, log) in [(&disk, &old), (&old, &disk), (&disk, &disk)] {
+    for (data, log, opens) in [
+        (&disk, &old, false),
+        (&old, &disk, true),
+        (&disk, &disk, true),
+    ] {
         let (data, log) = (data.noticed_copy(), log.noticed_copy());
         for _ in 0..2 {
-            start(&data, &log, &config).unwrap();
+            assert_eq!(start(&data, &log, &config).is_ok(), opens);
         }
+    }
+}
+
+#[test]
+fn a_short_copy_is_told_by_its_original_where_an_older_build_left_no_note() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    for (disk, config) in [
+        (&MemDisk::new(), lone_config()),
+        (&founders.disks[0], Founders::config(0)),
+    ] {
+        let old = advance(disk, &config).noticed_copy();
+        disk.disk().remove("log-reach").unwrap();
+        let opened = Enrolment::open(disks(disk, &old), &config, &Tuning::default(), 1);
+        match config.initial_cluster.len() {
+            1 => assert!(start(disk, &old, &config).is_err()),
+            _ => assert!(!opened.unwrap().description().has_whole_log),
+        }
+        start(disk, disk, &config).unwrap();
     }
 }
 

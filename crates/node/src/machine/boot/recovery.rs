@@ -179,7 +179,7 @@ pub(super) fn open(
         && matches!(enrolled.tenure, Tenure::Kept | Tenure::KeptByCopy)
     {
         let is_copy = enrolled.tenure == Tenure::KeptByCopy;
-        check_sole_log(&disks, &log, &identity, is_copy)?;
+        check_sole_log(&disks, &log, &identity, is_copy, &tuning)?;
     }
     if options.can_enrol_again
         && !(identity.is_alone() || identity.replica || is_blank || log.hard_state().lost_entries)

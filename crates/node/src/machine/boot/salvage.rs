@@ -15,7 +15,7 @@ use super::{
     enrolment::Enrolled,
     log_repair::position,
     recovery::{Recovery, is_loss_mark_idle, recover},
-    split_disks::GONE_BACK,
+    split_disks::{GONE_BACK, has_later_log},
 };
 use crate::{
     Fatal, StartError,
@@ -175,19 +175,6 @@ fn has_gone_back(disks: &Disks, log: &DamagedLog, covered: Position) -> Result<b
     let noted = LogReach::noted(&disks.data, names.incarnation)?;
     let falls_short = |end| noted.shows_rollback(log.hard_state().term, end);
     Ok(falls_short(log.last()) && falls_short(covered))
-}
-
-/// Whether the data folder has a log of its own that went further than the one that was named.
-fn has_later_log(disks: &Disks, named: &DamagedLog, tuning: &Tuning) -> Result<bool, StorageError> {
-    let inner = Disks::new(disks.data.clone())?.log;
-    if inner.birthmark()? == disks.log.birthmark()? {
-        return Ok(false);
-    }
-    let inner = DamagedLog::open(inner, tuning.log)?;
-    let cluster =
-        |log: &DamagedLog| LogOwner::in_state(log.hard_state()).map(|it| (it.cluster, it.lineage));
-    let reach = |log: &DamagedLog| (log.hard_state().term, log.hard_state().commit);
-    Ok(cluster(&inner) == cluster(named) && reach(&inner) > reach(named))
 }
 
 /// Applies the rest of the log. Returns why it could not.

@@ -7,19 +7,17 @@
 //! | The data folder | The node ran on a bare mount point, and the volume is then mounted | Meanwhile the log keeps what that volume's checkpoint needs |
 
 use tidewater_consensus::Recovered;
-use tidewater_storage::{Log, StorageError};
+use tidewater_storage::{DamagedLog, Log, StorageError};
 
 use crate::{
     Fatal, StartError,
     machine::{
         disk::{
-            folders::Disks,
-            identity::Identity,
-            log_identity::LogOwner,
-            log_in_use,
-            log_reach::{LogReach, is_note_original},
+            folders::Disks, identity::Identity, log_identity::LogOwner, log_in_use,
+            log_reach::LogReach,
         },
         store::Store,
+        tuning::Tuning,
     },
 };
 
@@ -37,6 +35,23 @@ pub(super) fn is_rolled_back(
     Ok(noted.shows_rollback(log.hard_state().term, log.last()))
 }
 
+/// Whether the data folder has a log of its own that went further than the one that was named.
+pub(super) fn has_later_log(
+    disks: &Disks,
+    named: &DamagedLog,
+    tuning: &Tuning,
+) -> Result<bool, StorageError> {
+    let inner = Disks::new(disks.data.clone())?.log;
+    if inner.birthmark()? == disks.log.birthmark()? {
+        return Ok(false);
+    }
+    let inner = DamagedLog::open(inner, tuning.log)?;
+    let cluster =
+        |log: &DamagedLog| LogOwner::in_state(log.hard_state()).map(|it| (it.cluster, it.lineage));
+    let reach = |log: &DamagedLog| (log.hard_state().term, log.hard_state().commit);
+    Ok(cluster(&inner) == cluster(named) && reach(&inner) > reach(named))
+}
+
 /// Refuses a sole voter's log that is, or may be, older than the one that it last ran with. It writes
 /// nothing, so that the right log still starts afterwards.
 pub(super) fn check_sole_log(
@@ -44,8 +59,9 @@ pub(super) fn check_sole_log(
     log: &Log,
     identity: &Identity,
     is_copy: bool,
+    tuning: &Tuning,
 ) -> Result<(), StartError> {
-    if is_rolled_back(disks, log, identity)? && (!is_copy || is_note_original(&disks.data)?) {
+    if is_rolled_back(disks, log, identity)? {
         return Err(Fatal::NoPeerToRepair(GONE_BACK.into()).into());
     }
     if is_copy && disks.has_crashed_with_another_log()? {
@@ -55,6 +71,18 @@ pub(super) fn check_sole_log(
              delete the file `{}` in the data folder and start again",
             log_in_use::FILE
         )));
+    }
+    if is_copy
+        && has_later_log(
+            disks,
+            &DamagedLog::open(disks.log.clone(), tuning.log)?,
+            tuning,
+        )?
+    {
+        return Err(StartError::Config(
+            "the log is a copy that ends before the data folder's own `log/`: copy that again"
+                .into(),
+        ));
     }
     Ok(())
 }

@@ -80,7 +80,7 @@ fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 6], StorageError> {
     Ok([(); 6].map(|()| fields.try_get_u64_le().unwrap_or(0)))
 }
 
-/// A copy of the note may have been made later than a copy of the log.
+/// A copy of the note can show that a log is old, but not that it is current.
 pub(crate) fn is_note_original(data: &Arc<dyn Disk>) -> Result<bool, StorageError> {
     let [.., inode, born] = read_note(data)?;
     let written = Birthmark { inode, born };

@@ -22,12 +22,9 @@ use super::Tenure;
 use crate::{
     Fatal,
     machine::{
+        boot::split_disks::has_later_log,
         checkpoint::files::CheckpointStore,
-        disk::{
-            folders::Disks,
-            identity::Identity,
-            log_reach::{LogReach, is_note_original},
-        },
+        disk::{folders::Disks, identity::Identity, log_reach::LogReach},
         protocol::description::{Description, Stage},
         tuning::Tuning,
     },
@@ -63,12 +60,11 @@ fn may_be_old_copy(disks: &Disks, incarnation: NodeId, tuning: &Tuning) -> Resul
     if disks.has_crashed_with_another_log()? {
         return Ok(true);
     }
-    if !is_note_original(&disks.data)? {
-        return Ok(false);
-    }
     let log = DamagedLog::open(disks.log.clone(), tuning.log)?;
     let noted = LogReach::noted(&disks.data, incarnation)?;
-    Ok(noted.shows_rollback(log.hard_state().term, log.last()) && !log.tail_is_lost())
+    let is_short = noted.shows_rollback(log.hard_state().term, log.last())
+        || has_later_log(disks, &log, tuning)?;
+    Ok(is_short && !log.tail_is_lost())
 }
 
 fn ends_before_old_checkpoint(disks: &Disks, format: u8, tuning: &Tuning) -> Result<bool, Fatal> {
