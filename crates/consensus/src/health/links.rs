@@ -35,7 +35,7 @@ const BAD_BEATS: u32 = 9;
 const GOOD_BEATS: u32 = BAD_BEATS / 3;
 /// The overdue beats that may count for each at which no majority was prompt. Followers that are away
 /// in turn never stall together. Lossy links do, though at few of their overdue beats.
-const BEATS_PER_JOINT_BEAT: u32 = 3;
+const BEATS_PER_JOINT_BEAT: u32 = 5;
 /// The bytes a second, 100 Mbit, that a link is taken to carry until it has been seen to carry more.
 const LEAST_CAPACITY: f64 = 12.5e6;
 /// A full link may deliver less than its best, since it drops packets.

@@ -23,9 +23,11 @@ async fn moved_folders_are_no_longer_copies_once_their_nodes_are_ready() {
         member.disk = member.disk.noticed_copy();
     }
     cluster.start_all();
-    cluster.accept_copies().await;
-    for member in &cluster.members {
-        let disks = Disks::new(disk_when_ready(member).await.disk()).unwrap();
+    let ready = |number: usize| disk_when_ready(&cluster.members[number]);
+    let (first, second, third, ()) =
+        tokio::join!(ready(0), ready(1), ready(2), cluster.accept_copies());
+    for (member, disk) in cluster.members.iter().zip([first, second, third]) {
+        let disks = Disks::new(disk.disk()).unwrap();
         let enrolment = Enrolment::open(disks, &member.config, &member.tuning, 1).unwrap();
         assert!(!enrolment.description().copied);
     }
