@@ -15,3 +15,5 @@
 **Left.** The comparison with `log/` goes by term and commit index, so it can miss the very last write. With no note and no original there is nothing to compare. Both then wait for the operator.
 
 **Tests.** `apart::a_short_copy_is_told_by_its_original_where_an_older_build_left_no_note`, and `apart::a_lone_voter_opens_a_copy_of_both_folders_unless_the_log_was_copied_too_early`, which used to demand that the short log starts.
+
+The scripts that first showed this copy a running log, and often failed on a temporary file that vanished meanwhile. They were run again with such files left out.

@@ -6,9 +6,13 @@ use crate::machine::{Loss, Machine};
 use crate::world::World;
 
 impl Machine {
-    /// Whether its log is, or has been, a copy or an old image. Peers may hear of that long afterwards.
+    /// Whether its log is a copy or an old image, or has been displaced by the run of one.
     fn may_seem_old(&self) -> bool {
-        self.loss >= Some(Loss::Stale) || self.was_rolled_back || self.runs_on_a_copy()
+        let wait = (self.process.as_ref()).and_then(|it| it.driver.core.survey_wait());
+        let is_displaced = wait.is_some_and(|wait| wait.doubt == LogDoubt::Displaced);
+        self.loss >= Some(Loss::Stale)
+            || (self.was_rolled_back && is_displaced)
+            || self.runs_on_a_copy()
     }
 
     fn runs_on_a_copy(&self) -> bool {

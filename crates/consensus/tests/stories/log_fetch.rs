@@ -222,6 +222,8 @@ fn a_log_is_copied_from_a_node_that_cannot_stand() {
         cluster.cut.clear();
         if is_a_copy {
             // The other three are a bare majority.
+            cluster.run(5 * SECOND);
+            assert!(cluster.leader().is_none() && cluster.core(3).survey_wait().is_some());
             cluster.core(3).vouch();
         }
         cluster.write(4, "a");
