@@ -31,6 +31,15 @@ An unopened founder no longer stops anybody, since nothing would lift that verdi
 - A clone with its original's memory has every byte that a survivor has, so no rule on the node tells them apart. Without `--rehearsal`, only a running original protects production.
 - A restore at wholly new addresses calls nobody without `--no-rehearsal`, or from an earlier release's backup.
 - A restore judges by the backup's members. If the cluster has grown since, a restore on all the earlier members needs no flag. If it is also cut off from the added ones as it starts, it later stops them.
+- A restore after a takeover does not call that takeover's lost site (`0.4/sites3-4`), since backups lack those URLs.
+
+**A tester's scripts then found three faults in this fix.**
+
+| Find | How it showed | Fix |
+|---|---|---|
+| `0.4/sites3-1` | `member add` of a machine that still ran a trial restore stopped production | A restore with no stated purpose supersedes nothing from a seat where no member ever ran. `TestAddingAMachineThatStillRunsATrialRestoreStopsNothing` |
+| `0.4/sites3-2` | A restore at the founding addresses did not call members that had moved | A founder's id counts only in a backup without peer URLs. Only the script shows this |
+| `0.4/sites3-3` | `--no-rehearsal` on a rehearsal's backup stopped nothing | It is refused. `TestRehearsalsBackupIsRefusedForARealRestore` |
 
 **Scripts.** Those of takeover-1 and M4 were given `--no-rehearsal`, and those of takeover-9 and 10 found their clusters with `--initial-cluster-state new`.
 

@@ -18,7 +18,7 @@ use std::{
 
 use tidewater_state::{Change, State};
 use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
-use tidewater_wire::{Ancestry, ClusterId, Revision, Url, pb};
+use tidewater_wire::{Ancestry, ClusterId, NodeId, Revision, Url, pb};
 
 use crate::{
     BackupHeader, NodeConfig, StartError,
@@ -34,6 +34,9 @@ const HARMLESS: &str = "lost+found";
 const PURPOSE_NEEDED: &str = "the new cluster takes the place of only some of the backup's members, so \
     the others may still be serving. Add --no-rehearsal to stop them as soon as they can be reached, or \
     --rehearsal to leave them alone";
+const OF_A_REHEARSAL: &str = "this backup is of a rehearsal, so no restore of it can stop the cluster \
+    that was copied. Restore a backup of that cluster. Or make sure that its nodes cannot start, and \
+    give --rehearsal";
 
 /// A data folder in the making. Dropping it unfinished removes all that it wrote.
 pub struct Founding {
@@ -96,6 +99,9 @@ impl Founding {
         };
         match is_rehearsal {
             Some(true) => ancestry.generation = ancestry.generation.rehearsed_by(self.cluster()),
+            Some(false) if backup.generation.is_rehearsed_by(backup.cluster) => {
+                return Err(StartError::Config(OF_A_REHEARSAL.into()));
+            }
             Some(false) => {
                 let lost_urls = left.iter().flat_map(|it| it.peer_ur_ls.clone()).collect();
                 self.identity.membership.notice =
@@ -114,12 +120,13 @@ impl Founding {
     /// members serve clients and peers on one host.
     fn takes_the_place_of(&self, old: &pb::Member) -> bool {
         let host = |url: &String| url.parse::<Url>().ok().map(|it| it.host);
-        let is_its_url = |url: &String| match old.peer_ur_ls.is_empty() {
-            true => old.client_ur_ls.iter().any(|it| host(it) == host(url)),
-            false => old.peer_ur_ls.contains(url),
-        };
-        let mut seats = self.identity.membership.members.values();
-        seats.any(|seat| seat.id.0 == old.id || seat.peer_urls.iter().any(is_its_url))
+        let seats = self.identity.membership.members.values();
+        let mut urls = seats.flat_map(|seat| &seat.peer_urls);
+        if !old.peer_ur_ls.is_empty() {
+            return urls.any(|url| old.peer_ur_ls.contains(url));
+        }
+        self.identity.membership.has_member(NodeId(old.id))
+            || urls.any(|url| old.client_ur_ls.iter().any(|it| host(it) == host(url)))
     }
 
     pub fn cluster(&self) -> ClusterId {

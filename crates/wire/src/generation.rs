@@ -63,6 +63,10 @@ impl Generation {
         }
     }
 
+    pub fn is_rehearsed_by(self, cluster: ClusterId) -> bool {
+        self.origin == cluster && self.epoch_micros > 0
+    }
+
     pub fn supersedes(self, other: Self) -> bool {
         self.origin == other.origin && self.epoch_micros > other.epoch_micros
     }

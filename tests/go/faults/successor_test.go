@@ -253,3 +253,35 @@ func TestReplicaThatWasLeftRunningIsNoLiveCluster(t *testing.T) {
 	s.start(restored)
 	s.serve(restored)
 }
+
+// startTrial restores a backup on a new machine, with these flags, and starts it.
+func (s *site) startTrial(flags ...string) *cluster.Node {
+	trial, err := s.NewMember(nil)
+	s.must(err)
+	trial.SetFlag("--initial-cluster", trial.Name+"="+trial.PeerURL)
+	tidewater(s.t, append(restoreArguments(trial, s.backUp(), time.Now()), flags...)...)
+	s.start(trial)
+	s.serve(trial)
+	return trial
+}
+
+func TestAddingAMachineThatStillRunsATrialRestoreStopsNothing(t *testing.T) {
+	s := openSite(t, 1)
+	trial := s.startTrial()
+	tidewater(t, "member", "add", trial.Name, "--peer-urls="+trial.PeerURL, "--endpoints="+s.nodes[0].ClientURL)
+	s.tempt(s.nodes...)
+	s.serve(s.nodes...)
+	s.must(s.nodes[0].Restart())
+	s.serve(s.nodes...)
+}
+
+func TestRehearsalsBackupIsRefusedForARealRestore(t *testing.T) {
+	s := openSite(t, 1)
+	trial, backup := s.startTrial("--rehearsal"), s.backUp()
+	tidewater(t, "backup", backup, "--overwrite", "--endpoints="+trial.ClientURL)
+	s.wipe(trial)
+	arguments := append(restoreArguments(trial, backup, time.Now()), "--no-rehearsal")
+	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(complaint), "this backup is of a rehearsal")
+}

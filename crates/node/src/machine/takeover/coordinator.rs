@@ -87,7 +87,10 @@ pub enum TakeoverRefusal {
          `tidewater backup --from-data-dir`, and restore that"
     )]
     CopiedFolder(String),
-    #[error("no survivor has both a log and its checkpoint: restore a backup")]
+    #[error(
+        "no survivor has both a log and its checkpoint. If a data folder has a folder superseded-ID, \
+         save that with `tidewater backup --from-data-dir`. Then restore the newest backup"
+    )]
     NoData,
     #[error(transparent)]
     Unsettled(#[from] Unsettled),

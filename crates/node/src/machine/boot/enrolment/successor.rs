@@ -21,7 +21,7 @@
 use std::time::Duration;
 
 use tidewater_storage::StorageError;
-use tidewater_wire::{Ancestry, ClusterId, Generation, planted::Bug};
+use tidewater_wire::{ClusterId, Generation, planted::Bug};
 
 use super::{Enrolment, Heard};
 use crate::machine::{Description, Identity, Stage, Store};
@@ -39,13 +39,25 @@ impl Identity {
         peer.is_founded()
             && !peer.identity.is_found_to_be_rehearsal
             && peer.identity.generation().supersedes(self.generation())
+            && !self.has_added_a_trial(&peer.identity)
             && !Bug::IgnoredSuccessor.is_planted()
+    }
+
+    /// Whether `other` was restored with no stated purpose, and is where `member add` has left only a
+    /// placeholder. It then took no member's place: the operator has added a machine that still runs it.
+    fn has_added_a_trial(&self, other: &Self) -> bool {
+        let is_unstarted_at = |url: &String| {
+            let mut seats = self.membership.members.iter();
+            seats.any(|(id, seat)| seat.learner && *id == seat.id && seat.peer_urls.contains(url))
+        };
+        let mut urls =
+            (other.membership.incarnations(other.id)).flat_map(|(_, seat)| &seat.peer_urls);
+        other.membership.notice.is_empty() && urls.any(is_unstarted_at)
     }
 
     /// Whether the cluster was founded by a rehearsal.
     pub(crate) fn is_rehearsal(&self) -> bool {
-        let begins_a_line = |it: Ancestry| it.generation.origin == self.cluster;
-        self.is_found_to_be_rehearsal || self.membership.ancestry.is_some_and(begins_a_line)
+        self.is_found_to_be_rehearsal || self.generation().is_rehearsed_by(self.cluster)
     }
 
     fn ignores(&self, successor: ClusterId) -> bool {
