@@ -137,6 +137,69 @@ async fn deleting_and_compacting_bring_back_a_disk_with_no_byte_free() {
     assert_all_have_room(&cluster).await;
 }
 
+/// A transaction of puts that keep the values of these keys.
+fn keep_values(keys: impl Iterator<Item = String>) -> Op {
+    let keep = |key: String| pb::RequestOp {
+        request: Some(pb::request_op::Request::RequestPut(pb::PutRequest {
+            key: key.into(),
+            ignore_value: true,
+            ..Default::default()
+        })),
+    };
+    Op::Txn(pb::TxnRequest {
+        success: keys.map(keep).collect(),
+        ..Default::default()
+    })
+}
+
+/// Writes this much log with commands that a full disk must take, as it must renewals. It has the
+/// pace of [`put_large`].
+async fn write_only_log(node: &Node, mib: usize) {
+    let (mut written, mut last_written) = (0, Instant::now());
+    while written < mib {
+        let delete = Op::DeleteRange(pb::DeleteRangeRequest {
+            key: vec![b'k'; MIB as usize].into(),
+            ..Default::default()
+        });
+        // It may have to wait for a checkpoint.
+        match run(node, delete).await {
+            Ok(_) => (written, last_written) = (written + 1, Instant::now()),
+            Err(error) => assert!(last_written.elapsed() < PATIENCE, "{error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn values_that_puts_keep_leave_a_way_out_of_a_full_disk() {
+    for size in [1, 3] {
+        let mut cluster = start(size, Some(700 * MIB)).await;
+        let node = cluster.node(0);
+        for number in 0..440 {
+            let began = Instant::now();
+            while !put_large(node, number).await {
+                assert!(began.elapsed() < PATIENCE, "stuck after {number}");
+            }
+        }
+        let keys = |first| (first..440).step_by(110).map(|it| format!("bulk{it}"));
+        let nodes: Vec<_> = cluster.running().collect();
+        let keep = |first: usize| nodes[first % size].write(proposal([keep_values(keys(first))]));
+        // All are admitted before any is applied. Each may be refused.
+        for outcome in Vec::from_iter((0..110).map(keep)) {
+            let _ = outcome.await;
+        }
+        write_only_log(node, 400).await;
+        for member in &mut cluster.members {
+            member.stop().await;
+            member.start();
+        }
+        let is_serving = |node: &Node| node.status().health.serving;
+        eventually("all serve", || cluster.running().all(is_serving)).await;
+        delete_and_compact(cluster.node(0)).await;
+        assert_all_have_room(&cluster).await;
+    }
+}
+
 #[tokio::test]
 async fn a_small_disk_takes_updates_for_ever() {
     let cluster = start(1, Some(512 * MIB)).await;
@@ -586,7 +649,7 @@ async fn a_run_may_lose_its_last_key_while_it_is_written_anew() {
     assert_eq!(node.restarted(0).store.applied(), node.store.applied());
 }
 
-/// A lone node with no ballast, a log that is worth trimming, and a checkpoint of 0.4 MB under way.
+/// A lone node with no ballast or history, a log that is worth trimming, and a checkpoint of 0.4 MB under way.
 async fn node_in_mid_checkpoint() -> Manual {
     let node = Manual::filled(1).await;
     let mut tuning = node.store.tuning.clone();
@@ -597,6 +660,7 @@ async fn node_in_mid_checkpoint() -> Manual {
     node.overwrite(0..KEYS);
     let history = &node.store.history;
     history.seal_through(history.head()).unwrap();
+    while history.evict().unwrap().is_some() {}
     assert!(matches!(node.step_after(10), Progress::Busy));
     node
 }
@@ -625,6 +689,103 @@ async fn the_log_has_a_checkpoints_room_only_while_that_would_not_fit() {
         assert!(node.store.log.is_leaving_free(), "after {free} bytes");
         assert!((0..5).any(|_| matches!(node.step_after(1), Progress::Written(_))));
     }
+}
+
+/// About the size of the index of [`node_with_a_large_index`]. It is four reserves.
+const LARGE_INDEX: u64 = 1 << 20;
+
+impl Manual {
+    /// Adds a KiB to the index for each number, and no value.
+    fn put_long_keys(&mut self, numbers: std::ops::Range<usize>) {
+        self.apply(numbers.map(|number| {
+            Op::Put(pb::PutRequest {
+                key: format!("long{number:04}").repeat(128).into(),
+                ..Default::default()
+            })
+        }));
+    }
+
+    fn refuses_puts_with(&self, free: u64) -> bool {
+        self.leave_free(free);
+        self.store.measure_space().unwrap();
+        self.store.is_short_of_space()
+    }
+}
+
+async fn node_with_a_large_index() -> Manual {
+    let mut node = Manual::filled(1).await;
+    node.put_long_keys(0..1024);
+    node.tend();
+    node
+}
+
+#[tokio::test]
+async fn puts_leave_room_for_kept_values_and_for_the_growth_of_the_index() {
+    let mut node = node_with_a_large_index().await;
+    assert!(!node.refuses_puts_with(LARGE_INDEX * 5 / 4));
+    node.apply((0..KEYS).map(keep_value));
+    assert!(node.refuses_puts_with(LARGE_INDEX * 5 / 4));
+    assert!(!node.refuses_puts_with(2 * LARGE_INDEX));
+    node.put_long_keys(1024..1536);
+    assert!(node.refuses_puts_with(2 * LARGE_INDEX));
+}
+
+#[tokio::test]
+async fn history_leaves_room_for_a_large_index() {
+    let mut node = node_with_a_large_index().await;
+    node.delete(0..KEYS);
+    let history = &node.store.history;
+    assert!(!node.refuses_puts_with(LARGE_INDEX * 5 / 4));
+    assert!(history.seal_through(history.head()).is_err());
+    assert!(node.disk.available_bytes().unwrap() > LARGE_INDEX);
+}
+
+#[tokio::test]
+async fn puts_are_refused_until_the_ballast_fits_again() {
+    let mut node = node_with_a_large_index().await;
+    node.disk.remove("ballast").unwrap();
+    assert!(node.refuses_puts_with(2 * LARGE_INDEX));
+    assert!(!node.refuses_puts_with(LARGE_INDEX * 11 / 4));
+    node.tend();
+    assert!(node.disk.open("ballast").is_ok() && !node.store.is_short_of_space());
+}
+
+#[tokio::test]
+async fn a_checkpoint_gets_the_room_of_history_if_the_store_fills_the_disk_or_the_log_waits() {
+    for is_crowded in [false, true] {
+        let mut node = node_with_a_large_index().await;
+        node.disk.remove("ballast").unwrap();
+        node.delete(0..KEYS);
+        let history_bytes = node.store.history.disk_bytes();
+        let writes = |node: &mut Manual| {
+            assert!(node.refuses_puts_with(LARGE_INDEX * 3 / 4));
+            (0..50).any(|_| matches!(node.step_after(10), Progress::Written(_)))
+        };
+        if is_crowded {
+            let other = node.disk.create("other").unwrap();
+            other.write(0, &vec![0; 8 << 20]).unwrap();
+            assert!(!writes(&mut node));
+            assert_eq!(node.store.history.disk_bytes(), history_bytes);
+            node.store.relieve_log(true).unwrap();
+        }
+        assert!(writes(&mut node));
+        assert!(node.store.history.disk_bytes() > history_bytes / 2);
+    }
+}
+
+#[tokio::test]
+async fn a_run_shrinks_in_place_beside_an_index_that_is_larger_than_the_reserve() {
+    let mut node = node_with_a_large_index().await;
+    let run_bytes = |node: &Manual| node.runs().iter().map(|(_, bytes)| bytes).sum::<u64>();
+    let before = run_bytes(&node);
+    node.delete((0..KEYS).step_by(6));
+    node.forget_history();
+    node.tend();
+    assert!(run_bytes(&node) >= before);
+    node.disk.remove("ballast").unwrap();
+    assert!(node.refuses_puts_with(LARGE_INDEX + (100 << 10)));
+    node.checkpoint().unwrap();
+    assert!(run_bytes(&node) < before - before / 7);
 }
 
 #[tokio::test]

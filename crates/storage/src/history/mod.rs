@@ -78,6 +78,8 @@ pub struct History {
     given_up: AtomicI64,
     /// See [`seal_when_it_fits`](Self::seal_when_it_fits).
     overdue: AtomicI64,
+    /// See [`leave_free`](Self::leave_free).
+    claimed_bytes: AtomicU64,
     /// See [`seal_soon`](Self::seal_soon).
     promised: AtomicI64,
     /// Of everything ever appended, as [`tail::weight`] counts it.
@@ -208,6 +210,7 @@ impl History {
             oldest: oldest.0.into(),
             given_up: i64::MIN.into(),
             overdue: 0.into(),
+            claimed_bytes: 0.into(),
             promised: 0.into(),
             weight: 0.into(),
             view: ArcSwap::from_pointee(View {

@@ -6,6 +6,7 @@
 //! | Free space | History |
 //! |---|---|
 //! | Under two segments | Compacted files go at once, with no grace |
+//! | Too little for the next checkpoint, after the write | Is not written, unless the node is stopped |
 //! | Under a third of one, after the write | Is not written. The rest is for the log and checkpoints |
 //! | The same, and the log needs a checkpoint | Is written first, if it fits in half of that third. Otherwise it follows as soon as it does, and until then a crash makes it a gap |
 //! | The same, and the node is stopped | Is written, if it fits in seven eighths of that third |
@@ -40,6 +41,11 @@ const LAST_RESERVE_DIVISOR: u64 = 8;
 const WORTH_DROPPING_DIVISOR: u64 = 8;
 
 impl History {
+    /// Has every write leave this much free, for the next checkpoint, unless the node is stopping.
+    pub fn leave_free(&self, bytes: u64) {
+        self.claimed_bytes.store(bytes, Relaxed);
+    }
+
     /// Call when [`maintain`](Self::maintain) has found the disk full. Apply would otherwise stop,
     /// with the compaction that frees the disk still to come.
     pub fn shed(&self) {
@@ -151,10 +157,11 @@ impl History {
             (record.wire_len() + carried.map_or(0, |prev| prev.wire_len())) as u64
         });
         let is_overdue = self.overdue().is_some_and(|it| it.overlaps(segment.span()));
+        let claimed = self.claimed_bytes.load(Relaxed);
         let reserve = match upkeep.is_stopping {
             true => self.reserve_bytes() / LAST_RESERVE_DIVISOR,
-            false if is_overdue => self.reserve_bytes() / OVERDUE_RESERVE_DIVISOR,
-            false => self.reserve_bytes(),
+            false if is_overdue => claimed.max(self.reserve_bytes() / OVERDUE_RESERVE_DIVISOR),
+            false => claimed.max(self.reserve_bytes()),
         };
         let needed = bytes.sum::<u64>() + reserve;
         match self.shelf.disk.available_bytes()? < needed {

@@ -400,8 +400,9 @@ impl Log {
             && !self.pending.entries.is_empty()
         {
             let end = *offset + bytes.len() as u64;
-            if end > segment.file.size()? {
-                self.reader.require_room_to_grow()?;
+            let growth = end.saturating_sub(segment.file.size()?);
+            if growth > 0 {
+                self.reader.require_room_to_grow(growth)?;
             }
         }
         segment.file.write(*offset, &bytes)?;

@@ -86,9 +86,9 @@ impl LogReader {
         self.index.read().claimed_bytes > 0
     }
 
-    pub(super) fn require_room_to_grow(&self) -> Result<()> {
+    pub(super) fn require_room_to_grow(&self, bytes: u64) -> Result<()> {
         let claimed = self.index.read().claimed_bytes;
-        self.require_room(claimed)
+        self.require_room(bytes.saturating_add(claimed))
     }
 
     pub(super) fn require_room_for_spare(&self, bytes: u64) -> Result<()> {

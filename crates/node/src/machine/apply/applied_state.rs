@@ -19,6 +19,7 @@ use tidewater_wire::LogIndex;
 
 use crate::machine::checkpoint::{
     fleet_size::FleetSize,
+    growth::Growth,
     image::{Image, Point},
 };
 
@@ -47,6 +48,8 @@ struct Progress {
     /// The state's hash after each of the latest entries, ending with `index`.
     hashes: VecDeque<u64>,
     fleet_size: FleetSize,
+    /// Since the newest checkpoint.
+    growth: Growth,
     awaited_value: Option<Record>,
     needs_snapshot: bool,
     /// How far this node's own log could take apply, when consensus last asked for a snapshot.
@@ -76,6 +79,20 @@ impl AppliedState {
         self.progress.lock().work
     }
 
+    /// What the entries after the newest checkpoint add to the next.
+    pub(crate) fn growth(&self) -> Growth {
+        self.progress.lock().growth
+    }
+
+    /// Call once a checkpoint at `index` is published, with the growth from just before it began.
+    pub(crate) fn cover(&self, index: LogIndex, covered: Growth) {
+        let mut progress = self.progress.lock();
+        progress.growth = match progress.index <= index {
+            true => Growth::default(),
+            false => progress.growth.minus(covered),
+        };
+    }
+
     /// The most leases that the state has lately held.
     pub fn fleet_size(&self) -> u64 {
         self.progress.lock().fleet_size.leases()
@@ -89,10 +106,11 @@ impl AppliedState {
     }
 
     /// Publishes that the next entry has been applied. The caller still holds the lock on `point`.
-    pub(super) fn record_entry(&self, point: &Point, state: &State) {
+    pub(super) fn record_entry(&self, point: &Point, state: &State, growth: Growth) {
         let hash = state.hash();
         let mut progress = self.progress.lock();
         (progress.index, progress.work) = (point.position.index, point.work);
+        progress.growth = progress.growth.plus(growth);
         progress.fleet_size.note(state.lease_count(), point.work);
         if progress.hashes.len() == HASHES_KEPT {
             progress.hashes.pop_front();
@@ -156,6 +174,7 @@ impl AppliedState {
 impl Progress {
     fn jump_to(&mut self, point: &Point, state: &State) {
         (self.index, self.work) = (point.position.index, point.work);
+        self.growth = Growth::default();
         self.hashes = [state.hash()].into();
         (self.awaited_value, self.needs_snapshot) = (None, false);
     }

@@ -22,6 +22,7 @@ use crate::{
     machine::{
         checkpoint::{
             files::Loaded,
+            growth::Growth,
             image::Image,
             replay_cost::{
                 BYTE_WORK, CHANGE_WORK, COMMAND_WORK, ENTRY_WORK, KEY_WORK, RENEWAL_WORK,
@@ -152,6 +153,7 @@ impl Applier {
             state: store.apply.state.write(),
             parallel: &mut self.parallel.borrow_mut(),
             changes: Vec::new(),
+            growth: Growth::default(),
             work: ENTRY_WORK,
             work_at_slice: 0,
             await_history: &await_history,
@@ -218,7 +220,7 @@ impl Applier {
             store.history.compact(state.oldest_start());
         }
 
-        store.apply.record_entry(&point, &state);
+        store.apply.record_entry(&point, &state, writer.growth);
         Ok(expiring)
     }
 
@@ -276,6 +278,7 @@ struct Writer<'a> {
     parallel: &'a mut ParallelWriter,
     /// Not yet in history.
     changes: Vec<Change>,
+    growth: Growth,
     work: u64,
     work_at_slice: u64,
     await_history: &'a dyn Fn(),
@@ -395,6 +398,7 @@ impl Writer<'_> {
     fn publish(&mut self) {
         self.flush();
         if !self.changes.is_empty() {
+            self.growth.count(&self.changes);
             self.store.history.append(std::mem::take(&mut self.changes));
         }
     }

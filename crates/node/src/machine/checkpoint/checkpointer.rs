@@ -18,6 +18,7 @@ use tidewater_wire::{LogIndex, NodeId, Revision};
 use super::{
     cramped::{CRAMPED_DELAY, Cramped},
     files::{Contents, Loaded},
+    growth::Growth,
     image::Point,
     manifest::{NamedRun, Runs},
     merger::Merger,
@@ -86,6 +87,9 @@ struct Job {
     source: Source,
     draft: Draft,
     stamp: u64,
+    /// What it covers, and the room that is kept for it.
+    growth: Growth,
+    room_bytes: u64,
     names_merged: bool,
     started: Duration,
     /// History must be sealed this far first, since replay cannot make earlier history again.
@@ -229,6 +233,16 @@ impl Checkpointer {
 
     /// Writes a few megabytes, at most.
     pub fn step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, StorageError> {
+        let progress = self.step_or_abandon(peers, now);
+        self.store.set_draft_bytes(self.job.is_some().then_some(0));
+        progress
+    }
+
+    fn step_or_abandon(
+        &mut self,
+        peers: &dyn Peers,
+        now: Duration,
+    ) -> Result<Progress, StorageError> {
         let is_own = |job: &Job| matches!(job.source, Source::Own { .. });
         let was_own = self.wanted.is_none() && self.job.as_ref().is_some_and(is_own);
         let was_fetch = !was_own && (self.wanted.is_some() || self.job.is_some());
@@ -438,6 +452,7 @@ impl Checkpointer {
         let is_new = |record: &&Record| record.mod_revision().0 > runs.through;
         let new = state.records_from(0).filter(is_new);
         self.store.checkpoint.summary().index_bytes
+            + self.store.needs().growth.index_bytes
             + new.map(Record::wire_len).sum::<usize>() as u64
     }
 
@@ -466,7 +481,9 @@ impl Checkpointer {
             return Ok(false);
         }
         let (runs, checkpointed) = (store.checkpoint.runs(), store.checkpoint.index());
-        let has_log = store.log.bytes_after(checkpointed) >= store.tuning.log.segment_bytes;
+        let uncovered =
+            (store.log.bytes_after(checkpointed)).max(store.needs().growth.room_bytes());
+        let has_log = uncovered >= store.tuning.log.segment_bytes;
         Ok(
             (store.applied() > checkpointed && (has_log || self.has_less(&runs)))
                 || (self.merger.is_none() && self.run_to_shrink(&runs, now)?.is_some()),
@@ -489,14 +506,15 @@ impl Checkpointer {
         Ok(match store.is_short_of_space() {
             true => store.utmost_room()?.saturating_sub(spared),
             false => {
-                (store.disks.data.available_bytes()?).saturating_sub(store.tuning.reserve_bytes)
+                (store.disks.data.available_bytes()?).saturating_sub(store.needs().left_by_puts())
             }
         })
     }
 
     fn run_to_shrink(&self, runs: &Runs, now: Duration) -> Result<Option<NamedRun>, StorageError> {
         let (store, reserve) = (&self.store, self.store.tuning.reserve_bytes);
-        let is_full = store.is_short_of_space() && store.disks.data.available_bytes()? < reserve;
+        let is_full = store.is_short_of_space()
+            && store.disks.data.available_bytes()? < store.needs().left_by_puts();
         // A build of an earlier format could not finish a step in place that a crash has interrupted.
         let last_resort = runs
             .most_wasteful(u64::MAX, reserve)
@@ -600,6 +618,8 @@ impl Checkpointer {
         let draft = Draft::new(folder, &point, revision, runs.unwrap_or_default())?;
         let mut job = Job {
             stamp: point.work,
+            growth: Growth::default(),
+            room_bytes: self.store.needs().checkpoint(),
             names_merged: false,
             point,
             source: Source::Peer(call),
@@ -627,6 +647,7 @@ impl Checkpointer {
     fn begin_own(&mut self, started: Duration) -> Result<Job, StorageError> {
         let store = &self.store.clone();
         let is_warm = !store.history.values().is_loading();
+        let (growth, room_bytes) = (store.apply.growth(), store.needs().checkpoint());
         let image = store.capture();
         let needs_history = image.state.revision();
         let (mut runs, is_damaged) = (store.checkpoint.runs(), store.checkpoint.is_damaged());
@@ -642,6 +663,9 @@ impl Checkpointer {
         } else if store.is_short_of_space() && (is_log_waiting || self.has_less(&runs)) {
             self.make_room(self.bytes_to_add(&image.state, &runs))?;
         }
+        if self.cramped.is_some() && store.is_last_resort_due()? {
+            store.make_room_at_any_cost(self.bytes_to_add(&image.state, &runs))?;
+        }
         self.merged
             .into_iter()
             .for_each(|run| runs.replace_parts(run));
@@ -653,6 +677,8 @@ impl Checkpointer {
         )?;
         Ok(Job {
             stamp: self.schedule.stamp(),
+            growth,
+            room_bytes,
             names_merged: self.merged.is_some(),
             point: image.point,
             source: Source::Own {
@@ -676,6 +702,7 @@ impl Checkpointer {
             now - job.started,
         );
         let through = job.needs_history.min(store.history.head());
+        store.set_draft_bytes(Some(job.room_bytes));
         match store.history.seal_at(pace, through) {
             // History may need the very room that this frees.
             Err(StorageError::Full(_))
@@ -689,6 +716,7 @@ impl Checkpointer {
             Err(full @ StorageError::Full(_)) => return Err(Failure::History(full)),
             sealed => sealed?,
         }
+        store.set_draft_bytes(Some(0));
         // From here on the new index may be in place, even after an error.
         self.is_untidy = false;
         let Written {
@@ -712,6 +740,7 @@ impl Checkpointer {
             is_format_1: false,
         };
         store.checkpoint.adopt(&job.point, contents);
+        store.apply.cover(index, job.growth);
         self.cramped = None;
         store.space.set_cramped_below(0);
         if is_whole {

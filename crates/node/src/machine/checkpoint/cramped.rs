@@ -1,8 +1,9 @@
 //! What follows a checkpoint that ran out of room.
 //!
-//! While the next one would fit, the log leaves it that room. Otherwise the log may have it, since
-//! only a deletion can help then. So a checkpoint that merely lost its room to a merge or to history
-//! must not count as one that does not fit: the log would fill the disk, and then none would.
+//! While the next one would fit, if need be in place of the ballast and history, the log leaves it that
+//! room. Otherwise the log may have it, since only a deletion can help then. So a checkpoint that merely
+//! lost its room to a merge or to history must not count as one that does not fit: the log would fill
+//! the disk, and then none would.
 
 use std::time::Duration;
 
@@ -36,7 +37,7 @@ impl Cramped {
         // A second failure in enough room shows that one of the two figures is wrong.
         let is_misjudged = bytes <= free_bytes && last.is_some();
         let needed_bytes = if is_misjudged {
-            store.utmost_room()?.saturating_add(bytes)
+            store.last_resort_room()?.saturating_add(bytes)
         } else {
             bytes
         };
@@ -55,8 +56,8 @@ impl Cramped {
             store.disks.data.available_bytes()?,
             store.tuning.reserve_bytes,
         );
-        let room = if store.space.is_log_waiting() {
-            store.utmost_room()?
+        let room = if store.is_last_resort_due()? {
+            store.last_resort_room()?
         } else {
             free
         };

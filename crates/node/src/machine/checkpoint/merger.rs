@@ -35,7 +35,7 @@ impl Merger {
         is_pressing: bool,
     ) -> Result<Option<Self>, StorageError> {
         let bytes: u64 = parts.iter().map(|part| part.live_bytes).sum();
-        let needed = bytes + store.tuning.reserve_bytes;
+        let needed = bytes + store.needs().left_by_puts();
         let Some(first) = parts.first() else {
             return Ok(None);
         };

@@ -4,6 +4,7 @@ pub(crate) mod checkpointer;
 mod cramped;
 pub(crate) mod files;
 pub(crate) mod fleet_size;
+pub(crate) mod growth;
 pub(crate) mod image;
 pub(crate) mod loader;
 pub(crate) mod manifest;

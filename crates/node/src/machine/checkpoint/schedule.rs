@@ -21,6 +21,7 @@
 //!
 //! A flood leaves no time for turns, and two periods' work makes a checkpoint pressing. Further behind,
 //! write credit [paces writes](tidewater_flow::sealing), which holds replay to its [`ReplayBudget`].
+//! One is also pressing while the log waits for room on a full disk.
 
 use std::time::Duration;
 
@@ -130,7 +131,9 @@ impl Store {
     /// Whether finishing a checkpoint now matters more than clients' latency.
     pub fn is_checkpoint_pressing(&self) -> bool {
         let (work, budget) = (self.uncovered_work(), budget(self));
-        work >= budget.paced_from() || (work >= budget.period && self.checkpoint.is_late())
+        work >= budget.paced_from()
+            || (work >= budget.period && self.checkpoint.is_late())
+            || self.space.is_log_waiting()
     }
 
     /// What a start would replay, in the weight of write credit.

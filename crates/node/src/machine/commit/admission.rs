@@ -9,13 +9,16 @@ use std::sync::{
 };
 
 use tidewater_consensus::Bounds;
-use tidewater_state::{Proposal, Reply, Rules};
+use tidewater_state::{Op, Proposal, Reply, Rules};
 use tidewater_storage::StorageError;
 use tidewater_wire::{NodeId, Revision, Status, errors};
 
 use crate::{
     NodeConfig,
-    machine::{space::quota_terms::Quotas, store::Store},
+    machine::{
+        space::{needs::KeptRoom, quota_terms::Quotas},
+        store::Store,
+    },
 };
 
 const NOT_LOADED: usize = usize::MAX;
@@ -49,15 +52,19 @@ pub struct WriteAdmission {
     is_full_elsewhere: AtomicBool,
 }
 
-/// The positions of the commands that [`WriteAdmission::admit`] took out of a proposal.
+/// The commands that [`WriteAdmission::admit`] took out of a proposal. Keep it until the rest have
+/// been applied, since it also holds their room on the disk.
 #[derive(Default)]
 #[must_use]
-pub struct RefusedCommands(Vec<usize>);
+pub struct RefusedCommands {
+    positions: Vec<usize>,
+    room_of_the_rest: Vec<KeptRoom>,
+}
 
 impl RefusedCommands {
     /// Inserts "no space" for each, so that `replies` match the commands as the caller gave them.
     pub fn add_replies(self, replies: &mut Vec<Result<Reply, Status>>) {
-        for at in self.0 {
+        for at in self.positions {
             replies.insert(at, Err(errors::NO_SPACE));
         }
     }
@@ -86,15 +93,27 @@ impl WriteAdmission {
     /// Takes out the commands that a full disk forbids, and fills in the quota and the rules.
     /// Deletes, compactions and renewals always stay: they are the way out of a full disk.
     pub fn admit(&self, proposal: &mut Proposal) -> RefusedCommands {
-        let mut refused = Vec::new();
-        if self.store.is_short_of_space() || self.is_full_elsewhere.load(Relaxed) {
-            let mut places = 0..;
-            proposal.commands.retain(|command| {
-                let at = places.next().filter(|_| self.store.needs_room(&command.op));
-                refused.extend(at);
-                at.is_none()
-            });
-        }
+        let (store, mut refused, mut places) = (&*self.store, RefusedCommands::default(), 0..);
+        let is_full = store.is_short_of_space() || self.is_full_elsewhere.load(Relaxed);
+        let mut fits = |op: &Op| {
+            if is_full {
+                return !store.needs_room(op);
+            }
+            // A few short requests can keep more than the disk has, before it is next measured.
+            let kept_bytes = op.kept_bytes(|| store.state()) as u64;
+            if kept_bytes == 0 {
+                return true;
+            }
+            let room = KeptRoom::take(store, kept_bytes);
+            let fits = room.is_some() || !store.needs_room(op);
+            refused.room_of_the_rest.extend(room);
+            fits
+        };
+        proposal.commands.retain(|command| {
+            let at = places.next().filter(|_| !fits(&command.op));
+            refused.positions.extend(at);
+            at.is_none()
+        });
         let quotas = Quotas {
             least: self.quota_bytes(),
             usual: self.usual_quota_bytes.load(Relaxed),
@@ -103,7 +122,7 @@ impl WriteAdmission {
         };
         (proposal.quota_bytes, proposal.reserve_bytes) = quotas.terms();
         proposal.rules = self.rules();
-        RefusedCommands(refused)
+        refused
     }
 
     /// The quota in force for writes that this node takes.

@@ -3,6 +3,7 @@
 //! Deleted keys stay on the disk until a checkpoint without them is written. If something else has
 //! taken the last free byte, the ballast's room is all that there is to write it in. The node's own
 //! writes do not take that room: puts are refused, and then the log waits, while it still fits.
+//! Once it is spent, puts are refused until it fits again.
 
 use tidewater_storage::{StorageError, write_small_file};
 
@@ -11,8 +12,6 @@ use crate::machine::store::Store;
 const NAME: &str = "ballast";
 /// The ballast's size is the reserve divided by this, unless a checkpoint's index needs more.
 const SIZE_DIVISOR: u64 = 8;
-/// The ballast is written only while this many times the reserve is free.
-const ROOMY_RESERVES: u64 = 2;
 
 impl Store {
     /// Zero if there is no ballast.
@@ -28,14 +27,32 @@ impl Store {
         Ok((self.disks.data.available_bytes()?).saturating_add(self.ballast_bytes()?))
     }
 
-    /// Writes the ballast, or writes it anew once the checkpoint's index has outgrown it.
-    pub(crate) fn keep_ballast(&self) -> Result<(), StorageError> {
-        let (data, reserve) = (&self.disks.data, self.tuning.reserve_bytes);
+    /// The same with history gone too.
+    pub(crate) fn last_resort_room(&self) -> Result<u64, StorageError> {
+        Ok(self
+            .utmost_room()?
+            .saturating_add(self.history.disk_bytes()))
+    }
+
+    /// Notes and returns what the ballast must grow by, if it is gone or the checkpoint's index has outgrown it.
+    pub(super) fn measure_ballast(&self) -> Result<u64, StorageError> {
         let index = self.checkpoint.summary().pure_index_bytes();
-        let size = (reserve / SIZE_DIVISOR).max(index + index / 2);
-        if self.ballast_bytes()? <= index
-            && data.available_bytes()? >= ROOMY_RESERVES * reserve.max(size)
-        {
+        let size = (self.tuning.reserve_bytes / SIZE_DIVISOR).max(index + index / 2);
+        let present = self.ballast_bytes()?;
+        let missing = if present <= index { size - present } else { 0 };
+        self.space.usage.lock().missing_ballast_bytes = missing;
+        Ok(missing)
+    }
+
+    /// Writes a missing ballast, if the disk has room for that and for puts.
+    pub(crate) fn keep_ballast(&self) -> Result<(), StorageError> {
+        let (data, missing) = (&self.disks.data, self.measure_ballast()?);
+        let needed = (self.needs().left_by_puts()).max(self.tuning.reserve_bytes + missing);
+        if missing > 0 && data.available_bytes()? >= needed {
+            let size = self.ballast_bytes()? + missing;
+            // Until it has its name, it counts both as missing and against the free space.
+            self.set_draft_bytes(Some(0));
+            self.drop_ballast()?;
             write_small_file(data, NAME, &vec![0; size as usize])?;
         }
         Ok(())

@@ -1,6 +1,9 @@
 //! What the node last measured of its disks, and which jobs are waiting for room.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use tidewater_wire::Revision;
@@ -9,6 +12,8 @@ use tidewater_wire::Revision;
 pub(crate) struct DiskSpace {
     /// Whether puts must be refused. Every proposal reads it, so it takes no lock.
     pub(super) is_short: AtomicBool,
+    /// The sum of every [`KeptRoom`](super::needs::KeptRoom).
+    pub(super) kept_bytes: Arc<AtomicU64>,
     pub(super) usage: Mutex<Usage>,
 }
 
@@ -17,6 +22,13 @@ pub(super) struct Usage {
     /// The room, in bytes, that the last checkpoint lacked. Zero if it was written.
     pub cramped_below: u64,
     pub is_log_waiting: bool,
+    /// On the data folder's disk, once that has been measured.
+    pub free_bytes: Option<u64>,
+    pub missing_ballast_bytes: u64,
+    /// While the checkpointer writes, how much of a checkpoint's room it is known to have taken.
+    pub draft_bytes: Option<u64>,
+    /// Whether the data folder's disk was full when no checkpoint was last under way.
+    pub was_full_at_rest: bool,
     /// The size of the live keys and values, when the state was last free to be read.
     pub live_bytes: u64,
     /// The size of history on disk, when it was last maintained.

@@ -3,10 +3,11 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tidewater_state::{Op, has_deletion, may_grow};
-use tidewater_storage::{Disk, StorageError};
+use tidewater_storage::StorageError;
 
 use tidewater_wire::Revision;
 
+use super::needs::Needs;
 use crate::machine::store::Store;
 
 /// History grows only at the cost of its oldest part while fewer of its segments are free.
@@ -20,6 +21,7 @@ impl Store {
     pub fn measure_space(&self) -> Result<(), StorageError> {
         let for_data = self.disks.data.available_bytes()?;
         let free = for_data.min(self.disks.log.available_bytes()?);
+        self.space.usage.lock().free_bytes = Some(for_data);
         let short = for_data < self.claim_room()? || free < self.tuning.reserve_bytes;
         match (self.space.is_short.swap(short, Relaxed), short) {
             (false, true) => tracing::error!(
@@ -32,35 +34,45 @@ impl Store {
         Ok(())
     }
 
-    /// The most that the next checkpoint's run should take.
-    pub(crate) fn uncovered_value_bytes(&self) -> u64 {
-        let live_bytes = self.try_state().map(|state| state.live_bytes());
-        let mut usage = self.space.usage.lock();
-        let live_bytes = live_bytes.unwrap_or(usage.live_bytes);
-        usage.live_bytes = live_bytes;
-        drop(usage);
-        let checkpointed = self.checkpoint.index();
-        self.log.bytes_after(checkpointed).min(live_bytes)
+    /// Says whether a checkpoint is under way, and how much of its room it is known to have taken.
+    pub(crate) fn set_draft_bytes(&self, bytes: Option<u64>) {
+        if std::mem::replace(&mut self.space.usage.lock().draft_bytes, bytes) != bytes {
+            self.claim_from_history(self.needs());
+        }
     }
 
-    /// Keeps the log off the next checkpoint's room. Returns the free space on the data folder's
-    /// disk below which puts must be refused.
-    pub(crate) fn claim_room(&self) -> Result<u64, StorageError> {
-        let (values, reserve) = (self.uncovered_value_bytes(), self.tuning.reserve_bytes);
+    fn claim_from_history(&self, needs: Needs) {
+        let usage = self.space.usage.lock();
+        let taken = usage.draft_bytes.unwrap_or(0);
+        (self.history).leave_free(needs.left_by_history().saturating_sub(taken));
+    }
+
+    /// Keeps the log and history off the next checkpoint's room. Returns the free space on the data
+    /// folder's disk below which puts must be refused.
+    fn claim_room(&self) -> Result<u64, StorageError> {
         // Read first: the checkpointer clears this after it has published a checkpoint.
         let cramped_below = self.space.usage.lock().cramped_below;
-        let is_cramped = cramped_below > 0 && self.utmost_room()? < cramped_below;
-        let (index, applied) = (self.checkpoint.summary().index_bytes, self.applied());
+        let is_cramped = cramped_below > 0 && self.last_resort_room()? < cramped_below;
+        self.measure_ballast()?;
+        let (needs, applied) = (self.needs(), self.applied());
         let (base, log) = (self.log.base().index, &self.log);
         let freed = log
             .bytes_after(base)
             .saturating_sub(log.bytes_after(applied));
         let is_of_use =
             freed >= self.tuning.log.segment_bytes && !is_cramped && self.has_one_disk()?;
-        let claimed = index + values + reserve / 4;
+        let claimed = needs.left_by_log();
         log.leave_free(if is_of_use { claimed } else { 0 });
         log.keep_spares_off(if self.has_one_disk()? { claimed } else { 0 });
-        Ok(reserve.max(index + values + reserve / 2))
+        self.claim_from_history(needs);
+        Ok(needs.left_by_puts())
+    }
+
+    /// Whether the data folder's disk has too little room for puts, and no checkpoint that is due
+    /// explains it. One that is under way must be allowed for.
+    fn is_full_at_rest(&self) -> Result<bool, StorageError> {
+        let needs = self.needs().at_rest(self.tuning.log.segment_bytes);
+        Ok(self.disks.data.available_bytes()? < needs.left_by_puts())
     }
 
     /// Whether a full disk must refuse `op`.
@@ -79,6 +91,28 @@ impl Store {
             true => self.history.evict_oldest(),
             false => Ok(()),
         }
+    }
+
+    /// Whether a checkpoint that did not fit may have the room of history. Another program's use of
+    /// the disk may pass, so that is waited out for as long as the log goes on.
+    pub(crate) fn is_last_resort_due(&self) -> Result<bool, StorageError> {
+        Ok(self.space.is_log_waiting() || self.has_most_of_data_disk()?)
+    }
+
+    fn has_most_of_data_disk(&self) -> Result<bool, StorageError> {
+        Ok(self.bytes_on_data_disk()? >= self.disks.data.capacity_bytes()? / 2)
+    }
+
+    /// Gives the ballast, and then the oldest history, to a checkpoint of about `bytes`. It gives
+    /// nothing if all of that would be too little.
+    pub(crate) fn make_room_at_any_cost(&self, bytes: u64) -> Result<(), StorageError> {
+        let wanted = bytes + self.tuning.reserve_bytes / 8;
+        let is_lacking = || self.disks.data.available_bytes().map(|free| free < wanted);
+        if is_lacking()? && bytes <= self.last_resort_room()? {
+            self.drop_ballast()?;
+            while is_lacking()? && self.history.evict()?.is_some() {}
+        }
+        Ok(())
     }
 
     fn has_one_disk(&self) -> Result<bool, StorageError> {
@@ -144,8 +178,7 @@ impl Store {
         if self.history.volatile().is_empty() {
             return Ok(());
         }
-        let checkpoint_bytes = self.checkpoint.summary().index_bytes + self.uncovered_value_bytes();
-        let spare_bytes = checkpoint_bytes + 2 * self.tuning.reserve_bytes;
+        let spare_bytes = self.needs().left_by_puts() + self.tuning.reserve_bytes;
         let after = self.history_floor().unwrap_or_default();
         match self.history.rewrite_dropped(after, spare_bytes) {
             Err(StorageError::Full(_)) => Ok(()),
@@ -158,25 +191,30 @@ impl Store {
     pub fn relieve_disk(&self) -> Result<bool, StorageError> {
         self.contain_history()?;
         if !self.is_short_of_space() {
+            self.space.usage.lock().was_full_at_rest = false;
             self.rewrite_dropped_history()?;
             return Ok(false);
         }
         self.history.drop_compaction_point()?;
-        let is_filled_by = |disk: &dyn Disk, bytes: u64| -> Result<bool, StorageError> {
-            let is_full = disk.available_bytes()? < self.tuning.reserve_bytes;
-            Ok(is_full && bytes >= disk.capacity_bytes()? / 2)
-        };
-        let (data, log) = (&*self.disks.data, &*self.disks.log);
+        let (data, log, reserve) = (&self.disks.data, &self.disks.log, self.tuning.reserve_bytes);
+        let is_writing = || self.space.usage.lock().draft_bytes.is_some();
+        let (was_writing, is_full_at_rest) = (is_writing(), self.is_full_at_rest()?);
+        let is_at_rest = !was_writing && !is_writing();
+        if is_at_rest {
+            self.space.usage.lock().was_full_at_rest = is_full_at_rest;
+        }
+        let lacks_room = (is_at_rest && is_full_at_rest) || data.available_bytes()? < reserve;
+        let is_full = lacks_room || self.space.usage.lock().was_full_at_rest;
         let (history_bytes, log_bytes) = (
             self.history.disk_bytes(),
             self.log.bytes_after(self.log.base().index),
         );
-        if !is_filled_by(data, self.bytes_on_data_disk()?)? {
-            return is_filled_by(log, log_bytes);
+        if !is_full || !self.has_most_of_data_disk()? {
+            return Ok(log.available_bytes()? < reserve && log_bytes >= log.capacity_bytes()? / 2);
         }
         let has_spare_history = history_bytes > self.tuning.history.segment_bytes;
-        if has_spare_history {
-            self.history.evict_oldest()?;
+        if has_spare_history && lacks_room {
+            self.history.evict()?;
         }
         Ok(!has_spare_history)
     }
@@ -188,6 +226,6 @@ impl Store {
             false => 0,
         };
         let checkpoint_bytes = self.checkpoint.summary().bytes;
-        Ok(self.history.disk_bytes() + checkpoint_bytes + log_bytes)
+        Ok(self.history.disk_bytes() + checkpoint_bytes + log_bytes + self.ballast_bytes()?)
     }
 }
