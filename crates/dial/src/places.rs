@@ -1,14 +1,15 @@
 //! A listener's few places for connections that have yet to say what they want.
 //!
 //! If each kept its place until it timed out, one host's silent connections would hold every other
-//! in the listen queue. So while all places are taken, a host with over a quarter of them loses its
-//! oldest. A crowd from many hosts waits its turn, and so cannot push its own members out.
+//! in the listen queue. So while all places are taken, a host that is silent in over a quarter of them
+//! loses its oldest. A crowd from many hosts waits its turn, and so cannot push its own members out.
 
 use std::{collections::HashMap, future::pending, net::IpAddr, sync::Arc, time::Duration};
 
 use tokio::{
+    net::TcpStream,
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 
 /// A connection keeps its place for at least this long.
@@ -30,7 +31,7 @@ struct Occupant {
 /// It is free again once dropped.
 pub struct Place {
     _permit: OwnedSemaphorePermit,
-    dismissed: Option<oneshot::Receiver<()>>,
+    dismissed: oneshot::Receiver<()>,
 }
 
 impl Places {
@@ -58,7 +59,7 @@ impl Places {
         });
         Place {
             _permit: permit,
-            dismissed: Some(dismissed),
+            dismissed,
         }
     }
 
@@ -76,13 +77,16 @@ impl Places {
 }
 
 impl Place {
-    /// `None` if the place is needed before `greeting` has ended. After that it cannot be lost.
-    pub async fn unless_needed<T>(&mut self, greeting: impl Future<Output = T>) -> Option<T> {
-        let dismissed = self.dismissed.take()?;
-        tokio::select! {
+    /// Waits for the connection's first bytes, after which it cannot lose the place. Returns false if
+    /// the place is needed before then, or `patience` runs out.
+    pub async fn is_kept_by(&mut self, stream: &TcpStream, patience: Duration) -> bool {
+        let mut first = [0];
+        let has_spoken = tokio::select! {
             biased;
-            greeted = greeting => Some(greeted),
-            Ok(()) = dismissed => None,
-        }
+            peeked = timeout(patience, stream.peek(&mut first)) => peeked.is_ok(),
+            Ok(()) = &mut self.dismissed => false,
+        };
+        self.dismissed.close();
+        has_spoken
     }
 }

@@ -13,7 +13,7 @@ use tokio::{net::TcpListener, sync::oneshot};
 
 use super::{
     call::answer_calls,
-    handshake::{Credentials, Dialler, Visitor},
+    handshake::{Credentials, Dialler, GREETING_TIMEOUT, Visitor},
     listener::{Listener, new_runtime},
     mesh::SLOWEST_REDIAL,
 };
@@ -125,9 +125,11 @@ impl Desk {
             self.unheard.lock().push(arrived);
             let mut place = places.take(address.ip()).await;
             tokio::spawn(async move {
-                let greeting = desk.credentials.receive(socket, secure, desk.lineage);
-                let visitor = place.unless_needed(greeting).await;
-                match visitor.unwrap_or(Err(io::ErrorKind::TimedOut.into())) {
+                let visitor = match place.is_kept_by(&socket, GREETING_TIMEOUT).await {
+                    true => desk.credentials.receive(socket, secure, desk.lineage).await,
+                    false => Err(io::ErrorKind::TimedOut.into()),
+                };
+                match visitor {
                     Ok(Visitor::Caller(connection)) => {
                         let desk = desk.clone();
                         // One that finds no thread is hung up on, and asks again.

@@ -32,7 +32,7 @@ use super::{
     call::Caller,
     directory::Directory,
     frame::Kind,
-    handshake::{Connection, Credentials, Lane, Refusal},
+    handshake::{Connection, Credentials, GREETING_TIMEOUT, Lane, Refusal},
     link::{Event, Link, PING_INTERVAL, Slot},
     listener::Listener,
     poller::Poller,
@@ -340,8 +340,10 @@ impl Tasks {
                 Ok((socket, address)) => {
                     let (tasks, mut place) = (self.clone(), greetings.take(address.ip()).await);
                     tokio::spawn(async move {
-                        let greeting = tasks.greet(socket, address, secure);
-                        let connection = place.unless_needed(greeting).await.flatten();
+                        if !place.is_kept_by(&socket, GREETING_TIMEOUT).await {
+                            return;
+                        }
+                        let connection = tasks.greet(socket, address, secure).await;
                         drop(place);
                         match connection {
                             Some(call) if call.lane == Lane::Calls => (tasks.answer_calls)(call),

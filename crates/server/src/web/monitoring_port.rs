@@ -41,7 +41,7 @@ pub(crate) async fn serve(server: Arc<Server>, listener: TcpListener, tls: Optio
             .await)
         }
     });
-    let serve = |stream| answer(stream, tls.clone(), service.clone());
+    let serve = move |stream| answer(stream, tls.clone(), service.clone());
     accept(&listener, serve).await;
 }
 
@@ -54,15 +54,19 @@ pub(super) fn for_http1(acceptor: &TlsAcceptor) -> TlsAcceptor {
 /// Never returns.
 pub(super) async fn accept<F: Future<Output = ()> + Send + 'static>(
     listener: &TcpListener,
-    serve: impl Fn(TcpStream) -> F,
+    serve: impl Fn(TcpStream) -> F + Clone + Send + 'static,
 ) {
     let mut places = Places::new(MAX_CONNECTIONS);
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
                 let mut place = places.take(address.ip()).await;
-                let serving = serve(stream);
-                tokio::spawn(async move { place.unless_needed(serving).await });
+                let serve = serve.clone();
+                tokio::spawn(async move {
+                    if place.is_kept_by(&stream, CONNECTION_TIMEOUT).await {
+                        serve(stream).await;
+                    }
+                });
             }
             Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
         }

@@ -90,7 +90,7 @@ pub(crate) async fn keep_monitoring(
     let tls = tls.map(monitoring_port::for_http1);
     tokio::select! {
         _ = started.changed() => {}
-        () = monitoring_port::accept(listener, |stream| answer(stream, tls.clone())) => {}
+        () = monitoring_port::accept(listener, move |stream| answer(stream, tls.clone())) => {}
     }
 }
 

@@ -361,8 +361,16 @@ async fn silent_connections_do_not_keep_probes_from_the_monitoring_port() {
     let flag = format!("--listen-metrics-urls=http://{monitoring}");
     cluster.extra_flags_mut().push(flag.into());
     cluster.start_all().await;
+    let mut slow = TcpStream::connect(monitoring).await.unwrap();
+    slow.write_all(b"GET /livez HTTP/1.0\r\n").await.unwrap();
     let _silent = silent_connections(&monitoring.to_string(), 500).await;
     assert_eq!(soon(get(monitoring, "/livez")).await.0, 200);
+
+    // One that has begun to speak keeps its place.
+    let mut reply = String::new();
+    slow.write_all(b"\r\n").await.unwrap();
+    soon(slow.read_to_string(&mut reply)).await.unwrap();
+    assert!(reply.starts_with("HTTP/1.0 200"), "{reply}");
 }
 
 #[tokio::test]
