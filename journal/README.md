@@ -4,7 +4,7 @@ Each entry records one design decision or one bug: the problem, the options that
 An entry describes the code at the time that it was written. The [documentation](../README.md#documentation) describes it today.
 
 To see why Tidewater is built as it is, start with [prior art](prior-art.md), [the baseline](baseline.md), [overload](overload.md) and [the cold start](cold-start.md).
-Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e4c37` is 0.3.0. [patches/](patches) keeps the code of some experiments.
+Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c37` is 0.3.0 and `bc9ab468` is 0.4.0. [patches/](patches) keeps the code of some experiments.
 
 ## Goals and full-size measurements
 
@@ -372,3 +372,52 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0 and `d0e
 - [One vast command holds up every other write](bug-vast-command-holds-apply.md)
 - [A stale read over WebSocket looked current](bug-websocket-stale-read.md)
 - [Work was weighed by a request's bytes, not by its effect](bug-work-by-effect.md)
+
+## Format 6, and the bugs found in 0.4.0
+
+- [Format 6](format-6.md)
+- [An old site that lives in the simulator](simulated-old-site.md)
+- [A dead waiter blocked its name for good](bug-abandoned-waiters.md)
+- [Another local user steered the membership](bug-another-users-refusal.md)
+- [One wrong clock spoiled an archive](bug-archive-dated-by-one-clock.md)
+- [One damaged full backup could leave nothing to restore](bug-archive-had-no-spare.md)
+- [An archive that had lost its newest objects restored an older state](bug-archive-lost-its-end.md)
+- [A slow link stopped the backup for good](bug-backup-over-slow-links.md)
+- [Voters with certificates replicated in the clear](bug-certificates-beside-plain-urls.md)
+- [Dead machines' HTTP/1 watches locked the returning fleet out](bug-dead-http-1-clients-stayed.md)
+- [Rust's `deregister` left an instance listed while its session held a lock](bug-deregister-waited-for-a-lock.md)
+- [One GET ended the resolver](bug-duration-that-panicked.md)
+- [Health checks passed on a node that had nothing (0.4/upgrade-1, 0.4/upgrade-4)](bug-empty-node-passes-checks.md)
+- [Filtered watches that caught up stalled their node](bug-filtered-watches-stalled-a-node.md)
+- [Followers that were away in turn caused an election (0.4/raft-4)](bug-followers-away-in-turn.md)
+- [A takeover's founder served too soon](bug-founder-opens-too-soon.md)
+- [A fleet that filled the voters' links lost its sessions](bug-full-link-lost-sessions.md)
+- [A grant said that it was held after a suspend or a fork](bug-grants-after-suspend-or-fork.md)
+- [Two clusters served with every link up, or a rehearsal stopped production](bug-guesses-at-succession.md)
+- [Jobs ran beside their successors, because they were found by listing `/proc`](bug-jobs-were-found-by-listing-proc.md)
+- [A lapsed candidate still won with an empty or a very long value](bug-lapsed-candidates-that-still-won.md)
+- [The last saved writes before a takeover could not be restored](bug-last-writes-before-a-gap.md)
+- [A sound majority committed nothing behind its leader (0.4/raft-2)](bug-leader-that-commits-nothing.md)
+- [Leaving let a lock go under its work, hung, or released nothing](bug-leaving-under-a-lock.md)
+- [A replica never served again after a second link in its name](bug-link-that-lost-its-slot.md)
+- [Every list was finished just after its caller had given up](bug-lists-finished-for-nobody.md)
+- [The next checkpoint lost its room, and then nothing committed](bug-next-checkpoint-has-no-room.md)
+- [No alert fired for a backup that had never worked](bug-no-alert-without-a-backup.md)
+- [Observe skipped a leader](bug-observer-skipped-a-leader.md)
+- [Old waiters and holders got past a restore's guards](bug-old-waiters-and-holders.md)
+- [A paused site served when it resumed after a takeover](bug-paused-site-serves.md)
+- [Paused watchers kept a live one from its large revisions](bug-paused-watchers-kept-large-revisions.md)
+- [Pipelined writes that waited out a pause undid a later write](bug-pipelined-writes-landed-late.md)
+- [The resolver admitted an expired certificate again](bug-resumed-session-outlived-its-certificate.md)
+- [One client's searches by age cost others their sessions](bug-search-by-age-held-a-shard.md)
+- [A short copy of the log was served (0.4/tools2-1, 0.4/tools2-5)](bug-short-copy-of-the-log.md)
+- [Silent connections kept probes and peers out](bug-silent-connections-held-a-listener.md)
+- [One command that was slow to die made `assign` kill all the others](bug-slow-command-killed-the-others.md)
+- [Spring's locks hung, or had two holders](bug-spring-locks.md)
+- [Old disks passed the survey (0.4/raft-1, 0.4/raft-3, 0.4/M2, 0.4/M8, 0.4/J7)](bug-survey-took-silence-for-proof.md)
+- [Four smaller faults around a takeover](bug-takeover-small-wrongs.md)
+- [A takeover threw away the operator's files, and advised throwing away the best log](bug-takeover-throws-files-away.md)
+- [Tokens fell, and holds ended early, in chains of restores and takeovers](bug-three-rules-for-the-jump.md)
+- [Pollers were all refused a free lock, and the libraries judged queues differently](bug-tries-refused-a-free-lock.md)
+- [Members that started before their volumes founded an empty cluster (0.4/M1)](bug-unmounted-founders.md)
+- [The uploader stopped, or leaked, while it looked healthy](bug-uploader-stopped-or-leaked.md)
