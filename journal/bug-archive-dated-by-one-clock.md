@@ -17,11 +17,11 @@ One reading of one clock named each full backup, closed each second and set the 
 ## Fix
 
 - **Agreement** (`clocks.rs`). Before it stores a segment, the uploader reads every node's clock, each node once whatever its addresses. A time counts if most of them and at least two agree, and the leader does not dissent, since its clock dates the entries. A reply's own times are replaced if they differ. If too few answer, the last agreement stands while the node's clock keeps pace with the monotonic one.
-- **Doubt** (`timeline.rs`). Otherwise the segment is stored without times. That, or entries whose dates run backwards or do not fit their segments, puts the span up to the next sound reading in doubt. The uploader and a restore run the same code, so the metric never names a second that is refused for this.
-- **Pruning** needs an agreed present, and a full backup with an agreed date that no earlier one contradicts. It takes the lower bound of the present, and a full backup's name is the upper bound of its time.
+- **Doubt** (`timeline.rs`). Otherwise the segment is marked as in doubt. That, or entries whose dates run backwards or do not fit their segments, puts the span up to the next sound reading in doubt. The uploader and a restore run the same code, so the metric never names a second that is refused for this.
+- **Pruning** needs an agreed present, and a full backup with a date that no earlier one contradicts. It takes the lower bound of the present, and a full backup's name is the upper bound of its time.
 - **Dates from one clock** (`misdating.rs`), in archives of 0.4.0 or after the agreed time itself ran backwards. A restore reads the neighbouring log and all names, and refuses from the leap before a reversal to the leap after it.
 
-The new facts are further fields of a segment's link, so both versions read each other's objects. 0.4.0 does not know doubt, and must not restore a newer archive with `--at`.
+The new facts are further fields of a segment's link, so both versions read each other's objects. [The first version had flaws of its own](bug-archive-asked-too-much-of-clocks.md).
 
 ## Tried, and rejected
 
@@ -37,18 +37,18 @@ The new facts are further fields of a segment's link, so both versions read each
 ## Cost
 
 - Two calls to each node and one more for each segment, at most once a second, with an audit record on each node. A poll waits up to 2 s if the leader or most voters are silent.
-- An uploader that reaches only one node of several dates nothing and deletes nothing.
+- A new uploader that reaches only one of the nodes that it was given dates nothing and deletes nothing.
 - While the leader's clock is wrong, no second can be restored but the latest. Before, they were off by up to an interval. An entry that commits over 10 s after its date puts its interval in doubt too.
-- After the upgrade, nothing is pruned for one `--keep`, so an archive may double. A restore of a second that 0.4.0 dated reads up to three `--full-interval`s of log.
+- A restore of a second that 0.4.0 dated reads up to three `--full-interval`s of log.
 
 ## What is left
 
-Where there is only one clock, nothing can contradict it: a sole node's uploader on the same machine, started while that clock is ahead, prunes by it. A leader that is wrong by less than an interval, and only between two polls, is seen only if its dates run backwards.
+Where there is only one clock, nothing can contradict it until it is corrected. A leader that is wrong by less than an interval, and only between two polls, is seen only if its dates run backwards.
 
 ## Tests
 
 `--scenario uploaders` now steps one machine's clock at a time, either way, by five minutes to 57 years. It moves that node's replies, its dates as leader, and the uploader on that machine. By true time, each reported second must be restored exactly while `--keep` covers it, and any other exactly or not at all. With the uploader and restore of 0.4.0, 35 seeds of 40 fail.
 
-The scenario's clocks, including the uploaders' fixed skews, are now set right before its takeover. That may leave one voter, and of two clocks that differ neither can be believed.
+The nodes' clocks are set right before the scenario's takeover, which may leave one voter. The uploaders keep their skews.
 
 `crates/backup/src/tests/dates.rs` has errors from 5 s up, a single run, a sole clock and archives in the old form. Archives that the real 0.4.0 wrote under the faults of backup-1 and backup-3 were refused at the misdated seconds, and restored rightly without the faults.

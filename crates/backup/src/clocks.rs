@@ -1,4 +1,4 @@
-//! The time on which the nodes' clocks agree. No date enters an archive on the word of one clock.
+//! The time on which the nodes' clocks agree. Beside a lone node, the uploader's clock counts too.
 
 use std::{
     cell::{Cell, RefCell},
@@ -13,7 +13,7 @@ use tidewater_wire::operatorpb::ReadLogRequest;
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::{info, warn};
 
-use crate::{Source, Uploader};
+use crate::{Source, Uploader, timeline::runs_backwards};
 
 /// Readings agree if they come this close. They are in whole seconds, so clocks within a second of
 /// each other agree, and those that are three apart do not.
@@ -34,10 +34,15 @@ pub struct Clocks<S> {
     /// This machine's time, since 1970.
     pub(crate) own: Box<dyn Fn() -> Duration>,
     search: Search<S>,
-    found: RefCell<Rc<Vec<S>>>,
+    found: RefCell<Option<Rc<Vec<S>>>>,
     searched: Cell<Option<Instant>>,
     /// When the last poll ended, and the time that has been agreed on since.
     polled: Cell<Option<(Instant, Option<Reading>)>>,
+    /// The last time that was agreed on. It outlasts a doubt, but not a long pause between polls.
+    anchor: Cell<Option<Reading>>,
+    has_read_several_nodes: Cell<bool>,
+    /// The time, since 1970, that the archive had reached when this uploader's turn began.
+    pub(crate) archived_seconds: Cell<u64>,
 }
 
 /// What a clock showed `at` some moment, at least and at most, since 1970.
@@ -113,7 +118,30 @@ impl<S> Clocks<S> {
             found: RefCell::default(),
             searched: Cell::default(),
             polled: Cell::default(),
+            anchor: Cell::default(),
+            has_read_several_nodes: Cell::default(),
+            archived_seconds: Cell::default(),
         }
+    }
+
+    fn read_own(&self) -> Reading {
+        let seconds = (self.own)().as_secs();
+        Reading::new(Instant::now(), &(seconds..=seconds))
+    }
+
+    /// A sole `voter`'s clock is the cluster's time, unless the past sides with this machine's.
+    fn judge_sole_voter(&self, voter: Reading) -> Poll {
+        let fits_the_past = |clock: Reading| {
+            !runs_backwards(self.archived_seconds.get(), clock.most_ms as u64 / 1000)
+                && self.anchor.get().is_none_or(|it| it.agrees_with(clock))
+        };
+        if fits_the_past(self.read_own()) && !fits_the_past(voter) {
+            return Poll::Disputed;
+        }
+        if self.anchor.get().is_none() {
+            warn!("this machine's clock differs from the sole voter's, which dates the backup");
+        }
+        Poll::Agreed(voter)
     }
 }
 
@@ -145,9 +173,18 @@ impl<S: Source> Uploader<S> {
         }
         let former = last.and_then(|(_, agreed)| agreed);
         let was_in_doubt = last.is_some() && former.is_none();
-        self.search_for_nodes(was_in_doubt).await;
+        if last.is_some_and(|(ended, _)| ended.elapsed() > SEARCH_INTERVAL + self.schedule.interval)
+        {
+            self.clocks.anchor.take();
+        }
+        let searched = self.clocks.searched.get();
+        let is_thorough = was_in_doubt || searched.is_none_or(|at| at.elapsed() > SEARCH_INTERVAL);
+        if is_thorough {
+            self.search_for_nodes().await;
+        }
+        let expected = former.filter(|_| !is_thorough);
         let limit = last.map_or(self.timeout.max(POLL_TIME), |_| POLL_TIME);
-        let agreed = match self.poll(Instant::now() + limit).await {
+        let agreed = match self.poll(Instant::now() + limit, expected).await {
             Poll::Agreed(time) => Some(time),
             Poll::Disputed => None,
             // A clock that has kept pace with the agreed time has not been stepped.
@@ -160,52 +197,68 @@ impl<S: Source> Uploader<S> {
             (true, Some(_)) => info!("the nodes' clocks agree"),
             _ => {}
         }
+        self.clocks.anchor.set(agreed.or(self.clocks.anchor.get()));
         self.clocks.polled.set(Some((Instant::now(), agreed)));
         agreed
     }
 
-    async fn search_for_nodes(&self, is_urgent: bool) {
-        let clocks = &self.clocks;
-        if is_urgent || (clocks.searched.get()).is_none_or(|at| at.elapsed() > SEARCH_INTERVAL) {
-            clocks.searched.set(Some(Instant::now()));
-            if let Ok(Ok(found)) = timeout(self.timeout, (clocks.search)()).await {
-                clocks.found.replace(Rc::new(found));
-            }
+    async fn search_for_nodes(&self) {
+        self.clocks.searched.set(Some(Instant::now()));
+        if let Ok(Ok(found)) = timeout(self.timeout, (self.clocks.search)()).await {
+            self.clocks.found.replace(Some(Rc::new(found)));
         }
     }
 
-    async fn poll(&self, deadline: Instant) -> Poll {
+    /// Waits for any node that could change the outcome, unless the quick ones show the `expected` time.
+    async fn poll(&self, deadline: Instant, expected: Option<Reading>) -> Poll {
         let Ok(Ok(voters)) = timeout_at(deadline, self.client.count_voters()).await else {
             return Poll::TooFewAnswers;
         };
-        // By node, since two endpoints may lead to one.
-        let mut readings = BTreeMap::new();
-        // This machine's clock may be a node's too, so it counts only where there is no second voter.
-        if voters == 1 {
-            let seconds = (self.clocks.own)().as_secs();
-            readings.insert(None, Reading::new(Instant::now(), &(seconds..=seconds)));
-        }
-        let found = self.clocks.found.borrow().clone();
-        let read = async |node: &S| {
+        let clocks = &self.clocks;
+        let found = clocks.found.borrow().clone();
+        let read = async |(at, node): (usize, &S)| {
             let (identity, asked) = (node.identify().await.ok()?, Instant::now());
             let log = node.read_log(ReadLogRequest::default()).await.ok()?;
             let reading = Reading::new(asked, &(log.began_seconds..=log.ended_seconds));
-            reading.is_exact().then_some((identity, reading))
+            reading.is_exact().then_some((at, identity, reading))
         };
-        let mut answers = FuturesUnordered::from_iter(self.nodes.iter().chain(&*found).map(read));
-        let mut leaders = None;
+        let nodes = self
+            .nodes
+            .iter()
+            .chain(found.iter().flat_map(|it| it.iter()));
+        let mut answers = FuturesUnordered::from_iter(nodes.enumerate().map(read));
+        // By node, since two endpoints may lead to one.
+        let mut readings = BTreeMap::new();
+        let (mut leaders, mut silent_endpoints) = (None, self.nodes.len());
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            if let Some((identity, reading)) = answer {
+            if let Some((at, identity, reading)) = answer {
                 readings.insert(Some(identity.id), reading);
                 leaders = leaders.or(identity.is_leader.then_some(reading));
+                silent_endpoints -= usize::from(at < self.nodes.len());
             }
-            if leaders.is_some() && majority(&readings, 2.max(voters / 2 + 1)).is_some() {
+            let Some(leaders) = leaders else { continue };
+            let electorate = match expected.is_some_and(|time| time.agrees_with(leaders)) {
+                true => voters,
+                false => voters.max(readings.len() + answers.len()),
+            };
+            if majority(&readings, electorate / 2 + 1).is_some_and(|it| it.agrees_with(leaders)) {
                 break;
             }
         }
-        match majority(&readings, 2) {
-            Some(time) if leaders.is_none_or(|it| it.agrees_with(time)) => Poll::Agreed(time),
-            None if readings.len() < 2 => Poll::TooFewAnswers,
+        let is_lone = readings.len() == 1;
+        if readings.len() > 1 {
+            clocks.has_read_several_nodes.set(true);
+        }
+        // This machine's clock may be a node's too, so it counts only where no second voter is to be had.
+        let has_one_way_in =
+            silent_endpoints == 0 && found.is_some() && !clocks.has_read_several_nodes.get();
+        if voters == 1 || has_one_way_in {
+            readings.insert(None, clocks.read_own());
+        }
+        match (majority(&readings, 2), leaders) {
+            (Some(time), _) if leaders.is_none_or(|it| it.agrees_with(time)) => Poll::Agreed(time),
+            (None, Some(voter)) if voters == 1 && is_lone => clocks.judge_sole_voter(voter),
+            (None, _) if is_lone || readings.len() < 2 => Poll::TooFewAnswers,
             _ => Poll::Disputed,
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! This runs beside the upload of the log, so a long full backup leaves no write unsaved.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -115,8 +115,9 @@ impl<S: Source> Uploader<S> {
             publish(newest);
         }
         // Deleting comes first, since a full backup may need the room.
-        self.prune(reviews.pruner, &all, saved.now_seconds).await;
         let interval = self.schedule.full_interval;
+        self.prune(reviews.pruner, &all, saved.now_seconds, interval)
+            .await;
         let is_due = inherited.is_none_or(|newest| {
             let is_old = match saved.now_seconds {
                 Some(now) => newest.seconds.abs_diff(now) >= interval.as_secs(),
@@ -171,17 +172,25 @@ impl<S: Source> Uploader<S> {
         let own = Owner::of(end.log.last.unwrap_or_default());
         if self.archive.is_owned_by(own).await? {
             let all = self.archive.full_backups().await?;
-            self.prune(pruner, &all, end.began_seconds()).await;
+            // A full archive explains any wait for a full backup.
+            self.prune(pruner, &all, end.began_seconds(), Duration::MAX)
+                .await;
         }
         Ok(())
     }
 
     /// `agreed_seconds` is the time, since 1970, unless that is in doubt.
-    async fn prune(&self, pruner: &mut Pruner, all: &[FullBackup], agreed_seconds: Option<u64>) {
+    async fn prune(
+        &self,
+        pruner: &mut Pruner,
+        all: &[FullBackup],
+        agreed_seconds: Option<u64>,
+        full_interval: Duration,
+    ) {
         if let Some((keep, agreed_seconds)) = self.schedule.keep.zip(agreed_seconds) {
             // The nodes may share a source of time that is ahead.
             let now_seconds = agreed_seconds.min((self.clocks.own)().as_secs());
-            pruner.prune(&self.archive, all, now_seconds, keep).await;
+            (pruner.prune(&self.archive, all, now_seconds, keep, full_interval)).await;
         }
     }
 

@@ -26,7 +26,7 @@ pub use archive::Archive;
 pub use clocks::Clocks;
 pub use encryption::{Identities, Recipients};
 pub use location::Location;
-pub use rebuild::{Rebuilt, rebuild};
+pub use rebuild::{Rebuilt, rebuild, rebuild_end_of};
 pub use replay::Replay;
 pub use segment::{Link, Segment};
 pub use source::{NodeIdentity, Pieces, Source};

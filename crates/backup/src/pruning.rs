@@ -22,13 +22,30 @@ const SOUND_COPIES: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Pruner {
-    /// Those that are damaged, or were dated by one clock. One that has passed may be damaged later,
-    /// so it is checked again before each deletion.
+    /// Those that are damaged. One that has passed may be damaged later, so it is
+    /// checked again before each deletion.
     unsound: BTreeSet<FullBackup>,
     /// When the last attempt failed, and how long to pause.
     backoff: Option<(Instant, Duration)>,
     /// The last time, since 1970, that had kept pace with this process's monotonic clock.
     steady: Option<(Instant, u64)>,
+}
+
+/// How much of the time up to `now_seconds` may never have passed, because the clocks leapt while
+/// no uploader watched. Such a leap looks like one unusually long wait for a full backup.
+/// Returns the date at which that wait began, and its excess in seconds.
+fn possible_leap(all: &[FullBackup], now_seconds: u64, full_interval: Duration) -> (u64, u64) {
+    let dates = all.iter().map(|full| full.seconds);
+    let mut dates = Vec::from_iter(dates.filter(|&it| it < now_seconds).chain([now_seconds]));
+    dates.dedup_by(|later, earlier| later <= earlier);
+    let mut waits = Vec::from_iter(dates.windows(2).map(|pair| (pair[1] - pair[0], pair[0])));
+    waits.sort_unstable();
+    let (longest, began) = waits.pop().unwrap_or_default();
+    let (usual, _) = waits.pop().unwrap_or_default();
+    (
+        began,
+        longest.saturating_sub(usual.max(full_interval.as_secs())),
+    )
 }
 
 impl Pruner {
@@ -52,8 +69,15 @@ impl Pruner {
         all: &[FullBackup],
         now_seconds: u64,
         keep: Duration,
+        full_interval: Duration,
     ) {
-        let period = self.oldest_kept(now_seconds, keep)..=now_seconds;
+        let (began, excess) = possible_leap(all, now_seconds, full_interval);
+        let by_dates = now_seconds.saturating_sub(keep.as_secs());
+        let by_waits = match by_dates < began + excess {
+            true => by_dates.saturating_sub(excess),
+            false => by_dates,
+        };
+        let period = self.oldest_kept(now_seconds, keep).min(by_waits)..=now_seconds;
         if (self.backoff).is_some_and(|(failed, pause)| failed.elapsed() < pause) {
             return;
         }
@@ -84,8 +108,7 @@ impl Pruner {
             && let Some(at) = candidates.pop()
         {
             let (kept, unneeded) = (all[at], &all[..at]);
-            let link = archive.link(kept.segment).await?;
-            if link.is_none_or(|link| link.timeline.is_none()) || !archive.is_sound(kept).await? {
+            if !archive.is_sound(kept).await? {
                 self.unsound.insert(kept);
             } else if wanted > 1 {
                 wanted -= 1;

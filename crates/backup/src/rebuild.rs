@@ -18,6 +18,7 @@ use crate::{
     segment::Link,
 };
 
+const HAS_A_GAP: &str = "the backup has a gap at that time";
 const IN_DOUBT: &str = "that time is in doubt, since the nodes' clocks were not seen to agree";
 
 pub struct Rebuilt {
@@ -77,6 +78,20 @@ pub async fn rebuild(
         archive.check_dates(identities, &all, chosen, until).await?;
     }
     Ok(rebuilt)
+}
+
+/// The state after all the unbroken log that follows the full backup with that `number`. It needs no time.
+pub async fn rebuild_end_of(
+    archive: &Archive,
+    identities: &Identities,
+    number: u64,
+) -> Result<Rebuilt> {
+    let all = archive.full_backups().await;
+    let all = all.map_err(|error| anyhow!(describe(&error)))?;
+    let chosen = (all.iter().position(|full| full.segment == number)).with_context(|| {
+        format!("no full backup has the number {number}: see the names in full/")
+    })?;
+    rebuild_from(archive, identities, &all, chosen, None).await
 }
 
 /// Starts from the full backup `all[chosen]`, or from an earlier one if that is damaged.
@@ -192,21 +207,22 @@ async fn roll_forward(
                 .push("a gap begins within that second, so its last writes may be left out".into());
             (replay.head, until)
         }
+        (Some(_), None) if is_cut_short && chain_end.is_none_or(|it| it < full.seconds) => bail!(
+            "{}. {instead}{}. For the last writes before the gap, give --end-of {} in place of --at",
+            if is_in_doubt { IN_DOUBT } else { HAS_A_GAP },
+            next.map(or_at).unwrap_or_default(),
+            full.segment
+        ),
         (Some(_), None) if is_in_doubt => {
             bail!("{IN_DOUBT}. {instead}, and so can the latest state, without --at")
         }
         (Some(_), None) => match next {
-            Some(next) => bail!(
-                "the backup has a gap at that time. {instead}{}",
-                or_at(next)
-            ),
+            Some(next) => bail!("{HAS_A_GAP}. {instead}{}", or_at(next)),
             None => bail!("the backup ends before that time. {instead}"),
         },
         (None, _) => {
             if end == End::Gap {
-                warnings.push(
-                    "later writes are left out: they follow a gap, and have no full backup".into(),
-                );
+                warnings.push("later writes are left out: they follow a gap".into());
             }
             if timeline.is_in_doubt() {
                 warnings.push(

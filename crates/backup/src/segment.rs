@@ -21,9 +21,12 @@ pub struct Segment {
     /// series of segments that misses no entry and is encrypted to one set of keys.
     #[prost(message, optional, tag = "1")]
     pub after: Option<LogPosition>,
-    /// Its times are those on which the clocks agreed, or 0 if they did not.
+    /// Its times are those on which the clocks agreed, or else its node's.
     #[prost(message, required, tag = "2")]
     pub log: ReadLogResponse,
+    /// Whether the clocks did not agree. 0.4.0 passes over this, and believes the node.
+    #[prost(bool, tag = "3")]
+    pub is_in_doubt: bool,
 }
 
 /// What an uploader needs to write the next segment.
@@ -97,6 +100,14 @@ impl Link {
 }
 
 impl Segment {
+    pub fn new(after: Option<LogPosition>, log: ReadLogResponse) -> Self {
+        Self {
+            after,
+            log,
+            is_in_doubt: false,
+        }
+    }
+
     /// The object to store.
     pub fn seal(&self, link: Link, recipients: &Recipients) -> Result<Vec<u8>> {
         let mut encryptor = recipients.encryptor()?;
@@ -130,12 +141,12 @@ impl Segment {
 
     /// The second, since 1970, by whose end its entries had committed. `None` if the time was in doubt.
     pub(crate) fn ended_seconds(&self) -> Option<u64> {
-        Some(self.log.ended_seconds).filter(|&seconds| seconds > 0)
+        (!self.is_in_doubt).then_some(self.log.ended_seconds)
     }
 
     /// The last second, since 1970, whose acknowledged writes are all in this segment or before
     /// it. `None` if the node had more entries to give, or the time was in doubt.
     pub(crate) fn complete_seconds(&self) -> Option<u64> {
-        (self.log.state_hash).and(self.log.began_seconds.checked_sub(1))
+        (self.log.state_hash).and(self.began_seconds()?.checked_sub(1))
     }
 }

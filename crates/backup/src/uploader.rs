@@ -272,7 +272,7 @@ impl<S: Source> Uploader<S> {
         follows: bool,
         seen: &mut LastSeen,
     ) -> Result<Option<u64>> {
-        let start = self.dated_log_end().await?;
+        let (asked, start) = (Instant::now(), self.read_log(None, 0).await?);
         if !self.may_write(&start.log, follows, seen).await? {
             return Ok(None);
         }
@@ -284,6 +284,9 @@ impl<S: Source> Uploader<S> {
             uploader: self.id,
             ..inherited.unwrap_or_default()
         };
+        let timeline = link.timeline.unwrap_or_default();
+        self.clocks.archived_seconds.set(timeline.reached_seconds);
+        let start = self.with_agreed_times(asked, start).await;
         let (mut number, mut due) = (first, Instant::now());
         let (mut wanted_seconds, mut doubts) = (start.ended_seconds(), 0);
         loop {
@@ -394,13 +397,16 @@ impl<S: Source> Uploader<S> {
         })
     }
 
-    /// Replaces the times of a `segment` that was asked for at `asked`, and has just arrived.
+    /// Replaces the times of a `segment` that was asked for at `asked`, or marks them as in doubt.
     async fn with_agreed_times(&self, asked: Instant, mut segment: Segment) -> Segment {
         let log = &mut segment.log;
         let agreed = self
             .date(asked, log.began_seconds..=log.ended_seconds)
             .await;
-        (log.began_seconds, log.ended_seconds) = agreed.map_or((0, 0), |it| it.into_inner());
+        match agreed {
+            Some(agreed) => (log.began_seconds, log.ended_seconds) = agreed.into_inner(),
+            None => segment.is_in_doubt = true,
+        }
         segment
     }
 
@@ -438,7 +444,7 @@ impl<S: Source> Uploader<S> {
             // The nodes that a takeover left behind would each take a whole timeout.
             if end.taken_over_from != Some(last.cluster) {
                 if let Some(log) = self.ask_every_node(request(after), |_| true).await {
-                    return Ok(Segment { after, log });
+                    return Ok(Segment::new(after, log));
                 }
                 warn!(
                     "no node has the log entries that come next: starting over with a full backup"
@@ -453,7 +459,7 @@ impl<S: Source> Uploader<S> {
                 Err(error
                     .context("the node is too old for a continuous backup, or is not Tidewater"))
             }
-            reply => Ok(Segment { after, log: reply? }),
+            reply => Ok(Segment::new(after, reply?)),
         }
     }
 }

@@ -55,6 +55,7 @@ fn sample_segment() -> Segment {
     let after = LogPosition::default();
     Segment {
         after: Some(after),
+        is_in_doubt: false,
         log: ReadLogResponse {
             taken_over_from: None,
             last: Some(LogPosition { index: 1, ..after }),

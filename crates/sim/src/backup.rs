@@ -67,7 +67,7 @@ impl World {
             };
             chain.last = log.last.expect("every reply has one");
             let has_hash = log.state_hash.is_some();
-            if let Err(error) = chain.replay.apply(Segment { after, log }) {
+            if let Err(error) = chain.replay.apply(Segment::new(after, log)) {
                 panic!("P2: a continuous backup cannot be restored: {error}");
             }
             if has_hash {

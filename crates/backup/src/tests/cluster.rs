@@ -33,8 +33,12 @@ pub struct Cluster {
     /// By node, how many seconds its clock is ahead. The uploader shares node 0's.
     pub errors: Vec<Cell<i64>>,
     pub leader: Cell<usize>,
+    /// The other nodes are replicas.
+    pub voters: Cell<usize>,
+    /// How many seconds the uploader's clock is ahead of node 0's.
+    pub skew: Cell<i64>,
     /// How far ahead the leader's clock was for the entries after the first index, up to the second.
-    misdated: Cell<(u64, u64, i64)>,
+    pub misdated: Cell<(u64, u64, i64)>,
     /// The nodes from this one on do not answer.
     pub reachable: Cell<usize>,
     pub trimmed: Cell<u64>,
@@ -59,6 +63,8 @@ impl Cluster {
             began: Instant::now(),
             errors: vec![Cell::new(0); nodes],
             leader: Cell::new(0),
+            voters: Cell::new(nodes),
+            skew: Cell::new(0),
             misdated: Cell::default(),
             reachable: Cell::new(nodes),
             trimmed: Cell::new(0),
@@ -75,6 +81,15 @@ impl Cluster {
     fn clock(&self, node: usize) -> Duration {
         let seconds = START_SECONDS + self.now();
         Duration::from_secs(seconds.saturating_add_signed(self.errors[node].get()))
+    }
+
+    fn uploaders_clock(&self) -> Duration {
+        let seconds = self.clock(0).as_secs();
+        Duration::from_secs(seconds.saturating_add_signed(self.skew.get()))
+    }
+
+    pub fn node(self: &Rc<Self>, number: usize) -> Node {
+        Node(self.clone(), number, SECOND)
     }
 
     /// Keeps the clock of `node` ahead by `error` seconds for `seconds`.
@@ -95,13 +110,13 @@ impl Cluster {
     pub fn uploader(self: &Rc<Self>, keep_seconds: Option<u32>) -> Uploader<Node> {
         let (own, searched) = (self.clone(), self.clone());
         let search = move || {
-            let others = (1..searched.errors.len()).map(|at| Node(searched.clone(), at, SECOND));
+            let others = (1..searched.errors.len()).map(|at| searched.node(at));
             std::future::ready(Ok(others.collect())).boxed_local()
         };
         Uploader {
             id: self.now(),
-            client: Node(self.clone(), 0, SECOND),
-            nodes: vec![Node(self.clone(), 0, SECOND), Node(self.clone(), 0, SECOND)],
+            client: self.node(0),
+            nodes: vec![self.node(0), self.node(0)],
             timeout: SECOND,
             archive: self.archive(),
             recipients: Recipients::default(),
@@ -110,7 +125,7 @@ impl Cluster {
                 full_interval: 40 * SECOND,
                 keep: keep_seconds.map(|seconds| seconds * SECOND),
             },
-            clocks: Clocks::new(Box::new(move || own.clock(0)), Box::new(search)),
+            clocks: Clocks::new(Box::new(move || own.uploaders_clock()), Box::new(search)),
         }
     }
 
@@ -185,6 +200,6 @@ impl Source for Node {
     }
 
     async fn count_voters(&self) -> Result<usize> {
-        Ok(self.0.errors.len())
+        Ok(self.0.voters.get())
     }
 }

@@ -94,7 +94,9 @@ async fn a_single_run_that_reaches_one_clock_saves_everything_and_deletes_nothin
     cluster.errors[0].set(86_400);
     let began = cluster.now();
     cluster.trimmed.set(began);
-    let error = cluster.uploader(Some(600)).catch_up().await.unwrap_err();
+    let mut uploader = cluster.uploader(Some(600));
+    uploader.nodes.push(cluster.node(1));
+    let error = uploader.catch_up().await.unwrap_err();
     assert!(error.to_string().contains("without their times"), "{error}");
     assert!(cluster.restore(None).await.unwrap() > began);
     assert_eq!(refused(&cluster, 3..99).await, [0; 0]);
@@ -135,4 +137,107 @@ async fn an_archive_that_one_clock_dated_is_right_or_refused_and_goes_on() {
         cluster.uploader(Some(150)).follow_during(events).await;
         assert!(!cluster.archive().has_segment(50).await.unwrap());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_two_quickest_nodes_do_not_outvote_three() {
+    let cluster = Cluster::new(5);
+    cluster.voters.set(3);
+    (cluster.uploader(None).follow_during(sleep(100 * SECOND))).await;
+    cluster.errors[0].set(86_400);
+    cluster.errors[1].set(86_400);
+    let error = cluster.uploader(Some(600)).catch_up().await.unwrap_err();
+    assert!(error.to_string().contains("without their times"), "{error}");
+    assert_eq!(refused(&cluster, 3..99).await, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn runs_delete_nothing_early_though_every_clock_that_they_reach_has_leapt() {
+    for (nodes, reachable) in [(1, 1), (3, 1), (3, 3)] {
+        let cluster = Cluster::new(nodes);
+        (cluster.uploader(None).follow_during(sleep(100 * SECOND))).await;
+        cluster.reachable.set(reachable);
+        let leapt = cluster.now();
+        for error in [86_400, 86_400, 0] {
+            let corrected = if error == 0 { cluster.now() } else { u64::MAX };
+            cluster.misdated.set((leapt, corrected, 86_400));
+            cluster.errors.iter().for_each(|it| it.set(error));
+            cluster.uploader(Some(600)).catch_up().await.unwrap();
+            assert_eq!(refused(&cluster, 3..99).await, [0; 0]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rare_runs_delete_what_is_old() {
+    let cluster = Cluster::new(3);
+    for _ in 0..10 {
+        cluster.uploader(Some(2500)).catch_up().await.unwrap();
+        sleep(1000 * SECOND).await;
+    }
+    assert_eq!(cluster.archive().full_backups().await.unwrap().len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_address_or_a_sole_voter_is_enough_to_restore_and_to_prune() {
+    let sole = ERRORS.into_iter().map(|skew| (1, skew));
+    for (nodes, skew) in [(3, 0)].into_iter().chain(sole) {
+        let cluster = Cluster::new(nodes);
+        cluster.reachable.set(1);
+        cluster.skew.set(skew);
+        let uploader = cluster.uploader(Some(71));
+        uploader.follow_during(sleep(200 * SECOND)).await;
+        assert_eq!(refused(&cluster, 130..198).await, [0; 0]);
+        let is_whole = cluster.archive().has_segment(1).await.unwrap();
+        assert_eq!(is_whole, skew <= -600);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_voter_that_is_seen_to_step_is_doubted() {
+    for error in ERRORS {
+        let cluster = Cluster::new(1);
+        let set_voters_clock = |error: i64| {
+            cluster.errors[0].set(error);
+            cluster.skew.set(-error);
+        };
+        let events = async {
+            for error in [0, error, 0] {
+                set_voters_clock(error);
+                sleep(20 * SECOND).await;
+            }
+        };
+        cluster.uploader(None).follow_during(events).await;
+        set_voters_clock(-600);
+        cluster.uploader(None).catch_up().await.unwrap_err();
+        let refused = refused(&cluster, 3..58).await;
+        assert!(
+            refused[0] >= 18 && refused.last() <= Some(&43),
+            "{refused:?}"
+        );
+    }
+}
+
+/// 0.4.0 knows no doubt, and places entries by these times.
+#[tokio::test(start_paused = true)]
+async fn a_segment_in_doubt_keeps_its_nodes_times() {
+    let cluster = Cluster::new(3);
+    cluster.leader.set(1);
+    cluster.errors[1].set(5);
+    cluster.uploader(None).catch_up().await.unwrap_err();
+    let object = cluster.archive().get(&segment_path(1)).await.unwrap();
+    let segment = Segment::open(&object.unwrap(), &Identities::default()).unwrap();
+    assert_eq!(segment.ended_seconds().or(segment.complete_seconds()), None);
+    let times = [segment.log.began_seconds, segment.log.ended_seconds];
+    assert_eq!(times, [START_SECONDS + 1; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_one_clock_dated_is_pruned_at_once() {
+    let cluster = Cluster::new(3);
+    (cluster.uploader(None).follow_during(sleep(200 * SECOND))).await;
+    make_old(&cluster).await;
+    cluster.uploader(Some(71)).catch_up().await.unwrap();
+    assert!(!cluster.archive().has_segment(1).await.unwrap());
+    assert_eq!(refused(&cluster, 130..200).await, [0; 0]);
 }

@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, SECOND, START_SECONDS};
-use crate::{archive::segment_path, messages::format_time};
+use crate::{Identities, archive::segment_path, messages::format_time, rebuild_end_of};
 
 #[tokio::test(start_paused = true)]
 async fn the_last_writes_before_a_gap_are_offered_and_restored() {
@@ -118,4 +118,25 @@ async fn an_archive_that_shows_the_loss_of_its_end_gives_no_latest_state() {
         );
         assert_eq!(cluster.restore(Some(15)).await, Ok(15));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_writes_before_a_gap_are_restored_though_their_time_is_in_doubt() {
+    let cluster = Cluster::new(3);
+    cluster.uploader(None).catch_up().await.unwrap();
+    cluster.errors[0].set(4);
+    cluster.uploader(None).catch_up().await.unwrap_err();
+    let last = cluster.restore(None).await.unwrap();
+    cluster.errors[0].set(0);
+    sleep(10 * SECOND).await;
+    cluster.trimmed.set(cluster.now());
+    cluster.uploader(None).catch_up().await.unwrap();
+
+    let complaint = cluster.restore(Some(last)).await.unwrap_err();
+    let (_, offer) = complaint.split_once("--end-of ").expect(&complaint);
+    let number = offer.split(' ').next().unwrap().parse().unwrap();
+    let (archive, keys) = (cluster.archive(), Identities::default());
+    let rebuilt = rebuild_end_of(&archive, &keys, number).await.unwrap();
+    assert_eq!(rebuilt.contents.header.position.unwrap().index.0, last);
+    assert!(rebuild_end_of(&archive, &keys, number + 1).await.is_err());
 }

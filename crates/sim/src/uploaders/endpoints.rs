@@ -37,7 +37,7 @@ pub struct Scene {
     /// The seconds that uploaders have reported as restorable, and that are yet to be checked.
     pub reported: BTreeSet<u64>,
     /// Set before a takeover, which may leave too few machines to outvote a wrong clock.
-    pub keeps_true_time: bool,
+    pub nodes_keep_true_time: bool,
     pub leader: Option<usize>,
     /// The machine whose wall clock is wrong, and by how many seconds it is ahead.
     pub wrong_clock: Option<(usize, i64)>,
@@ -49,7 +49,7 @@ impl Scene {
     fn clock_error(&self, machine: Option<usize>) -> i64 {
         let wrong = self
             .wrong_clock
-            .filter(|it| Some(it.0) == machine && !self.keeps_true_time);
+            .filter(|it| Some(it.0) == machine && !self.nodes_keep_true_time);
         wrong.map_or(0, |(_, seconds)| seconds)
     }
 

@@ -61,11 +61,6 @@ impl Uploaders {
         let (scene, skew_seconds) = (self.scene.clone(), dice.pick(&[-2, 0, 0, 3600]));
         let wall_clock = move || {
             let scene = scene.borrow();
-            let skew_seconds = if scene.keeps_true_time {
-                0
-            } else {
-                skew_seconds
-            };
             let seconds = scene.by_clock_of(number, scene.seconds);
             Duration::from_secs(seconds.saturating_add_signed(skew_seconds))
         };
@@ -204,7 +199,7 @@ impl World {
         self.run_until(self.now + FURTHER_FAULTS);
         if self.dice.one_in(2) {
             let uploaders = self.uploaders.as_ref().expect("they were started");
-            uploaders.scene.borrow_mut().keeps_true_time = true;
+            uploaders.scene.borrow_mut().nodes_keep_true_time = true;
             self.take_over_from_a_lost_site();
         }
         let uploaders = self.uploaders.as_mut().expect("they were started");

@@ -12,6 +12,7 @@ use rustix::{fs::Mode, process::umask};
 use serde_json::json;
 use tidewater_backup::{
     Archive, Clocks, Identities, Location, Rebuilt, Recipients, Schedule, Uploader, rebuild,
+    rebuild_end_of,
 };
 use tidewater_client::Client;
 use tidewater_migrate::Inheritance;
@@ -61,6 +62,9 @@ pub struct RebuildArgs {
     /// Take the state at this time, such as 2027-01-07T09:30:00Z, or at an age such as 90m [default: the latest]
     #[arg(long, value_name = "TIME")]
     at: Option<Moment>,
+    /// Take the full backup with this number, and every write from there to the next gap
+    #[arg(long, value_name = "NUMBER", conflicts_with = "at")]
+    end_of: Option<u64>,
     /// A file of private keys, as age-keygen writes it
     #[arg(long, value_name = "FILE")]
     identity: Option<PathBuf>,
@@ -151,15 +155,15 @@ impl RebuildArgs {
     ) -> anyhow::Result<Option<Rebuilt>> {
         let now_seconds = epoch_seconds.unwrap_or(UNIX_EPOCH.elapsed()?.as_secs());
         let until_seconds = self.at.map(|moment| moment.seconds_since_1970(now_seconds));
-        self.rebuild_until(source, until_seconds).await
+        self.rebuild_until(source, until_seconds, self.end_of).await
     }
 
-    /// With `--at`, what the archive knows at its end: locks that were taken later may still be held.
+    /// For a past state, what the archive knows at its end: locks that were taken later may still be held.
     pub async fn inheritance_at_end(&self, source: &Path) -> anyhow::Result<Option<Inheritance>> {
-        if self.at.is_none() {
+        if self.at.is_none() && self.end_of.is_none() {
             return Ok(None);
         }
-        let latest = self.rebuild_until(source, None).await?;
+        let latest = self.rebuild_until(source, None, None).await?;
         Ok(latest.map(|it| it.contents.state.inheritance()))
     }
 
@@ -167,9 +171,14 @@ impl RebuildArgs {
         &self,
         source: &Path,
         until_seconds: Option<u64>,
+        end_of: Option<u64>,
     ) -> anyhow::Result<Option<Rebuilt>> {
         let location = Location::parse(source)?;
         if matches!(location, Location::Folder(_)) && !source.is_dir() {
+            ensure!(
+                self.end_of.is_none(),
+                "--end-of needs the folder or bucket of a continuous backup"
+            );
             if self.at.is_some() || self.identity.is_some() {
                 ensure!(
                     source.metadata()?.is_dir(),
@@ -184,7 +193,11 @@ impl RebuildArgs {
                 .context("cannot use the file of --identity")?,
             None => Identities::default(),
         };
-        let rebuilt = rebuild(&Archive::open(location)?, &identities, until_seconds).await?;
+        let archive = Archive::open(location)?;
+        let rebuilt = match end_of {
+            Some(number) => rebuild_end_of(&archive, &identities, number).await?,
+            None => rebuild(&archive, &identities, until_seconds).await?,
+        };
         for warning in rebuilt.damage.iter().chain(&rebuilt.warnings) {
             eprintln!("warning: {warning}");
         }
