@@ -1,0 +1,50 @@
+"""Clients behind a slow link of their own keep every other client of the node from listing 20 kB.
+
+20 clients share a link of 1 MB/s. Each needs one list of 1.2 MB, gives it 5 s, and repeats it. Ten
+clients beside the node list 20 kB twice a second, with the same deadline. The node's own link has no limit.
+It needs root, `ip` and `tc`. Control: no link is slow.
+"""
+
+import time
+
+from machines import machine  # isort: skip
+import rig
+from loadrig import Crowd, confine, metrics
+from rig import CONTROL, Node, boot, planned, prefix, verdict
+
+FAR, SECONDS = 20, 30
+nodes = boot([confine(machine(it)) for it in planned(3)])
+site = machine(Node(9), None if CONTROL else float(1), "100k")
+used = nodes[:1]
+Crowd("fill", nodes, keys=1000, size=1200, batch=100).wait()
+Crowd("fill", nodes, prefix="service/", keys=100, size=200, batch=100).wait()
+
+spawn = rig.spawn
+rig.spawn = lambda argv, log: spawn([*site.program[:2], *argv], log)
+far = Crowd("list-once", used, clients=FAR, ramp=2, timeout="5s", seconds=SECONDS + 10)
+rig.spawn = spawn
+time.sleep(8)
+near = Crowd(
+    "list", used, prefix="service/", clients=10, pause="500ms", timeout="5s", seconds=SECONDS
+)
+answers = []
+while not near.done():
+    reply = used[0].send("kv/range", prefix("service/")).getresponse()
+    answers.append(reply.status)
+    if reply.status != 200 and answers.count(reply.status) == 1:
+        print("JSON:", reply.status, reply.getheaders(), reply.read())
+        print(
+            {
+                k: v
+                for k, v in metrics(used[0]).items()
+                if any(it in k for it in ("long_replies", "network_queue", "shard_busy"))
+            }
+        )
+    time.sleep(0.5)
+counts = near.counts()
+print("far:", far.counts(), "\nnear:", counts)
+ok, due = counts.get("ok", 0), SECONDS * 20
+verdict(
+    ok < due / 2,
+    f"near clients got {ok} of {due} lists, and a JSON client {answers.count(200)} of {len(answers)}",
+)
