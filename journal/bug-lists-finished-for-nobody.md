@@ -23,6 +23,10 @@ its time at most and is then refused, and its connection keeps the place. A read
 **What failed.** Adding the least allowance to what had been finished kept four replies of 10 MB under way on 25 MB/s. In the model, with deadlines of 2 s, 15 of 125
 instances were up after 62 s. With the greater of the two, 80 are.
 
+**A bug that it caused** (`0.4/load3-1`, found by the check of this change). 20 clients on a slow link of their own kept giving up on lists of 1.2 MB. That counted as congestion, and clients beside an idle node got 40 of 600 lists of 20 kB.
+Now, while the link shows no queue, a reply under a quarter of the weight of the lightest that was given up does not wait. Heavier ones still do, which 0.4.0's did not.
+The test is `heavy_replies_that_are_given_up_hold_no_light_ones_back_unless_the_link_is_full`.
+
 **Cost.** A long read is looked up twice. A reply of 16 KiB or more takes locks that all shards share, a timer, and a system call every 10 ms; throughput was not measured.
 A call that might have been served in the second half of its time is refused. While the link looks full, two replies to clients with slow paths can hold others' long replies up for 5 s at a time.
 

@@ -149,6 +149,8 @@ pub struct Congestion {
     /// When a client last gave up on a slow reply, or the line that has stood since was last seen.
     /// This shows a full shard too, and a queue that no ping passes through.
     harm_seen: Option<Instant>,
+    /// The weight of the lightest reply that has been given up since that began.
+    lightest_harmed: usize,
 }
 
 /// What becomes of the place of a reply that is still on its way.
@@ -162,15 +164,26 @@ pub enum Tenure {
 
 impl Congestion {
     /// A client has given up on a reply that had been on its way for so long.
-    pub fn note_abandoned(&mut self, age: Duration, now: Instant) {
+    pub fn note_abandoned(&mut self, age: Duration, weight: usize, now: Instant) {
         if age > USUAL_SENDING {
+            self.lightest_harmed = match is_recent(self.harm_seen, now) {
+                true => self.lightest_harmed.min(weight),
+                false => weight,
+            };
             self.harm_seen = Some(now);
         }
     }
 
+    /// Whether a reply of this `weight` need not wait. With no queue on the `link`, those that were
+    /// given up may have had slow paths of their own, and say nothing of much lighter ones.
+    pub fn spares(&self, weight: usize, link: Duration, now: Instant) -> bool {
+        let has_queue = link > TUNING.tolerated || is_recent(self.queue_seen, now);
+        !has_queue && is_recent(self.harm_seen, now) && weight < self.lightest_harmed / 4
+    }
+
     /// Judges a reply of this `age`. `link` is the link's standing delay, and so many replies are `waiting`.
     pub fn judge(&mut self, age: Duration, link: Duration, waiting: usize, now: Instant) -> Tenure {
-        let is_recent = |at: &Instant| now < *at + TUNING.stale_after;
+        let is_recent = |at: &Instant| is_recent(Some(*at), now);
         let or_now = |at, goes_on| if goes_on { now } else { at };
         self.queue_seen = match link > TUNING.tolerated {
             true => Some(now),
@@ -183,6 +196,10 @@ impl Congestion {
             _ => Tenure::Kept,
         }
     }
+}
+
+fn is_recent(seen: Option<Instant>, now: Instant) -> bool {
+    seen.is_some_and(|at| now < at + TUNING.stale_after)
 }
 
 #[cfg(test)]
@@ -208,9 +225,21 @@ mod tests {
     }
 
     #[test]
+    fn heavy_replies_that_are_given_up_hold_no_light_ones_back_unless_the_link_is_full() {
+        let (now, mut congestion) = (Instant::now(), Congestion::default());
+        let (light, heavy) = (LONG_REPLY_BYTES, HEAVIEST_REPLY_BYTES);
+        congestion.note_abandoned(SECOND, heavy, now);
+        assert!(congestion.spares(light, Duration::ZERO, now));
+        assert!(!congestion.spares(heavy, Duration::ZERO, now));
+        assert!(!congestion.spares(light, SECOND, now));
+        congestion.note_abandoned(SECOND, light, now);
+        assert!(!congestion.spares(light, Duration::ZERO, now));
+    }
+
+    #[test]
     fn a_slow_reply_keeps_its_place_only_while_there_are_signs_of_too_many() {
         let (start, mut congestion) = (Instant::now(), Congestion::default());
-        congestion.note_abandoned(SECOND, start);
+        congestion.note_abandoned(SECOND, 1, start);
         let mut judge = |second: u32, age, link_ms, waiting| {
             let link = Duration::from_millis(link_ms);
             congestion.judge(age, link, waiting, start + second * SECOND)

@@ -49,6 +49,7 @@ func TestOnlyARecipesWaiterThatStillHasItsKeyWins(t *testing.T) {
 	require.ErrorContains(t, outcome(true, campaign), "session is expired")
 	require.NoError(t, outcome(false, nameless))
 	require.ErrorContains(t, outcome(true, nameless), "session is expired")
+	require.NoError(t, outcome(false, lock))
 	require.ErrorIs(t, outcome(true, lock), concurrency.ErrSessionExpired)
 }
 

@@ -36,6 +36,7 @@ pub(super) struct WorkerTurn<'a> {
 pub(crate) struct LinkTurn<'a> {
     connection: &'a Rc<Connection>,
     place: Option<Place>,
+    weight: usize,
     began: Instant,
     is_over: bool,
 }
@@ -134,17 +135,23 @@ impl Call {
         let (connection, gate) = (&self.connection, &self.server().long_replies);
         let enter = async |left| gate.enter(&connection.to_link, weight, left).await;
         let mut entering = pin!(self.in_time(enter));
-        loop {
+        let place = loop {
             review()?;
-            if let Ok(place) = timeout(REVIEW_INTERVAL, &mut entering).await {
-                return Ok(LinkTurn {
-                    connection,
-                    place: Some(place?),
-                    began: Instant::now(),
-                    is_over: false,
-                });
+            let link = self.node().network_queue();
+            if (self.server().congestion.lock()).spares(weight, link, Instant::now()) {
+                break None;
             }
-        }
+            if let Ok(place) = timeout(REVIEW_INTERVAL, &mut entering).await {
+                break Some(place?);
+            }
+        };
+        Ok(LinkTurn {
+            connection,
+            place,
+            weight,
+            began: Instant::now(),
+            is_over: false,
+        })
     }
 }
 
@@ -179,7 +186,7 @@ impl Drop for LinkTurn<'_> {
     fn drop(&mut self) {
         if !self.is_over {
             let congestion = &self.connection.shard.server.congestion;
-            (congestion.lock()).note_abandoned(self.began.elapsed(), Instant::now());
+            (congestion.lock()).note_abandoned(self.began.elapsed(), self.weight, Instant::now());
         }
     }
 }
