@@ -36,7 +36,7 @@ const PURPOSE_NEEDED: &str = "the new cluster takes the place of only some of th
     --rehearsal to leave them alone";
 const OF_A_REHEARSAL: &str = "this backup is of a rehearsal, so no restore of it can stop the cluster \
     that was copied. Restore a backup of that cluster. Or make sure that its nodes cannot start, and \
-    give --rehearsal";
+    give neither flag";
 
 /// A data folder in the making. Dropping it unfinished removes all that it wrote.
 pub struct Founding {
@@ -97,9 +97,10 @@ impl Founding {
             predecessor: backup.cluster,
             generation: backup.generation.successor(epoch.as_micros() as u64),
         };
+        let replaces_some = (1..members.len()).contains(&left.len());
         match is_rehearsal {
             Some(true) => ancestry.generation = ancestry.generation.rehearsed_by(self.cluster()),
-            Some(false) if backup.generation.is_rehearsed_by(backup.cluster) => {
+            Some(false) if !replaces_some && backup.generation.is_rehearsed_by(backup.cluster) => {
                 return Err(StartError::Config(OF_A_REHEARSAL.into()));
             }
             Some(false) => {
@@ -107,7 +108,7 @@ impl Founding {
                 self.identity.membership.notice =
                     Plan::notice_of_restore(self.cluster(), ancestry, lost_urls);
             }
-            None if (1..members.len()).contains(&left.len()) => {
+            None if replaces_some => {
                 return Err(StartError::Config(PURPOSE_NEEDED.into()));
             }
             None => {}

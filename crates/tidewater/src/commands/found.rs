@@ -147,7 +147,7 @@ pub async fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
 
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let file = args.found.file.clone();
-    let mut options = RestoreOptions {
+    let options = RestoreOptions {
         epoch: args.found.epoch,
         min_revision: args.found.min_revision.map(Revision),
         hold_grants: args.found.hold_grants,
@@ -165,7 +165,16 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let rebuilt = rebuilt.map(|rebuilt| rebuilt.contents);
     if let Some(backup) = &rebuilt {
         if let Some(at_end) = at_end.context(END_UNREADABLE)? {
-            options.hold_grants = Some(at_end.merge(backup.state.inheritance()).default_hold()?);
+            // The end may move between the members' restores, so only the operator can make them agree.
+            let (needed, own) = (
+                at_end.default_hold()?,
+                backup.state.inheritance().default_hold()?,
+            );
+            anyhow::ensure!(
+                needed <= own,
+                "locks that were taken after that time may still be held: restore every member with --hold-grants {}s",
+                needed.as_secs_f64().ceil()
+            );
         }
         let (source, revision) = (header_text(backup.header), backup.state.revision());
         eprintln!("restoring {source}, revision {revision}");

@@ -736,3 +736,32 @@ fn a_restore_names_the_flags_that_a_configuration_file_overrides() {
     let said = String::from_utf8(restore.arg(file).output().unwrap().stderr).unwrap();
     assert!(said.contains("--name is ignored"), "{said}");
 }
+
+#[tokio::test]
+async fn a_rehearsal_that_became_production_can_be_restored_on_one_of_its_members() {
+    let (first, mut cluster) = (TestCluster::start(1).await, TestCluster::stopped(spec(3)));
+    let file = first.dir().join("backup");
+    let file = file.to_str().unwrap();
+    first.run(&["backup", file]);
+    found(
+        &cluster,
+        &[
+            "restore",
+            file,
+            "--rehearsal",
+            &format!(
+                "--epoch={}",
+                std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1
+            ),
+        ],
+    );
+    cluster.start_all().await;
+    cluster.run(&["backup", file, "--overwrite"]);
+
+    let (name, url) = (cluster.name(0), cluster.peer_url(0));
+    let mut restore = tidewater(["restore", file, "--no-rehearsal", "--name", &name]);
+    restore.arg(format!("--initial-cluster={name}={url}"));
+    restore.args(["--initial-advertise-peer-urls", &url]);
+    restore.arg("--data-dir").arg(first.dir().join("restored"));
+    eventually(async || restore.output().unwrap().status.success()).await;
+}

@@ -78,11 +78,12 @@ async fn a_restore_to_an_earlier_time_waits_out_the_leases_at_the_archives_end()
         .unwrap();
     saved(&cluster).await;
     let mut restore = archive.command(&["restore"], &[&at(before)]);
-    let report = succeed(
-        restore
-            .arg("--data-dir")
-            .arg(cluster.dir().join("restored")),
-    );
+    restore
+        .arg("--data-dir")
+        .arg(cluster.dir().join("restored"));
+    let refusal = fail(&mut restore, 1);
+    assert!(refusal.contains("--hold-grants 300s"), "{refusal}");
+    let report = succeed(restore.arg("--hold-grants=300s"));
     assert!(report.contains("for the first 5m"), "{report}");
 }
 
