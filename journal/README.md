@@ -379,6 +379,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [An old site that lives in the simulator](simulated-old-site.md)
 - [A dead waiter blocked its name for good](bug-abandoned-waiters.md)
 - [Another local user steered the membership](bug-another-users-refusal.md)
+- [The fix for wrong clocks broke backups that had worked](bug-archive-asked-too-much-of-clocks.md)
 - [One wrong clock spoiled an archive](bug-archive-dated-by-one-clock.md)
 - [One damaged full backup could leave nothing to restore](bug-archive-had-no-spare.md)
 - [An archive that had lost its newest objects restored an older state](bug-archive-lost-its-end.md)
@@ -398,6 +399,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A lapsed candidate still won with an empty or a very long value](bug-lapsed-candidates-that-still-won.md)
 - [The last saved writes before a takeover could not be restored](bug-last-writes-before-a-gap.md)
 - [A sound majority committed nothing behind its leader (0.4/raft-2)](bug-leader-that-commits-nothing.md)
+- [A leader's clock is wrong only between two readings](bug-leaders-clock-between-runs.md)
 - [Leaving let a lock go under its work, hung, or released nothing](bug-leaving-under-a-lock.md)
 - [A replica never served again after a second link in its name](bug-link-that-lost-its-slot.md)
 - [Every list was finished just after its caller had given up](bug-lists-finished-for-nobody.md)
@@ -408,6 +410,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A paused site served when it resumed after a takeover](bug-paused-site-serves.md)
 - [Paused watchers kept a live one from its large revisions](bug-paused-watchers-kept-large-revisions.md)
 - [Pipelined writes that waited out a pause undid a later write](bug-pipelined-writes-landed-late.md)
+- [Two restores that the new guards spoiled](bug-restores-after-the-new-guards.md)
 - [The resolver admitted an expired certificate again](bug-resumed-session-outlived-its-certificate.md)
 - [One client's searches by age cost others their sessions](bug-search-by-age-held-a-shard.md)
 - [A short copy of the log was served (0.4/tools2-1, 0.4/tools2-5)](bug-short-copy-of-the-log.md)
@@ -419,5 +422,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A takeover threw away the operator's files, and advised throwing away the best log](bug-takeover-throws-files-away.md)
 - [Tokens fell, and holds ended early, in chains of restores and takeovers](bug-three-rules-for-the-jump.md)
 - [Pollers were all refused a free lock, and the libraries judged queues differently](bug-tries-refused-a-free-lock.md)
+- [Two quick nodes outvoted three, and `--keep` deleted the past](bug-two-quick-clocks.md)
 - [Members that started before their volumes founded an empty cluster (0.4/M1)](bug-unmounted-founders.md)
 - [The uploader stopped, or leaked, while it looked healthy](bug-uploader-stopped-or-leaked.md)
