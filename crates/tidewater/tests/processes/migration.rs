@@ -756,6 +756,13 @@ async fn a_rehearsal_that_became_production_can_be_restored_on_one_of_its_member
         ],
     );
     cluster.start_all().await;
+    // A backup lists only the members that have published their client URLs.
+    let is_listed = |node| {
+        cluster
+            .run(&["member", "list"])
+            .contains(&cluster.client_url(node))
+    };
+    eventually(async || cluster.nodes().all(is_listed)).await;
     cluster.run(&["backup", file, "--overwrite"]);
 
     let (name, url) = (cluster.name(0), cluster.peer_url(0));
