@@ -378,7 +378,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [What the fixes of format 6 cost](cost-of-format-6.md)
 - [Format 6](format-6.md)
 - [An old site that lives in the simulator](simulated-old-site.md)
-- [A failure that was not traced: a starved replica's client gave up](starved-replica-lost-a-session.md)
+- [A replica caught up slowly after a pause](starved-replica-lost-a-session.md)
 - [A dead waiter blocked its name for good](bug-abandoned-waiters.md)
 - [Another local user steered the membership](bug-another-users-refusal.md)
 - [The fix for wrong clocks broke backups that had worked](bug-archive-asked-too-much-of-clocks.md)

@@ -1,7 +1,15 @@
-# A failure that was not traced: a starved replica's client gave up
+# A replica caught up slowly after a pause, and its client lost a session
 
-`TestExpiryResumesWhenMostNodesAreNoLongerInTrouble/die` failed once on `20fdc373`, while other programs shared its cores. The test is unchanged.
+**Found by** `TestExpiryResumesWhenMostNodesAreNoLongerInTrouble`, which failed now and then: `die` on `20fdc373`, and `leave` on `f6486443`. The test is unchanged.
 
-A replica that ran for 0.1 s in every 1.3 s took five such turns, 6 s, to answer a renewal. The others took two at most. Its client gave up a second before the answer, which was a success, so the cluster had not ended the lease.
+**How it showed.** A replica that ran for 0.1 s in every 1.3 s took up to five such turns to answer a renewal, and its client gave up. With eight such clusters on four cores for 20 s, 2 of 16 lost a session on `f6486443`. `bc9ab468` lost none of 16, but 13 of its renewals took three turns.
 
-It did not repeat. `bc9ab468` and a later build each passed 36 cases of 36 beside other clusters, and 12 of 12 beside eight busy loops on two cores. So load was not shown to be the cause, and a regression is not ruled out.
+**Cause.** A source drops the feed of a replica that has not pulled for 1 s. The next feed begins with a 64th of the window. The replica still reckoned with the whole window, and acknowledges early only when a quarter of that has come. So each doubling of the window waited for a heartbeat, which was the replica's whole turn.
+
+**Fix.** A replica that has not pulled for half that time, by the clock that counts its pauses, reckons with the first window again. If the feed did not lapse, that costs a few more pulls.
+
+**Tried first.** Pulling at once after a pause changed nothing, since the replica already did.
+
+**Test.** `a_replica_whose_feed_lapsed_in_a_pause_catches_up_within_a_heartbeat`, in the consensus stories.
+
+With the fix, 48 such clusters lost no session, and answered every renewal in the first turn.

@@ -30,6 +30,28 @@ fn a_replica_of_a_replica_writes_and_reads() {
 }
 
 #[test]
+fn a_replica_whose_feed_lapsed_in_a_pause_catches_up_within_a_heartbeat() {
+    let mut cluster = Cluster::new(3);
+    start_replica(&mut cluster, REPLICA, 2);
+    let write_much = |cluster: &mut Cluster| {
+        for _ in 0..120 {
+            cluster.propose(1, &"x".repeat(20_000));
+            cluster.run(10 * MS);
+        }
+    };
+    write_much(&mut cluster);
+    cluster.paused.insert(REPLICA);
+    cluster.run(1100 * MS);
+    write_much(&mut cluster);
+    cluster.paused.clear();
+    cluster.run(50 * MS);
+    assert_eq!(
+        cluster.core(REPLICA).committed(),
+        cluster.core(1).committed()
+    );
+}
+
+#[test]
 fn the_leader_sends_no_more_for_forty_replicas_than_for_four() {
     let [few, many] = [4, 40].map(|replicas| {
         let mut cluster = Cluster::new(5);

@@ -64,6 +64,8 @@ pub(super) struct Link {
     /// The last entry that was awaited took too long, and the replica gained no ground meanwhile.
     is_too_slow: bool,
     pub next_pull: Duration,
+    /// By the caller's clock, which counts this node's pauses, as the source's does.
+    pulled_at: Duration,
     pub rewind: bool,
     pub next_rewind: Duration,
     pub unacknowledged_bytes: usize,
@@ -189,7 +191,10 @@ impl Core {
             && (self.is_due(link.next_pull) || link.unacknowledged_bytes > link.window / 4)
         {
             link.window = (link.window + link.unacknowledged_bytes).min(self.config.limits.window);
-            if link.rewind {
+            // The source drops a paused replica's feed, and the next begins with a small window.
+            let silence = self.callers_now - link.pulled_at;
+            link.pulled_at = self.callers_now;
+            if link.rewind || silence >= self.timing.replica.feed_lapse / 2 {
                 link.window = self.first_feed_window();
             }
             link.next_pull = self.now + self.config.heartbeat;
@@ -320,6 +325,7 @@ impl Core {
             awaited: Vec::new(),
             is_too_slow: false,
             next_pull: self.now,
+            pulled_at: self.callers_now,
             rewind: true,
             next_rewind: self.now + self.config.heartbeat,
             unacknowledged_bytes: 0,
