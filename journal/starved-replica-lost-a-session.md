@@ -12,4 +12,4 @@
 
 **Test.** `a_replica_whose_feed_lapsed_in_a_pause_catches_up_within_a_heartbeat`, in the consensus stories.
 
-With the fix, 48 such clusters lost no session, and answered every renewal in the first turn.
+With the fix, 24 such clusters lost no session, and answered every renewal in the first turn.
