@@ -44,6 +44,4 @@ if rig.until(lambda: all(node.process.poll() is not None for node in old), 20):
     assert all("superseded" in node.log() for node in old)
     rig.verdict(False, "the first site exits as superseded")
 held = [bool(site[0].lock(site[0].grant(60))) for site in (old, new)]
-rig.verdict(
-    all(held), f"20 s after the first site's return, each site grants the lock: {held}"
-)
+rig.verdict(all(held), f"20 s after the first site's return, each site grants the lock: {held}")
