@@ -169,14 +169,16 @@ impl State {
                 };
                 let deleted = match &op {
                     AuthOp::UserDelete(user) if terms.rules >= Rules::Format3 => {
-                        Some(user.name.clone())
+                        let roles = self.auth.roles_of_user(&user.name).unwrap_or_default();
+                        Some((user.name.clone(), roles.to_vec()))
                     }
                     _ => None,
                 };
                 self.auth.apply(&caller, op, terms.rules)?;
-                if let Some(user) = deleted {
+                if let Some((user, roles)) = deleted {
                     self.effort.keys += self.leases.owners.forget_user(&user);
-                    self.effort.keys += self.leases.grantees.forget_user(&user);
+                    self.effort.keys +=
+                        self.leases.grantees.forget_user(&user, &roles, terms.rules);
                 }
                 self.effort.keys += KEYS_PER_RULE * (users + self.auth.limits().all().len());
                 self.count_usage();

@@ -251,6 +251,27 @@ impl Auth {
         require(may, errors::PERMISSION_DENIED)
     }
 
+    /// Admits root, `owner`, and whoever may write a key that one of the owner's roles names. Those are
+    /// `last_roles` if there is no such user.
+    pub(crate) fn may_write_with(
+        &self,
+        caller: &Caller,
+        owner: &str,
+        last_roles: &[String],
+    ) -> Result<(), Status> {
+        let Some(user) = self.restricted(caller)?.filter(|user| user.name != owner) else {
+            return Ok(());
+        };
+        let roles = [&user.roles, self.roles_of_user(owner).unwrap_or(last_roles)];
+        let [ours, theirs] =
+            roles.map(|names| (names.iter()).filter_map(|name| Some(&self.roles.get(name)?.write)));
+        require(coverage::meet(ours, theirs), errors::PERMISSION_DENIED)
+    }
+
+    pub(crate) fn roles_of_user(&self, user: &str) -> Option<&[String]> {
+        Some(&self.users.get(user)?.roles)
+    }
+
     pub(crate) fn users(&self) -> impl Iterator<Item = &User> {
         self.users.values()
     }

@@ -39,6 +39,12 @@ pub(crate) struct Grantee {
     /// The bytes that the lease and its keys have added beyond the quota.
     #[prost(uint64, tag = "4")]
     reserved: u64,
+    /// The root role does not count as sharing a key. It is set from [`Rules::Format6`] on.
+    #[prost(bool, tag = "5")]
+    is_strict: bool,
+    /// The roles that the user had, if it has been deleted. Its name is then empty.
+    #[prost(string, repeated, tag = "6")]
+    last_roles: Vec<String>,
 }
 
 impl Grantees {
@@ -90,11 +96,23 @@ impl Grantees {
         }
     }
 
-    /// Returns how many leases it looked at.
-    pub fn forget_user(&mut self, user: &str) -> usize {
+    /// From [`Rules::Format6`] on, the user's `roles` go on guarding its leases, so that a user who
+    /// replaces it can keep them. Returns how many leases it looked at.
+    pub fn forget_user(&mut self, user: &str, roles: &[String], rules: Rules) -> usize {
         let before = self.by_lease.clone();
         let own = before.iter().filter(|(_, grantee)| grantee.user == user);
-        own.for_each(|(lease, _)| self.forget(lease));
+        for (lease, grantee) in own {
+            self.forget(lease);
+            if rules >= Rules::Format6 && grantee.is_private {
+                let orphan = Grantee {
+                    is_private: true,
+                    is_strict: true,
+                    last_roles: roles.to_vec(),
+                    ..Grantee::default()
+                };
+                self.set(lease, orphan);
+            }
+        }
         before.len()
     }
 
@@ -135,6 +153,9 @@ impl State {
     /// For a lease that has no keys.
     pub(crate) fn may_use_bare(&self, caller: &Caller, lease: LeaseId) -> Result<(), Status> {
         match self.leases.grantees.of(lease) {
+            Some(grantee) if grantee.is_strict => {
+                (self.auth).may_write_with(caller, &grantee.user, &grantee.last_roles)
+            }
             Some(grantee) if !grantee.is_open => {
                 (self.auth).may_act_for(caller, &grantee.user, grantee.is_private)
             }
@@ -157,6 +178,8 @@ impl State {
                 is_open: is_chosen && !is_private,
                 is_private,
                 reserved: self.taken_of_reserve(bytes_before, terms),
+                is_strict: terms.rules >= Rules::Format6,
+                last_roles: Vec::new(),
             };
             self.leases.grantees.set(lease, grantee);
         }

@@ -292,6 +292,37 @@ pub fn add_user(
 }
 
 #[test]
+fn roots_lease_and_a_deleted_users_are_closed_to_other_writers() {
+    for rules in [Rules::Format5, Rules::Format6] {
+        let is_open = rules == Rules::Format5;
+        let (mut store, ann) = secured();
+        store.terms.rules = rules;
+        let colleague = add_user(&mut store, "colleague", Some(("b", "e")));
+        let stranger = add_user(&mut store, "stranger", Some(("c", "w")));
+        let root = Caller::Certificate {
+            user: "root".into(),
+        };
+        for (caller, id) in [(&root, 8), (&ann, 9)] {
+            let grant = Op::LeaseGrant(pb::LeaseGrantRequest { id, ttl: 60 });
+            store.apply_as(caller, grant).unwrap();
+        }
+        let name = "ann".into();
+        let deletion = AuthOp::UserDelete(pb::AuthUserDeleteRequest { name });
+        store.apply_as(&Caller::Server, Op::auth(deletion)).unwrap();
+        let who_may = |id| {
+            [&root, &colleague, &stranger]
+                .map(|caller| reload(&store.state).may_renew(caller, LeaseId(id)).is_ok())
+        };
+        assert_eq!(who_may(8), [true, is_open, is_open]);
+        assert_eq!(who_may(9), [true, true, is_open]);
+        for id in [8, 9] {
+            let revoke = Op::LeaseRevoke(pb::LeaseRevokeRequest { id });
+            assert_eq!(store.apply_as(&stranger, revoke).is_ok(), is_open);
+        }
+    }
+}
+
+#[test]
 fn a_lease_without_keys_is_guarded_by_its_user() {
     for (rules, id) in [
         (Rules::Format5, 0),
