@@ -8,7 +8,7 @@ use tidewater_flow::{
     memory::{Budget, Stock, Tuning},
 };
 use tidewater_node::Node;
-use tidewater_state::ListCache;
+use tidewater_state::{Laggards, ListCache};
 use tidewater_wire::Generation;
 use tokio::sync::watch;
 
@@ -58,6 +58,7 @@ pub(crate) struct Server {
     pub congestion: Mutex<Congestion>,
     pub credit: Arc<SharedCredit>,
     pub tenants: Tenants,
+    pub laggards: Mutex<Laggards>,
     last_summary: LastSummary,
     /// A stopping node waits a little for whoever still holds a receiver.
     pub stopping: watch::Sender<bool>,
@@ -75,6 +76,7 @@ impl Server {
         Ok(Self {
             audit: Audit::start(&config.audit, &config.node.name, &mut metrics.registry)?,
             metrics,
+            laggards: Mutex::default(),
             verifier: tls::client_verifier(&config).map_err(io::Error::other)?,
             generation: OwnGeneration::new(Generation::of(node.cluster_id(), node.ancestry())),
             node,

@@ -7,6 +7,7 @@
 
 mod assignment;
 mod balance;
+mod idleness;
 
 use bytes::Bytes;
 use tidewater_wire::{
@@ -15,7 +16,10 @@ use tidewater_wire::{
     sharingpb::{self, Standing},
 };
 
-pub use self::assignment::{Assignment, Worker};
+pub use self::{
+    assignment::{Assignment, Worker},
+    idleness::{Laggards, Progress},
+};
 use crate::{Caller, Record, State, validate::require};
 
 /// A transaction names a claim's key in each partition that it takes, and must stay small.

@@ -1,11 +1,11 @@
 //! The Sharing service: read-write locks, semaphores and partitions.
 //!
-//! The state crate makes the decisions, and this module waits. A call keeps nothing and has nothing to
-//! undo: its client puts the claim, and deletes whatever it gives up.
+//! The state crate makes the decisions, and this module waits. A call has nothing to undo:
+//! its client puts the claim, and deletes whatever it gives up.
 
 use std::time::Duration;
 
-use tidewater_state::{Caller, Claim, State, Turn, Worker};
+use tidewater_state::{Assignment, Caller, Claim, Progress, Rules, State, Turn, Worker};
 use tidewater_wire::{
     Revision, Status,
     sharingpb::{AssignRequest, AssignResponse, TurnRequest, TurnResponse},
@@ -23,11 +23,15 @@ const QUICK_LOOK_KEYS: usize = 1024;
 /// that it looked at.
 const REST_PER_KEY: Duration = Duration::from_micros(50);
 
+/// How often a worker looks again while others leave partitions free.
+const LAGGARD_POLL: Duration = Duration::from_secs(1);
+
 /// What a linearizable read of a name's keys found.
 struct Look<T> {
     found: T,
     revision: Revision,
     keys: usize,
+    lease_clock: Duration,
 }
 
 pub(super) async fn turn(
@@ -63,26 +67,27 @@ pub(super) async fn assign(
     let worker = Worker::new(claim.clone(), request.value)?;
     let answer_by = answer_by(request.wait_ms);
     let gathered_at = Instant::now() + Duration::from_millis(request.gather_ms.into());
-    let mut has_taken = false;
+    let mut has_written = false;
     loop {
         let Look {
             found,
             revision,
             keys,
+            lease_clock,
         } = look(call, &claim, worker.clone(), Worker::assignment).await?;
         let digest = found.digest();
         let has_news = digest != request.known_digest;
         let is_gathering = !found.has_begun && Instant::now() < gathered_at;
+        let toggle = next_toggle(call, &claim, &found, lease_clock).map(|it| it.toggle_idleness());
+        let limits = &call.server().config.limits.requests;
+        let take = (!found.due.is_empty()).then(|| worker.take(&found.due, rand::random(), limits));
         // The worker hears of each batch before the next, which a tenant's limits may delay or refuse.
-        if !(found.due.is_empty() || is_gathering || (has_taken && has_news)) {
-            let take = worker.take(
-                &found.due,
-                rand::random(),
-                &call.server().config.limits.requests,
-            );
-            match call.write(take).await {
+        if let Some(write) = take.or(toggle)
+            && !(is_gathering || (has_written && has_news))
+        {
+            match call.write(write).await {
                 Ok(_) => {
-                    has_taken = true;
+                    has_written = true;
                     continue;
                 }
                 Err(_) if has_news => {}
@@ -101,8 +106,10 @@ pub(super) async fn assign(
         }
         let look_by = if is_gathering {
             answer_by.min(gathered_at)
-        } else {
+        } else if found.lagging.is_empty() {
             answer_by
+        } else {
+            answer_by.min(Instant::now() + LAGGARD_POLL)
         };
         let changed = async {
             sleep(REST_PER_KEY * keys as u32).await;
@@ -110,6 +117,20 @@ pub(super) async fn assign(
         };
         timeout_at(look_by, changed).await.unwrap_or(Ok(()))?;
     }
+}
+
+/// The claim whose idleness should change next: the caller's own, or that of a worker who is overdue.
+fn next_toggle(
+    call: &Call,
+    claim: &Claim,
+    found: &Assignment,
+    lease_clock: Duration,
+) -> Option<Progress> {
+    let mut laggards = call.server().laggards.lock();
+    let mut overdue = laggards.overdue(claim, &found.lagging, lease_clock);
+    // An older node would never end the idleness of a worker that asks it.
+    let may_pass_over = call.node().rules() >= Rules::Format6;
+    (found.comeback.clone()).or(overdue.pop().filter(|_| may_pass_over))
 }
 
 fn answer_by(wait_ms: u32) -> Instant {
@@ -129,6 +150,7 @@ async fn look<S: Send + 'static, T: Send + 'static>(
             found,
             revision,
             keys,
+            lease_clock: state.lease_clock(),
         })
     };
     match keys > QUICK_LOOK_KEYS {

@@ -26,6 +26,7 @@ const NAMES: [(&str, &[&str]); 3] = [
             "+partitions=5",
             "+partitions=5",
             "+partitions=3",
+            "",
         ],
     ),
 ];
@@ -155,6 +156,11 @@ impl World {
                 let last = self.clients.sharing.tokens.insert(number, token);
                 assert!(last < Some(token), "P6: a partition's token did not rise");
             }
+        }
+        // Any worker may be taken for idle at any time.
+        let misjudged = assignment.lagging.last().filter(|_| self.dice.one_in(4));
+        if let Some(worker) = assignment.comeback.as_ref().or(misjudged) {
+            self.write(machine, proposal([worker.toggle_idleness()]), Intent::Other);
         }
         if !assignment.due.is_empty() {
             let take = worker.take(&assignment.due, self.clients.requests, &Limits::default());

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_wire::{
-    Code, KeyRange, Status,
+    Code, KeyRange, Revision, Status,
     claim_keys::{Kind, owner_suffix, partition_owner, split_partition},
     pb::{
         self,
@@ -19,8 +19,12 @@ use tidewater_wire::{
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{Claim, balance::quotas};
-use crate::{Caller, Limits, Op, Record, State, has, validate::require};
+use super::{
+    Claim,
+    balance::quotas_without_idle,
+    idleness::{Progress, is_idle},
+};
+use crate::{Caller, Limits, Op, Record, State, has, keys::cost, validate::require};
 
 /// The most partitions that one transaction takes.
 const BATCH: usize = 64;
@@ -53,6 +57,19 @@ pub struct Assignment {
     pub due: Vec<u32>,
     /// Whether any of the name's partitions has an owner.
     pub has_begun: bool,
+    /// The other workers to whom free partitions fall.
+    pub lagging: Vec<Progress>,
+    /// This worker's own, if it counts as idle and should no longer.
+    pub comeback: Option<Progress>,
+}
+
+/// What falls to a worker whose claim holds. See [`Assignment`].
+#[derive(Default)]
+struct Share {
+    quota: usize,
+    due: Vec<u32>,
+    lagging: Vec<Progress>,
+    comeback: Option<Progress>,
 }
 
 /// A leased key under `NAME/NUMBER/`.
@@ -89,10 +106,17 @@ impl Worker {
         if standing == Standing::Holding && occupants.iter().any(has_other_count) {
             standing = Standing::Waiting;
         }
-        let (quota, due) = match standing {
-            Standing::Holding => self.share(state, &occupants),
-            Standing::Waiting | Standing::Gone => (0, Vec::new()),
+        let mut share = match standing {
+            Standing::Holding => self.share(state, caller, &occupants),
+            Standing::Waiting | Standing::Gone => Share::default(),
         };
+        let rival = self.first_rival(state);
+        if rival.is_some() {
+            share.due.clear();
+            share.lagging.clear();
+        }
+        // Its transaction was under way as the rival came. No answer has listed it as one to keep.
+        let is_late = |it: &Occupant| rival.is_some_and(|at| it.record.create_revision() >= at);
         let is_own = |it: &&Occupant| {
             it.owner() == Some((&claim.id, claim.lease.0))
                 && it.record.create_revision() > claim.token
@@ -103,20 +127,22 @@ impl Worker {
             number: it.number,
             key: Bytes::copy_from_slice(it.record.key()),
             token: it.record.create_revision().0,
-            should_release: rank >= quota,
+            should_release: rank >= share.quota || is_late(it),
         });
         Ok(Assignment {
             standing,
             partitions: partitions.collect(),
-            due,
+            due: share.due,
             has_begun: !occupants.is_empty(),
+            lagging: share.lagging,
+            comeback: share.comeback,
         })
     }
 
-    /// This worker's quota, and the free partitions that fall to it. They are dealt in runs, oldest worker
-    /// first, so workers that take theirs at the same time do not collide. The claim must hold.
-    fn share(&self, state: &State, occupants: &[Occupant]) -> (usize, Vec<u32>) {
-        let workers = self.workers(state);
+    /// Deals the free partitions in runs, oldest worker first, so workers that take theirs at the same
+    /// time do not collide. The claim must hold.
+    fn share(&self, state: &State, caller: &Caller, occupants: &[Occupant]) -> Share {
+        let (workers, claims): (Vec<_>, Vec<_>) = self.workers(state).into_iter().unzip();
         let ranks: BTreeMap<(&[u8], i64), usize> = workers.iter().copied().zip(0..).collect();
         let (mut held, mut is_free) = (vec![0; workers.len()], vec![true; self.count as usize]);
         for occupant in occupants.iter().filter(|it| it.number < self.count) {
@@ -125,43 +151,107 @@ impl Worker {
                 held[rank] += 1;
             }
         }
-        let quotas = quotas(self.count as usize, &held);
-        let lack = |rank: usize| quotas[rank].saturating_sub(held[rank]);
+        let idle: Vec<bool> = claims.iter().map(|it| is_idle(it)).collect();
+        let quotas = quotas_without_idle(self.count as usize, &held, &idle);
         let own = ranks[&(&self.claim.id[..], self.claim.lease.0)];
-        let free = (0..self.count).filter(|&number| is_free[number as usize]);
-        let due = free.skip((0..own).map(lack).sum()).take(lack(own));
-        (quotas[own], due.collect())
+        let free = Vec::from_iter((0..self.count).filter(|&number| is_free[number as usize]));
+        let progress = |rank: usize| Progress::new(claims[rank], held[rank]);
+        let mut share = Share {
+            quota: quotas[own],
+            ..Share::default()
+        };
+        let mut undealt = &free[..];
+        for rank in 0..workers.len() {
+            let lack = quotas[rank].saturating_sub(held[rank]);
+            let (dealt, rest) = undealt.split_at(lack.min(undealt.len()));
+            undealt = rest;
+            if rank == own {
+                // One stays even if it does not fit, so that the worker hears of the limit.
+                let fitting = self.fitting(state, caller, dealt).max(1);
+                share.due = dealt.iter().copied().take(fitting).collect();
+            } else if !(dealt.is_empty() || idle[rank] || idle[own]) {
+                share.lagging.push(progress(rank));
+            }
+        }
+        // A limit counts every worker's partitions. If all would not fit, the others would release this
+        // one's share in vain.
+        let has_room =
+            || self.fitting(state, caller, &free) == free.len() && self.fits(state, caller, 1);
+        share.comeback = (idle[own] && has_room()).then(|| progress(own));
+        share
     }
 
-    /// The ID and lease of each worker whose claim holds, oldest first.
-    fn workers<'a>(&self, state: &'a State) -> Vec<(&'a [u8], i64)> {
+    /// How many of `numbers`, from the first on, the limits on `caller` leave room for.
+    fn fitting(&self, state: &State, caller: &Caller, numbers: &[u32]) -> usize {
+        let mut bytes = 0;
+        let fits = |number: &&u32| {
+            bytes += cost(&self.owner_key(**number, u64::MAX), self.value.len());
+            self.fits(state, caller, bytes)
+        };
+        match state.auth().limits().is_empty() {
+            true => numbers.len(),
+            false => numbers.iter().take_while(fits).count(),
+        }
+    }
+
+    fn fits(&self, state: &State, caller: &Caller, bytes: u64) -> bool {
+        state.limits_leave_room(caller, &self.claim.key, bytes, 0)
+    }
+
+    /// The ID and lease of each worker whose claim holds, with that claim, oldest first.
+    fn workers<'a>(&self, state: &'a State) -> Vec<((&'a [u8], i64), &'a Record)> {
         let mut line: Vec<&Record> = self.claim.line(state).collect();
         line.sort_by_key(|it| it.create_revision());
         let worker = |record: &'a Record| {
             let (id, kind) = Kind::split(&record.key()[self.claim.prefix.len()..])?;
-            (kind == self.claim.kind && record.lease().0 != 0).then_some((id, record.lease().0))
+            let lease = record.lease().0;
+            (kind == self.claim.kind && lease != 0).then_some(((id, lease), record))
         };
         line.into_iter().map_while(worker).collect()
+    }
+
+    /// When the first lock, reader or permit that waits for the whole name joined its line. It waits only
+    /// for older keys, so no partition that was taken later may be worked on.
+    fn first_rival(&self, state: &State) -> Option<Revision> {
+        let claim = &self.claim;
+        let is_rival = |it: &&Record| {
+            it.lease().0 != 0
+                && !it.key()[claim.prefix.len()..].contains(&b'/')
+                && !matches!(claim.kind_of(it), Some(Kind::Partitions(_)))
+        };
+        let rivals = claim.line(state).filter(is_rival);
+        rivals.map(Record::create_revision).min()
+    }
+
+    fn lock_of(&self, number: u32) -> Bytes {
+        [&self.claim.prefix, format!("{number}/").as_bytes()]
+            .concat()
+            .into()
+    }
+
+    fn owner_key(&self, number: u32, nonce: u64) -> Bytes {
+        let suffix = owner_suffix(self.count, nonce);
+        [&self.lock_of(number), &self.claim.id, suffix.as_bytes()]
+            .concat()
+            .into()
     }
 
     /// The transaction that takes the first of `due`, each only if it is still free and the claim is still
     /// there. `nonce` must be fresh, so that a late deletion of an earlier tenure's key misses this one.
     pub fn take(&self, due: &[u32], nonce: u64, limits: &Limits) -> Op {
         let claim = &self.claim;
-        let suffix = owner_suffix(self.count, nonce);
         let op = |request| pb::RequestOp {
             request: Some(request),
         };
         let take_one = |number: &u32| {
-            let lock = Bytes::from([&claim.prefix, format!("{number}/").as_bytes()].concat());
             let put = pb::PutRequest {
-                key: [&lock, &claim.id, suffix.as_bytes()].concat().into(),
+                key: self.owner_key(*number, nonce),
                 value: self.value.clone(),
                 lease: claim.lease.0,
                 ..Default::default()
             };
             op(Request::RequestTxn(pb::TxnRequest {
-                compare: vec![all_have_lease(KeyRange::prefix(lock), 0)],
+                compare: vec![all_have_lease(KeyRange::prefix(self.lock_of(*number)), 0)],
                 success: vec![op(Request::RequestPut(put))],
                 failure: Vec::new(),
             }))

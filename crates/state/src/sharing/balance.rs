@@ -15,6 +15,24 @@ pub(super) fn quotas(total: usize, held: &[usize]) -> Vec<usize> {
     quotas
 }
 
+/// As [`quotas`], but a worker that `is_idle` gets nothing new, and keeps at most an even share. If all
+/// are idle, none counts as such.
+pub(super) fn quotas_without_idle(total: usize, held: &[usize], is_idle: &[bool]) -> Vec<usize> {
+    let (idle, active): (Vec<usize>, Vec<usize>) = (0..held.len()).partition(|&at| is_idle[at]);
+    if active.is_empty() {
+        return quotas(total, held);
+    }
+    let most = total.div_ceil(held.len());
+    let mut all: Vec<usize> = held.iter().map(|&count| count.min(most)).collect();
+    let kept: usize = idle.iter().map(|&at| all[at]).sum();
+    let active_held: Vec<usize> = active.iter().map(|&at| held[at]).collect();
+    let shares = quotas(total.saturating_sub(kept), &active_held);
+    for (at, quota) in active.into_iter().zip(shares) {
+        all[at] = quota;
+    }
+    all
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

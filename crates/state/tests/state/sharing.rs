@@ -1,8 +1,10 @@
 //! Read-write locks, semaphores and partitions, as any node decides them from its state.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_state::{Assignment, Caller, Claim, Limits, Op, Turn, Worker};
+use tidewater_state::{Assignment, Caller, Claim, Laggards, Limits, Op, Turn, Worker};
 use tidewater_wire::{
     Code, KeyRange, Status, pb,
     sharingpb::{self, Standing, Standing::*},
@@ -300,6 +302,66 @@ fn a_plain_lock_keeps_a_partition_from_the_workers() {
     name.put_leased("job/1/1");
     let worker = name.worker(3);
     assert_eq!(name.assignment(&worker).due, [0, 2]);
+}
+
+#[test]
+fn no_partition_that_is_newer_than_a_waiting_lock_is_worked_on() {
+    for rival in ["job/2", "job/2.7", "job/2-0+shared", "job/2-0+limit=3"] {
+        let mut name = Name::default();
+        let workers = [name.worker(4)];
+        let under_way = name.steps(&workers[0]).remove(0);
+        name.put_leased(rival);
+        assert_eq!(name.assignment(&workers[0]).due, [0; 0]);
+        name.apply(under_way);
+        let late = name.assignment(&workers[0]).partitions;
+        assert!(late.len() == 4 && late.iter().all(|it| it.should_release));
+        assert_eq!(name.settle(&workers), 4);
+
+        name.apply(deletion(rival));
+        name.settle(&workers);
+        name.put_leased(rival);
+        assert_eq!(name.settle(&workers), 0);
+        name.assert_even(&workers, 4);
+    }
+}
+
+#[test]
+fn keys_that_do_not_wait_for_the_whole_name_hold_up_no_worker() {
+    let mut name = Name::default();
+    let workers = [name.worker(4)];
+    name.put_leased("job/nested/2");
+    name.worker(5);
+    name.apply(Op::Put(put("job/note", "", 0)));
+    name.settle(&workers);
+    name.assert_even(&workers, 4);
+}
+
+#[test]
+fn a_worker_that_takes_nothing_is_passed_over_until_it_asks_again() {
+    let mut name = Name::default();
+    let workers = [name.worker(7), name.worker(7), name.worker(7)];
+    let (idle, asking) = (&workers[0], &workers[1..]);
+    let (mut laggards, of_name) = (Laggards::default(), claim("job/1-0+shared", 1, 1).unwrap());
+    name.settle(asking);
+    let lagging = name.assignment(&asking[0]).lagging;
+    let mut overdue = |lagging, after| laggards.overdue(&of_name, lagging, after);
+    assert_eq!(overdue(&lagging, Duration::ZERO), []);
+    // One that has had nothing to take meanwhile gets the whole time again.
+    assert_eq!(overdue(&[], Laggards::PATIENCE / 2), []);
+    assert_eq!(overdue(&lagging, Laggards::PATIENCE), []);
+    let [found] = &overdue(&lagging, Laggards::PATIENCE * 2)[..] else {
+        panic!("one worker should be overdue");
+    };
+    // Two nodes may come to the same verdict.
+    name.apply(found.toggle_idleness());
+    name.apply(found.toggle_idleness());
+    assert_eq!(name.settle(asking), 0);
+    name.assert_even(asking, 7);
+
+    name.apply(name.assignment(idle).comeback.unwrap().toggle_idleness());
+    assert_eq!(name.settle(&workers), 2);
+    name.assert_even(&workers, 7);
+    assert_eq!(name.assignment(idle).comeback, None);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use nix::{
 };
 use tidewater_client::{
     AssignOptions, Assignment, Client, Error, KeyRange, Partition, Plan, Session, Share,
-    wire::{Code, Method, lockpb},
+    wire::{Code, Method, lockpb, sharingpb},
 };
 
 use crate::support::*;
@@ -190,7 +190,9 @@ async fn a_worker_outlasts_a_tenants_limit_and_the_deletion_of_its_claim() {
     };
     eventually(async || hits() > 0).await;
     let keys = client.contenders("s").await.unwrap();
-    assert_eq!(keys.len(), 1 + 64);
+    let used = json_lines(&cluster.run(&["limit", "list", "--json"]))[0]["used"].as_u64();
+    // It has taken all that fits, and not only whole batches.
+    assert!((9800..=10000).contains(&used.unwrap()) && keys.len() < 128);
     cluster.run(&["limit", "remove", "--prefix=s/"]);
     owned.extend(take(&mut worker, 64).await);
 
@@ -201,6 +203,28 @@ async fn a_worker_outlasts_a_tenants_limit_and_the_deletion_of_its_claim() {
     soon(owned[0].recalled()).await;
     drop(owned);
     take(&mut worker, 128).await;
+}
+
+#[tokio::test]
+async fn a_worker_that_never_asks_leaves_no_partition_without_an_owner() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    let claim = "s/idle-0+partitions=4";
+    let token = session.put(claim, "").await.unwrap();
+    let mut worker = join(&session, 4, Duration::ZERO).await;
+    let owned = take(&mut worker, 4).await;
+
+    let request = sharingpb::AssignRequest {
+        claim: Some(sharingpb::Claim {
+            key: claim.into(),
+            token: token.0,
+            lease: session.id().0,
+        }),
+        ..Default::default()
+    };
+    let _: sharingpb::AssignResponse = client.read(Method::Assign, &request).await.unwrap();
+    eventually(async || owned.iter().filter(|it| it.is_recalled()).count() == 2).await;
 }
 
 #[tokio::test]
