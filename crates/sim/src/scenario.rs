@@ -70,6 +70,8 @@ pub enum Scenario {
     Sharing,
     /// Voters and replicas are in sites, of which one should lead and keeps being cut off.
     Sites,
+    /// In the end, a waiter never takes its turn, beside crowds and a fault that does not heal.
+    DeadWaiters,
 }
 
 /// What a scenario fixes.
@@ -106,7 +108,7 @@ impl Scenario {
             Self::Crowds => (3, 1, &[Kill, Isolate, PowerLoss, Wipe]),
             Self::Sharing => (3, 1, &[Kill, Isolate, Depose, Stutter, PowerLoss]),
             Self::NarrowLinks => (3, 1, &[Narrow]),
-            Self::ReplicaTiers => (3, 1, &[Kill]),
+            Self::ReplicaTiers | Self::DeadWaiters => (3, 1, &[Kill]),
             Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),
             Self::Takeover => (5, 1, &[Kill, Isolate, PowerLoss, Depose]),
             Self::Uploaders => (5, 1, &[Kill, Isolate, PowerLoss]),

@@ -275,6 +275,7 @@ impl World {
             Scenario::LostSite => return self.return_from_a_lost_site(),
             Scenario::GrayFailures => self.check_late_renewers_get_grace(),
             Scenario::Sites => return self.check_the_leader_settles_in_its_site(),
+            Scenario::DeadWaiters => return self.check_a_dead_waiter_is_passed_over(),
             Scenario::Rehearsal => return self.outlive_a_rehearsal(),
             _ => {}
         }

@@ -63,6 +63,17 @@ fn crowds() {
 }
 
 #[test]
+fn dead_waiters() {
+    assert_reaches(
+        Scenario::DeadWaiters,
+        &[
+            "run: a dead waiter was passed over",
+            "run: a dead waiter's node was healthy",
+        ],
+    );
+}
+
+#[test]
 fn sharing() {
     assert_reaches(
         Scenario::Sharing,

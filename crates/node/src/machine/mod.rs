@@ -55,6 +55,7 @@ pub use checkpoint::writer::Draft;
 pub use commit::admission::{RefusedCommands, WriteAdmission};
 pub use commit::driver::{ApplyWait, Driver, Effect};
 pub use commit::log::{Trimmer, stage};
+pub use commit::orphans::{Circumstances, due as withdrawals_due};
 pub use disk::folders::Disks;
 pub(crate) use disk::folders::{CHECKPOINT_FOLDER, HISTORY_FOLDER};
 pub(crate) use disk::identity::FILE as IDENTITY_FILE;

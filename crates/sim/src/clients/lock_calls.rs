@@ -309,7 +309,7 @@ impl World {
         }
     }
 
-    fn run_of(&self, machine: usize) -> Option<NodeRun> {
+    pub(super) fn run_of(&self, machine: usize) -> Option<NodeRun> {
         let process = self.machines[machine].process.as_ref()?;
         Some(NodeRun {
             member: process.store.member.0,

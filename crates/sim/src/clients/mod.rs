@@ -3,6 +3,7 @@
 mod admission;
 mod checks;
 mod crowd;
+mod dead_waiters;
 mod lock_calls;
 mod renewals;
 mod sharing;

@@ -13,7 +13,7 @@ const GRACE: Duration = Duration::from_secs(3);
 const WITHDRAWALS_PER_ROUND: usize = 1024;
 
 /// What a node knows of itself and of the others as it looks for orphaned calls.
-pub(crate) struct Circumstances<'a> {
+pub struct Circumstances<'a> {
     pub own_run: NodeRun,
     pub health: Health,
     /// Whether many clients are starting, or waiting to.
@@ -24,12 +24,7 @@ pub(crate) struct Circumstances<'a> {
 }
 
 /// The withdrawals to propose now.
-pub(crate) fn due(
-    store: &Store,
-    orphans: &mut Orphans,
-    node: &Circumstances,
-    now: Duration,
-) -> Vec<Op> {
+pub fn due(store: &Store, orphans: &mut Orphans, node: &Circumstances, now: Duration) -> Vec<Op> {
     let (own, health, topology) = (node.own_run, node.health, node.topology);
     // In an outage, clients cannot repeat their calls. The grace starts after it.
     if !health.serving {
