@@ -427,3 +427,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Two quick nodes outvoted three, and `--keep` deleted the past](bug-two-quick-clocks.md)
 - [Members that started before their volumes founded an empty cluster (0.4/M1)](bug-unmounted-founders.md)
 - [The uploader stopped, or leaked, while it looked healthy](bug-uploader-stopped-or-leaked.md)
+- [A lock was granted while its name's partitions had owners](bug-lock-beside-partitions.md)
+- [A worker that did not ask left its share without an owner](bug-idle-worker-kept-its-share.md)
+- [Any writer could end root's lease while it had no keys](bug-roots-lease-was-open.md)

@@ -29,4 +29,4 @@ The leader looks at every unclaimed key once a second, on its background thread.
 
 **Left of K24.** A node that crashes between a claim's commit and its reply leaves a claimed key. The state is the same whether or not the grant arrived, and withdrawing the key could make two holders.
 
-**Tests.** `tests/go/front/abandoned_test.go`, and in `withdrawals.rs` the three tests of turns. The simulator's nodes now watch each other's keys, and check that no holder loses its lock. They do not yet check the bound.
+**Tests.** `tests/go/front/abandoned_test.go`, and in `withdrawals.rs` the three tests of turns. The simulator's nodes now watch each other's keys, and check that no holder loses its lock. Its `dead-waiters` scenario checks the bound: with keys of listed nodes left alone 29 of 40 seeds fail, and as it is none of 600.
