@@ -299,12 +299,17 @@ fn revisions_rise_after_a_cluster_that_was_ahead_of_the_clock() {
     assert!(restored(2, Some(i64::MAX)).is_err());
 
     let by_clock = restored(2, None).unwrap();
-    assert_eq!(restored(2, Some(by_clock - 100)).unwrap(), by_clock);
+    assert_eq!(restored(2, Some(1_000_000)).unwrap(), by_clock);
+    let complaint = restored(2, Some(by_clock - 100)).unwrap_err().to_string();
+    assert!(complaint.contains("has passed"), "{complaint}");
+    let advised = complaint.split([' ', ',']).find_map(|it| it.parse().ok());
     // The second was past the count only at the backup's date, a minute ago.
     for flooded in [by_clock + 1, by_clock - 1_000_000] {
         let complaint = restored(flooded, None).unwrap_err().to_string();
         assert!(complaint.contains("--min-revision"), "{complaint}");
-        assert!(restored(flooded, Some(flooded + 1)).unwrap() > flooded + 1);
+        let a_minute_at_a_million_a_second = 60_000_000;
+        let first = restored(flooded, Some(flooded + 1)).or_else(|_| restored(flooded, advised));
+        assert!(first.unwrap() > flooded + a_minute_at_a_million_a_second);
     }
 }
 

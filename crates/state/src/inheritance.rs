@@ -18,6 +18,10 @@ use crate::{RevisionClock, State};
 const LEAST_HOLD: Duration = Duration::from_secs(60);
 /// Leases longer than this are more likely to time data out than to hold locks.
 const LONGEST_UNASKED_HOLD: Duration = Duration::from_mins(10);
+/// The start of 2027. No build before then gave a lead for a floor.
+const FIRST_LEAD: Duration = Duration::from_secs(1_798_761_600);
+/// How long a floor that a refusal names stays ahead of the count.
+const ADVICE_LASTS: Duration = Duration::from_hours(1);
 
 /// What a cluster's successor must allow for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,6 +53,12 @@ pub enum Unsettled {
          machine's clock, or give a --min-revision above that one and any that clients have seen"
     )]
     ClockBehind(Revision),
+    #[error(
+        "the clock's count has passed this --min-revision. If an earlier restore, import or takeover \
+         had that flag, tokens would fall: give --min-revision {0}, which is safe either way. If none \
+         had, you may leave the flag out"
+    )]
+    FloorPassed(Revision),
     #[error(
         "there is a lease of {0} s, and no lease or lock could be granted for that long. Set \
          --hold-grants to the longest TTL under which your clients hold locks"
@@ -96,12 +106,15 @@ impl Inheritance {
         if count.max(floor) <= self.reached {
             return Err(Unsettled::ClockBehind(self.reached));
         }
+        // Such a floor may have given a lead while it was ahead, which ignoring it would lose. Or it is
+        // new, and a lead would be lost at the next restore without it.
+        let was_never_ahead = floor <= RevisionClock::Short.revision_at(FIRST_LEAD);
+        let from_floor = RevisionClock::counted_from(floor, epoch);
+        if floor <= count && count < from_floor && !was_never_ahead {
+            return Err(Unsettled::FloorPassed(self.count_at(epoch + ADVICE_LASTS)));
+        }
         Ok(Beginning {
-            // A floor that the count has passed gives no lead, since older files would lack that lead.
-            jump: match floor > count {
-                true => RevisionClock::counted_from(floor, epoch),
-                false => count,
-            },
+            jump: if floor > count { from_floor } else { count },
             hold: hold_grants.map_or_else(|| self.default_hold(), Ok)?,
         })
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proptest::{prelude::*, sample::Index};
-use tidewater_state::{Builder, Op, RevisionClock, State};
+use tidewater_state::{Builder, Op, RevisionClock, State, Unsettled};
 use tidewater_wire::{LeaseId, Revision};
 
 use crate::store::{Store, put, reload};
@@ -97,18 +97,16 @@ impl Chain {
         let source = file.map_or(&self.live, |it| it.get(&self.files)).clone();
         let clock = RevisionClock::Short.revision_at(self.now).0;
         let inheritance = source.state.inheritance();
-        let count = inheritance.count_at(self.now).0;
-        // A file that does not know the last floor needs it again, or the last token once that is passed.
-        let needed = match self.live.floor {
-            last if last <= source.floor => 0,
-            last if last > count => last,
-            _ => self.last_token.0,
-        };
-        let given = floor_lead.map_or(0, |lead| clock + lead).max(needed);
-        let floor = if given > count { given } else { source.floor };
-        let beginning = inheritance
-            .settle(self.now, Some(Revision(given)), None)
-            .unwrap();
+        let mut floor = floor_lead
+            .map_or(0, |lead| clock + lead)
+            .max(self.live.floor);
+        // The manual has the operator repeat a floor that the file does not know.
+        let given = (floor > source.floor).then_some(Revision(floor));
+        let mut settled = inheritance.settle(self.now, given, None);
+        if let Err(Unsettled::FloorPassed(advised)) = settled {
+            (floor, settled) = (advised.0, inheritance.settle(self.now, Some(advised), None));
+        }
+        let beginning = settled.unwrap();
         let mut builder = Builder::from(source.state.clone());
         builder.skip_to(beginning.jump);
         builder.date_epoch(self.now);

@@ -37,8 +37,8 @@ const RESTORE_SOURCE: &str = "A backup file, or the folder or s3://BUCKET/PREFIX
 const END_UNREADABLE: &str = "cannot tell which locks were held at the archive's end, so set \
                               --hold-grants to the longest TTL under which your clients hold locks";
 
-pub(super) const REPEAT_THE_FLOOR: &str = "warning: if you later restore or import a file from before \
-                                           now, give the latest revision as --min-revision then";
+pub(super) const REPEAT_THE_FLOOR: &str = "warning: give this --min-revision again whenever you \
+                                           restore or import a file from before now, or tokens fall";
 
 #[derive(clap::Args)]
 struct FoundArgs {
