@@ -314,7 +314,7 @@ def time_backups(bench: Bench) -> None:
 
         bench.command(f"backup verify {source}", bool)
         flags = f"--data-dir {data} --initial-advertise-peer-urls http://{peer} --hold-grants 60s"
-        command = f"restore {source} {flags}"
+        command = f"restore {source} --rehearsal {flags}"
         bench.time(f"restore {source}", lambda: bench.run(command), has_the_data, 1)
 
     restore("file")

@@ -14,6 +14,7 @@ run(
     "+0d" if CONTROL else "+1d",
     TIDEWATER,
     "restore",
+    "--no-rehearsal",
     "backup",
     "--hold-grants=1s",
     *node.identity(),

@@ -23,7 +23,7 @@ node.tool("backup", "backup")
 node.stop().wipe().data.mkdir()
 run("mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", node.data)
 atexit.register(run, "umount", "--lazy", node.data)
-run(TIDEWATER, "restore", "backup", *node.identity())
+run(TIDEWATER, "restore", "backup", "--no-rehearsal", *node.identity())
 node.start().ready()
 number = 0
 while takes_put(f"new/{number}"):

@@ -41,9 +41,10 @@ pub struct RestoreOptions {
     pub keep_lease_ids: bool,
     /// The clock of the node that made the backup was ahead, and this machine's is right.
     pub ignore_backup_date: bool,
-    /// Whether the old cluster is to be left alone. It is needed if the new one takes the place of only
-    /// some of its members.
-    pub is_rehearsal: Option<bool>,
+    /// Whether the old cluster is to be left alone.
+    pub is_rehearsal: bool,
+    /// If the backup is of a rehearsal, the cluster which that copied cannot start again.
+    pub is_original_stopped: bool,
 }
 
 /// A backup that was read to its end and found sound.
@@ -122,7 +123,13 @@ fn restore_with(
     let lineage = derive_number("restore", [fingerprint, recipe.as_bytes(), METHOD]);
     let founding = Founding::begin(config, lineage)?;
     let BackupContents { header, state } = load()?;
-    let founding = founding.succeeding(&header, state.members(), epoch, options.is_rehearsal)?;
+    let founding = founding.succeeding(
+        &header,
+        state.members(),
+        epoch,
+        options.is_rehearsal,
+        options.is_original_stopped,
+    )?;
 
     let Beginning { jump, hold } =
         (state.inheritance()).settle(epoch, Some(floor), options.hold_grants)?;

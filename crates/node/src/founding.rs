@@ -31,12 +31,9 @@ use crate::{
 
 /// What a file system puts in its root, which makes a good data folder.
 const HARMLESS: &str = "lost+found";
-const PURPOSE_NEEDED: &str = "the new cluster takes the place of only some of the backup's members, so \
-    the others may still be serving. Add --no-rehearsal to stop them as soon as they can be reached, or \
-    --rehearsal to leave them alone";
 const OF_A_REHEARSAL: &str = "this backup is of a rehearsal, so no restore of it can stop the cluster \
     that was copied. Restore a backup of that cluster. Or make sure that its nodes cannot start, and \
-    give neither flag";
+    add --original-stopped";
 
 /// A data folder in the making. Dropping it unfinished removes all that it wrote.
 pub struct Founding {
@@ -83,14 +80,15 @@ impl Founding {
     /// Records that the new cluster succeeds the one that `backup` is from, which had `members`. `epoch`
     /// is the time of the restore since 1970, and must be the same on every member.
     ///
-    /// A rehearsal supersedes nothing. Only a restore that is declared real calls the members that it
-    /// leaves behind, so one at other addresses is harmless without the operator's word.
+    /// A rehearsal supersedes nothing. Any other restore calls the members that it leaves behind. If those
+    /// are a rehearsal's, only `is_original_stopped` rules out that the cluster which they copied serves.
     pub fn succeeding(
         mut self,
         backup: &BackupHeader,
         members: &[pb::Member],
         epoch: Duration,
-        is_rehearsal: Option<bool>,
+        is_rehearsal: bool,
+        is_original_stopped: bool,
     ) -> Result<Self, StartError> {
         let left = Vec::from_iter(members.iter().filter(|it| !self.takes_the_place_of(it)));
         let mut ancestry = Ancestry {
@@ -98,20 +96,15 @@ impl Founding {
             generation: backup.generation.successor(epoch.as_micros() as u64),
         };
         let replaces_some = (1..members.len()).contains(&left.len());
-        match is_rehearsal {
-            Some(true) => ancestry.generation = ancestry.generation.rehearsed_by(self.cluster()),
-            Some(false) if !replaces_some && backup.generation.is_rehearsed_by(backup.cluster) => {
-                return Err(StartError::Config(OF_A_REHEARSAL.into()));
-            }
-            Some(false) => {
-                let lost_urls = left.iter().flat_map(|it| it.peer_ur_ls.clone()).collect();
-                self.identity.membership.notice =
-                    Plan::notice_of_restore(self.cluster(), ancestry, lost_urls);
-            }
-            None if replaces_some => {
-                return Err(StartError::Config(PURPOSE_NEEDED.into()));
-            }
-            None => {}
+        let is_of_rehearsal = backup.generation.is_rehearsed_by(backup.cluster);
+        if is_rehearsal {
+            ancestry.generation = ancestry.generation.rehearsed_by(self.cluster());
+        } else if is_of_rehearsal && !replaces_some && !is_original_stopped {
+            return Err(StartError::Config(OF_A_REHEARSAL.into()));
+        } else {
+            let lost_urls = left.iter().flat_map(|it| it.peer_ur_ls.clone()).collect();
+            self.identity.membership.notice =
+                Plan::notice_of_restore(self.cluster(), ancestry, lost_urls);
         }
         self.identity.membership.ancestry = Some(ancestry);
         Ok(self)

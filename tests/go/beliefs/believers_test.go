@@ -213,7 +213,7 @@ func (tr trial) change(key string) (revision int64) {
 }
 
 func (tr trial) restore(backup string) {
-	command := tidewater("restore", backup, "--json", fmt.Sprint("--epoch=", time.Now().Unix()), fmt.Sprint("--hold-grants=", belief.TTL.Seconds()))
+	command := tidewater("restore", backup, "--no-rehearsal", "--json", fmt.Sprint("--epoch=", time.Now().Unix()), fmt.Sprint("--hold-grants=", belief.TTL.Seconds()))
 	var reports []string
 	for _, node := range tr.Nodes() {
 		require.NoError(tr.t, node.Wipe())

@@ -40,7 +40,7 @@ func restoreAll(t *testing.T, c *cluster.Cluster, backup string, flags ...string
 			name, _, _ := strings.Cut(flag, "=")
 			return !slices.Contains(identity, name)
 		})
-		tidewater(t, slices.Concat([]string{"restore", backup, epoch}, own, flags)...)
+		tidewater(t, slices.Concat([]string{"restore", backup, "--no-rehearsal", epoch}, own, flags)...)
 	}
 	require.NoError(t, c.StartAll())
 }

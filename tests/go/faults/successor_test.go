@@ -265,9 +265,23 @@ func (s *site) startTrial(flags ...string) *cluster.Node {
 	return trial
 }
 
+func TestRestoreWithoutAPurposeIsRefusedAtAnyAddress(t *testing.T) {
+	s := openSite(t, 1)
+	backup := s.backUp()
+	spare, err := s.NewMember(nil)
+	s.must(err)
+	spare.SetFlag("--initial-cluster", spare.Name+"="+spare.PeerURL)
+	s.wipe(s.nodes...)
+	for _, node := range []*cluster.Node{spare, s.nodes[0]} {
+		complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), restoreArguments(node, backup, time.Now())...).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(complaint), "--rehearsal to leave them alone")
+	}
+}
+
 func TestAddingAMachineThatStillRunsATrialRestoreStopsNothing(t *testing.T) {
 	s := openSite(t, 1)
-	trial := s.startTrial()
+	trial := s.startTrial("--rehearsal")
 	tidewater(t, "member", "add", trial.Name, "--peer-urls="+trial.PeerURL, "--endpoints="+s.nodes[0].ClientURL)
 	s.tempt(s.nodes...)
 	s.serve(s.nodes...)
@@ -284,4 +298,7 @@ func TestRehearsalsBackupIsRefusedForARealRestore(t *testing.T) {
 	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(complaint), "this backup is of a rehearsal")
+	tidewater(t, append(arguments, "--original-stopped")...)
+	s.start(trial)
+	s.serve(trial)
 }

@@ -216,7 +216,7 @@ func TestInterruptedRestoreIsNeverServed(t *testing.T) {
 	stalled, err := disk.New(library, node.DataDir)
 	s.must(err)
 	s.must(stalled.Set(disk.State{Mode: disk.Stalled}))
-	restore := exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv), restoreArguments(node, backup, time.Now())...)
+	restore := exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv), append(restoreArguments(node, backup, time.Now()), "--no-rehearsal")...)
 	restore.Env = append(os.Environ(), stalled.Env()...)
 	s.must(restore.Start())
 	s.eventually(node, func() error {
@@ -229,7 +229,7 @@ func TestInterruptedRestoreIsNeverServed(t *testing.T) {
 	s.start(node)
 	s.stops(node)
 	require.Contains(t, node.LogTail(), "restore")
-	tidewater(t, restoreArguments(node, backup, time.Now())...)
+	tidewater(t, append(restoreArguments(node, backup, time.Now()), "--no-rehearsal")...)
 	s.start(node)
 	s.serve(node)
 }

@@ -195,13 +195,17 @@ func (c *Cluster) Command(args ...string) string {
 	return string(out)
 }
 
-func (c *Cluster) Restore(backup string, flags ...string) {
+// Restore returns the new cluster's id.
+func (c *Cluster) Restore(backup string, flags ...string) (id string) {
 	c.Wipe()
 	epoch := fmt.Sprintf("--epoch=%d", time.Now().Unix())
 	for n := range c.nodes {
-		c.Command(append(append([]string{"restore", backup, epoch}, c.identity(n)...), flags...)...)
+		report := c.Command(append(append([]string{"restore", backup, "--no-rehearsal", epoch}, c.identity(n)...), flags...)...)
+		_, rest, _ := strings.Cut(report, "in cluster ")
+		id = strings.Fields(rest)[0]
 	}
 	c.StartAll()
+	return id
 }
 
 // logger is silent unless VERBOSE is set.

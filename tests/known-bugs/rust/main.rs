@@ -89,7 +89,7 @@ async fn serializable_reads_old_cluster() {
     stop(1, "KILL");
     let epoch = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let restore = program()
-        .arg("restore")
+        .args(["restore", "--no-rehearsal"])
         .arg(&backup)
         .args(identity(2, 1))
         .arg(format!("--epoch={epoch}"))
@@ -101,7 +101,9 @@ async fn serializable_reads_old_cluster() {
     let both = client(&[1, 2]);
     both.put("/limit", "new").await.unwrap();
     if !is_control() {
-        start(1, 1, &[]);
+        let report = text(&restore.stdout);
+        let successor = report.lines().next().unwrap().rsplit(' ').next().unwrap();
+        start(1, 1, &[&format!("--ignore-successor={successor}")]);
         ready(1).await;
     }
     let mut old = 0;

@@ -15,6 +15,6 @@ if not rig.CONTROL:
     for segment in set(rig.DIR.glob("archive/log/*")) - earlier:
         segment.unlink()
 node.stop().wipe()
-done = rig.run(rig.TIDEWATER, "restore", "archive", *node.identity(), check=False)
+done = rig.run(rig.TIDEWATER, "restore", "archive", "--rehearsal", *node.identity(), check=False)
 is_lost = done.returncode == 0 and not node.start().ready().has("saved")
 rig.verdict(is_lost, f"restore exits with {done.returncode}; a saved write is lost: {is_lost}")

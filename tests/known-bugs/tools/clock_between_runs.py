@@ -21,7 +21,15 @@ set_clock("+0")
 time.sleep(2)
 run(TIDEWATER, "backup", "--to=archive", endpoints(nodes))
 
-done = run(TIDEWATER, "restore", "archive", f"--at={stamp(second)}", *new.identity(), check=False)
+done = run(
+    TIDEWATER,
+    "restore",
+    "archive",
+    "--rehearsal",
+    f"--at={stamp(second)}",
+    *new.identity(),
+    check=False,
+)
 print(done.stderr.strip())
 if done.returncode:
     verdict(False, "the restore was refused")

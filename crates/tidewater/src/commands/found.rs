@@ -40,6 +40,10 @@ const END_UNREADABLE: &str = "cannot tell which locks were held at the archive's
 pub(super) const REPEAT_THE_FLOOR: &str = "warning: give this --min-revision again whenever you \
                                            restore or import a file from before now, or tokens fall";
 
+const PURPOSE_NEEDED: &str = "a restore cannot tell whether the backup's cluster is still wanted. Add \
+                              --no-rehearsal to replace that cluster and stop its nodes, or \
+                              --rehearsal to leave them alone";
+
 #[derive(clap::Args)]
 struct FoundArgs {
     #[command(flatten)]
@@ -95,12 +99,15 @@ pub struct RestoreArgs {
     /// Restore a backup that is dated in the future. Safe only if this machine's clock is right
     #[arg(long)]
     ignore_backup_date: bool,
-    /// Never stop the old cluster's nodes. The same on every member
+    /// Never stop the old cluster's nodes. This or --no-rehearsal is required. The same on every member
     #[arg(long)]
     rehearsal: bool,
     /// Stop the old cluster's nodes as soon as they can be reached. The same on every member
     #[arg(long, conflicts_with = "rehearsal")]
     no_rehearsal: bool,
+    /// For a backup of a rehearsal: the nodes of the cluster that it copied cannot start again
+    #[arg(long, conflicts_with = "rehearsal")]
+    original_stopped: bool,
     #[command(flatten)]
     archive: RebuildArgs,
 }
@@ -146,6 +153,7 @@ pub async fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
 }
 
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(args.rehearsal || args.no_rehearsal, PURPOSE_NEEDED);
     let file = args.found.file.clone();
     let options = RestoreOptions {
         epoch: args.found.epoch,
@@ -153,7 +161,8 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         hold_grants: args.found.hold_grants,
         keep_lease_ids: args.keep_lease_ids,
         ignore_backup_date: args.ignore_backup_date,
-        is_rehearsal: (args.rehearsal || args.no_rehearsal).then_some(args.rehearsal),
+        is_rehearsal: args.rehearsal,
+        is_original_stopped: args.original_stopped,
     };
     // This comes first, so that only one state is in memory at a time.
     let at_end = match options.hold_grants {

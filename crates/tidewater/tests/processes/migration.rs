@@ -321,7 +321,14 @@ async fn a_restore_reuses_no_revision_token_or_lease() {
     let epoch = epoch_now().to_string();
     let report = found(
         &cluster,
-        &["restore", file, "--epoch", &epoch, "--hold-grants=4s"],
+        &[
+            "restore",
+            "--no-rehearsal",
+            file,
+            "--epoch",
+            &epoch,
+            "--hold-grants=4s",
+        ],
     );
     assert_ne!(report["cluster"], verified["cluster"]);
     let restarted = Instant::now();
@@ -370,7 +377,10 @@ async fn a_restore_revives_no_token_and_keeps_each_queue_in_order() {
 
     for flags in [&[][..], &["--keep-lease-ids"]] {
         let mut restored = TestCluster::stopped(spec(1));
-        found(&restored, &[&["restore", &file], flags].concat());
+        found(
+            &restored,
+            &[&["restore", "--no-rehearsal", &file], flags].concat(),
+        );
         restored.start_all().await;
         let client = restored.client();
         let late = Txn::new().then(Operation::put("k", "stale"));
@@ -412,7 +422,10 @@ async fn a_healthy_instance_stays_listed_through_a_restore() {
     let mut instance = client.register("s", "i", "v", ttl).await.unwrap();
     let file = back_up(&cluster);
     cluster.wipe(0).unwrap();
-    let report = found(&cluster, &["restore", &file, "--hold-grants=8s"]);
+    let report = found(
+        &cluster,
+        &["restore", "--no-rehearsal", &file, "--hold-grants=8s"],
+    );
     cluster.start_all().await;
     let session = soon(instance.renewed()).await.unwrap();
     let listed = client.get(instance.key().clone()).await.unwrap().unwrap();
@@ -429,7 +442,10 @@ async fn a_restored_cluster_says_why_it_grants_nothing() {
     assert!(!cluster.run(&["status"]).contains("restored"));
     let file = back_up(&cluster);
     cluster.wipe(0).unwrap();
-    found(&cluster, &["restore", &file, "--hold-grants=1h"]);
+    found(
+        &cluster,
+        &["restore", "--no-rehearsal", &file, "--hold-grants=1h"],
+    );
     cluster.start_all().await;
     let status = cluster.run(&["status"]);
     assert!(status.contains("grants no lease or lock for 3"), "{status}");
@@ -472,7 +488,10 @@ async fn a_backup_needs_root_and_carries_users_and_leases() {
     assert!(saved.state.auth().token_secret().is_empty());
 
     let mut restored = TestCluster::stopped(spec(1));
-    found(&restored, &["restore", file, "--keep-lease-ids"]);
+    found(
+        &restored,
+        &["restore", "--no-rehearsal", file, "--keep-lease-ids"],
+    );
     restored.start_all().await;
     assert!(
         restored
@@ -503,7 +522,10 @@ async fn a_restored_lease_counts_against_the_limit_of_its_user() {
     cluster.run(&["backup", &file, login]);
 
     let mut restored = TestCluster::stopped(spec(1));
-    found(&restored, &["restore", &file, "--hold-grants=0s"]);
+    found(
+        &restored,
+        &["restore", "--no-rehearsal", &file, "--hold-grants=0s"],
+    );
     restored.start_all().await;
     let second = logged_in(&restored, "root", "secret")
         .session(LONG_TTL)
@@ -539,7 +561,7 @@ async fn clusters_made_from_one_file_share_no_lease_id_or_login_token() {
     };
     let (import, restore) = (
         ["import", &snapshot, &epoch, "--hold-grants=0s"],
-        ["restore", backup, &epoch, "--hold-grants=0s"],
+        ["restore", "--rehearsal", backup, &epoch, "--hold-grants=0s"],
     );
     tokio::join!(share_nothing(&import), share_nothing(&restore));
 }
@@ -580,7 +602,7 @@ async fn clusters_made_from_one_file_with_the_same_flags_share_no_revision() {
     };
     let (import, restore) = (
         ["import", &snapshot, &epoch, "--hold-grants=1m"],
-        ["restore", backup, &epoch],
+        ["restore", "--rehearsal", backup, &epoch],
     );
     tokio::join!(twice(&import), twice(&restore));
 }
@@ -614,7 +636,7 @@ async fn a_lone_survivor_seeds_a_new_cluster() {
     assert_eq!(revision_of(best), Some(before.revision.0));
 
     let mut restored = TestCluster::stopped(spec(1));
-    found(&restored, &["restore", file]);
+    found(&restored, &["restore", "--no-rehearsal", file]);
     restored.start_all().await;
     assert_eq!(
         restored.client().list(prefix("")).await.unwrap().entries,
@@ -662,7 +684,10 @@ async fn the_survivor_with_the_highest_term_has_the_acknowledged_writes() {
     });
     let (_, _, best) = saved.max().unwrap();
     let mut restored = TestCluster::stopped(spec(1));
-    found(&restored, &["restore", best.to_str().unwrap()]);
+    found(
+        &restored,
+        &["restore", "--no-rehearsal", best.to_str().unwrap()],
+    );
     restored.start_all().await;
     let kept = restored.client().list(prefix("")).await.unwrap().entries;
     let keys: Vec<_> = kept.iter().map(|kv| &kv.key[..]).collect();
@@ -708,7 +733,7 @@ async fn a_time_before_a_restore_is_before_the_history() {
     cluster.run(&["put", "k", "v"]);
     let file = back_up(&cluster);
     cluster.wipe(0).unwrap();
-    found(&cluster, &["restore", &file]);
+    found(&cluster, &["restore", "--no-rehearsal", &file]);
     cluster.start_all().await;
     for [command, flag] in [
         ["history", "--since"],
@@ -732,7 +757,13 @@ fn a_restore_names_the_flags_that_a_configuration_file_overrides() {
     let file = folder.path().join("node.yml");
     std::fs::write(&file, format!("data-dir: {}/data", folder.path().display())).unwrap();
     let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup");
-    let mut restore = tidewater(["restore", backup, "--name=dropped", "--config-file"]);
+    let mut restore = tidewater([
+        "restore",
+        "--rehearsal",
+        backup,
+        "--name=dropped",
+        "--config-file",
+    ]);
     let said = String::from_utf8(restore.arg(file).output().unwrap().stderr).unwrap();
     assert!(said.contains("--name is ignored"), "{said}");
 }

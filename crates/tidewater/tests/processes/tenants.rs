@@ -117,7 +117,10 @@ async fn bytes_and_leases_are_limited_exactly_across_nodes_restarts_and_a_restor
     cluster.kill_together(&[0, 1, 2]).unwrap();
     cluster.start_all().await;
     let mut restored = TestCluster::stopped(spec(1));
-    found(&restored, &["restore", &file, "--keep-lease-ids"]);
+    found(
+        &restored,
+        &["restore", "--rehearsal", &file, "--keep-lease-ids"],
+    );
     restored.start_all().await;
     for cluster in [&cluster, &restored] {
         let leases = json!({"user": "batch", "resource": "leases", "scope": "cluster", "used": 4, "max": 4, "hits": 0});

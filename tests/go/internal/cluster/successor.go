@@ -6,11 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 )
 
-// StartSuccessor restores a backup of the first node on a new one, as a cluster of its own. That is
-// at no member's address, so both clusters serve. The first node is restarted.
+var restoredCluster = regexp.MustCompile(`in cluster (\w+)`)
+
+// StartSuccessor restores a backup of the first node on a new one, as a cluster of its own. The first
+// node is restarted and told to ignore it, so both clusters serve.
 func (c *Cluster) StartSuccessor(ctx context.Context) (*Node, error) {
 	first, backup := c.Nodes()[0], filepath.Join(c.config.Dir, "successor.backup")
 	successor, err := c.newNode()
@@ -20,14 +23,16 @@ func (c *Cluster) StartSuccessor(ctx context.Context) (*Node, error) {
 	if err := first.Stop(ctx); err != nil {
 		return nil, err
 	}
+	var output []byte
 	for _, arguments := range [][]string{
 		{"backup", backup, "--from-data-dir=" + first.DataDir},
-		slices.Concat([]string{"restore", backup, "--hold-grants=0s"}, successor.Flags),
+		slices.Concat([]string{"restore", backup, "--no-rehearsal", "--hold-grants=0s"}, successor.Flags),
 	} {
-		if output, err := exec.CommandContext(ctx, os.Getenv(BinaryEnv), arguments...).CombinedOutput(); err != nil {
+		if output, err = exec.CommandContext(ctx, os.Getenv(BinaryEnv), arguments...).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%s: %w: %s", arguments[0], err, output)
 		}
 	}
+	first.SetFlag("--ignore-successor", string(restoredCluster.FindSubmatch(output)[1]))
 	if err := c.StartAll(); err != nil {
 		return nil, err
 	}

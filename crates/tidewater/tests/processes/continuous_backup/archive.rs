@@ -67,7 +67,10 @@ impl Archive {
         cluster.kill_together(&nodes).unwrap();
         for node in nodes {
             cluster.wipe(node).unwrap();
-            let mut restore = self.command(&["restore", &epoch, "--hold-grants=0"], flags);
+            let mut restore = self.command(
+                &["restore", "--rehearsal", &epoch, "--hold-grants=0"],
+                flags,
+            );
             succeed(restore.args(cluster.command(node).get_args().skip(1)));
         }
         cluster.start_all().await;

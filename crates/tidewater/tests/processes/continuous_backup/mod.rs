@@ -77,7 +77,7 @@ async fn a_restore_to_an_earlier_time_waits_out_the_leases_at_the_archives_end()
         .await
         .unwrap();
     saved(&cluster).await;
-    let mut restore = archive.command(&["restore"], &[&at(before)]);
+    let mut restore = archive.command(&["restore", "--rehearsal"], &[&at(before)]);
     restore
         .arg("--data-dir")
         .arg(cluster.dir().join("restored"));
@@ -107,7 +107,7 @@ async fn a_wrong_key_a_wrong_time_damage_and_a_gap_each_restore_nothing() {
 
     let folder = cluster.dir().join("restored");
     let refuses = |flags: &[&str], reason: &str| {
-        let mut restore = archive.command(&["restore"], flags);
+        let mut restore = archive.command(&["restore", "--rehearsal"], flags);
         let complaint = fail(restore.arg("--data-dir").arg(&folder), 1);
         assert!(complaint.contains(reason), "{complaint}");
         assert!(!folder.exists());

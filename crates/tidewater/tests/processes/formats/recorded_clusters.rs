@@ -138,7 +138,12 @@ impl Recording {
         let mut cluster = TestCluster::stopped(spec(1));
         found(
             &cluster,
-            &["restore", backup.to_str().unwrap(), "--hold-grants=1s"],
+            &[
+                "restore",
+                "--rehearsal",
+                backup.to_str().unwrap(),
+                "--hold-grants=1s",
+            ],
         );
         cluster.start_all().await;
         let root = Root::log_in(&cluster, 0).await;

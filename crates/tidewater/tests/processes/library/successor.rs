@@ -11,12 +11,8 @@ async fn a_client_never_goes_back_from_a_successor() {
     let (mut old, mut successor) = (TestCluster::start(1).await, TestCluster::stopped(spec(1)));
     let backup = old.dir().join("backup");
     old.run(&["backup", backup.to_str().unwrap()]);
-    let serve = successor.command(0);
-    succeed(
-        tidewater(["restore"])
-            .arg(backup)
-            .args(serve.get_args().skip(1)),
-    );
+    let restore = ["restore", "--no-rehearsal", backup.to_str().unwrap()];
+    let restored = found(&successor, &restore);
     old.kill(0).unwrap();
     successor.start_all().await;
     let client = successor.client();
@@ -28,6 +24,11 @@ async fn a_client_never_goes_back_from_a_successor() {
             "--listen-client-urls={},{}",
             old.client_url(0),
             successor.client_url(0)
+        )
+        .into(),
+        format!(
+            "--ignore-successor={}",
+            restored["cluster"].as_str().unwrap()
         )
         .into(),
     ];

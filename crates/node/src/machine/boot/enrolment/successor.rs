@@ -43,8 +43,9 @@ impl Identity {
             && !Bug::IgnoredSuccessor.is_planted()
     }
 
-    /// Whether `other` was restored with no stated purpose, and is where `member add` has left only a
-    /// placeholder. It then took no member's place: the operator has added a machine that still runs it.
+    /// Whether `other` was restored by 0.4.0, which asked for no purpose, and is where `member add` has
+    /// left only a placeholder. It then took no member's place: the operator has added a machine that
+    /// still runs it.
     fn has_added_a_trial(&self, other: &Self) -> bool {
         let is_unstarted_at = |url: &String| {
             let mut seats = self.membership.members.iter();
