@@ -30,6 +30,6 @@
 
 **Left.** A file is the same bytes whatever happened after it was made, and a restore asks nobody. So no rule can learn of a later floor, a later restore by 0.3.0, or a later flood of writes. Jumping past all that might have happened would give every cluster 16 digits. That part of J12 still needs `--min-revision`.
 
-**A first version gave every floor a lead** (`0.4/ops3-2`, found by a tester's script). Naming the last revision seen, which had been harmless, then made a token fall by 9.5 × 10¹² at the next plain restore. A floor that the count has passed now has no effect again. One case is the price: the same floor is given twice, and the clock passes it in between. The second command sees exactly what a harmless first use shows, so no rule serves both. The command and the manual therefore ask for the latest revision each time.
+**A first version gave every floor a lead** (`0.4/ops3-2`, found by a tester's script). Naming the last revision seen, which had been harmless, then made a token fall by 9.5 × 10¹² at the next plain restore. A floor that the count has passed now has no effect again. One case is the price: the same floor is given twice, and the clock passes it in between. The second command sees exactly what a harmless first use shows, so no jump serves both, and [the command now refuses](bug-same-floor-twice.md).
 
 **Tests.** `tokens_rise_and_no_known_holder_is_overlapped` draws chains from any file. It fails with each of three old rules put back alone: the standing floor, the lead that lapses, and the forgotten hold. Also `the_same_min_revision_jumps_further_each_time`, `a_backups_date_adds_nothing_to_the_jump`, and `tests/go/faults/takeover_plans_test.go`.

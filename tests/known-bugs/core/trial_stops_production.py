@@ -1,10 +1,11 @@
-"""A backup is tried out on a spare machine, with no flag. Production is later pointed at that machine.
+"""A backup is tried out on a spare machine by 0.4.0. Production is upgraded, and pointed there.
 
 `name`: `member add` gives the machine's host name, and the trial advertises its address.
 `update`: a dead member is moved there with `member update`.
 The control of `name` adds it by address. That of `update` stops the trial first.
 """
 
+import os
 import sys
 import time
 
@@ -14,12 +15,18 @@ nodes, spare = rig.planned(3), rig.Node(4)
 (rig.DIR / "hosts").write_text(f"127.0.0.1 localhost\n{spare.host} spare.test\n")
 assert rig.run("ps", "-o", "args=", "1").stdout.count("isolated"), "run it under open/isolated"
 rig.run("mount", "--bind", rig.DIR / "hosts", "/etc/hosts")
+release = os.environ["TIDEWATER_LAST_RELEASE_BIN"]
+for node in [*nodes, spare]:
+    node.program = [release, "serve"]
 rig.boot(nodes)[0].put("key", "old")
 time.sleep(2)
 nodes[0].tool("backup", "saved")
-rig.run(rig.TIDEWATER, "restore", "saved", *spare.identity())
+rig.run(release, "restore", "saved", *spare.identity())
 spare.start().ready()
-nodes[0].put("later")
+for node in nodes:
+    node.program = [rig.TIDEWATER, "serve"]
+    node.stop().start().ready()
+assert nodes[0].commits()
 if sys.argv[1] == "name":
     url = spare.peer_url if rig.CONTROL else f"http://spare.test:{rig.PEER_PORT}"
     call = "cluster/member/add", {"peerURLs": [url], "isLearner": True}
