@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_client::{Error, wire::errors};
 
-use crate::support::*;
+use crate::{shortcuts::found, support::*};
 
 #[tokio::test]
 async fn a_client_never_goes_back_from_a_successor() {
