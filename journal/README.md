@@ -430,3 +430,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A lock was granted while its name's partitions had owners](bug-lock-beside-partitions.md)
 - [A worker that did not ask left its share without an owner](bug-idle-worker-kept-its-share.md)
 - [Any writer could end root's lease while it had no keys](bug-roots-lease-was-open.md)
+- [The same `--min-revision`, given twice, made tokens fall](bug-same-floor-twice.md)
+- [A restore with no stated purpose stopped production, or served beside it](bug-restore-without-a-purpose.md)
