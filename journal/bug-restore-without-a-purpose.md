@@ -1,6 +1,6 @@
 # A restore with no stated purpose stopped production, or served beside it
 
-**Found by** testers' scripts on real processes (`0.4/raft3-2`, `0.4/M4`), and by reading the code.
+**Found by** testers' scripts on real processes (`0.4/raft3-2`, `0.4/M4`, `0.4/core4-1`), and by reading the code.
 
 | A restore with neither flag | Result |
 |---|---|
@@ -11,6 +11,8 @@
 **Cause.** The command judged by the addresses whether the purpose mattered. The first two rows have the same file and flags, and need opposite outcomes.
 
 **Fix.** Every restore needs `--rehearsal` or `--no-rehearsal`. Giving neither had also been the way to make a rehearsal's backup real. That is now `--original-stopped`.
+
+One more guess went with it (`0.4/core4-1`). A restore on only some of a rehearsal's hosts was taken as proof that the rehearsal had become production, and was not refused. The cluster that had been copied then served beside it. It needs `--original-stopped` too.
 
 **Cost.** Every script that restores needs one more flag. The clients' tests of two clusters that both serve start the old one with `--ignore-successor`.
 

@@ -95,11 +95,10 @@ impl Founding {
             predecessor: backup.cluster,
             generation: backup.generation.successor(epoch.as_micros() as u64),
         };
-        let replaces_some = (1..members.len()).contains(&left.len());
         let is_of_rehearsal = backup.generation.is_rehearsed_by(backup.cluster);
         if is_rehearsal {
             ancestry.generation = ancestry.generation.rehearsed_by(self.cluster());
-        } else if is_of_rehearsal && !replaces_some && !is_original_stopped {
+        } else if is_of_rehearsal && !is_original_stopped {
             return Err(StartError::Config(OF_A_REHEARSAL.into()));
         } else {
             let lost_urls = left.iter().flat_map(|it| it.peer_ur_ls.clone()).collect();

@@ -113,16 +113,27 @@ func TestOldSiteThatServesStopsForARealRestore(t *testing.T) {
 	t.Run("that calls it from a new address", func(t *testing.T) {
 		s := openSite(t, 1)
 		s.write(s.nodes[0], "before", 10)
-		s.insist(s.nodes[0], func(ctx context.Context, client *clientv3.Client) error {
-			list, err := client.MemberList(ctx)
-			if err == nil && list.Members[0].Name == "" {
-				return errors.New("the member has yet to publish its URLs")
-			}
-			return err
-		})
+		s.awaitPublished(s.nodes[0])
 		elsewhere, err := s.NewMember(nil)
 		s.must(err)
 		meet(s, s.backUp(), elsewhere, s.nodes...)
+	})
+}
+
+// awaitPublished waits until a backup from the node would know its members' peer URLs.
+func (s *site) awaitPublished(via *cluster.Node) {
+	s.t.Helper()
+	s.insist(via, func(ctx context.Context, client *clientv3.Client) error {
+		list, err := client.MemberList(ctx)
+		if err != nil {
+			return err
+		}
+		for _, member := range list.Members {
+			if member.Name == "" {
+				return errors.New("a member has yet to publish its URLs")
+			}
+		}
+		return nil
 	})
 }
 
@@ -280,20 +291,58 @@ func TestRestoreWithoutAPurposeIsRefusedAtAnyAddress(t *testing.T) {
 }
 
 func TestAddingAMachineThatStillRunsATrialRestoreStopsNothing(t *testing.T) {
-	s := openSite(t, 1)
-	trial := s.startTrial("--rehearsal")
-	tidewater(t, "member", "add", trial.Name, "--peer-urls="+trial.PeerURL, "--endpoints="+s.nodes[0].ClientURL)
-	s.tempt(s.nodes...)
-	s.serve(s.nodes...)
-	s.must(s.nodes[0].Restart())
-	s.serve(s.nodes...)
+	add := func(s *site, trial *cluster.Node) {
+		tidewater(s.t, "member", "add", trial.Name, "--peer-urls="+trial.PeerURL, "--endpoints="+s.nodes[0].ClientURL)
+		s.tempt(s.nodes...)
+		s.serve(s.nodes...)
+		s.must(s.nodes[0].Restart())
+		s.serve(s.nodes...)
+	}
+	t.Run("a rehearsal", func(t *testing.T) {
+		s := openSite(t, 1)
+		add(s, s.startTrial("--rehearsal"))
+	})
+	t.Run("by the last release, which asked for no purpose", func(t *testing.T) {
+		released := lastRelease.server(t)
+		s := openSite(t, 1, func(node *cluster.Node) { node.Install(released) })
+		trial, err := s.NewMember(nil)
+		s.must(err)
+		trial.SetFlag("--initial-cluster", trial.Name+"="+trial.PeerURL)
+		output, err := exec.Command(released, restoreArguments(trial, s.backUp(), time.Now())...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		s.start(trial)
+		s.serve(trial)
+		s.nodes[0].Install(os.Getenv(cluster.BinaryEnv))
+		s.must(s.nodes[0].Restart())
+		s.serve(s.nodes...)
+		add(s, trial)
+	})
+}
+
+func TestIgnoredSuccessorAtAMembersAddressIsReported(t *testing.T) {
+	s := openSite(t, 3)
+	rest, restored, backup := s.nodes[:2], s.nodes[2], s.backUp()
+	cluster.Kill(s.nodes...)
+	s.restoreAsCluster(backup, restored)
+	s.start(restored)
+	for _, node := range rest {
+		node.SetFlag("--ignore-successor", s.clusterID(restored))
+	}
+	s.start(rest...)
+	for _, node := range rest {
+		s.awaitLog(node, "restored from this one runs")
+	}
+	s.serve(rest...)
 }
 
 func TestRehearsalsBackupIsRefusedForARealRestore(t *testing.T) {
 	s := openSite(t, 1)
 	trial, backup := s.startTrial("--rehearsal"), s.backUp()
+	// The restore reuses only some of the rehearsal's addresses.
+	second := s.addMember([]*cluster.Node{trial})
+	s.awaitPublished(trial)
 	tidewater(t, "backup", backup, "--overwrite", "--endpoints="+trial.ClientURL)
-	s.wipe(trial)
+	s.wipe(trial, second)
 	arguments := append(restoreArguments(trial, backup, time.Now()), "--no-rehearsal")
 	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
 	require.Error(t, err)

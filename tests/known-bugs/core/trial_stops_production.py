@@ -13,7 +13,7 @@ import rig
 
 nodes, spare = rig.planned(3), rig.Node(4)
 (rig.DIR / "hosts").write_text(f"127.0.0.1 localhost\n{spare.host} spare.test\n")
-assert rig.run("ps", "-o", "args=", "1").stdout.count("isolated"), "run it under open/isolated"
+assert rig.run("ps", "-o", "args=", "1").stdout.count("isolate"), "run it with run.py"
 rig.run("mount", "--bind", rig.DIR / "hosts", "/etc/hosts")
 release = os.environ["TIDEWATER_LAST_RELEASE_BIN"]
 for node in [*nodes, spare]:
