@@ -336,15 +336,21 @@ func TestIgnoredSuccessorAtAMembersAddressIsReported(t *testing.T) {
 }
 
 func TestRehearsalsBackupIsRefusedForARealRestore(t *testing.T) {
-	s := openSite(t, 1)
-	trial, backup := s.startTrial("--rehearsal"), s.backUp()
-	// The restore reuses only some of the rehearsal's addresses.
-	second := s.addMember([]*cluster.Node{trial})
+	s := openSite(t, 2)
+	trial, backup := s.nodes[0], s.backUp()
+	s.restoreAs("--rehearsal", backup, time.Now(), s.nodes...)
+	s.start(s.nodes...)
 	s.awaitPublished(trial)
-	tidewater(t, "backup", backup, "--overwrite", "--endpoints="+trial.ClientURL)
-	s.wipe(trial, second)
+	backup = s.backUp()
+	s.wipe(s.nodes...)
+	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), append(restoreArguments(trial, backup, time.Now()), "--no-rehearsal")...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(complaint), "this backup is of a rehearsal")
+
+	// Reusing only some of the rehearsal's addresses does not show that it had become production.
+	trial.SetFlag("--initial-cluster", trial.Name+"="+trial.PeerURL)
 	arguments := append(restoreArguments(trial, backup, time.Now()), "--no-rehearsal")
-	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
+	complaint, err = exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(complaint), "this backup is of a rehearsal")
 	tidewater(t, append(arguments, "--original-stopped")...)
