@@ -801,5 +801,6 @@ async fn a_rehearsal_that_became_production_can_be_restored_on_one_of_its_member
     restore.arg(format!("--initial-cluster={name}={url}"));
     restore.args(["--initial-advertise-peer-urls", &url]);
     restore.arg("--data-dir").arg(first.dir().join("restored"));
-    eventually(async || restore.output().unwrap().status.success()).await;
+    assert!(fail(&mut restore, 1).contains("--original-stopped"));
+    succeed(restore.arg("--original-stopped"));
 }
