@@ -802,5 +802,7 @@ async fn a_rehearsal_that_became_production_can_be_restored_on_one_of_its_member
     restore.args(["--initial-advertise-peer-urls", &url]);
     restore.arg("--data-dir").arg(first.dir().join("restored"));
     assert!(fail(&mut restore, 1).contains("--original-stopped"));
-    succeed(restore.arg("--original-stopped"));
+    restore.arg("--original-stopped");
+    // It is refused until the clock has passed the rehearsal's epoch.
+    eventually(async || restore.output().unwrap().status.success()).await;
 }
