@@ -203,6 +203,10 @@ impl State {
         }
     }
 
+    pub fn clear_alarms(&mut self) {
+        self.alarms = Arc::default();
+    }
+
     /// Forgets what a removed member published, and its alarms.
     pub fn remove_member(&mut self, id: NodeId) {
         Arc::make_mut(&mut self.members).retain(|member| member.id != id.0);

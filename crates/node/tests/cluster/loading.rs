@@ -434,6 +434,23 @@ async fn a_backup_from_the_folder_names_the_keys_whose_values_are_damaged() {
 }
 
 #[tokio::test]
+async fn a_backup_from_the_folder_leaves_out_a_damaged_value_though_an_alarm_refuses_writes() {
+    let mut node = Manual::filled(1).await;
+    node.apply((20..KEYS).map(|number| put_value(number, 1)));
+    node.apply([Op::Alarm(pb::AlarmRequest {
+        action: pb::alarm_request::AlarmAction::Activate.into(),
+        member_id: 1,
+        alarm: pb::AlarmType::Corrupt.into(),
+    })]);
+    assert!(node.checkpoint().unwrap() > 0);
+    let node = node.restarted(0);
+    assert_eq!(node.store.state().alarms().len(), 1);
+    node.damage(10);
+    let saved = machine::salvage_what_is_intact(Disks::new(node.disk.disk()).unwrap()).unwrap();
+    assert!(saved.loss.unwrap().ends_with(&format!(": \"{}\"", key(10))));
+}
+
+#[tokio::test]
 async fn a_backup_from_the_folder_applies_no_entry_that_a_snapshot_has_superseded() {
     let mut cluster = Cluster::start_members(1, |member| {
         member.tuning.checkpoint_work = u64::MAX / 4;

@@ -206,6 +206,10 @@ fn replay(store: &Arc<Store>) -> Result<Option<String>, Fatal> {
 fn leave_out_damaged(state: &mut State) -> Option<String> {
     let cold = state.records_from(0).filter(|record| record.is_cold());
     let keys = Vec::from_iter(cold.map(|record| Bytes::copy_from_slice(record.key())));
+    if !keys.is_empty() {
+        // CORRUPT refuses every write, and a restore drops the alarms anyway.
+        state.clear_alarms();
+    }
     for key in keys.iter().cloned() {
         let command = Command {
             caller: Caller::Server,
