@@ -432,3 +432,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Any writer could end root's lease while it had no keys](bug-roots-lease-was-open.md)
 - [The same `--min-revision`, given twice, made tokens fall](bug-same-floor-twice.md)
 - [A restore with no stated purpose stopped production, or served beside it](bug-restore-without-a-purpose.md)
+- [`--keep` guessed at leaps from the waits between full backups](bug-one-leap-deleted.md)
+- [One clock still named seconds: the leader's, or a machine's that counted twice](bug-one-clock-dated-the-log.md)
+- [Six smaller faults of backups](bug-archive-small-faults.md)

@@ -11,6 +11,8 @@ Found by the check of [that fix](bug-archive-dated-by-one-clock.md), before its 
 
 The simulator had hidden the last, since that fix turned its uploaders' skews off before a takeover. They are back.
 
+The rule for one address [has since been replaced](bug-one-clock-dated-the-log.md).
+
 ## Rejected
 
 - A new magic for segments in doubt. 0.4.0 could then not restore the latest state either.

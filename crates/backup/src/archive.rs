@@ -10,12 +10,15 @@
 //!
 //! An object appears whole or not at all.
 
-use std::{fs, ops::RangeInclusive, path::PathBuf, time::Duration};
+use std::{fs, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use futures_util::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use tracing::warn;
 
 use crate::{Location, messages::describe, segment::Link};
@@ -29,7 +32,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 const READ_ATTEMPTS: usize = 3;
 
 pub struct Archive {
-    pub(crate) store: Box<dyn ObjectStore>,
+    pub(crate) store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
 }
 
@@ -85,7 +88,7 @@ pub(crate) async fn insist<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
 
 impl Archive {
     pub fn open(location: Location) -> Result<Self> {
-        let store = location.open()?;
+        let store = location.open()?.into();
         let folder = match location {
             Location::Folder(path) => Some(path),
             Location::S3 { .. } => None,
@@ -95,7 +98,7 @@ impl Archive {
 
     pub fn in_bucket(store: impl ObjectStore) -> Self {
         Self {
-            store: Box::new(store),
+            store: Arc::new(store),
             folder: None,
         }
     }
@@ -105,6 +108,35 @@ impl Archive {
             Err(Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?.bytes().await?)),
         }
+    }
+
+    /// A long object. A download that breaks goes on from there, as long as each try brings something.
+    /// The library does that only in a request's first seconds.
+    pub(crate) async fn pieces(
+        &self,
+        path: Path,
+    ) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+        let found = self.store.get(&path).await?;
+        let source = (self.store.clone(), path, found.meta.e_tag.clone());
+        let start = (source, found.into_stream(), 0);
+        let pieces = stream::try_unfold(start, |(source, mut body, offset)| async move {
+            let mut piece = body.try_next().await;
+            if piece.is_err() && offset > 0 {
+                let (store, path, e_tag) = &source;
+                let rest = GetOptions {
+                    range: Some(GetRange::Offset(offset)),
+                    if_match: e_tag.clone(),
+                    ..GetOptions::default()
+                };
+                body = store.get_opts(path, rest).await?.into_stream();
+                piece = body.try_next().await;
+            }
+            Ok(piece?.map(|piece| {
+                let offset = offset + piece.len() as u64;
+                (piece, (source, body, offset))
+            }))
+        });
+        Ok(pieces.boxed())
     }
 
     /// `None` if that segment is missing, damaged or unreadable.

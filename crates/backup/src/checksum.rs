@@ -4,7 +4,7 @@
 use anyhow::Result;
 use aws_lc_rs::digest::{Context, SHA256};
 use futures_util::TryStreamExt;
-use object_store::{Error, ObjectStoreExt};
+use object_store::Error;
 use tracing::warn;
 
 use crate::{Archive, archive::FullBackup};
@@ -35,9 +35,9 @@ impl Archive {
             warn!("{} has no checksum, so it is not relied on", full.path());
             return Ok(false);
         };
-        let mut pieces = match self.store.get(&full.path()).await {
+        let mut pieces = match self.pieces(full.path()).await {
             Err(Error::NotFound { .. }) => return Ok(false),
-            found => found?.into_stream(),
+            found => found?,
         };
         let mut checksum = Checksum::new();
         while let Some(piece) = pieces.try_next().await? {

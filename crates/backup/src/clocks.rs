@@ -1,4 +1,4 @@
-//! The time on which the nodes' clocks agree. Beside a lone node, the uploader's clock counts too.
+//! The time on which the nodes' clocks agree. Beside a sole voter, the uploader's clock counts too.
 
 use std::{
     cell::{Cell, RefCell},
@@ -40,7 +40,6 @@ pub struct Clocks<S> {
     polled: Cell<Option<(Instant, Option<Reading>)>>,
     /// The last time that was agreed on. It outlasts a doubt, but not a long pause between polls.
     anchor: Cell<Option<Reading>>,
-    has_read_several_nodes: Cell<bool>,
     /// The time, since 1970, that the archive had reached when this uploader's turn began.
     pub(crate) archived_seconds: Cell<u64>,
 }
@@ -119,7 +118,6 @@ impl<S> Clocks<S> {
             searched: Cell::default(),
             polled: Cell::default(),
             anchor: Cell::default(),
-            has_read_several_nodes: Cell::default(),
             archived_seconds: Cell::default(),
         }
     }
@@ -216,25 +214,32 @@ impl<S: Source> Uploader<S> {
         };
         let clocks = &self.clocks;
         let found = clocks.found.borrow().clone();
-        let read = async |(at, node): (usize, &S)| {
+        let read = async |node: &S| {
             let (identity, asked) = (node.identify().await.ok()?, Instant::now());
             let log = node.read_log(ReadLogRequest::default()).await.ok()?;
             let reading = Reading::new(asked, &(log.began_seconds..=log.ended_seconds));
-            reading.is_exact().then_some((at, identity, reading))
+            let others = log.other_voters.iter().map(|it| {
+                (
+                    Some(it.member),
+                    Reading::new(asked, &(it.seconds..=it.seconds)),
+                )
+            });
+            let others = Vec::from_iter(others.filter(|(_, reading)| reading.is_exact()));
+            reading.is_exact().then_some((identity, reading, others))
         };
         let nodes = self
             .nodes
             .iter()
             .chain(found.iter().flat_map(|it| it.iter()));
-        let mut answers = FuturesUnordered::from_iter(nodes.enumerate().map(read));
+        let mut answers = FuturesUnordered::from_iter(nodes.map(read));
         // By node, since two endpoints may lead to one.
         let mut readings = BTreeMap::new();
-        let (mut leaders, mut silent_endpoints) = (None, self.nodes.len());
+        let (mut leaders, mut hearsay) = (None, BTreeMap::new());
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            if let Some((at, identity, reading)) = answer {
+            if let Some((identity, reading, others)) = answer {
                 readings.insert(Some(identity.id), reading);
                 leaders = leaders.or(identity.is_leader.then_some(reading));
-                silent_endpoints -= usize::from(at < self.nodes.len());
+                hearsay.extend(others);
             }
             let Some(leaders) = leaders else { continue };
             let electorate = match expected.is_some_and(|time| time.agrees_with(leaders)) {
@@ -245,14 +250,12 @@ impl<S: Source> Uploader<S> {
                 break;
             }
         }
+        // The voters that are out of reach, as behind a load balancer, count by what the others know.
+        hearsay.append(&mut readings);
+        let mut readings = hearsay;
         let is_lone = readings.len() == 1;
-        if readings.len() > 1 {
-            clocks.has_read_several_nodes.set(true);
-        }
-        // This machine's clock may be a node's too, so it counts only where no second voter is to be had.
-        let has_one_way_in =
-            silent_endpoints == 0 && found.is_some() && !clocks.has_read_several_nodes.get();
-        if voters == 1 || has_one_way_in {
+        // This machine's clock may be a node's too, so it counts only where there is no second voter.
+        if voters == 1 {
             readings.insert(None, clocks.read_own());
         }
         match (majority(&readings, 2), leaders) {

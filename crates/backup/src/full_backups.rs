@@ -2,7 +2,7 @@
 //!
 //! This runs beside the upload of the log, so a long full backup leaves no write unsaved.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use crate::{
     Pieces, Source, Uploader,
     archive::{FullBackup, insist},
     checksum::Checksum,
+    leaps::Leaps,
     messages::describe,
     owners::Owner,
     pruning::Pruner,
@@ -116,12 +117,19 @@ impl<S: Source> Uploader<S> {
         }
         // Deleting comes first, since a full backup may need the room.
         let interval = self.schedule.full_interval;
-        self.prune(reviews.pruner, &all, saved.now_seconds, interval)
+        self.prune(reviews.pruner, &all, saved.now_seconds, saved.link.leaps)
             .await;
         let is_due = inherited.is_none_or(|newest| {
             let is_old = match saved.now_seconds {
                 Some(now) => newest.seconds.abs_diff(now) >= interval.as_secs(),
-                None => reviews.taken.elapsed() >= interval,
+                None => {
+                    // A wrong clock can only bring a full backup early.
+                    let by_own_clock = saved
+                        .link
+                        .uploaders_seconds
+                        .abs_diff(covered.uploaders_seconds);
+                    reviews.taken.elapsed() >= interval || by_own_clock >= interval.as_secs()
+                }
             };
             is_old
                 || newest.segment < saved.link.chain
@@ -172,8 +180,9 @@ impl<S: Source> Uploader<S> {
         let own = Owner::of(end.log.last.unwrap_or_default());
         if self.archive.is_owned_by(own).await? {
             let all = self.archive.full_backups().await?;
-            // A full archive explains any wait for a full backup.
-            self.prune(pruner, &all, end.began_seconds(), Duration::MAX)
+            let last = self.archive.last_segment().await?;
+            let leaps = self.archive.leaps(self.archive.link(last).await?).await?;
+            self.prune(pruner, &all, end.began_seconds(), leaps.after(&end.log))
                 .await;
         }
         Ok(())
@@ -185,12 +194,13 @@ impl<S: Source> Uploader<S> {
         pruner: &mut Pruner,
         all: &[FullBackup],
         agreed_seconds: Option<u64>,
-        full_interval: Duration,
+        leaps: Leaps,
     ) {
         if let Some((keep, agreed_seconds)) = self.schedule.keep.zip(agreed_seconds) {
             // The nodes may share a source of time that is ahead.
             let now_seconds = agreed_seconds.min((self.clocks.own)().as_secs());
-            (pruner.prune(&self.archive, all, now_seconds, keep, full_interval)).await;
+            let leapt = (leaps.total_seconds).saturating_sub_unsigned(agreed_seconds - now_seconds);
+            (pruner.prune(&self.archive, all, now_seconds, leapt, keep)).await;
         }
     }
 

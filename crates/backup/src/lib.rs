@@ -8,6 +8,7 @@ mod checksum;
 mod clocks;
 mod encryption;
 mod full_backups;
+mod leaps;
 mod location;
 mod messages;
 mod misdating;

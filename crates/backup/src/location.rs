@@ -2,7 +2,7 @@
 
 use std::{
     env, fmt,
-    fs::DirBuilder,
+    fs::{DirBuilder, File},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::Duration,
@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use object_store::{
-    ClientConfigKey, ClientOptions, ObjectStore, RetryConfig,
+    ClientConfigKey, ClientOptions, ObjectStore, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey::Client},
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
@@ -62,7 +62,16 @@ impl Location {
     pub fn create(&self) -> Result<()> {
         if let Self::Folder(path) = self {
             ensure!(path.is_dir() || !path.exists(), "it is not a folder");
-            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            let path = std::path::absolute(path)?;
+            let missing = path.ancestors().take_while(|it| !it.exists()).count();
+            DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(&path)?;
+            // The library syncs no folder above the archive's own.
+            for parent in path.ancestors().skip(1).take(missing) {
+                File::open(parent)?.sync_all()?;
+            }
         }
         Ok(())
     }
@@ -87,6 +96,14 @@ impl Location {
             .with_bucket_name(bucket);
         Ok(Box::new(PrefixStore::new(store.build()?, prefix)))
     }
+}
+
+/// Keys come from the environment, so only a new process can have new ones.
+pub(crate) fn has_expired_keys(error: &anyhow::Error) -> bool {
+    let mut bodies = error
+        .chain()
+        .filter_map(|it| it.downcast_ref::<RetryError>()?.body());
+    bodies.any(|body| body.contains("<Code>ExpiredToken</Code>"))
 }
 
 fn with_time_limits(builder: AmazonS3Builder) -> AmazonS3Builder {
@@ -167,6 +184,22 @@ mod tests {
             .with_bucket_name("bucket")
             .build()?;
         Ok((listener, store))
+    }
+
+    #[tokio::test]
+    async fn expired_keys_are_told_from_other_refusals() -> Result<()> {
+        for (code, has_expired) in [("ExpiredToken", true), ("BadDigest", false)] {
+            let (listener, store) = store_on_loopback().await?;
+            let download = tokio::spawn(async move { store.get(&"cluster".into()).await });
+            let (mut server, _) = listener.accept().await?;
+            server.read_u8().await?;
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            let head = format!("HTTP/1.1 400 Bad\r\nContent-Length: {}\r\n\r\n", body.len());
+            server.write_all((head + &body).as_bytes()).await?;
+            let error = download.await?.err().context("it was not refused")?;
+            assert_eq!(has_expired_keys(&error.into()), has_expired);
+        }
+        Ok(())
     }
 
     #[tokio::test]

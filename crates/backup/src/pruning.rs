@@ -2,7 +2,11 @@
 //!
 //! The older of the two is a spare, since the other may be damaged at any time afterwards.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use anyhow::Result;
 use tokio::time::Instant;
@@ -29,23 +33,8 @@ pub(crate) struct Pruner {
     backoff: Option<(Instant, Duration)>,
     /// The last time, since 1970, that had kept pace with this process's monotonic clock.
     steady: Option<(Instant, u64)>,
-}
-
-/// How much of the time up to `now_seconds` may never have passed, because the clocks leapt while
-/// no uploader watched. Such a leap looks like one unusually long wait for a full backup.
-/// Returns the date at which that wait began, and its excess in seconds.
-fn possible_leap(all: &[FullBackup], now_seconds: u64, full_interval: Duration) -> (u64, u64) {
-    let dates = all.iter().map(|full| full.seconds);
-    let mut dates = Vec::from_iter(dates.filter(|&it| it < now_seconds).chain([now_seconds]));
-    dates.dedup_by(|later, earlier| later <= earlier);
-    let mut waits = Vec::from_iter(dates.windows(2).map(|pair| (pair[1] - pair[0], pair[0])));
-    waits.sort_unstable();
-    let (longest, began) = waits.pop().unwrap_or_default();
-    let (usual, _) = waits.pop().unwrap_or_default();
-    (
-        began,
-        longest.saturating_sub(usual.max(full_interval.as_secs())),
-    )
+    /// The [total of leaps](crate::leaps::Leaps) as of the segment that each full backup follows.
+    leaps: BTreeMap<FullBackup, i64>,
 }
 
 impl Pruner {
@@ -62,30 +51,34 @@ impl Pruner {
         now_seconds.min(paced).saturating_sub(keep.as_secs())
     }
 
-    /// Deletes what no restore within `keep` of `now_seconds` since 1970 needs.
+    /// Deletes what no restore within `keep` of `now_seconds` since 1970 needs. `leap_seconds`
+    /// is the [total of leaps](crate::leaps::Leaps) up to that time.
     pub async fn prune(
         &mut self,
         archive: &Archive,
         all: &[FullBackup],
         now_seconds: u64,
+        leap_seconds: i64,
         keep: Duration,
-        full_interval: Duration,
     ) {
-        let (began, excess) = possible_leap(all, now_seconds, full_interval);
-        let by_dates = now_seconds.saturating_sub(keep.as_secs());
-        let by_waits = match by_dates < began + excess {
-            true => by_dates.saturating_sub(excess),
-            false => by_dates,
-        };
-        let period = self.oldest_kept(now_seconds, keep).min(by_waits)..=now_seconds;
+        let period = self.oldest_kept(now_seconds, keep)..=now_seconds;
+        self.leaps.retain(|full, _| all.binary_search(full).is_ok());
         if (self.backoff).is_some_and(|(failed, pause)| failed.elapsed() < pause) {
             return;
         }
         let pause = (self.backoff.take()).map_or(FIRST_BACKOFF, |(_, pause)| pause * 2);
-        if let Err(error) = self.try_prune(archive, all, period).await {
+        if let Err(error) = self.try_prune(archive, all, period, leap_seconds).await {
             warn!("cannot delete old backups: {}", describe(&error));
             self.backoff = Some((Instant::now(), pause.min(LONGEST_BACKOFF)));
         }
+    }
+
+    async fn leaps_before(&mut self, archive: &Archive, full: FullBackup) -> Result<i64> {
+        if let Some(&known) = self.leaps.get(&full) {
+            return Ok(known);
+        }
+        let link = archive.link(full.segment).await?.unwrap_or_default();
+        Ok(*self.leaps.entry(full).or_insert(link.leaps.total_seconds))
     }
 
     async fn try_prune(
@@ -93,6 +86,7 @@ impl Pruner {
         archive: &Archive,
         all: &[FullBackup],
         period: RangeInclusive<u64>,
+        leap_seconds: i64,
     ) -> Result<()> {
         let is_old_enough = |&at: &usize| {
             let seconds = all[at].seconds;
@@ -108,6 +102,11 @@ impl Pruner {
             && let Some(at) = candidates.pop()
         {
             let (kept, unneeded) = (all[at], &all[..at]);
+            // Time that no node has seen pass may be a leap of the wall clocks.
+            let leapt = leap_seconds.saturating_sub(self.leaps_before(archive, kept).await?);
+            if kept.seconds.saturating_add_signed(leapt) > *period.start() {
+                continue;
+            }
             if !archive.is_sound(kept).await? {
                 self.unsound.insert(kept);
             } else if wanted > 1 {

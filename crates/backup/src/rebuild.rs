@@ -7,7 +7,6 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
-use object_store::ObjectStoreExt;
 use tidewater_node::{BackupContents, BackupError, read_backup};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
@@ -58,19 +57,8 @@ pub async fn rebuild(
         bail!("the backup starts later, at {}", format_time(start));
     };
     let rebuilt = rebuild_from(archive, identities, &all, chosen, until_seconds).await?;
-    if until_seconds.is_none() && archive.has_lost_its_end().await? {
-        bail!(
-            "the backup's newest objects are missing, and what is left ends at {}. Give an earlier --at, or restore {} as a file",
-            format_time(
-                rebuilt
-                    .contents
-                    .header
-                    .taken_at
-                    .duration_since(UNIX_EPOCH)?
-                    .as_secs()
-            ),
-            all[chosen].path()
-        );
+    if until_seconds.is_none() {
+        check_end(archive, &rebuilt, all[chosen]).await?;
     }
     if let Some(until) = until_seconds
         && (!rebuilt.is_agreed || archive.has_reversal_since(*oldest).await?)
@@ -91,7 +79,27 @@ pub async fn rebuild_end_of(
     let chosen = (all.iter().position(|full| full.segment == number)).with_context(|| {
         format!("no full backup has the number {number}: see the names in full/")
     })?;
-    rebuild_from(archive, identities, &all, chosen, None).await
+    let rebuilt = rebuild_from(archive, identities, &all, chosen, None).await?;
+    if !rebuilt.is_cut_short {
+        check_end(archive, &rebuilt, all[all.len() - 1]).await?;
+    }
+    Ok(rebuilt)
+}
+
+/// Fails if the archive shows that it once went on beyond its last segment, at which `rebuilt` ends.
+async fn check_end(archive: &Archive, rebuilt: &Rebuilt, newest: FullBackup) -> Result<()> {
+    let end = rebuilt
+        .contents
+        .header
+        .taken_at
+        .duration_since(UNIX_EPOCH)?;
+    ensure!(
+        !archive.has_lost_its_end().await?,
+        "the backup's newest objects are missing, and what is left ends at {}. Give an earlier --at, or restore {} as a file",
+        format_time(end.as_secs()),
+        newest.path()
+    );
+    Ok(())
 }
 
 /// Starts from the full backup `all[chosen]`, or from an earlier one if that is damaged.
@@ -271,7 +279,7 @@ async fn load(
     full: FullBackup,
     identities: &Identities,
 ) -> Result<BackupContents> {
-    let pieces = archive.store.get(&full.path()).await?.into_stream();
+    let pieces = archive.pieces(full.path()).await?;
     let input = SyncIoBridge::new(StreamReader::new(pieces.map_err(io::Error::other)));
     let identities = identities.clone();
     let read = move || match read_backup(identities.reader(input)?) {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidewater_wire::operatorpb::{LogPosition, ReadLogResponse};
 
-use crate::{Identities, Recipients, timeline::Timeline};
+use crate::{Identities, Recipients, leaps::Leaps, timeline::Timeline};
 
 const MAGIC: &[u8] = b"Tidewater log 1\n";
 
@@ -53,6 +53,11 @@ pub struct Link {
     /// See [`Uploader::id`](crate::Uploader::id).
     #[prost(fixed64, tag = "7")]
     pub(crate) uploader: u64,
+    #[prost(message, required, tag = "8")]
+    pub(crate) leaps: Leaps,
+    /// What the uploader's own clock showed, since 1970.
+    #[prost(uint64, tag = "9")]
+    pub(crate) uploaders_seconds: u64,
 }
 
 #[derive(Message)]
@@ -95,6 +100,9 @@ impl Link {
             self.chain = number;
         }
         self.last = segment.log.last.unwrap_or_default();
+        if !segment.is_in_doubt {
+            self.leaps = self.leaps.after(&segment.log);
+        }
         self.log_bytes += segment.encoded_len() as u64;
     }
 }

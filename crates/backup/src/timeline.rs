@@ -75,7 +75,10 @@ impl Timeline {
 
     fn place(&mut self, segment: &Segment) -> Option<Vec<u64>> {
         let read = segment.ended_seconds()?;
-        if self.sound_from_seconds == u64::MAX || self.is_past(read) {
+        let steady_from = read.saturating_sub(segment.log.steady_seconds());
+        let has_stepped =
+            segment.log.has_stepped && steady_from >= self.open_seconds.saturating_sub(1);
+        if self.sound_from_seconds == u64::MAX || self.is_past(read) || has_stepped {
             return None;
         }
         let earliest = self.open_seconds.saturating_sub(COMMIT_SECONDS);

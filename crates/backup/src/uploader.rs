@@ -26,6 +26,7 @@ use crate::{
     Archive, Clocks, Recipients, Segment, Source,
     archive::{Unusable, segment_path},
     encryption::AGE_MAGIC,
+    location::has_expired_keys,
     messages::describe,
     owners::Owner,
     pruning::Pruner,
@@ -136,7 +137,7 @@ impl<S: Source> Uploader<S> {
 
     /// Returns the error if there is no point in trying again.
     pub(crate) async fn pause_after(&self, error: anyhow::Error) -> Result<()> {
-        if error.is::<Unusable>() {
+        if error.is::<Unusable>() || has_expired_keys(&error) {
             return Err(error);
         }
         warn!(
@@ -282,6 +283,7 @@ impl<S: Source> Uploader<S> {
         let mut after = inherited.filter(has_same_keys).map(|link| link.last);
         let mut link = Link {
             uploader: self.id,
+            leaps: self.archive.leaps(inherited).await?,
             ..inherited.unwrap_or_default()
         };
         let timeline = link.timeline.unwrap_or_default();
@@ -312,6 +314,7 @@ impl<S: Source> Uploader<S> {
                 return Ok(None);
             }
             link.extend(number, &segment);
+            link.uploaders_seconds = (self.clocks.own)().as_secs();
             let object = segment.seal(link, &self.recipients)?;
             // After a long pause this number may be free only because its segment was pruned.
             let is_outdated = number > first && !self.archive.has_segment(number - 1).await?;
@@ -400,6 +403,9 @@ impl<S: Source> Uploader<S> {
     /// Replaces the times of a `segment` that was asked for at `asked`, or marks them as in doubt.
     async fn with_agreed_times(&self, asked: Instant, mut segment: Segment) -> Segment {
         let log = &mut segment.log;
+        // A node of 0.4.0 does not tell. The spare full backup covers a leap of about this much.
+        let usual_wait = self.schedule.full_interval + self.schedule.interval;
+        log.steady_seconds.get_or_insert(usual_wait.as_secs());
         let agreed = self
             .date(asked, log.began_seconds..=log.ended_seconds)
             .await;

@@ -58,6 +58,9 @@ fn sample_segment() -> Segment {
         is_in_doubt: false,
         log: ReadLogResponse {
             taken_over_from: None,
+            steady_seconds: None,
+            has_stepped: false,
+            other_voters: Vec::new(),
             last: Some(LogPosition { index: 1, ..after }),
             entries: vec![entry],
             state_hash: None,

@@ -17,6 +17,7 @@ mod peer_url_aliases;
 mod priority;
 mod runtime;
 mod status;
+mod wall_clocks;
 
 pub use apply_pool::ApplyPool;
 pub use backup::{BACKUP_MAGIC, Backup, BackupContents, BackupError, BackupHeader, read_backup};

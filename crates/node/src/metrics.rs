@@ -16,7 +16,10 @@ use prometheus_client::{
 };
 use tidewater_wire::NodeId;
 
-use crate::peer::queueing::Queueing;
+use crate::{
+    peer::queueing::Queueing,
+    wall_clocks::{Now, WallClocks},
+};
 
 /// One label that names a peer.
 type ByPeer<M> = Family<[(&'static str, String); 1], M, fn() -> M>;
@@ -32,6 +35,7 @@ pub(crate) struct Metrics {
     pub apply: Histogram,
     pub checkpoint: Histogram,
     pub queueing: Queueing,
+    pub wall_clocks: Mutex<WallClocks>,
     /// To peers and clients alike, so that consensus can tell a full link from a bad one.
     pub all_sent_bytes: Counter,
     sent_bytes: ByPeer<Counter>,
@@ -71,6 +75,7 @@ impl Default for Metrics {
             apply: seconds(),
             checkpoint: seconds(),
             queueing: Queueing::default(),
+            wall_clocks: Mutex::default(),
             all_sent_bytes: Counter::default(),
             sent_bytes: Family::default(),
             received_bytes: Family::default(),
@@ -86,6 +91,12 @@ fn labels(peer: NodeId) -> [[(&'static str, String); 1]; 2] {
 }
 
 impl PeerMetrics {
+    /// The wall clock of this member's node, `id`, showed `date_ms` within the last `trip`.
+    pub fn note_date(&self, id: NodeId, date_ms: i64, trip: std::time::Duration) {
+        let now = Now::read();
+        (self.all.wall_clocks.lock()).note(now, [id, self.peer], date_ms, trip);
+    }
+
     pub fn count_sent(&self, bytes: usize) {
         self.sent_bytes.inc_by(bytes as u64);
         self.all.all_sent_bytes.inc_by(bytes as u64);

@@ -23,6 +23,7 @@ use crate::{
     Applied, Backup, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
     machine::{Disks, ExportEnd, HistoryCheck, MEMBERS_CHANGED, Tuning, UrlCheck},
     runtime::{self, Answer, ChangeListener, Input, Shared, Threads},
+    wall_clocks::Now,
 };
 
 /// Saving a change takes several syncs, so on slow disks one write's time may not be enough.
@@ -142,6 +143,27 @@ impl Node {
         max_bytes: usize,
     ) -> Result<ReadLogResponse, Status> {
         self.shared.store.export_log(after, end, max_bytes)
+    }
+
+    /// The time, since 1970, by which a leader dates its changes: its own, unless most voters overrule it.
+    pub fn date(&self) -> Duration {
+        self.shared.date()
+    }
+
+    /// By member id, what the other voters' wall clocks show, since 1970.
+    pub fn voters_clocks(&self) -> Vec<(NodeId, Duration)> {
+        let membership = self.shared.store.membership();
+        (self.shared.metrics.wall_clocks.lock()).of_voters(Now::read(), &membership)
+    }
+
+    /// For how long this process's wall clock has kept pace with its monotonic one, and whether
+    /// a step came before that.
+    pub fn clock_steady_for(&self) -> (Duration, bool) {
+        self.shared
+            .metrics
+            .wall_clocks
+            .lock()
+            .steady_for(Now::read())
     }
 
     /// Whether this member is still fetching the history that it found missing at its start.

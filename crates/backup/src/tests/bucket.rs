@@ -18,6 +18,9 @@ pub struct Faults {
     /// Each put is sent twice, as when its first answer is lost.
     pub repeats_puts: bool,
     pub full_backup_time: Duration,
+    /// A download of a full backup breaks after this many bytes.
+    pub breaks_after: Option<usize>,
+    pub refuses_full_backups: bool,
 }
 
 impl Bucket {
@@ -46,6 +49,10 @@ impl ObjectStore for Bucket {
         at: &Path,
         how: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
+        if self.faults().refuses_full_backups {
+            let (store, source) = ("bucket", "no room".into());
+            return Err(Error::Generic { store, source });
+        }
         let time = self.faults().full_backup_time;
         tokio::time::sleep(time).await;
         self.0.put_multipart_opts(at, how).await
@@ -57,6 +64,19 @@ impl ObjectStore for Bucket {
             let (store, source) = ("bucket", "a bad sector".into());
             let failure = futures_util::stream::iter([Err(Error::Generic { store, source })]);
             found.payload = GetResultPayload::Stream(Box::pin(failure));
+        }
+        let limit = self.faults().breaks_after;
+        if let Some(limit) = limit.filter(|&it| found.range.end - found.range.start > it as u64)
+            && at.extension() == Some("backup")
+        {
+            let start = self
+                .0
+                .get_range(at, found.range.clone())
+                .await?
+                .slice(..limit);
+            let (store, source) = ("bucket", "a reset".into());
+            let pieces = [Ok(start), Err(Error::Generic { store, source })];
+            found.payload = GetResultPayload::Stream(Box::pin(futures_util::stream::iter(pieces)));
         }
         Ok(found)
     }

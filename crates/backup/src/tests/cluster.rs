@@ -14,7 +14,7 @@ use tidewater_node::{
 };
 use tidewater_wire::{
     LogIndex,
-    operatorpb::{LogEntry, LogPosition, ReadLogRequest, ReadLogResponse},
+    operatorpb::{LogEntry, LogPosition, ReadLogRequest, ReadLogResponse, VoterClock},
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,6 +32,8 @@ pub struct Cluster {
     began: Instant,
     /// By node, how many seconds its clock is ahead. The uploader shares node 0's.
     pub errors: Vec<Cell<i64>>,
+    /// By node, the error that it was last read with, and since which second.
+    pub steady: Vec<Cell<(i64, u64)>>,
     pub leader: Cell<usize>,
     /// The other nodes are replicas.
     pub voters: Cell<usize>,
@@ -41,6 +43,8 @@ pub struct Cluster {
     pub misdated: Cell<(u64, u64, i64)>,
     /// The nodes from this one on do not answer.
     pub reachable: Cell<usize>,
+    /// Whether the nodes answer as 0.4.0 does.
+    pub is_old: Cell<bool>,
     pub trimmed: Cell<u64>,
     /// How long a reply with entries takes to arrive.
     pub read_time: Cell<Duration>,
@@ -62,11 +66,13 @@ impl Cluster {
         Rc::new(Self {
             began: Instant::now(),
             errors: vec![Cell::new(0); nodes],
+            steady: vec![Cell::default(); nodes],
             leader: Cell::new(0),
             voters: Cell::new(nodes),
             skew: Cell::new(0),
             misdated: Cell::default(),
             reachable: Cell::new(nodes),
+            is_old: Cell::default(),
             trimmed: Cell::new(0),
             read_time: Cell::default(),
             bucket: Bucket::default(),
@@ -81,6 +87,14 @@ impl Cluster {
     fn clock(&self, node: usize) -> Duration {
         let seconds = START_SECONDS + self.now();
         Duration::from_secs(seconds.saturating_add_signed(self.errors[node].get()))
+    }
+
+    fn steady_seconds(&self, node: usize) -> u64 {
+        let (steady, error) = (&self.steady[node], self.errors[node].get());
+        if steady.get().0 != error {
+            steady.set((error, self.now()));
+        }
+        self.now() - steady.get().1
     }
 
     fn uploaders_clock(&self) -> Duration {
@@ -168,6 +182,12 @@ impl Source for Node {
                 ..LogEntry::default()
             }
         };
+        let is_new = !self.0.is_old.get();
+        let others = (0..self.0.voters.get()).filter(|&node| is_new && node != self.1);
+        let other_voters = others.map(|node| VoterClock {
+            member: node as u64,
+            seconds: self.0.clock(node).as_secs(),
+        });
         Ok(ReadLogResponse {
             last: Some(LogPosition {
                 index,
@@ -178,6 +198,9 @@ impl Source for Node {
             began_seconds: seconds,
             ended_seconds: seconds,
             taken_over_from: None,
+            other_voters: other_voters.collect(),
+            steady_seconds: is_new.then(|| self.0.steady_seconds(self.1) + 1),
+            has_stepped: is_new && self.0.voters.get() < 3 && self.0.steady[self.1].get().1 > 0,
         })
     }
 

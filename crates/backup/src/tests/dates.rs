@@ -6,7 +6,11 @@ use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, SECOND, START_SECONDS};
-use crate::{Identities, Link, Recipients, Segment, archive::segment_path, messages::format_time};
+use crate::{
+    Identities, Link, Recipients, Segment,
+    archive::{FullBackup, segment_path},
+    messages::format_time,
+};
 
 /// Within an interval or two, within a `--full-interval`, and far beyond.
 const ERRORS: [i64; 8] = [-5, 5, -25, 25, -600, 600, -1_700_000_000, 1_700_000_000];
@@ -62,7 +66,13 @@ async fn a_followers_wrong_clock_costs_no_second_and_pruning_goes_on() {
         let events = async {
             blip(&cluster, 0, error).await;
             assert_eq!(refused(&cluster, 50..118).await, [0; 0]);
-            sleep(140 * SECOND).await;
+            sleep(100 * SECOND).await;
+            // Before the period there is one full backup that serves it, and the spare.
+            let (start, all) = (cluster.now() - 71, cluster.archive().full_backups().await);
+            let is_before = |full: &FullBackup| full.seconds <= START_SECONDS + start;
+            assert_eq!(all.unwrap().into_iter().filter(is_before).count(), 2);
+            assert_eq!(refused(&cluster, start..start + 68).await, [0; 0]);
+            sleep(cluster.uploader(None).schedule.full_interval).await;
         };
         cluster.uploader(Some(71)).follow_during(events).await;
         assert_eq!(refused(&cluster, 1..100).await.len(), 99);
@@ -94,9 +104,7 @@ async fn a_single_run_that_reaches_one_clock_saves_everything_and_deletes_nothin
     cluster.errors[0].set(86_400);
     let began = cluster.now();
     cluster.trimmed.set(began);
-    let mut uploader = cluster.uploader(Some(600));
-    uploader.nodes.push(cluster.node(1));
-    let error = uploader.catch_up().await.unwrap_err();
+    let error = cluster.uploader(Some(600)).catch_up().await.unwrap_err();
     assert!(error.to_string().contains("without their times"), "{error}");
     assert!(cluster.restore(None).await.unwrap() > began);
     assert_eq!(refused(&cluster, 3..99).await, [0; 0]);
@@ -240,4 +248,89 @@ async fn an_archive_that_one_clock_dated_is_pruned_at_once() {
     cluster.uploader(Some(71)).catch_up().await.unwrap();
     assert!(!cluster.archive().has_segment(1).await.unwrap());
     assert_eq!(refused(&cluster, 130..200).await, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leap_deletes_nothing_early_whatever_the_waits_between_full_backups() {
+    for (full_interval, has_old_nodes, is_old_archive) in [
+        (40, false, false),
+        (200_000, false, false),
+        (200_000, false, true),
+        (40, true, false),
+    ] {
+        let cluster = Cluster::new(1);
+        cluster.is_old.set(has_old_nodes);
+        for pause in [50, 50, 50, 300, 0] {
+            cluster.uploader(None).catch_up().await.unwrap();
+            sleep(pause * SECOND).await;
+        }
+        if is_old_archive {
+            make_old(&cluster).await;
+        }
+        cluster.errors[0].set(86_400);
+        cluster.misdated.set((cluster.now(), u64::MAX, 86_400));
+        for _ in 0..2 {
+            let mut uploader = cluster.uploader(Some(600));
+            uploader.schedule.full_interval = full_interval * SECOND;
+            uploader.catch_up().await.unwrap();
+            assert!(cluster.archive().has_segment(1).await.unwrap());
+        }
+        let uploader = cluster.uploader(Some(600));
+        uploader.follow_during(sleep(600 * SECOND)).await;
+        assert!(!cluster.archive().has_segment(1).await.unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_node_is_judged_by_the_other_voters_clocks_and_not_by_the_uploaders() {
+    for (leader, error, skew) in [(1, 8, 0), (1, 0, 8), (0, 8, 0), (0, 0, 8)] {
+        let cluster = Cluster::new(3);
+        cluster.leader.set(leader);
+        cluster.reachable.set(1);
+        cluster.errors[0].set(error);
+        cluster.skew.set(skew);
+        (cluster.uploader(None).follow_during(sleep(40 * SECOND))).await;
+        let is_leader_right = cluster.errors[leader].get() == 0;
+        let refused = refused(&cluster, 4..38).await;
+        assert_eq!(refused.is_empty(), is_leader_right, "{refused:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_node_that_tells_of_no_other_clock_dates_nothing() {
+    let cluster = Cluster::new(3);
+    cluster.is_old.set(true);
+    cluster.reachable.set(1);
+    let error = cluster.uploader(None).catch_up().await.unwrap_err();
+    assert!(error.to_string().contains("without their times"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_runs_take_full_backups_while_the_time_is_in_doubt() {
+    let cluster = Cluster::new(3);
+    cluster.errors[0].set(4);
+    for expected in [1, 1, 2, 2, 3] {
+        cluster.uploader(None).catch_up().await.unwrap_err();
+        assert_eq!(
+            cluster.archive().full_backups().await.unwrap().len(),
+            expected
+        );
+        sleep(15 * SECOND).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_voters_step_between_two_runs_puts_that_span_in_doubt() {
+    for has_stepped in [false, true] {
+        let cluster = Cluster::new(1);
+        cluster.uploader(None).catch_up().await.unwrap();
+        sleep(50 * SECOND).await;
+        // No date shows it, as in an idle cluster.
+        cluster.steady[0].set((0, cluster.now() * u64::from(has_stepped)));
+        sleep(50 * SECOND).await;
+        let reached = cluster.uploader(None).catch_up().await.unwrap() - START_SECONDS;
+        assert_eq!(cluster.restore(Some(reached)).await, Ok(reached));
+        let refused = refused(&cluster, 10..100).await;
+        assert_eq!(refused.len(), if has_stepped { 90 } else { 0 });
+    }
 }

@@ -105,13 +105,20 @@ async fn an_archive_that_shows_the_loss_of_its_end_gives_no_latest_state() {
         .await;
     let archive = cluster.archive();
     let segments = archive.segments_after(10).await.unwrap();
-    let newest = archive.full_backups().await.unwrap()[1];
+    let all = archive.full_backups().await.unwrap();
+    let (oldest, newest) = (all[0], all[1]);
     for lost in [
         segments.into_iter().map(segment_path).collect(),
         vec![newest.path()],
     ] {
         archive.delete(lost).await.unwrap();
         let complaint = cluster.restore(None).await.unwrap_err();
+        assert!(
+            complaint.contains("newest objects are missing"),
+            "{complaint}"
+        );
+        let end = rebuild_end_of(&archive, &Identities::default(), oldest.segment).await;
+        let complaint = end.err().unwrap().to_string();
         assert!(
             complaint.contains("newest objects are missing"),
             "{complaint}"
@@ -139,4 +146,24 @@ async fn the_last_writes_before_a_gap_are_restored_though_their_time_is_in_doubt
     let rebuilt = rebuild_end_of(&archive, &keys, number).await.unwrap();
     assert_eq!(rebuilt.contents.header.position.unwrap().index.0, last);
     assert!(rebuild_end_of(&archive, &keys, number + 1).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruning_goes_on_while_only_segments_can_be_stored() {
+    let cluster = Cluster::new(3);
+    let events = async {
+        sleep(170 * SECOND).await;
+        cluster.bucket.faults().refuses_full_backups = true;
+        sleep(300 * SECOND).await;
+    };
+    cluster.uploader(Some(250)).follow_during(events).await;
+    assert_eq!(cluster.archive().full_backups().await.unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_that_keep_breaking_are_resumed() {
+    let cluster = Cluster::new(3);
+    cluster.bucket.faults().breaks_after = Some(10);
+    let reached = cluster.uploader(None).catch_up().await.unwrap() - START_SECONDS;
+    assert_eq!(cluster.restore(Some(reached)).await, Ok(reached));
 }

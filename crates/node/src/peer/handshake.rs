@@ -190,6 +190,8 @@ pub struct Connection {
     pub boot: u64,
     pub lane: Lane,
     pub(super) filter: Option<Format1Filter>,
+    /// Whether the peer knows format 6, whose pongs end with the sender's wall clock.
+    pub(super) takes_dates: bool,
 }
 
 impl Credentials {
@@ -320,6 +322,7 @@ impl Credentials {
             boot: names.unwrap_or_default().boot,
             lane,
             filter: Format1Filter::for_peer(newest_format(names), &self.format),
+            takes_dates: newest_format(names) >= 6,
         }
     }
 

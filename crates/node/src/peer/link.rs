@@ -27,7 +27,7 @@ use super::{
     queueing::Queueing,
     socket::Socket,
 };
-use crate::metrics::PeerMetrics;
+use crate::{metrics::PeerMetrics, wall_clocks::Now};
 
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// On a busy control link, a ping rides with the messages this often, to time the network.
@@ -58,6 +58,8 @@ pub struct Link {
     pub(super) is_ignored: AtomicBool,
     /// A bulk link's pings wait behind its own entries, and say nothing of the network.
     times_network: bool,
+    /// Whether pongs end with this node's wall clock.
+    tells_date: bool,
     metrics: PeerMetrics,
 }
 
@@ -83,6 +85,7 @@ impl Link {
         slot: Slot,
         socket: Socket,
         filter: Option<Format1Filter>,
+        takes_dates: bool,
         poller: Arc<Poller>,
         metrics: PeerMetrics,
     ) -> Self {
@@ -107,6 +110,7 @@ impl Link {
             heard_after: AtomicU64::new(0),
             is_ignored: AtomicBool::new(false),
             times_network: slot.lane == Lane::Control,
+            tells_date: takes_dates && slot.lane == Lane::Control,
             metrics,
         }
     }
@@ -211,12 +215,20 @@ impl Link {
                     if io.filter.as_mut().is_some_and(|it| it.drops(peer, &body)) => {}
                 (Kind::Message, body) => events.push_back(Event::Message(peer, body)),
                 (Kind::CallBack, _) => events.push_back(Event::CallBack(peer)),
-                (Kind::Ping, stamp) => self.put_frame(io, Kind::Pong, |out| out.put(stamp)),
+                (Kind::Ping, stamp) => self.put_frame(io, Kind::Pong, |out| {
+                    out.put(stamp);
+                    if self.tells_date {
+                        out.put_i64_le(Now::read().date_ms);
+                    }
+                }),
                 (Kind::Pong, mut stamp) => {
                     let sent = stamp.try_get_u64_le().map_err(frame::invalid)?;
                     let now = Instant::now();
                     let trip = (now - self.opened).saturating_sub(Duration::from_micros(sent));
                     self.metrics.round_trip.observe(trip.as_secs_f64());
+                    if let Ok(date_ms) = stamp.try_get_i64_le() {
+                        self.metrics.note_date(peer, date_ms, trip);
+                    }
                     if self.times_network {
                         queueing.observe(io.path.wait_in(trip, now), now);
                     }

@@ -205,7 +205,7 @@ impl Consensus {
             self.driver.core.report_network_queue(queue);
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
-        (self.driver.core).set_date(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+        self.driver.core.set_date(self.shared.date());
         let mut effects = std::mem::take(&mut self.effects);
         self.suspends
             .note(tidewater_host::uptime(), self.shared.now());

@@ -43,6 +43,8 @@ pub struct Scene {
     pub wrong_clock: Option<(usize, i64)>,
     /// How far ahead the leader's clock was for a cluster's entries up to each index.
     leaders_errors: BTreeMap<(ClusterId, LogIndex), i64>,
+    /// By machine, its clock's error, and since which second its node has served with that.
+    steady: BTreeMap<usize, (i64, u64)>,
 }
 
 impl Scene {
@@ -63,6 +65,13 @@ impl Scene {
         let is_current =
             |store: &Arc<Store>| store.applied() >= self.committed_by(store.cluster, seconds);
         self.stores = Vec::from_iter(serving.iter().map(|store| store.clone().filter(is_current)));
+        for (machine, store) in serving.iter().enumerate() {
+            let now = (self.clock_error(Some(machine)), seconds);
+            let steady = self.steady.entry(machine).or_insert(now);
+            if store.is_none() || steady.0 != now.0 {
+                *steady = now;
+            }
+        }
         for store in serving.iter().flatten() {
             let index = store
                 .applied()
@@ -129,6 +138,7 @@ impl Source for Endpoints {
         }
         log.began_seconds = scene.by_clock_of(machine, scene.began_seconds);
         log.ended_seconds = scene.by_clock_of(machine, scene.seconds);
+        log.steady_seconds = Some(scene.seconds - scene.steady[&machine].1 + 1);
         if request.saved_seconds > 0 {
             scene.reported.insert(request.saved_seconds);
         }

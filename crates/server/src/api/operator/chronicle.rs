@@ -1,6 +1,6 @@
 //! From times to revisions and back. Any user may ask: neither call names a key.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use tidewater_state::Cause;
 use tidewater_wire::{
@@ -22,7 +22,7 @@ const FIRST_CHANGE: Revision = Revision(2);
 
 pub(super) async fn find_time(call: &Call, request: FindTimeRequest) -> Result<Answer, Status> {
     // Before the read is confirmed, which may wait for an election.
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let now = call.node().date().as_secs();
     let time = match request.is_age {
         true => now.saturating_sub(request.seconds),
         false => request.seconds,

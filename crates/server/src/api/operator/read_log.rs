@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tidewater_node::machine::LOG_BEHIND;
 use tidewater_wire::{
     Status,
-    operatorpb::{ReadLogRequest, ReadLogResponse},
+    operatorpb::{ReadLogRequest, ReadLogResponse, VoterClock},
 };
 
 use crate::{
@@ -45,9 +45,19 @@ pub(super) async fn read(call: &Call, request: ReadLogRequest) -> Result<Answer,
         let metric = &call.server().metrics.backup_seconds;
         metric.set(request.saved_seconds.min(ended_seconds));
     }
+    let node = call.node();
+    let (clocks, (steady, has_stepped)) = (node.voters_clocks(), node.clock_steady_for());
+    let other_voters = clocks.iter().map(|(member, date)| VoterClock {
+        member: member.0,
+        seconds: date.as_secs(),
+    });
     let response = ReadLogResponse {
         began_seconds,
         ended_seconds,
+        // Rounded up, as the difference of two dates in whole seconds may be.
+        steady_seconds: Some(steady.as_secs() + 1),
+        other_voters: other_voters.filter(|_| request.after.is_none()).collect(),
+        has_stepped: has_stepped && clocks.len() < 2,
         ..log
     };
     Ok(response.into())

@@ -1,4 +1,4 @@
-//! Uploaders and nodes that die or pause.
+//! Uploaders and nodes that die, pause or have a wrong clock.
 
 use std::time::Duration;
 
@@ -6,15 +6,19 @@ use nix::sys::signal::Signal;
 use tidewater_backup::{Identities, Location, rebuild};
 use tidewater_client::{
     Client, Revision,
-    wire::{Method, pb},
+    wire::{
+        Method,
+        operatorpb::{ReadLogRequest, ReadLogResponse},
+        pb,
+    },
 };
 
 use super::{
     Key,
-    archive::{Archive, at, end_second, metric, saved},
+    archive::{Archive, at, end_second, metric, now_seconds, saved},
 };
 use crate::support::{
-    LONG_TTL, TestCluster, eventually, fail, prefix, spec, status, succeed, tidewater,
+    LONG_TTL, TestCluster, eventually, fail, member_id, prefix, spec, status, succeed, tidewater,
 };
 
 async fn leader_of(cluster: &TestCluster) -> usize {
@@ -183,4 +187,56 @@ async fn an_uploader_goes_on_in_the_same_archive_after_a_takeover() {
     assert_eq!(archive.verify(&[])["revision"], new.0);
     assert_eq!(archive.verify(&[&at(before)])["revision"], old.0);
     succeed(&mut archive.back_up(&cluster, &[]));
+}
+
+#[tokio::test]
+async fn a_leader_whose_clock_is_behind_dates_by_the_other_voters_and_tells_of_theirs() {
+    let mut cluster = TestCluster::start(3).await;
+    let mut behind = cluster.command(0);
+    behind.envs([
+        ("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1"),
+        ("FAKETIME", "-1h"),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ("NO_FAKE_STAT", "1"),
+    ]);
+    cluster.restart_as(0, behind).unwrap();
+    cluster.wait_for(0).await;
+    let clients = [0, 1, 2].map(|node| cluster.client_of(&[node]));
+    let read_log = async |after| -> ReadLogResponse {
+        let request = ReadLogRequest {
+            after,
+            ..Default::default()
+        };
+        clients[0].read(Method::ReadLog, &request).await.unwrap()
+    };
+    let is_right = |seconds: u64| seconds.abs_diff(now_seconds()) < 1800;
+    let target_id = member_id(&clients[0]).await;
+    eventually(async || {
+        for client in &clients {
+            let request = pb::MoveLeaderRequest { target_id };
+            let _: Result<(), _> = client.write(Method::MoveLeader, &request).await;
+        }
+        status(&clients[0]).await.leader == target_id
+            && read_log(None).await.other_voters.len() == 2
+    })
+    .await;
+
+    let start = read_log(None).await;
+    assert!(!is_right(start.began_seconds), "this needs faketime");
+    for client in &clients[1..] {
+        let id = member_id(client).await;
+        let clock = start.other_voters.iter().find(|it| it.member == id);
+        assert!(is_right(clock.unwrap().seconds));
+    }
+    let put = pb::PutRequest {
+        key: "key".into(),
+        ..Default::default()
+    };
+    let () = clients[0]
+        .write_repeatably(Method::Put, &put)
+        .await
+        .unwrap();
+    let entries = read_log(start.last).await.entries;
+    let write = entries.iter().rfind(|entry| !entry.steps.is_empty());
+    assert!(is_right(write.unwrap().date_seconds.unwrap()));
 }

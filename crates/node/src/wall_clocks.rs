@@ -1,0 +1,166 @@
+//! This node's wall clock and the voters', by which changes and backups are dated.
+//!
+//! A clock is known by its *origin*: what it shows, less this machine's uptime. That stays the same
+//! until the clock is stepped, so a peer that has fallen silent still has a say.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use tidewater_consensus::Membership;
+use tidewater_wire::NodeId;
+
+use crate::runtime::Shared;
+
+/// NTP slews the uptime too, so only a step moves an origin this far.
+const LEAST_STEP_MS: u64 = 2000;
+/// A node goes by its own clock while that is this close to the voters' median.
+const SLACK_MS: i64 = 500;
+
+/// A reading of this machine's two clocks.
+#[derive(Clone, Copy)]
+pub struct Now {
+    uptime_ms: i64,
+    /// Since 1970.
+    pub date_ms: i64,
+}
+
+#[derive(Default)]
+pub struct WallClocks {
+    /// The first reading since this node's clock was last seen to step.
+    steady_since: Option<Now>,
+    has_stepped: bool,
+    peers: BTreeMap<NodeId, PeerClock>,
+}
+
+struct PeerClock {
+    member: NodeId,
+    origin_ms: i64,
+}
+
+impl Now {
+    pub fn read() -> Self {
+        Self {
+            uptime_ms: tidewater_host::uptime().as_millis() as i64,
+            date_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64,
+        }
+    }
+
+    fn origin_ms(self) -> i64 {
+        self.date_ms - self.uptime_ms
+    }
+
+    fn date_by(self, origin_ms: i64) -> Duration {
+        Duration::from_millis(origin_ms.saturating_add(self.uptime_ms).max(0) as u64)
+    }
+}
+
+impl WallClocks {
+    /// Notes that `peer`, whose clients know it as `member`, showed `date_ms` within the last `trip`.
+    pub fn note(&mut self, now: Now, [peer, member]: [NodeId; 2], date_ms: i64, trip: Duration) {
+        let least = date_ms.saturating_sub(now.uptime_ms);
+        let most = least.saturating_add(trip.as_millis() as i64 + 2);
+        // Moved only as far as it must be, or the network's jitter would make dates run backwards.
+        let origin_ms = (self.peers.get(&peer)).map_or(least, |it| it.origin_ms.clamp(least, most));
+        self.peers.insert(peer, PeerClock { member, origin_ms });
+    }
+
+    /// The time since 1970: this node's, unless most voters' clocks are ahead of it, or most behind.
+    pub fn date(&mut self, now: Now, membership: &Membership) -> Duration {
+        self.steady_for(now);
+        self.peers.retain(|peer, _| membership.is_voter(*peer));
+        let own = now.origin_ms();
+        let peers = self.peers.values().map(|it| it.origin_ms);
+        if peers.clone().all(|it| it.abs_diff(own) <= SLACK_MS as u64) {
+            return now.date_by(own);
+        }
+        let mut all = Vec::from_iter(peers.chain([own]));
+        all.sort_unstable();
+        let (low, high) = (all[(all.len() - 1) / 2], all[all.len() / 2]);
+        now.date_by(own.clamp(low.saturating_sub(SLACK_MS), high.saturating_add(SLACK_MS)))
+    }
+
+    /// By member id, what the other voters' clocks show, since 1970.
+    pub fn of_voters(&self, now: Now, membership: &Membership) -> Vec<(NodeId, Duration)> {
+        let voters = membership.voters().filter_map(|id| self.peers.get(&id));
+        Vec::from_iter(voters.map(|it| (it.member, now.date_by(it.origin_ms))))
+    }
+
+    /// For how long this node's clock has been seen to keep pace with its uptime, and whether a step
+    /// came before that.
+    pub fn steady_for(&mut self, now: Now) -> (Duration, bool) {
+        let has_stepped =
+            |since: &mut Now| since.origin_ms().abs_diff(now.origin_ms()) >= LEAST_STEP_MS;
+        self.has_stepped |= self.steady_since.take_if(has_stepped).is_some();
+        let since = self.steady_since.get_or_insert(now);
+        let steady_ms = (now.uptime_ms - since.uptime_ms).max(0);
+        (Duration::from_millis(steady_ms as u64), self.has_stepped)
+    }
+}
+
+impl Shared {
+    /// See [`WallClocks::date`].
+    pub fn date(&self) -> Duration {
+        let (now, clocks) = (Now::read(), &self.metrics.wall_clocks);
+        (self.store.view).with_membership(|membership| clocks.lock().date(now, membership))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(uptime_seconds: i64, date_seconds: i64) -> Now {
+        Now {
+            uptime_ms: uptime_seconds * 1000,
+            date_ms: date_seconds * 1000,
+        }
+    }
+
+    #[test]
+    fn a_step_either_way_begins_the_count_again() {
+        let mut clocks = WallClocks::default();
+        for (uptime, date, steady) in [(0, 0, 0), (9, 10, 9), (20, 90, 0), (25, 95, 5), (30, 30, 0)]
+        {
+            let expected = (Duration::from_secs(steady), uptime >= 20);
+            assert_eq!(clocks.steady_for(at(uptime, date)), expected);
+        }
+    }
+
+    #[test]
+    fn only_most_voters_overrule_the_own_clock() {
+        let mut membership = Membership::default();
+        (membership.members).extend((1..=5).map(|id| (NodeId(id), Default::default())));
+        for (own, peers, expected_ms) in [
+            (80, &[][..], 80_000),
+            (80, &[100], 80_000),
+            (80, &[100, 100], 99_500),
+            (900, &[100, 100], 100_500),
+            (100, &[900, 100], 100_000),
+            (100, &[900, 900, 100, 100], 100_000),
+            // The last two are no voters.
+            (100, &[900, 900, 100, 100, 900, 900], 100_000),
+        ] {
+            let mut clocks = WallClocks::default();
+            for (id, date) in (2..).zip(peers) {
+                clocks.note(
+                    at(0, 0),
+                    [NodeId(id); 2],
+                    (date - 60) * 1000,
+                    Duration::ZERO,
+                );
+            }
+            let date = clocks.date(at(60, own), &membership);
+            assert_eq!(date.as_millis(), expected_ms, "{own} among {peers:?}");
+        }
+    }
+
+    #[test]
+    fn a_slow_answer_does_not_move_a_peers_clock() {
+        let mut clocks = WallClocks::default();
+        clocks.note(at(0, 0), [NodeId(2); 2], 100_000, Duration::ZERO);
+        clocks.note(at(30, 0), [NodeId(2); 2], 101_000, Duration::from_secs(30));
+        assert_eq!(clocks.peers[&NodeId(2)].origin_ms, 100_000);
+    }
+}
