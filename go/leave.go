@@ -74,7 +74,16 @@ func (i *Instance) deregister(ctx context.Context, session *Session) {
 	defer cancel()
 	r := i.registrar
 	// The keys go with the session in any case.
-	i.removal.Store(session.remove(r.keys, &listing{r.seen, r.values}, r.mayReturn))
+	leased, removal := session.remove(r.keys, &listing{r.seen, r.values}, r.mayReturn), wake.NewOutcome()
+	go func() {
+		<-leased.Done()
+		err := leased.Err()
+		if err == nil {
+			err = r.removeRestored(i.client.ctx)
+		}
+		removal.Set(err)
+	}()
+	i.removal.Store(removal)
 	if err := i.Deregistered(ctx); err != nil {
 		session.log.Warn("draining while still listed", "cause", err)
 	}

@@ -44,6 +44,15 @@ func (p Plan) allKeys() (values, drains map[string]string) {
 	return values, drains
 }
 
+// records returns the key of each listing's record.
+func (p Plan) records() map[string]string {
+	records := map[string]string{}
+	for _, instance := range p.Services {
+		records[ServiceKey(instance.Service, instance.ID)] = recordKey(instance.Service, instance.ID)
+	}
+	return records
+}
+
 func (p Plan) check() error {
 	for _, instance := range p.Services {
 		if err := instance.check(); err != nil {

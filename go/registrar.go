@@ -26,6 +26,8 @@ type registrar struct {
 	candidacies []*Candidacy
 	// drains has the key of the drain for each listing that can be drained.
 	drains map[string]string
+	// records has the key of the record for each of those.
+	records map[string]string
 	// viewsListed holds the keys back, so that nobody is sent to an instance that knows nothing yet.
 	viewsListed *wake.Outcome
 
@@ -39,6 +41,10 @@ type registrar struct {
 	mayReturn bool
 	// seen is the revision of the last look at the keys.
 	seen int64
+	// settled is the session under which they were last as they should be, and theirs are those
+	// that another process then had.
+	settled *Session
+	theirs  []string
 
 	changed wake.Signal
 	mu      sync.Mutex
@@ -59,7 +65,7 @@ func newRegistrar(c *Client, plan Plan, candidacies []*Candidacy, viewsListed *w
 	values, drains := plan.allKeys()
 	r := &registrar{
 		client: c, ttl: plan.TTL, keys: slices.Sorted(maps.Keys(values)), values: values, drains: drains,
-		candidacies: candidacies, viewsListed: viewsListed,
+		records: plan.records(), candidacies: candidacies, viewsListed: viewsListed,
 	}
 	r.ctx, r.cancel = context.WithCancelCause(c.ctx)
 	return r
@@ -109,6 +115,7 @@ func (r *registrar) run() {
 	if r.ctx.Err() != nil {
 		return
 	}
+	r.settled, r.theirs = r.session, first.theirs
 	r.showReading(first)
 	r.announced.Finish(nil)
 	for r.keep(first); r.ctx.Err() == nil; {
@@ -207,20 +214,16 @@ func (r *registrar) keep(last *reading) {
 	session := r.session
 	ctx, cancel := wake.Either(r.ctx, session.ctx)
 	defer cancel()
-	isNew := last == nil
-	// A restore leaves the instance's own keys under a lease that nobody renews. So a new session also
-	// takes a key that has its value, which changes nothing for those who follow it.
-	isRestored := func(kv *mvccpb.KeyValue) bool { return isNew && string(kv.Value) == r.values[string(kv.Key)] }
 	for ; ctx.Err() == nil; last = nil {
 		if last == nil {
 			var err error
-			if last, err = r.mend(ctx, isRestored); err != nil {
+			if last, err = r.mend(ctx, r.wasOwn); err != nil {
 				if !errors.Is(session.explain(err), ErrSessionLost) {
 					r.client.rejected(ctx, "cannot register again", err)
 				}
 				continue
 			}
-			isNew = false
+			r.settled, r.theirs = session, last.theirs
 			r.showReading(last)
 		}
 		theirs, drains := last.theirs, last.drains
@@ -248,6 +251,33 @@ func (r *registrar) keep(last *reading) {
 	}
 }
 
+// wasOwn reports whether a key is left from the instance's last session. A restore leaves it under a
+// lease that nobody renews, so then only its value shows whose it is.
+func (r *registrar) wasOwn(kv *mvccpb.KeyValue) bool {
+	if key := string(kv.Key); r.session.cluster != r.settled.cluster {
+		return string(kv.Value) == r.values[key] && !slices.Contains(r.theirs, key)
+	}
+	return r.settled.owns(kv)
+}
+
+// removeRestored deletes the keys if a restore or a takeover has moved them to another lease.
+func (r *registrar) removeRestored(ctx context.Context) error {
+	keys := slices.DeleteFunc(slices.Clone(r.keys), func(key string) bool { return slices.Contains(r.theirs, key) })
+	if r.settled == nil || len(keys) == 0 {
+		return nil
+	}
+	answers, err := r.settled.read(ctx, keys[:1])
+	if err != nil || answers[0].from.Cluster == r.settled.cluster {
+		return err
+	}
+	call := r.client.router.Insist()
+	_, err = r.settled.transact(ctx, call, len(keys), func(i int) clientv3.Op {
+		isOlder := clientv3.Compare(clientv3.ModRevision(keys[i]), "<", answers[0].from.Revision+1)
+		return when(isOlder, when(clientv3.Compare(clientv3.Value(keys[i]), "=", r.values[keys[i]]), clientv3.OpDelete(keys[i])))
+	})
+	return call.Doubt(err)
+}
+
 // mend reads the keys, and puts those that are free or that it mayTake, once. It leaves another
 // process's alone otherwise, or two with one id would fight without end.
 func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) bool) (*reading, error) {
@@ -266,6 +296,7 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 		if len(answers) > 0 {
 			found.from, found.run = answers[0].from, before.forKeys(answers[0].from.Sent)
 		}
+		isFree := func(kv *mvccpb.KeyValue) bool { return kv == nil || r.session.owns(kv) || isFirst && mayTake(kv) }
 		var puts []clientv3.Op
 		for i, key := range r.keys {
 			drain, isDrainable := r.drains[key]
@@ -273,12 +304,18 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 			case r.session.owns(kv):
 			case isDrainable && keyIn(answers[slices.Index(keys, drain)].ResponseOp) != nil:
 				found.drains = append(found.drains, drain)
-			case kv == nil || isFirst && mayTake(kv):
+			// A listing belongs to whoever has its record.
+			case isFree(kv) && (!isDrainable || isFree(keyIn(answers[slices.Index(keys, r.records[key])].ResponseOp))):
 				isAsRead := clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision())
 				puts = append(puts, clientv3.OpTxn(r.unlessDrained(key, isAsRead), []clientv3.Op{r.put(key)}, nil))
 			default:
 				found.theirs = append(found.theirs, key)
 			}
+		}
+		// It was a restore that took them, and so perhaps no other process.
+		if len(found.theirs) > 0 && found.from.Cluster != r.session.cluster {
+			r.session.end(errSessionClosed)
+			return nil, errSessionClosed
 		}
 		if len(puts) == 0 {
 			return found, nil

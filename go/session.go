@@ -35,6 +35,8 @@ type Session struct {
 	log    *slog.Logger
 	// grantedAt is a revision that the cluster had reached by the grant.
 	grantedAt int64
+	// cluster is the id of that cluster, which a restore or a takeover changes.
+	cluster uint64
 	// ctx ends when the session is lost or closed.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -69,7 +71,7 @@ func (c *Client) NewSession(ctx context.Context, ttl time.Duration) (*Session, e
 	s := &Session{
 		client: c, id: clientv3.LeaseID(granted.ID), ttl: time.Duration(granted.TTL) * time.Second,
 		log:       c.log.With("lease", fmt.Sprintf("%x", granted.ID)),
-		grantedAt: granted.Header.GetRevision(), roll: roll{entries: map[*rollEntry]bool{}},
+		grantedAt: granted.Header.GetRevision(), cluster: granted.Header.GetClusterId(), roll: roll{entries: map[*rollEntry]bool{}},
 		holders: holders{claims: map[*claim]bool{}},
 		gone:    wake.NewOutcome(), roomForClaim: make(chan struct{}, claimsInFlight),
 	}

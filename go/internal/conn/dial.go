@@ -157,7 +157,7 @@ func (r *Router) dialAny(ctx context.Context, round *round) *Link {
 			}
 			r.Log.Debug("cannot connect", "node", result.address, "cause", result.err)
 			r.note(fmt.Errorf("%s: %w", result.address, result.err))
-			inFlight = slices.Delete(inFlight, at, at+1)
+			inFlight, untried = slices.Delete(inFlight, at, at+1), r.nodes.afterFailure(untried, result.address)
 			if round.dials++; errors.Is(result.err, syscall.ECONNREFUSED) {
 				if round.refusals++; r.wasDown != nil {
 					r.wasDown[result.address] = true
@@ -171,11 +171,13 @@ func (r *Router) dialAny(ctx context.Context, round *round) *Link {
 		case address := <-earlierStandIn:
 			untried, isDue = toFront(untried, address), slices.Contains(untried, address)
 		case <-time.After(clock.Jitter(r.headStart(inFlight))):
+			untried = r.nodes.afterFailure(untried, inFlight...)
 			// A node that is starting, or whose hint has run out, must not wait for a silent one.
 			if len(untried) == 0 {
 				untried = slices.DeleteFunc(candidates(), func(address string) bool { return slices.Contains(inFlight, address) })
 			}
 		case <-halfTime:
+			untried = r.nodes.afterFailure(untried, inFlight...)
 			if room = max(room, len(inFlight)+1); len(untried) == 0 {
 				untried = candidates()
 			}

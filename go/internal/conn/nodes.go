@@ -31,10 +31,12 @@ type nodes struct {
 	// demoted has the time at which a node was last found slow, or was left for not serving.
 	demoted   map[string]time.Time
 	notBefore map[string]time.Time
+	// failed has the time at which a node was last left, or a dial of it failed or was overdue.
+	failed map[string]time.Time
 }
 
 func newNodes(given []string, remote ...string) *nodes {
-	return &nodes{given: given, remote: remote, demoted: map[string]time.Time{}, notBefore: map[string]time.Time{}}
+	return &nodes{given: given, remote: remote, demoted: map[string]time.Time{}, notBefore: map[string]time.Time{}, failed: map[string]time.Time{}}
 }
 
 // inOrder returns the nodes to dial, and apart from them those that have asked to be left alone.
@@ -98,6 +100,14 @@ func (n *nodes) demote(addresses ...string) {
 	defer n.mu.Unlock()
 	for _, address := range addresses {
 		n.demoted[address] = time.Now()
+	}
+}
+
+func (n *nodes) noteFailure(addresses ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, address := range addresses {
+		n.failed[address] = time.Now()
 	}
 }
 

@@ -96,7 +96,11 @@ func (r *Router) run() {
 		r.Log.Info("connected", "node", link.address)
 		r.nodes.tryLast(link.address, link.host)
 		r.show(link, nil)
-		if link = r.tend(link); link == nil {
+		next := r.tend(link)
+		if context.Cause(link.ctx) != errReturning {
+			r.nodes.noteFailure(link.address)
+		}
+		if link = next; link == nil {
 			link = r.connect(r.ctx, "")
 		}
 	}

@@ -39,8 +39,8 @@ func (n *nodes) bySite(given []string) []string {
 		return given
 	}
 	hasFailed, localFailures := map[string]bool{}, 0
-	for _, address := range given {
-		hasFailed[address] = address == n.last || time.Since(n.demoted[address]) < failuresLast
+	for _, address := range n.given {
+		hasFailed[address] = address == n.last || min(time.Since(n.demoted[address]), time.Since(n.failed[address])) < failuresLast
 		if hasFailed[address] && !n.isInOtherSite(address) {
 			localFailures++
 		}
@@ -56,6 +56,18 @@ func (n *nodes) bySite(given []string) []string {
 	}
 	slices.SortStableFunc(given, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
 	return given
+}
+
+// afterFailure notes dials that have failed or are overdue. Since their site may now count as down, it
+// picks the next of the untried addresses afresh.
+func (n *nodes) afterFailure(untried []string, failed ...string) []string {
+	n.noteFailure(failed...)
+	if len(untried) == 0 || n.isLearnt(untried[0]) {
+		return untried
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return toFront(untried, n.bySite(slices.DeleteFunc(slices.Clone(untried), n.isLearnt))[0])
 }
 
 // inOrderOfKnocks moves a node of another site into second place. Only the first two are knocked on,
@@ -89,8 +101,8 @@ func (r *Router) returnToOwnSite(link *Link) *Link {
 	if err != nil {
 		return nil
 	}
-	// A node that is cut off greets too.
-	health, err := grpc_health_v1.NewHealthClient(next.conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	// A node that is cut off greets too, and so does one of a superseded cluster.
+	health, err := grpc_health_v1.NewHealthClient(next.conn).Check(r.generation.addTo(ctx), &grpc_health_v1.HealthCheckRequest{})
 	if health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING && status.Code(err) != codes.Unimplemented {
 		next.leave(errHungUp)
 		return nil

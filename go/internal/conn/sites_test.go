@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 )
 
 func TestRemoteNodesComeFirstOnlyWhileTwoLocalOnesHaveFailed(t *testing.T) {
@@ -82,4 +84,51 @@ func TestAClientReturnsToItsOwnSiteOnceThatServes(t *testing.T) {
 		address, _ := r.State()
 		return address == local
 	}, time.Minute, time.Millisecond)
+}
+
+// healthyNode passes on the generation that each health check names.
+func healthyNode(t *testing.T, generations chan<- []string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		select {
+		case generations <- metadata.ValueFromIncomingContext(ctx, generationHeader):
+		default:
+		}
+		return handle(ctx, request)
+	}))
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+func TestAClientGoesRemoteAfterLeavingTwoLocalNodesThatStillGreet(t *testing.T) {
+	addresses := []string{healthyNode(t, nil), healthyNode(t, nil), healthyNode(t, nil)}
+	r := NewRouter(t.Context(), Options{Addresses: addresses, Remote: addresses[2:], Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	var used []string
+	for range 6 {
+		link, err := r.Link(t.Context())
+		require.NoError(t, err)
+		used = append(used, link.address)
+		link.leave(errHungUp)
+	}
+	require.Contains(t, used, addresses[2])
+}
+
+func TestOverdueLocalDialsBringARemoteNodeForward(t *testing.T) {
+	n := newNodes([]string{"a", "b", "c", "d", "far"}, "far")
+	require.Equal(t, "b", n.afterFailure([]string{"b", "c", "d", "far"}, "a")[0])
+	require.Equal(t, "far", n.afterFailure([]string{"c", "d", "far"}, "a", "b")[0])
+}
+
+func TestTheCheckBeforeAReturnNamesTheGeneration(t *testing.T) {
+	generations := make(chan []string, 1)
+	addresses := []string{healthyNode(t, generations), healthyNode(t, nil)}
+	r := NewRouter(t.Context(), Options{Addresses: addresses, Remote: addresses[1:], Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	r.generation.learnFrom(metadata.Pairs(generationHeader, "restored"))
+	link, err := r.dial(t.Context(), addresses[1])
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return r.returnToOwnSite(link) != nil }, time.Minute, time.Millisecond)
+	require.Equal(t, []string{"restored"}, <-generations)
 }

@@ -91,12 +91,13 @@ class View:
                 log.exception("a view's callback failed")
 
         async def deliver(snapshot: Snapshot) -> None:
-            await asyncio.wrap_future(self._loop.callbacks.submit(call, snapshot))
+            await self._loop.callbacks.run(lambda: call(snapshot))
 
         def cancel() -> None:
             with suppress(Closed):
                 self._loop.call(cancel_inner)
 
+        self._loop.call(self._loop.callbacks.start)
         cancel_inner = self._loop.call(lambda: self._inner.on_change(deliver))
         return cancel
 
@@ -267,7 +268,7 @@ class Session:
         """
         _check_blocking(work)
         loop, inner = self._loop, self._inner
-        with suppress(Stopped, Closed), WorkThreads(loop) as threads:
+        with WorkThreads(loop, stop) as threads, suppress(Stopped, Closed):
 
             async def on_thread(number: int, grant: aio.Grant) -> None:
                 await threads.run(lambda stopping: work(number, Grant(loop, grant), stopping))

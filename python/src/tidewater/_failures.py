@@ -10,6 +10,7 @@ UNCERTAIN_CODES = (1, 2, 4, 10, 13, 14, 15)
 REFUSALS = (
     "there is no connection available",
     "tidewater: this cluster is superseded by a restored one that the client has used",
+    "this node is starting",
     "etcdserver: no leader",
     "etcdserver: too many requests",
     "etcdserver: rpc not supported for learner",

@@ -25,8 +25,8 @@ class Fence:
 
 async def get(store: Store, key: str, timeout: float | None) -> str | None:
     check_name(key)
-    async with store.limit(timeout):
-        [(response, _)] = await store.transact([get_op(key)])
+    async with store.limit(timeout, call := Call()):
+        [(response, _)] = await store.transact([get_op(key)], call)
     return kv.value if (kv := key_in(response)) else None
 
 
@@ -35,7 +35,7 @@ async def write(store: Store, operation: Json, fence: Fence | None, timeout: flo
     conditions = [created_at(fence.key, fence.token)] if fence else []
     call = Call(timeout or TIMEOUT, is_repeatable=False)
     try:
-        async with store.limit(timeout):
+        async with store.limit(timeout, call):
             request = {"compare": conditions, "success": [operation]}
             reply, origin = await store.call("kv/txn", request, call)
     except TimedOut as error:

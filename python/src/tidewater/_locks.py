@@ -13,10 +13,14 @@ from ._registrar import Registrar
 from ._roll import Roll, Sighting
 from ._waiting import log, pause
 from ._wire import EXHAUSTED, NOT_FOUND, Json, check_name, encode, put_op
-from .errors import Fenced, OutcomeUnknown, Rejected, TimedOut
+from .errors import Fenced, OutcomeUnknown, Rejected, Stopped, TimedOut
 
-# The failures of a call that may end work which is to stop in any case.
-EXCUSED = (Fenced, OutcomeUnknown, TimedOut)
+
+def is_excused(error: Exception) -> bool:
+    """Tells whether these are only failures of calls, which may end work that is to stop anyway."""
+    if isinstance(error, ExceptionGroup):
+        return all(map(is_excused, error.exceptions))
+    return isinstance(error, (Fenced, OutcomeUnknown, Stopped, TimedOut))
 
 
 class Grant:
@@ -75,8 +79,8 @@ class Grant:
         """Lets a leader's work end with a failed call, if the grant has ended too."""
         try:
             yield
-        except EXCUSED:
-            if self.is_held():
+        except Exception as error:
+            if self.is_held() or not is_excused(error):
                 raise
 
     async def _write(self, operation: Json, timeout: float | None) -> int:

@@ -4,10 +4,11 @@ import asyncio
 import os
 import threading
 from collections.abc import Awaitable, Callable
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from typing import TypeVar
 
+from ._errands import Errands
 from .errors import Closed, Stopped
 
 T = TypeVar("T")
@@ -18,7 +19,7 @@ STOP_POLL = 0.05
 class Loop:
     def __init__(self) -> None:
         # Callbacks have a thread of their own, so that a slow one delays no renewal.
-        self.callbacks = ThreadPoolExecutor(1, "tidewater-callbacks")
+        self.callbacks = Errands("tidewater-callbacks")
         self._loop, self._process = asyncio.new_event_loop(), os.getpid()
         self._mutex, self.is_closed = threading.RLock(), False
         self._thread = threading.Thread(target=self._serve, name="tidewater", daemon=True)
@@ -104,4 +105,4 @@ class Loop:
         # Leaving the runner cancels the remaining tasks, which wakes their callers.
         with asyncio.Runner(loop_factory=lambda: self._loop):
             self._loop.run_forever()
-        self.callbacks.shutdown(wait=False, cancel_futures=True)
+        self.callbacks.close()

@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
+from ._errands import Errands
 from ._http import Connection
 from ._tls import Tls
 from ._waiting import Interruptible, Tasks, log, now
@@ -87,19 +88,24 @@ class Node:
         return False
 
 
-async def addresses_of(name: str) -> list[str]:
-    """Returns one address for each node that a name stands for, or else the name itself."""
-    with suppress(ValueError):
-        return [str(ipaddress.ip_address(name))]
-    with suppress(OSError):
-        async with asyncio.timeout(2):
-            loop = asyncio.get_running_loop()
-            found = await loop.getaddrinfo(name, None, type=socket.SOCK_STREAM)
-        addresses = sorted({(family, str(address[0])) for family, _, _, _, address in found})
-        # One address in each family is one node.
-        if len(addresses) > len(dict(addresses)):
-            return [address for _, address in addresses]
-    return [name]
+class Host:
+    """The addresses of a name. They outlast a name server's outage, and no dial waits for one."""
+
+    def __init__(self, name: str) -> None:
+        # Until a look-up has succeeded the name itself is dialled, which reports why it fails.
+        self._name, self.addresses = name, [name]
+        self.look_ups = Errands("tidewater-names")
+
+    async def refresh(self) -> None:
+        with suppress(ValueError):
+            self.addresses = [str(ipaddress.ip_address(self._name))]
+            return
+        with suppress(OSError):
+            await asyncio.wait_for(self.look_ups.run(self._look_up), 2)
+
+    def _look_up(self) -> None:
+        found = socket.getaddrinfo(self._name, None, type=socket.SOCK_STREAM)
+        self.addresses = sorted({str(address[0]) for *_, address in found})
 
 
 class Nodes:
@@ -108,6 +114,7 @@ class Nodes:
         self._endpoints = [parse_endpoint(text.strip(), tls) for text in dict.fromkeys(texts)]
         if not self._endpoints:
             raise ValueError("a client needs at least one endpoint")
+        self._hosts = {each.host: Host(each.host) for each in self._endpoints}
         # The first is in use, and the last is the one that was left most recently.
         self._order: list[Node] = []
         self._tasks = Tasks()
@@ -162,6 +169,8 @@ class Nodes:
 
     def close(self) -> None:
         self._tasks.cancel()
+        for host in self._hosts.values():
+            host.look_ups.close()
         for node in self._order:
             node.close_idle()
             node.until_silent.interrupt()
@@ -189,11 +198,11 @@ class Nodes:
 
     async def _resolve(self) -> None:
         self._resolved_at = now()
-        found = await asyncio.gather(*(addresses_of(each.host) for each in self._endpoints))
+        await asyncio.gather(*(host.refresh() for host in self._hosts.values()))
         nodes = [
             Node(endpoint, address)
-            for endpoint, addresses in zip(self._endpoints, found)
-            for address in addresses
+            for endpoint in self._endpoints
+            for address in self._hosts[endpoint.host].addresses
         ]
         random.shuffle(nodes)
         for node in self._order:

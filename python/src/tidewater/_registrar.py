@@ -8,17 +8,20 @@ from ._claim import Claim
 from ._lease import Lease
 from ._roll import Roll, Sighting
 from ._store import Answer, Call, Store
-from ._waiting import Backoff, Signal, Tasks, log
+from ._waiting import Backoff, Signal, Tasks, log, now
 from ._wire import (
     NOT_FOUND,
     Json,
+    Origin,
     check_name,
     delete_op,
     encode,
     get_op,
     if_op,
+    key_in,
     keys_in,
     leased_by,
+    not_put_since,
     put_op,
 )
 from .errors import Closed, Rejected
@@ -55,6 +58,8 @@ class Registrar:
         self._keys = dict(keys)
         self._roll: Roll | None = None
         self._sightings: list[Sighting] = []
+        # The keys that were the session's at the last look, each with its cluster's id.
+        self._owned: dict[str, str] = {}
         self._keeping: asyncio.Task[None] | None = None
         self._has_deregistered = False
         self._joining, self._putting_again = Call(), Call()
@@ -75,6 +80,7 @@ class Registrar:
             creations = [claim.creation() for claim in claims.values()]
             try:
                 answers = await self.store.transact(puts + creations, self._joining)
+                listed = await self._prevail(roll.lease, answers[: len(puts)])
                 break
             except Rejected as error:
                 if error.code != NOT_FOUND:
@@ -82,11 +88,22 @@ class Registrar:
                 roll.lease.end()
         if self.closing.done():
             raise Closed("the client is closed")
-        self._note(roll.lease, answers[: len(puts)])
+        self._note(roll.lease, listed)
         for claim, answer in zip(claims.values(), answers[len(puts) :]):
             claim.note_creation(answer, self._joining)
         self.entered = claims
         self._tasks.repeat("open a new session", self._keep_lease)
+
+    async def _prevail(self, lease: Lease, answers: list[Answer]) -> list[Answer]:
+        """Takes the keys, once, from whoever put them during the start.
+
+        That one came first, unless an earlier attempt of the start was applied.
+        """
+        is_listed = all(keys_in(each)[0].lease == lease.id for each, _ in answers)
+        if is_listed or self._joining.unanswered:
+            return answers
+        puts = [self._put(lease, key, seen.revision) for key, (_, seen) in zip(self._keys, answers)]
+        return await self.store.transact(puts, self._joining)
 
     async def current_roll(self) -> Roll:
         """Waits until the session has a lease that is not known to be lost."""
@@ -111,7 +128,9 @@ class Registrar:
         self._has_deregistered = True
         if self._keeping:
             self._keeping.cancel()
-        lease = (await self.current_roll()).lease
+        if self.closing.done() or not self._roll:
+            raise Closed("the session is closed")
+        lease = self._roll.lease
         deletes = self._deletions(lease)
         backoff = Backoff()
 
@@ -123,6 +142,7 @@ class Registrar:
         if self._joining.unanswered or self._putting_again.unanswered:
             lease.tasks.repeat("deregister", delete_again)
         await self.store.transact(deletes)
+        await self._delete_leftovers()
 
     def begin_closing(self) -> None:
         """Hands out no more leases. The present one is still renewed."""
@@ -133,11 +153,28 @@ class Registrar:
 
     async def close_lease(self) -> None:
         """Closes the lease, and waits up to a TTL for its revocation."""
+        leftovers = self.store.tasks.start(self._delete_leftovers())
+        began = now()
         if self._roll and not (lease := self._roll.lease).has_ended:
             lease.close()
             # The keys do not wait for the holders of locks.
             lease.tidying.start(self.store.transact(self._deletions(lease)))
             await lease.wait_revoked()
+        await asyncio.wait([leftovers], timeout=began + self.ttl - now())
+
+    async def _delete_leftovers(self) -> None:
+        """Deletes the keys that a restore or a takeover has moved to another lease."""
+        deletions = []
+        for response, origin in await self.store.transact([get_op(key) for key in self._owned]):
+            kv = key_in(response)
+            if kv and kv.value == self._keys[kv.key] and self._is_restored(kv.key, origin):
+                deletions.append(
+                    if_op([not_put_since(kv.key, kv.mod_revision)], [delete_op(kv.key)])
+                )
+        await self.store.transact(deletions)
+
+    def _is_restored(self, key: str, origin: Origin) -> bool:
+        return self._owned.get(key, origin.cluster) != origin.cluster
 
     def _deletions(self, lease: Lease) -> list[Json]:
         return [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
@@ -158,7 +195,7 @@ class Registrar:
         if not is_new and not any(each.is_outdated for each in self._sightings):
             await roll.until_outdated(self._sightings)
         # Another process's key is left alone, or two with one id would fight without end.
-        puts = [self._put(lease, key, 0, takes_same_value=is_new) for key in self._keys]
+        puts = [self._put(lease, key, 0) for key in self._keys]
         try:
             self._note(lease, await self.store.transact(puts, self._putting_again))
         except Rejected as error:
@@ -166,20 +203,26 @@ class Registrar:
                 raise
             lease.end()
 
-    def _put(self, lease: Lease, key: str, revision: int, takes_same_value: bool = False) -> Json:
+    def _put(self, lease: Lease, key: str, revision: int) -> Json:
         """Puts a key unless it was written after `revision`, and reads it either way.
 
-        A restore leaves the session's keys under a lease that nobody renews. So a new lease also
-        takes a key that has its value, which changes nothing for those who follow it.
+        A restore leaves the session's keys under a lease that nobody renews. So in another cluster it
+        also takes a key that has its value.
         """
         put, otherwise = [put_op(key, self._keys[key], lease.id), get_op(key)], get_op(key)
-        if takes_same_value:
+        if self._is_restored(key, lease.granted):
             is_same = {"key": encode(key), "target": "VALUE", "value": encode(self._keys[key])}
             otherwise = if_op([is_same], put, [otherwise])
-        older = {"target": "MOD", "result": "LESS", "mod_revision": revision + 1}
-        return if_op([{"key": encode(key)} | older], put, [otherwise])
+        return if_op([not_put_since(key, revision)], put, [otherwise])
 
     def _note(self, lease: Lease, answers: list[Answer]) -> None:
         self._sightings = [Sighting(lease, keys_in(each)[0], origin) for each, origin in answers]
+        for _, origin in answers:
+            lease.check_cluster(origin)
+        # It may have been a restore that took the keys, and no other process.
+        if lease.has_ended:
+            return
+        own = [each.kv.key for each in self._sightings if each.kv.lease == lease.id]
+        self._owned = dict.fromkeys(own, lease.granted.cluster)
         if theirs := [each.kv.key for each in self._sightings if each.kv.lease != lease.id]:
             log.warning("another instance has %s", theirs)

@@ -44,6 +44,8 @@ class Call:
     is_abandoned: bool = False
     # The number of attempts that were sent and not answered. Each may yet be applied.
     unanswered: int = 0
+    # The node that has kept the attempt in flight waiting for long, if any.
+    late_node: Node | None = None
 
 
 class WatchCancelled(Failure):
@@ -59,7 +61,7 @@ class Store:
         self._token: str | None = None
         self._logging_in = asyncio.Lock()
         self._generation = self._last_problem = ""
-        self._is_closed = False
+        self._is_closed = self._has_logged_in = False
         # These are cancelled when the client closes.
         self.tasks = Tasks()
 
@@ -69,12 +71,14 @@ class Store:
         self._nodes.close()
 
     @asynccontextmanager
-    async def limit(self, timeout: float | None) -> AsyncIterator[None]:
+    async def limit(self, timeout: float | None, call: Call | None = None) -> AsyncIterator[None]:
         """Ends its block with TimedOut, which names the client's latest trouble."""
         try:
             async with asyncio.timeout(timeout):
                 yield
         except TimeoutError:
+            if call and call.late_node:
+                self._nodes.leave(call.late_node)
             cause = self._last_problem and f"; the last failure was {self._last_problem}"
             raise TimedOut(f"gave up after {timeout} s{cause}") from None
 
@@ -193,14 +197,19 @@ class Store:
             raise Failure(error.message, is_refusal=True, is_everywhere=True) from None
 
     async def _log_in(self, node: Node, timeout: float) -> str:
-        password = self._password() if callable(self._password) else self._password
-        request = {"name": self._user, "password": password}
         try:
+            password = self._password() if callable(self._password) else self._password
+            request = {"name": self._user, "password": password}
             reply, _ = await self._exchange(node, "auth/authenticate", request, "", Call(), timeout)
-        except Rejected as error:
-            if error.message == "etcdserver: authentication is not enabled":
+        except Exception as error:
+            if str(error) == "etcdserver: authentication is not enabled":
                 return ""
-            raise
+            if isinstance(error, Failure) or not self._has_logged_in:
+                raise
+            # The password may have been changed, and the new one be on its way.
+            text = f"cannot log in again: {error}"
+            raise Failure(text, is_refusal=True, hint=1, is_everywhere=True) from error
+        self._has_logged_in = True
         return str(reply["token"])
 
     async def _take_turn(
@@ -219,9 +228,13 @@ class Store:
         self, node: Node, path: str, request: Json, token: str, call: Call, timeout: float
     ) -> Answer:
         body, connection = json.dumps(request), None
-        suspicion = asyncio.get_running_loop().call_later(
-            call.wait + SUSPECT_AFTER, self._nodes.suspect, node
-        )
+
+        def suspect() -> None:
+            call.late_node = node
+            self._nodes.suspect(node)
+
+        call.late_node = None
+        suspicion = asyncio.get_running_loop().call_later(call.wait + SUSPECT_AFTER, suspect)
         try:
             async with asyncio.timeout(call.wait + timeout):
                 connection = await node.connect()

@@ -7,8 +7,9 @@ from contextvars import copy_context
 from threading import Event, Thread
 from typing import Self
 
+from ._locks import is_excused
 from ._loop import Loop
-from .errors import TidewaterError
+from .errors import Closed, Stopped
 
 
 class _Escape(Exception):
@@ -18,8 +19,8 @@ class _Escape(Exception):
 class WorkThreads:
     """Leaving its block waits for the threads, and raises what one of them did."""
 
-    def __init__(self, loop: Loop) -> None:
-        self._loop = loop
+    def __init__(self, loop: Loop, stop: Event | None) -> None:
+        self._loop, self._stop = loop, stop or Event()
         self._threads: set[Thread] = set()
 
     async def run(self, work: Callable[[Event], object]) -> None:
@@ -50,7 +51,12 @@ class WorkThreads:
                 if self._loop.is_closed:
                     raise
         self._threads.discard(thread)
-        if isinstance(error := returned.result(), TidewaterError):
+        error = returned.result()
+        # From work that was not told to stop, these must not pass for the end of `assign` itself.
+        is_own_end = isinstance(error, Stopped) and not (stopping.is_set() or self._stop.is_set())
+        if isinstance(error, Exception) and is_excused(error) and not is_own_end:
+            raise error
+        if isinstance(error, Closed) and stopping.is_set():
             raise error
         if error:
             raise _Escape(error)

@@ -39,7 +39,9 @@ class Snapshot:
     @property
     def leader(self) -> KeyValue | None:
         """The holder, in a view of "<name>/". Its `create_revision` is its token."""
-        return min(self.kvs.values(), key=lambda kv: kv.create_revision, default=None)
+        oldest = min(self.kvs.values(), key=lambda kv: kv.create_revision, default=None)
+        # A key without a lease blocks the queue, but nobody leads by it.
+        return oldest if oldest and oldest.lease else None
 
 
 class View:

@@ -74,6 +74,10 @@ def created_at(key: str, revision: int) -> Json:
     return {"key": encode(key), "target": "CREATE", "create_revision": revision}
 
 
+def not_put_since(key: str, revision: int) -> Json:
+    return {"key": encode(key), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
+
+
 def leased_by(key: str, lease: int) -> Json:
     return {"key": encode(key), "target": "LEASE", "lease": lease}
 

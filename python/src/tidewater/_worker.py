@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from ._claim import Claim
-from ._locks import EXCUSED, Candidacy, Grant, work_while_held
+from ._locks import Candidacy, Grant, is_excused, work_while_held
 from ._registrar import Registrar
 from ._roll import Roll
 from ._sharing import check_count
@@ -189,7 +189,7 @@ class Worker:
                 if is_wanted() and grant.is_held():
                     return self._finish(None)
         except Exception as error:  # noqa: BLE001 - `assign` raises it again.
-            if is_wanted() or not isinstance(error, EXCUSED):
+            if is_wanted() or not is_excused(error):
                 self._finish(error)
 
     async def _leave(self) -> None:

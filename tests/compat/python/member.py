@@ -56,7 +56,12 @@ def lead(session: Session, election: str) -> None:
 
 def outcome(call: str) -> str:
     try:
-        client.put("written", "") if call == "put" else client.get("written")
+        if call == "leave":
+            session.close()
+        elif call == "put":
+            client.put("written", "")
+        else:
+            client.get("written")
     except TidewaterError as error:
         return "unknown" if isinstance(error, OutcomeUnknown) else "failed"
     return "done"

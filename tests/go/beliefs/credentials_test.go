@@ -96,6 +96,23 @@ func TestRuleOfLogins(t *testing.T) {
 		s.untilLeading(true)
 		require.Zero(t, s.state().thrown)
 	})
+	scenario(t, "leader outlasts a changed password", func(t *testing.T, member client) {
+		s, folder := withLogin(t, member), t.TempDir()
+		change := func(from, to string) {
+			for _, password := range []string{from, to} {
+				require.NoError(t, os.WriteFile(filepath.Join(folder, password), []byte(password), 0o600))
+			}
+			s.run(tidewater("user", "passwd", "root", "--user=root",
+				"--password-file", filepath.Join(folder, from), "--new-password-file", filepath.Join(folder, to)))
+		}
+		s.join("PASSWORD=secret", "KEY=instance", "ELECTION=e")
+		s.untilLeading(true)
+		change("secret", "other")
+		s.untilLeading(false)
+		change("other", "secret")
+		s.untilLeading(true)
+		require.Zero(t, s.state().thrown)
+	})
 	scenario(t, "wrong password", func(t *testing.T, member client) {
 		s := withLogin(t, member)
 		s.join("PASSWORD=wrong", "KEY=instance")

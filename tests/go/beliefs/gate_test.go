@@ -179,10 +179,14 @@ func noLeader(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 
 // answeredAfter passes a call on at once, and holds its answer back.
 func answeredAfter(delay time.Duration) fault {
+	return beforeTheAnswer(func() { time.Sleep(delay) })
+}
+
+func beforeTheAnswer(meanwhile func()) fault {
 	return func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
 		late := *forward.(*httputil.ReverseProxy)
 		late.ModifyResponse = func(*http.Response) error {
-			time.Sleep(delay)
+			meanwhile()
 			return nil
 		}
 		late.ServeHTTP(w, r)

@@ -8,7 +8,7 @@ package beliefs
 // AFTER_WARNING, to connect only once the PEM files have failed to load.
 //
 // It answers an empty line with its memberState. At "put" or "get" it makes that call on the key
-// "written", and answers "done", "unknown" or "failed".
+// "written", and answers "done", "unknown" or "failed". At "leave" it leaves, and answers likewise.
 
 import (
 	"fmt"

@@ -86,6 +86,19 @@ func TestRuleOfViews(t *testing.T) {
 		s.until("it has the new key", func() bool { return s.state().x == 1 })
 		require.Equal(t, 1, s.state().keys)
 	})
+	scenario(t, "new cluster beside the former", func(t *testing.T, member client) {
+		s := member.site(t)
+		for range 5 {
+			s.do(clientv3.OpPut("v/old", ""))
+		}
+		s.join("VIEWS=v/")
+		s.untilKeys(1)
+		next := cluster.StartT(t, cluster.Config{Size: 1})
+		s.admin = s.dial(next.Endpoints()...)
+		s.do(clientv3.OpPut("v/x", "1"))
+		s.front.leadTo(next.Nodes()[0])
+		s.until("it has the new key", func() bool { return s.state().x == 1 })
+	})
 	scenario(t, "busy view tells its age", func(t *testing.T, member client) {
 		const keys, batch, changes = 40_000, 100, 3000
 		s := member.site(t)

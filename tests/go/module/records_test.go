@@ -104,3 +104,17 @@ func TestADrainOutlastsARestartAndTheResolverDoesNotHoldTheInstance(t *testing.T
 	s.untilCalled(call, "a", "b")
 	s.until("it knows that it is listed", func() bool { return second.Registration() == tidewater.Listed })
 }
+
+func TestAReplacedInstanceLeavesTheListingToWhoeverHasTheRecord(t *testing.T) {
+	s, servers := start(t, 1), backends{}
+	older, plan := s.join(s.admin, servers.add(s, "a", tidewater.Record{})), servers.add(s, "a", tidewater.Record{})
+	newer := s.join(s.admin, plan)
+	for range 20 {
+		s.until("each knows its state", func() bool {
+			return older.Registration() == tidewater.Replaced && newer.Registration() == tidewater.Listed
+		})
+		s.delete("/services/")
+		s.until("it is listed again", func() bool { return s.list("/services/").Count == 1 })
+		require.Equal(t, plan.Services[0].Endpoint(), string(s.list("/services/").Kvs[0].Value))
+	}
+}

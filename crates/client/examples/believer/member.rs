@@ -69,6 +69,7 @@ pub async fn run(endpoints: &str) -> crate::Outcome {
         match question.as_str() {
             "put" => println!("{}", outcome(client.put("written", "").await)),
             "get" => println!("{}", outcome(client.get("written").await)),
+            "leave" => println!("{}", outcome(instance.leave(async {}).await)),
             _ => {
                 let candidacy = candidacy.lock().unwrap();
                 let grant = candidacy.grant.upgrade().filter(|grant| grant.is_held());

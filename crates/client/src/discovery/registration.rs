@@ -18,6 +18,7 @@ use crate::{
         keys::InstanceKeys,
         record::{Record, State},
         registration::RegistrationState,
+        restored::{Owned, delete_restored, rule_out_restore},
     },
     routing::retry::Rejections,
     session::{
@@ -41,6 +42,7 @@ pub struct RecordRegistration {
     wanted: watch::Sender<Record>,
     /// `None` until the first attempt to register has ended.
     outcome: watch::Receiver<Option<Result<Published>>>,
+    owned: watch::Receiver<Vec<Owned>>,
     task: Task<Infallible>,
 }
 
@@ -62,24 +64,16 @@ struct Published {
     is_replaced: bool,
 }
 
-/// Which keys of other sessions the registration may overwrite.
-#[derive(Clone, Copy, PartialEq)]
-enum Takeover {
-    /// A process that starts replaces any instance with its id.
-    Any,
-    /// A new session takes keys with its own endpoint, which a restore leaves under a dead lease.
-    SameEndpoint,
-    /// Otherwise two processes with one id would overwrite each other without end.
-    Nothing,
-}
-
 struct Reconciler {
     client: Client,
     keys: InstanceKeys,
     sessions: Arc<Sessions>,
     wanted: watch::Receiver<Record>,
     outcome: watch::Sender<Option<Result<Published>>>,
-    takeover: Takeover,
+    /// The lease under which the keys were last as they should be, if they ever were.
+    settled_under: Option<LeaseId>,
+    /// Those that were then the instance's own.
+    owned: watch::Sender<Vec<Owned>>,
 }
 
 impl Client {
@@ -103,13 +97,15 @@ impl Client {
             sessions: Sessions::new(self, ttl, None),
             wanted: wanted.subscribe(),
             outcome,
-            takeover: Takeover::Any,
+            settled_under: None,
+            owned: watch::Sender::default(),
         };
         Ok(RecordRegistration {
             client: self.clone(),
             sessions: reconciler.sessions.clone(),
             wanted,
             outcome: reconciler.outcome.subscribe(),
+            owned: reconciler.owned.subscribe(),
             task: Task::spawn(reconciler.run()),
         })
     }
@@ -173,10 +169,11 @@ impl RecordRegistration {
         self.task.abort();
         // The channel closes with the task, which until then could open another session.
         while self.outcome.changed().await.is_ok() {}
-        match self.sessions.latest() {
-            Some(session) => session.close().await,
-            None => Ok(()),
+        if let Some(session) = self.sessions.latest() {
+            session.close().await?;
         }
+        let owned = self.owned.borrow().clone();
+        delete_restored(&self.client, owned).await
     }
 }
 
@@ -197,7 +194,11 @@ impl Reconciler {
     /// Returns `Ok` when the session is lost.
     async fn run_session(&mut self) -> Result<()> {
         let view = CatalogView::open(&self.client, self.keys.ranges());
-        let (session, view) = tokio::try_join!(self.sessions.live(), view)?;
+        let opening = async { tokio::try_join!(self.sessions.live(), view) };
+        let (session, view) = tokio::select! {
+            opened = opening => opened?,
+            Err(error) = self.unlist_once_failing() => return Err(error),
+        };
         let error = tokio::select! {
             Err(error) = self.follow(&session, view) => error,
             () = session.lost() => Error::SessionLost,
@@ -205,13 +206,22 @@ impl Reconciler {
         // A listing must not outlive the ability to withdraw it. Ending the session removes it even
         // if the store is full or the user has lost its permissions.
         session.lease().close();
-        if self.takeover == Takeover::Nothing {
-            self.takeover = Takeover::SameEndpoint;
-        }
         match error {
             Error::SessionLost => Ok(()),
             error => Err(error),
         }
+    }
+
+    /// After a restore the instance is still listed, though it may get no session for a long time.
+    async fn unlist_once_failing(&self) -> Result<()> {
+        let _ = self
+            .wanted
+            .clone()
+            .wait_for(|record| record.state != State::Up)
+            .await;
+        let mut listing = self.owned.borrow().clone();
+        listing.retain(|owned| owned.key == self.keys.listing);
+        delete_restored(&self.client, listing).await
     }
 
     async fn follow(&mut self, session: &Session, mut view: CatalogView) -> Result<Infallible> {
@@ -224,7 +234,10 @@ impl Reconciler {
                 // A write that is waiting out an outage must not announce an outdated state.
                 Ok(()) = wanted.changed() => continue,
             };
-            self.takeover = Takeover::Nothing;
+            if published.is_replaced && !self.owned.borrow().is_empty() {
+                rule_out_restore(&self.client, &self.keys.record, session.lease()).await?;
+            }
+            self.note_settled(session, &stored);
             self.outcome.send_replace(Some(Ok(published)));
             tokio::select! {
                 Ok(()) = wanted.changed() => continue,
@@ -237,6 +250,19 @@ impl Reconciler {
                 stored = Stored::read(&self.client, &self.keys).await?;
             }
         }
+    }
+
+    fn note_settled(&mut self, session: &Session, stored: &Stored) {
+        let entries = stored.listing.iter().chain(&stored.record);
+        let owned = entries
+            .filter(|entry| entry.lease == session.id().0)
+            .map(|entry| Owned {
+                key: entry.key.clone(),
+                value: entry.value.clone(),
+                cluster: session.lease().cluster,
+            });
+        self.owned.send_replace(owned.collect());
+        self.settled_under = Some(session.id());
     }
 
     fn shown_by(&self, view: &CatalogView) -> Stored {
@@ -261,7 +287,7 @@ impl Reconciler {
                 record.set_state(State::Drained, &String::from_utf8_lossy(&drain.value));
             }
             let is_replaced = (stored.listing.iter().chain(&stored.record))
-                .any(|entry| entry.lease != lease.0 && !self.may_take(entry, wanted));
+                .any(|entry| entry.lease != lease.0 && !self.may_take(session, entry, wanted));
             let listing = (!is_replaced && record.state == State::Up).then(|| record.endpoint());
             let json = (!is_replaced).then(|| record.to_json());
             let mut writes = Vec::new();
@@ -294,12 +320,19 @@ impl Reconciler {
         }
     }
 
-    fn may_take(&self, theirs: &KeyValue, wanted: &Record) -> bool {
-        match self.takeover {
-            Takeover::Any => true,
-            Takeover::SameEndpoint => Record::parse(&theirs.value)
-                .is_ok_and(|theirs| theirs.endpoint() == wanted.endpoint()),
-            Takeover::Nothing => false,
-        }
+    /// A process that starts replaces any instance with its id. Later it takes only what it had
+    /// itself, or two processes with one id would overwrite each other without end.
+    fn may_take(&self, session: &Session, theirs: &KeyValue, wanted: &Record) -> bool {
+        // A restore leaves the keys under a lease that nobody renews.
+        let is_restored = self
+            .owned
+            .borrow()
+            .iter()
+            .any(|owned| owned.cluster != session.lease().cluster);
+        self.settled_under
+            .is_none_or(|former| former.0 == theirs.lease)
+            || is_restored
+                && Record::parse(&theirs.value)
+                    .is_ok_and(|theirs| theirs.endpoint() == wanted.endpoint())
     }
 }

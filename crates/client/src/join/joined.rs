@@ -133,7 +133,8 @@ impl Joined {
                     let outcome = outcome.map(Arc::new);
                     registered.send_replace(Some(outcome.clone()));
                     match outcome {
-                        Ok(_) | Err(Error::SessionLost) => return,
+                        Ok(_) => return sessions.keep_replacing().await,
+                        Err(Error::SessionLost) => return,
                         Err(error) => tracing::error!(%error, "cannot register"),
                     }
                     // It may hold some of the keys.
@@ -256,7 +257,7 @@ impl Joined {
     /// Runs `work` whenever the instance leads, and cancels it as soon as that is in doubt or over.
     /// Each time that the instance leads again, `work` is called afresh.
     ///
-    /// It returns once the instance has left, or when `work` does, and then resigns. An error from
+    /// It returns once the instance has left, or when `work` does, and then resigns. The result of
     /// `work` is passed over if the leadership had ended by then.
     pub async fn lead<E: From<Error>>(
         &self,
@@ -272,7 +273,7 @@ impl Joined {
                 tokio::select! {
                     biased;
                     () = grant.ended() => {}
-                    outcome = work(&grant) => if outcome.is_ok() || grant.is_held() {
+                    outcome = work(&grant) => if grant.is_held() {
                         return outcome;
                     },
                 }

@@ -40,6 +40,8 @@ pub struct Plan {
     pub(crate) keys: BTreeMap<Bytes, Bytes>,
     /// For each listing that can be drained, the key of its drain.
     pub(crate) drains: BTreeMap<Bytes, Bytes>,
+    /// For each of those, the key of its record.
+    pub(crate) records: BTreeMap<Bytes, Bytes>,
     pub(crate) ranges: BTreeSet<KeyRange>,
     pub(crate) elections: BTreeMap<Bytes, Bytes>,
     pub(crate) is_standby: bool,
@@ -56,6 +58,7 @@ impl Plan {
             ttl,
             keys: BTreeMap::new(),
             drains: BTreeMap::new(),
+            records: BTreeMap::new(),
             ranges: BTreeSet::new(),
             elections: BTreeMap::new(),
             is_standby: false,
@@ -89,6 +92,8 @@ impl Plan {
         match keys {
             Ok(keys) => {
                 self.drains.insert(keys.listing.clone(), keys.drain);
+                self.records
+                    .insert(keys.listing.clone(), keys.record.clone());
                 self.key(keys.record, record.to_json())
                     .key(keys.listing, record.endpoint())
             }

@@ -14,8 +14,15 @@ use crate::{
         grant::{Candidate, Grant},
         queue::Claim,
     },
-    registry::registration::{Announcer, Registration, RegistrationState},
-    session::handle::{Session, Sessions},
+    registry::{
+        registration::{Announcer, Registration, RegistrationState},
+        restored::delete_restored,
+    },
+    routing::retry::Rejections,
+    session::{
+        handle::{Session, Sessions},
+        state::SessionState,
+    },
     txn::{Operation, Txn, entries_in},
 };
 
@@ -67,6 +74,7 @@ impl Presence {
             key: key.clone(),
             value: value.clone(),
             drain: plan.drains.get(key).cloned(),
+            record: plan.records.get(key).cloned(),
         };
         let announcers: Vec<_> = plan.keys.iter().map(announcer).collect();
         let claims: Vec<_> = plan
@@ -76,7 +84,7 @@ impl Presence {
             .collect();
         let puts = announcers
             .iter()
-            .map(|announcer| announcer.put(session, Txn::new()));
+            .map(|announcer| announcer.put(session, session.lease().granted_at, Txn::new()));
         let entries = claims.iter().zip(plan.elections.values());
         let entries = entries.map(|(claim, value)| claim.entry(value.clone(), true));
         let mut batches = Batches::new(&client.patient(), puts.chain(entries).map(Operation::txn));
@@ -85,12 +93,14 @@ impl Presence {
             .map_err(|error| batches.attempts.doubt(error).in_session())?
             .into_iter();
 
-        let registrations = announcers.into_iter().zip(&mut replies);
-        let registrations = registrations.map(|(announcer, (revision, reply))| {
+        let mut registrations = Vec::new();
+        for (announcer, (revision, reply)) in announcers.into_iter().zip(&mut replies) {
             let entry = announcer.entry(session, before, revision, entries_in(reply));
-            Registration::keep(announcer, session.clone(), entry)
-        });
-        let registrations = registrations.collect();
+            let entry = announcer
+                .prevail(&client.patient(), session, entry, &batches.attempts)
+                .await?;
+            registrations.push(Registration::keep(announcer, session.clone(), entry));
+        }
         let (mut candidacies, mut obstacle) = (BTreeMap::new(), None);
         for (((name, value), mut claim), (revision, reply)) in
             plan.elections.iter().zip(claims).zip(replies)
@@ -124,12 +134,32 @@ impl Presence {
         })
     }
 
-    /// The state of the first key that is not listed.
+    /// The state of the first key that is not listed, or of the session if there are no keys.
     pub fn state(&self) -> RegistrationState {
-        summary(self.registrations.iter().map(Registration::state))
+        match self.keyless_session() {
+            Some(session) => session.state().into(),
+            None => summary(self.registrations.iter().map(Registration::state)),
+        }
+    }
+
+    fn keyless_session(&self) -> Option<Session> {
+        self.sessions
+            .latest()
+            .filter(|_| self.registrations.is_empty())
     }
 
     pub async fn changed_from(&self, known: RegistrationState) -> Result<RegistrationState> {
+        let mut rejections = Rejections::default();
+        while let Some(session) = self.keyless_session() {
+            match session.state() {
+                state if known != state.into() => return Ok(state.into()),
+                SessionState::Lost => match self.sessions.live().await {
+                    Err(error) if error.is_passing() => rejections.pause().await,
+                    opened => drop(opened?),
+                },
+                state => _ = session.changed_from(state).await,
+            }
+        }
         loop {
             let states: Vec<_> = self.registrations.iter().map(Registration::state).collect();
             let state = summary(states.iter().copied());
@@ -189,7 +219,12 @@ impl Presence {
         let keys = self.registrations.iter().map(Registration::key).cloned();
         let strays = &session.lease().strays;
         keys.clone().for_each(|key| strays.add(key));
-        strays.delete_now(client, keys.collect()).await
+        strays.delete_now(client, keys.collect()).await?;
+        let owned = self
+            .registrations
+            .iter()
+            .filter_map(Registration::last_owned);
+        delete_restored(client, owned.collect()).await
     }
 }
 

@@ -37,6 +37,7 @@ impl Source {
             trials.spawn(async move {
                 let visit = async {
                     let (connection, metadata) = client.router.visit(&endpoint).await?;
+                    connection.share_generation(client.router.dialler.generation.clone());
                     let mut source = Self {
                         connection,
                         metadata,

@@ -3,4 +3,5 @@
 pub(crate) mod keys;
 pub(crate) mod record;
 pub(crate) mod registration;
+pub(crate) mod restored;
 pub(crate) mod service;

@@ -7,21 +7,25 @@ use tidewater_wire::{Method, pb};
 use tokio::sync::watch;
 
 use crate::{
-    KeyRange, KeyValue, LeaseId, Revision,
-    client::calls::{Client, revision_of},
+    KeyRange, KeyValue, Revision,
+    client::calls::{Attempts, Client, revision_of},
     error::{Error, Result},
-    registry::keys::prefix_of,
+    kv::batches::Batches,
+    registry::{
+        keys::prefix_of,
+        restored::{Owned, delete_restored, rule_out_restore},
+    },
     routing::retry::Rejections,
     session::{
         fence::Fence,
         handle::{Session, Sessions},
-        lease::Renewal,
+        lease::{Lease, Renewal},
         roll::Ownership,
         state::SessionState,
         tenure::Tenure,
     },
     task::Task,
-    txn::{Condition, Operation, Txn, entries_read},
+    txn::{Condition, Operation, Txn, entries_in, entries_read},
 };
 
 /// Keeps an instance listed: it registers again if its session is lost or its key is removed.
@@ -30,6 +34,7 @@ use crate::{
 #[must_use = "dropping a registration ends it"]
 pub struct Registration {
     key: Bytes,
+    value: Bytes,
     sessions: Arc<Sessions>,
     /// The latest session that it was registered under, or why the cluster rejects it.
     session: watch::Receiver<Result<Session>>,
@@ -67,6 +72,8 @@ pub(crate) struct Announcer {
     pub value: Bytes,
     /// The key is not put while this other key exists.
     pub drain: Option<Bytes>,
+    /// The key is not put again while another process has this other key.
+    pub record: Option<Bytes>,
 }
 
 impl Client {
@@ -87,8 +94,19 @@ impl Client {
             key,
             value: Bytes::copy_from_slice(value.as_ref()),
             drain: None,
+            record: None,
         };
-        let listed = announcer.announce(self, &first, Txn::new()).await?;
+        let before = first.lease().renewal().ok_or(Error::SessionLost)?;
+        let put = announcer.put(&first, first.lease().granted_at, Txn::new());
+        let mut batches = Batches::new(self, [Operation::txn(put)]);
+        let replies = batches.finish().await;
+        let (seen, reply) = replies
+            .map_err(|error| batches.attempts.doubt(error).in_session())?
+            .remove(0);
+        let entry = announcer.entry(&first, before, seen, entries_in(reply));
+        let listed = announcer
+            .prevail(self, &first, entry, &batches.attempts)
+            .await?;
         Ok(Registration::keep(announcer, first, listed))
     }
 }
@@ -97,27 +115,49 @@ impl Announcer {
     /// Puts the key if the conditions of `txn` hold. Safe to repeat: it fails once the lease has
     /// ended, and the outcome is read from the key.
     ///
-    /// It replaces only what is older than the session. Otherwise an attempt that lands late would
+    /// It replaces only what was there by revision `known`. Otherwise an attempt that lands late would
     /// undo a replacement of this instance.
-    pub fn put(&self, session: &Session, txn: Txn) -> Txn {
+    pub fn put(&self, session: &Session, known: Revision, txn: Txn) -> Txn {
         let get = Operation::get(self.range());
-        let granted_at = session.lease().granted_at;
         let txn = match &self.drain {
             Some(drain) => txn
                 .when(Condition::absent(drain))
                 .otherwise(Operation::get(KeyRange::Key(drain.clone()))),
             None => txn,
         };
-        txn.when(Condition::not_put_since(&self.key, granted_at))
+        txn.when(Condition::not_put_since(&self.key, known))
             .then(Operation::put_leased(&self.key, &self.value, session.id()))
             .then(get.clone())
             .otherwise(get)
     }
 
-    async fn announce(&self, client: &Client, session: &Session, txn: Txn) -> Result<Entry> {
+    /// Takes the key, once, from whoever put it while this instance was starting. That one came
+    /// first, unless an earlier attempt of the start was applied.
+    pub async fn prevail(
+        &self,
+        client: &Client,
+        session: &Session,
+        first: Entry,
+        attempts: &Attempts,
+    ) -> Result<Entry> {
+        match first {
+            Entry::Theirs(_, seen) if !attempts.any_unanswered => {
+                self.announce(client, session, seen, Txn::new()).await
+            }
+            first => Ok(first),
+        }
+    }
+
+    async fn announce(
+        &self,
+        client: &Client,
+        session: &Session,
+        known: Revision,
+        txn: Txn,
+    ) -> Result<Entry> {
         let before = session.lease().renewal().ok_or(Error::SessionLost)?;
         let reply: Result<pb::TxnResponse> = client
-            .write_repeatably(Method::Txn, &self.put(session, txn).0)
+            .write_repeatably(Method::Txn, &self.put(session, known, txn).0)
             .await;
         let reply = reply.map_err(Error::in_session)?;
         Ok(self.entry(
@@ -158,22 +198,48 @@ impl Announcer {
 
     /// Takes the key only if it is free, or two processes with one id would fight without end.
     ///
-    /// A restore leaves the instance's own key under a lease that nobody renews. So a new session
-    /// also takes a key that has its value, which changes nothing for those who discover it.
+    /// A new session also takes the key from the `former` lease. A restore leaves it under yet
+    /// another, which nobody renews, so then only its value shows whose it is.
     async fn announce_again(
         &self,
         client: &Client,
         session: &Session,
-        is_new: bool,
+        former: &Lease,
+        was_replaced: bool,
     ) -> Result<Entry> {
-        if is_new {
-            let if_same = Txn::new().when(Condition::holds(&self.key, &self.value));
-            if let ours @ Entry::Ours(_) = self.announce(client, session, if_same).await? {
+        let lease = session.lease();
+        let announce = |condition| {
+            self.announce(
+                client,
+                session,
+                lease.granted_at,
+                Txn::new().when(condition),
+            )
+        };
+        let is_restored = lease.cluster != former.cluster && !was_replaced;
+        if lease.id != former.id {
+            let is_own = match is_restored {
+                true => Condition::holds(&self.key, &self.value),
+                false => Condition::leased_to(&self.key, former.id),
+            };
+            if let ours @ Entry::Ours(_) = announce(is_own).await? {
                 return Ok(ours);
             }
         }
-        let if_free = Txn::new().when(Condition::absent(&self.key));
-        self.announce(client, session, if_free).await
+        if let Some(record) = self.record.clone().filter(|_| !is_restored) {
+            let reply = client
+                .txn(Txn::new().then(Operation::get(KeyRange::Key(record))))
+                .await?;
+            let seen = revision_of(reply.header);
+            if let Some(record) = entries_read(reply).first()
+                && ![lease.id.0, former.id.0].contains(&record.lease)
+            {
+                // A session that is lost could not wait for that one to leave.
+                lease.renewal().ok_or(Error::SessionLost)?;
+                return Ok(Entry::Theirs(Ownership::of(record), seen));
+            }
+        }
+        announce(Condition::absent(&self.key)).await
     }
 
     /// Returns only when there are no more sessions, because the instance has left.
@@ -205,9 +271,13 @@ impl Announcer {
                     }
                 }
             }
-            let (former, mut rejections) = (session.id(), Rejections::default());
+            let (former, mut rejections) = (session.lease().clone(), Rejections::default());
+            let was_replaced = matches!(entry, Entry::Theirs(..));
             entry = loop {
-                let error = match self.announce_in_any(&mut session, former).await {
+                let error = match self
+                    .announce_in_any(&mut session, &former, was_replaced)
+                    .await
+                {
                     Ok(entry) => break entry,
                     Err(Error::SessionLost) => return,
                     Err(error) => error,
@@ -221,7 +291,7 @@ impl Announcer {
             if let Entry::Ours(_) = entry {
                 tracing::info!(key = ?self.key, "registered again");
             }
-            if session.id() != former || sessions.borrow().is_err() {
+            if session.id() != former.id || sessions.borrow().is_err() {
                 sessions.send_modify(|shown| *shown = Ok(session.clone()));
             }
             entries.send_modify(|shown| *shown = Ok(entry.clone()));
@@ -229,13 +299,24 @@ impl Announcer {
     }
 
     /// Announces again under `session`, or under its successor if it is lost.
-    async fn announce_in_any(&self, session: &mut Session, former: LeaseId) -> Result<Entry> {
+    async fn announce_in_any(
+        &self,
+        session: &mut Session,
+        former: &Lease,
+        was_replaced: bool,
+    ) -> Result<Entry> {
         let client = self.client.patient();
         loop {
-            match self
-                .announce_again(&client, session, session.id() != former)
-                .await
-            {
+            let attempt = async {
+                let entry = self
+                    .announce_again(&client, session, former, was_replaced)
+                    .await?;
+                if matches!(entry, Entry::Theirs(..)) && !was_replaced {
+                    rule_out_restore(&client, &self.key, session.lease()).await?;
+                }
+                Ok(entry)
+            };
+            match attempt.await {
                 Err(Error::SessionLost) => *session = self.sessions.after(session).await?,
                 outcome => return outcome,
             }
@@ -282,6 +363,7 @@ impl Registration {
         let (entries, entry) = watch::channel(Ok(listed.clone()));
         Self {
             key: announcer.key.clone(),
+            value: announcer.value.clone(),
             sessions: announcer.sessions.clone(),
             session,
             entry,
@@ -301,6 +383,15 @@ impl Registration {
         if let Ok(Entry::Ours(tenure)) = &*self.entry.borrow() {
             tenure.stop();
         }
+    }
+
+    pub(crate) fn last_owned(&self) -> Option<Owned> {
+        let cluster = self.session().ok()?.lease().cluster;
+        matches!(*self.entry.borrow(), Ok(Entry::Ours(_))).then(|| Owned {
+            key: self.key.clone(),
+            value: self.value.clone(),
+            cluster,
+        })
     }
 
     /// The instance's key.
@@ -352,21 +443,23 @@ impl Registration {
     /// Removes the instance, and waits until that is done. Its session ends once no grant holds it.
     pub async fn deregister(self) -> Result<()> {
         self.stop().await;
-        match self.sessions.latest() {
-            // The revocation waits for those, and the listing must not.
-            Some(session) if session.lease().has_grants() => {
-                let lease = session.lease();
-                lease.strays.add(self.key.clone());
-                let deleted = lease
-                    .strays
-                    .delete_now(&lease.client, vec![self.key.clone()])
-                    .await;
-                lease.close();
-                deleted
-            }
-            Some(session) => session.close().await,
-            None => Ok(()),
+        let Some(session) = self.sessions.latest() else {
+            return Ok(());
+        };
+        let lease = session.lease();
+        // The revocation waits for those, and the listing must not.
+        if lease.has_grants() {
+            lease.strays.add(self.key.clone());
+            let deleted = lease
+                .strays
+                .delete_now(&lease.client, vec![self.key.clone()])
+                .await;
+            lease.close();
+            deleted?;
+        } else {
+            session.close().await?;
         }
+        delete_restored(&lease.client, Vec::from_iter(self.last_owned())).await
     }
 }
 

@@ -73,7 +73,7 @@ type Countdown = dyn Fn() -> Option<Duration> + Send + Sync;
 
 pub(crate) struct Dialler {
     pub options: Options,
-    generation: Arc<NewestGeneration>,
+    pub generation: Arc<NewestGeneration>,
     knocks: Arc<KnockBudget>,
     state: Mutex<State>,
     /// One for each session that is being renewed.

@@ -19,6 +19,7 @@ use crate::{
     LeaseId, Revision,
     client::calls::Client,
     error::{Error, Result},
+    routing::retry::Rejections,
     session::{lease::Lease, state::SessionState},
     task::Task,
 };
@@ -93,6 +94,24 @@ impl Sessions {
             lost.lease().close();
         }
         self.live().await
+    }
+
+    /// Replaces each session that is lost, until they are closed.
+    pub async fn keep_replacing(self: &Arc<Self>) {
+        let mut rejections = Rejections::default();
+        loop {
+            match self.live().await {
+                Ok(session) => {
+                    rejections = Rejections::default();
+                    session.lost().await;
+                }
+                Err(Error::SessionLost) => return,
+                Err(error) => {
+                    tracing::error!(%error, "cannot open a new session");
+                    rejections.pause().await;
+                }
+            }
+        }
     }
 
     /// Closes the latest session, and returns it. There will be no other.

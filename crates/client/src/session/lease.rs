@@ -58,6 +58,8 @@ pub(crate) struct Lease {
     pub ttl: Duration,
     /// The cluster's revision when it was granted.
     pub granted_at: Revision,
+    /// The id of that cluster, which a restore or a takeover changes.
+    pub cluster: u64,
     pub roll: Arc<Roll>,
     /// Where it is renewed, for clean-ups that begin on other threads.
     pub runtime: Handle,
@@ -94,6 +96,7 @@ impl Lease {
             id: LeaseId(granted.id),
             ttl: Duration::from_secs(granted.ttl.unsigned_abs()),
             granted_at: revision_of(granted.header),
+            cluster: granted.header.unwrap_or_default().cluster_id,
             standing: watch::Sender::new(Standing::Renewed(Renewal {
                 sent: attempts.last_sent,
                 link: attempts.last_link,

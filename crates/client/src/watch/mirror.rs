@@ -188,6 +188,11 @@ impl Mirror {
         if let Some(answer) = answer {
             self.errand = Errand::Resting;
             let (reply, read) = answer?;
+            // A proxy may leave the watches with one cluster, and take new calls to another.
+            if reply.header.unwrap_or_default().cluster_id != self.cluster() {
+                self.list_again(&"another cluster answers the reads");
+                return Ok(());
+            }
             // A connection that is being wound down says nothing of the cluster behind the next.
             self.watches.leave_links_before(read.last_link);
             self.errand = Errand::CatchingUp {

@@ -76,9 +76,8 @@ impl ViewFile {
 
     /// Saves the views once they are live, and from then on as they change.
     pub async fn keep(self, board: Board) {
-        if board.reached(Stage::Watching).await.is_err() {
-            return;
-        }
+        // The board outlasts a failure, and has nothing to save until then.
+        let _ = board.reached(Stage::Watching).await;
         let refresh = self.max_age / SAVES_PER_AGE;
         let mut last: Option<(u64, Instant)> = None;
         loop {

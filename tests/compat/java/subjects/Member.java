@@ -12,6 +12,7 @@ import tidewater.Candidacy;
 import tidewater.Client;
 import tidewater.Config;
 import tidewater.Grant;
+import tidewater.Instance;
 import tidewater.Plan;
 import tidewater.Range;
 import tidewater.TidewaterException;
@@ -24,6 +25,7 @@ public class Member {
   static final AtomicInteger THROWN = new AtomicInteger();
   static final Scanner QUESTIONS = new Scanner(System.in);
   static volatile Grant grant;
+  static Instance instance;
 
   public static void main(String[] args) throws InterruptedException {
     var client = connect(new Config(args[0]));
@@ -75,6 +77,8 @@ public class Member {
     try {
       if (call.equals("put")) {
         client.put("written", "");
+      } else if (call.equals("leave")) {
+        instance.close();
       } else {
         client.get("written");
       }
@@ -92,7 +96,7 @@ public class Member {
 
   static void join(Client client, String key, String election) throws InterruptedException {
     var plan = new Plan(Duration.ofSeconds(8)).key(key, "member").key(key + "2", "member");
-    var instance = client.join(election == null ? plan : plan.election(election, ""));
+    instance = client.join(election == null ? plan : plan.election(election, ""));
     if (election != null) {
       var leader = new Thread(new FutureTask<>(() -> keepLeading(instance.candidacy(election))));
       leader.setDaemon(true);

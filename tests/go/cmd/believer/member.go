@@ -15,6 +15,7 @@ import (
 
 // member answers questions about its state. beliefs/member_test.go has its settings and its answers.
 type member struct {
+	instance *tidewater.Instance
 	views    []*tidewater.View
 	grant    atomic.Pointer[tidewater.Grant]
 	failures atomic.Int64
@@ -42,6 +43,8 @@ func answer(args []string) {
 			fmt.Println(outcome(client.Put(ctx, "written", "")))
 		case "get":
 			fmt.Println(outcome(client.Get(ctx, "written")))
+		case "leave":
+			fmt.Println(outcome(nil, m.instance.Leave(ctx, nil)))
 		default:
 			fmt.Println(m.state())
 		}
@@ -56,7 +59,8 @@ func joinMember(ctx context.Context, client *tidewater.Client) *member {
 	if election != "" {
 		plan.Elections = map[string]string{election: ""}
 	}
-	instance, m := must(client.Join(ctx, plan)), &member{}
+	instance := must(client.Join(ctx, plan))
+	m := &member{instance: instance}
 	for _, keys := range plan.Follow {
 		m.views = append(m.views, instance.View(keys))
 	}

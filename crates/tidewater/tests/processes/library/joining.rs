@@ -5,6 +5,7 @@ use std::{cell::RefCell, fs, os::unix::fs::PermissionsExt, sync::Arc, time::Dura
 use tidewater_client::{
     Client, ConnectionState, Error, Grant, GrantState, Joined, KeyRange, Operation, Plan,
     RegistrationState, Txn, View,
+    discovery::Record,
     wire::{Method, errors, pb},
 };
 use tokio::{
@@ -430,4 +431,60 @@ async fn an_instance_that_was_given_one_node_moves_to_another_when_that_is_pause
     assert_ne!(client.connection_state(), given);
     client.put("topic/0/k", "").await.unwrap();
     shows(&mut joined.view(&topic(0)).unwrap(), &["topic/0/k"]).await;
+}
+
+#[tokio::test]
+async fn an_instance_without_keys_replaces_a_lost_session() {
+    let cluster = TestCluster::start(1).await;
+    let joined = join(&cluster.client(), Plan::new(LONG_TTL)).await;
+    let first = joined.session().unwrap();
+    first.close().await.unwrap();
+    eventually(async || joined.session().unwrap().id() != first.id()).await;
+    assert_eq!(joined.state(), RegistrationState::Listed);
+}
+
+#[tokio::test]
+async fn a_leader_whose_work_returns_after_its_grant_has_ended_stands_again() {
+    let cluster = TestCluster::start(1).await;
+    let (joined, mut tenures) = (join(&cluster.client(), plan("a")).await, 0);
+    let leading = joined.lead("e", async |grant: &Grant| {
+        tenures += 1;
+        if tenures == 1 {
+            // One poll ends the grant, and gives `lead` no chance to cancel the work.
+            let session = joined.session().unwrap();
+            tokio::select! {
+                biased;
+                _ = session.close() => {}
+                () = async {} => {}
+            }
+            assert!(!grant.is_held());
+        }
+        Ok::<_, Error>(())
+    });
+    soon(leading).await.unwrap();
+    assert_eq!(tenures, 2);
+}
+
+#[tokio::test]
+async fn a_replaced_instance_leaves_the_listing_to_whoever_has_the_record() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let at =
+        |address| Plan::new(LONG_TTL).register_record("api", "a", &Record::at(address).unwrap());
+    let older = join(&client, at("127.0.0.1:1")).await;
+    let newer = join(&client, at("127.0.0.1:2")).await;
+    let listing = || KeyRange::Key("/services/api/a".into());
+    for _ in 0..20 {
+        eventually(async || {
+            (older.state(), newer.state())
+                == (RegistrationState::Replaced, RegistrationState::Listed)
+        })
+        .await;
+        client.delete(listing()).await.unwrap();
+        eventually(async || count(&client, listing()).await == 1).await;
+        assert_eq!(
+            client.list(listing()).await.unwrap().entries[0].value,
+            "127.0.0.1:2"
+        );
+    }
 }

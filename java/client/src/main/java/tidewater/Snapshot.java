@@ -23,8 +23,11 @@ public record
     return entries.values().stream().map(Entry::value).toList();
   }
 
-  /** For a {@link Range#election}, the key that holds it. */
+  /** For a {@link Range#election}, the key that holds it. A key without a lease never does. */
   public Optional<Entry> leader() {
-    return entries.values().stream().min(Comparator.comparingLong(Entry::createRevision));
+    return entries.values()
+        .stream()
+        .min(Comparator.comparingLong(Entry::createRevision))
+        .filter(oldest -> oldest.stored().getLease() != 0);
   }
 }

@@ -60,6 +60,20 @@ class LoginTest extends OneNode {
             && after.snapshot().values().contains("new"));
   }
 
+  @Test
+  void callsOutlastAPasswordThatComesLate() throws Exception {
+    var next = new AtomicReference<>("first");
+    try (var late = new Client(new Config(relay.endpoint())
+                 .login("app", () -> password.getAndSet(next.get()))
+                 .timeout(LONG))) {
+      late.put("app/k", "old");
+      cluster.run("user", "passwd", "app", "--new-password-file", fileWith("second"), "--user",
+          "root", "--password-file", fileWith("first"));
+      next.set("second");
+      assertEquals("old", late.get("app/k").orElseThrow().value());
+    }
+  }
+
   private String fileWith(String text) throws IOException {
     return Files.writeString(folder.resolve(text), text).toString();
   }

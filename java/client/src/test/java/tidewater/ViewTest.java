@@ -11,6 +11,12 @@ import org.junit.jupiter.api.Test;
 
 class ViewTest extends OneNode {
   @Test
+  void keyWithoutALeaseIsNoLeader() throws Exception {
+    other.put("e/previous", "nobody");
+    assertTrue(client.view(Range.election("e")).snapshot().leader().isEmpty());
+  }
+
+  @Test
   void listenerHearsOfChangesAndOfStaleness() throws Exception {
     other.put("v/a", "1");
     var heard = new LinkedBlockingQueue<Snapshot>();

@@ -28,7 +28,7 @@ final class Backoff {
       case NODE_FAILED -> router.leave(link, failure.toString());
       case NO_LEADER -> complainAfter(PATIENCE_WITH_NO_LEADER, failure, work);
       case OVERLOADED -> complainAfter(PATIENCE_WITH_LOAD, failure, work);
-      case TENANT_LIMITED, FINAL -> router.note(link, failure.toString());
+      case LOGIN_REFUSED, TENANT_LIMITED, FINAL -> router.note(link, failure.toString());
     }
     long pause = Time.jitter(Time.doubled(FIRST_PAUSE, failures++, LONGEST_PAUSE));
     return Math.max(pause, failure.hint());

@@ -13,7 +13,15 @@ import tidewater.TidewaterException.Kind;
  * @param hint how long the node wants to be left alone, or 0
  */
 record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) {
-  enum Meaning { FINAL, LOGIN_EXPIRED, NO_LEADER, OVERLOADED, TENANT_LIMITED, NODE_FAILED }
+  enum Meaning {
+    FINAL,
+    LOGIN_EXPIRED,
+    LOGIN_REFUSED,
+    NO_LEADER,
+    OVERLOADED,
+    TENANT_LIMITED,
+    NODE_FAILED
+  }
 
   private static final Metadata.Key<String> HINT = Headers.key("grpc-retry-pushback-ms");
   private static final Metadata.Key<String> LIMITED = Headers.key("tidewater-limited");
@@ -68,8 +76,8 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
   }
 
   /** The failure of a login, as that of a call which waited for it. */
-  Failure unsent() {
-    return new Failure(meaning, status, hint, false);
+  Failure unsent(Meaning forTheCall) {
+    return new Failure(forTheCall, status, hint, false);
   }
 
   TidewaterException toException() {

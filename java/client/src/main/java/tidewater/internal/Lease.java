@@ -32,6 +32,8 @@ public final class Lease {
 
   /** A revision that the cluster had reached by the grant. */
   final long grantedAt;
+  /** The id of that cluster, which a restore or a takeover changes. */
+  final long grantedBy;
   /** Lasts while keys are deleted one by one, which goes on while a closed lease has holders. */
   final Scope tidying;
   final Roll roll;
@@ -52,8 +54,8 @@ public final class Lease {
     tidying = router.loop.root.child();
     life = tidying.child();
     grantedAt = granted.reply().getHeader().getRevision();
-    run =
-        new Run(ttl, granted.link(), granted.reply().getHeader().getClusterId(), granted.sentAt());
+    grantedBy = granted.reply().getHeader().getClusterId();
+    run = new Run(ttl, granted.link(), grantedBy, granted.sentAt());
     roll = new Roll(this, feed);
     awaitRenewal();
   }

@@ -73,7 +73,7 @@ public final class Link {
       channel.shutdown();
       open.after(LINGER, open::end);
     });
-    login = new Login(this, router.settings);
+    login = new Login(this, router);
   }
 
   /** Calls back once the node has greeted, or the dial has failed. */

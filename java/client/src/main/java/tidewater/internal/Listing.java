@@ -2,8 +2,11 @@ package tidewater.internal;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tidewater.Registration;
 import tidewater.wire.Compare;
+import tidewater.wire.KeyValue;
 import tidewater.wire.RequestOp;
 
 /**
@@ -15,15 +18,17 @@ final class Listing {
   private final Scope scope;
   private final ByteString key;
   private final ByteString value;
+  private final Consumer<Listing> onSettled;
   /** Null unless the key is the lease's. */
   private volatile Roll.Vigil own;
   private volatile boolean isReplaced;
 
-  Listing(Lease lease, Scope scope, ByteString key, ByteString value) {
+  Listing(Lease lease, Scope scope, ByteString key, ByteString value, Consumer<Listing> onSettled) {
     this.lease = lease;
     this.scope = scope;
     this.key = key;
     this.value = value;
+    this.onSettled = onSettled;
   }
 
   /** May be called from any thread. */
@@ -41,12 +46,16 @@ final class Listing {
   }
 
   /**
-   * A restore leaves the key under a lease that nobody renews. So a new lease also takes a key that
-   * has its value, which changes nothing for those who follow it.
+   * Whether the key, as a cluster has it, is left from this listing. A restore leaves it under a
+   * lease that nobody renews, so then only its value shows whose it is.
    */
-  void begin(Sighting result) {
+  boolean left(KeyValue kv, long cluster) {
+    return cluster == lease.grantedBy ? lease.owns(kv) : !isReplaced && kv.getValue().equals(value);
+  }
+
+  void begin(Sighting result, Predicate<KeyValue> mayTake) {
     var kv = Ops.keyIn(result.response());
-    if (!lease.owns(kv) && kv.getValue().equals(value)) {
+    if (!lease.owns(kv) && mayTake.test(kv)) {
       put(kv.getModRevision());
     } else {
       keep(result);
@@ -66,7 +75,14 @@ final class Listing {
   }
 
   private void keep(Sighting result) {
-    isReplaced = !lease.owns(Ops.keyIn(result.response()));
+    boolean isOwn = lease.owns(Ops.keyIn(result.response()));
+    if (!isOwn && result.from().cluster() != lease.grantedBy) {
+      // It was a restore that took the key, and so perhaps no other process.
+      scope.after(0, lease::close);
+      return;
+    }
+    isReplaced = !isOwn;
+    onSettled.accept(this);
     if (isReplaced) {
       Loop.LOG.warning("another process has put " + Text.of(key));
       lease.roll.keep(

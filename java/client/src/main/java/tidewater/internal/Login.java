@@ -11,6 +11,7 @@ final class Login {
   private static final String NOT_ENABLED = "etcdserver: authentication is not enabled";
 
   private final Link link;
+  private final Router router;
   private final Settings settings;
   private final Signal finished = new Signal();
   private boolean isInProgress;
@@ -18,9 +19,10 @@ final class Login {
   private String token;
   private Failure failure;
 
-  Login(Link link, Settings settings) {
+  Login(Link link, Router router) {
     this.link = link;
-    this.settings = settings;
+    this.router = router;
+    settings = router.settings;
     token = settings.user() == null ? "" : null;
   }
 
@@ -66,14 +68,17 @@ final class Login {
       finish("");
       return;
     }
-    failure = cause.unsent();
-    link.use.after(
-        cause.meaning() == Failure.Meaning.FINAL ? Time.SECOND : 0, () -> failure = null);
+    boolean isRejected = cause.meaning() == Failure.Meaning.FINAL;
+    // The password may have been changed, and the new one be on its way.
+    failure = cause.unsent(
+        isRejected && router.hasLoggedIn ? Failure.Meaning.LOGIN_REFUSED : cause.meaning());
+    link.use.after(isRejected ? Time.SECOND : 0, () -> failure = null);
     finish(null);
   }
 
   private void finish(String granted) {
     token = granted;
+    router.hasLoggedIn |= granted != null;
     isInProgress = false;
     finished.fire();
   }

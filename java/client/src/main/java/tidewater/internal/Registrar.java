@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tidewater.Registration;
 import tidewater.TidewaterException;
+import tidewater.wire.KeyValue;
 import tidewater.wire.RequestOp;
 
 /** Keeps an instance's lease and keys, and takes another lease if one is lost. */
@@ -28,6 +29,8 @@ public final class Registrar {
   private final Signal registered = new Signal();
   /** The places in elections that the start took, by name, until they are taken over. */
   private final Map<ByteString, Claim> entered = new HashMap<>();
+  /** For each key, the last listing that found out whose it is. */
+  private final Map<ByteString, Listing> settled = new HashMap<>();
   private Lease lease;
   /** The last term whose keys were put, or null. */
   private volatile Term term;
@@ -93,7 +96,36 @@ public final class Registrar {
       lease.remove(key, true, () -> removed.complete(null));
       removals.add(removed);
     }
-    return CompletableFuture.allOf(removals.toArray(new CompletableFuture<?>[0]));
+    return CompletableFuture.allOf(removals.toArray(new CompletableFuture<?>[0]))
+        .thenCompose(removed -> removeLeftovers());
+  }
+
+  /** After a restore or a takeover, the keys are no longer under the instance's lease. */
+  private CompletableFuture<Void> removeLeftovers() {
+    var removed = new CompletableFuture<Void>();
+    Consumer<TidewaterException> failed = cause -> {
+      Loop.LOG.warning("cannot make sure that the keys are gone: " + cause.getMessage());
+      removed.complete(null);
+    };
+    Consumer<List<Batch.Result>> delete = results -> {
+      var deletions = new ArrayList<RequestOp>();
+      for (var result : results) {
+        var kv = Ops.keyIn(result.response());
+        if (isLeftover(kv, result.from().cluster())) {
+          var isAsRead = Ops.changedAt(kv.getKey(), kv.getModRevision());
+          deletions.add(Ops.when(isAsRead, List.of(Ops.delete(kv.getKey()))));
+        }
+      }
+      new Batch(router, router.loop.root, deletions).start(done -> removed.complete(null), failed);
+    };
+    var reads = settled.keySet().stream().map(Ops::get).toList();
+    new Batch(router, router.loop.root, reads).start(delete, failed);
+    return removed;
+  }
+
+  private boolean isLeftover(KeyValue kv, long cluster) {
+    var last = settled.get(kv.getKey());
+    return last != null && last.left(kv, cluster);
   }
 
   private void rejected(Scope work, TidewaterException cause, Runnable again) {
@@ -114,7 +146,9 @@ public final class Registrar {
     private Batch batch;
 
     Term() {
-      keys.forEach((key, value) -> listings.add(new Listing(held, lasting, key, value)));
+      keys.forEach(
+          (key, value)
+              -> listings.add(new Listing(held, lasting, key, value, it -> settled.put(key, it))));
       if (isStart) {
         elections.forEach((name, value) -> claims.put(name, new Claim(held, name, value)));
       }
@@ -130,7 +164,11 @@ public final class Registrar {
 
     private void begin(List<Sighting> results) {
       var next = results.iterator();
-      listings.forEach(listing -> listing.begin(next.next()));
+      // Whoever put a key during the start came first, unless an earlier attempt was applied.
+      for (var listing : listings) {
+        listing.begin(
+            next.next(), kv -> isStart && !batch.hasLooseCopy() || isLeftover(kv, held.grantedBy));
+      }
       claims.values().forEach(claim -> claim.created(next.next(), batch.hasLooseCopy()));
       entered.putAll(claims);
       term = this;

@@ -23,6 +23,7 @@ public final class Router {
 
   final Settings settings;
   final Headers headers = new Headers();
+  boolean hasLoggedIn;
 
   private final Nodes nodes;
   private final List<Complaint> complaints = new ArrayList<>();

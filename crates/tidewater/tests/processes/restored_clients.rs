@@ -1,0 +1,80 @@
+//! What the library takes for its own, and whom it believes, with and without a restore.
+
+use std::time::Duration;
+
+use tidewater_client::{
+    Client, RegistrationState,
+    discovery::{Record, RecordRegistration, State},
+    wire::{Method, pb},
+};
+
+use crate::support::*;
+
+/// Kills the old cluster, and restores its backup.
+fn restore(old: &mut TestCluster, successor: &TestCluster) {
+    let backup = old.dir().join("backup");
+    old.run(&["backup", backup.to_str().unwrap()]);
+    old.kill(0).unwrap();
+    let mut restore = tidewater(["restore", "--no-rehearsal", "--hold-grants=10m"]);
+    succeed(
+        restore
+            .arg(backup)
+            .args(successor.command(0).get_args().skip(1)),
+    );
+}
+
+async fn register(client: &Client) -> RecordRegistration {
+    let record = Record::at("127.0.0.1:80").unwrap();
+    let registration = client
+        .register_record("api", "a", record, Duration::from_secs(20))
+        .unwrap();
+    registration.status().await.unwrap();
+    registration
+}
+
+#[tokio::test]
+async fn a_replaced_record_with_the_same_address_stays_replaced_in_a_new_session() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let (older, _newer) = (register(&client).await, register(&client).await);
+    let status = async || older.status().await.unwrap();
+    let lost = status().await.lease;
+    let request = pb::LeaseRevokeRequest { id: lost.0 };
+    let _: pb::LeaseRevokeResponse = client.read(Method::LeaseRevoke, &request).await.unwrap();
+    eventually(async || status().await.lease != lost).await;
+    assert_eq!(status().await.registration, RegistrationState::Replaced);
+}
+
+#[tokio::test]
+async fn an_instance_that_fails_or_stops_in_a_hold_is_unlisted() {
+    let (mut old, mut successor) = (TestCluster::start(1).await, TestCluster::stopped(spec(1)));
+    let client = client_at([old.client_url(0), successor.client_url(0)].map(|url| url.to_string()));
+    let registration = register(&client).await;
+    restore(&mut old, &successor);
+    successor.start_all().await;
+    let count = async || client.list(prefix("/")).await.unwrap().entries.len();
+    assert_eq!(count().await, 2);
+    registration.set_state(State::Failing, "");
+    eventually(async || count().await == 1).await;
+    registration.deregister().await.unwrap();
+    assert_eq!(count().await, 0);
+}
+
+#[tokio::test]
+async fn a_serializable_read_never_goes_back_from_a_successor() {
+    let (mut old, mut successor) = (TestCluster::start(1).await, TestCluster::stopped(spec(1)));
+    let client = client_at([old.client_url(0), successor.client_url(0)].map(|url| url.to_string()));
+    restore(&mut old, &successor);
+    successor.start_all().await;
+    client.put("key", "in the successor").await.unwrap();
+    successor.kill(0).unwrap();
+    old.start_all().await;
+    let read = async {
+        client
+            .scan_serializable(prefix("key"), None)
+            .await?
+            .next_page()
+            .await
+    };
+    assert!(read.await.is_err());
+}

@@ -1,0 +1,18 @@
+# Instances mistook whose key it was
+
+**Found by** the tests of the libraries and of discovery on real processes: 0.4/python-10, 0.4/discovery-26, 0.4/clients2-6, 0.4/gorust-8, 0.4/python-14, 0.4/discovery-17 and 0.4/clients2-8.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An old instance took a newer one's key that had the same value | A rule for restores applied to every new session | It applies only in a cluster with another id, to keys that were the instance's at its last look |
+| A start yielded to an old instance that woke during it | Any put since the lease's grant counted as newer | The start takes the key once, unless an attempt went unanswered, as Go did |
+| `drain --undo` listed a replaced process | Go and Rust treated listing and record apart | A listing is not put while another process has the record |
+| After a restore, an instance that left or failed stayed listed | It deleted only under its own lease, which the restore had changed | In another cluster it also deletes keys that have its values |
+
+**What failed.** At first an old session's look at the restored cluster counted as the last look. It found the keys under another lease, so the instance took itself for replaced, and did not take them back. Such a look now ends the session.
+
+**Cost.** Leaving takes one more read, so in an outage it waits even if the session is lost. An instance that first meets a restored cluster as it leaves can delete a newer one's key with the same value, which that one puts again.
+
+**Left.** On a narrow link Java repeats its first write behind copies of a slow list (0.4/clients2-4), and then still yields. So 0.4/clients2-6 stays open there.
+
+**Tests.** `TestRuleOfRegistrations` in all four languages; `restored_clients.rs`; and a test in Rust and in Go that a replaced instance leaves the listing to whoever has the record.

@@ -1,0 +1,127 @@
+"""Passing troubles in the program and around it, which must end nothing for good."""
+
+import asyncio
+import socket
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+from unittest.mock import patch
+from urllib.parse import urlsplit
+
+from rig import LONG_TTL, PATIENCE, NodeTest, until
+from tidewater import Client, Fenced, Grant, Stopped, TimedOut, aio
+from tidewater._failures import Failure, parse_reply
+
+
+def found(*addresses: str) -> list[tuple[object, ...]]:
+    return [
+        (socket.AF_INET6 if ":" in each else socket.AF_INET, 0, 0, "", (each, 0))
+        for each in addresses
+    ]
+
+
+class RecoveryTest(NodeTest):
+    def named(self) -> aio.Client:
+        node, look_up = urlsplit(self.cluster.endpoints[0]), socket.getaddrinfo
+        self.enterContext(
+            patch(
+                "socket.getaddrinfo",
+                lambda _, *rest, **named: look_up(node.hostname, *rest, **named),
+            )
+        )
+        return self.connect([f"store.test:{node.port}"])
+
+    async def test_a_key_without_a_lease_is_no_leader(self) -> None:
+        await self.client.put("e/previous", "nobody")
+        self.assertIsNone((await self.view("e/")).snapshot().leader)
+
+    async def test_a_starting_node_has_applied_nothing(self) -> None:
+        with self.assertRaises(Failure) as raised:
+            parse_reply(503, {}, b'{"code": 14, "message": "this node is starting"}')
+        self.assertTrue(raised.exception.is_refusal)
+
+    async def test_addresses_outlast_the_name_server(self) -> None:
+        client = self.named()
+        await client.put("k", "v")
+        with patch("socket.getaddrinfo", side_effect=socket.gaierror):
+            (await client._store._node()).close_idle()
+            await client._store._nodes._resolve()
+            self.assertEqual(await client.get("k"), "v")
+
+    async def test_names_do_not_wait_for_the_default_threads(self) -> None:
+        loop, done = asyncio.get_running_loop(), Event()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        self.addCleanup(done.set)
+        loop.run_in_executor(None, done.wait)
+        self.assertIsNone(await self.named().get("k"))
+
+    async def test_an_address_of_each_family_is_a_node_of_its_own(self) -> None:
+        nodes = self.named()._store._nodes
+        with patch("socket.getaddrinfo", return_value=found("::1", "127.0.0.1")):
+            await nodes.current()
+        self.assertEqual({node.address for node in nodes._order}, {"::1", "127.0.0.1"})
+
+    async def test_a_node_on_which_a_call_times_out_is_left(self) -> None:
+        client = self.connect([self.relay.endpoint, *self.cluster.endpoints])
+        nodes = client._store._nodes
+        await nodes.current()
+        nodes._order.sort(key=lambda node: node.endpoint.authority != self.relay.endpoint)
+        slow, self.relay.loses_replies = await nodes.current(), True
+        with self.assertRaises(TimedOut):
+            await client.get("k", timeout=2)
+        self.assertIsNot(await nodes.current(), slow)
+
+    async def test_a_leader_stands_again_after_a_group_of_fenced_writes(self) -> None:
+        tokens = []
+
+        async def work(grant: aio.Grant) -> None:
+            tokens.append(grant.token)
+            if len(tokens) == 1:
+                try:
+                    await self.client.delete(grant.fence.key)
+                    await asyncio.Event().wait()
+                except asyncio.CancelledError:
+                    raise ExceptionGroup("writes", [Fenced()]) from None
+
+        await (await self.client.join(ttl=LONG_TTL)).lead("e", work)
+        self.assertEqual(len(tokens), 2)
+
+    async def test_a_worker_stays_when_recalled_work_raises_stopped(self) -> None:
+        session = self.enterContext(Client(self.cluster.endpoints)).join(ttl=LONG_TTL)
+        owned, taken, stop = set[int](), set[int](), Event()
+
+        def work(number: int, _: Grant, stopping: Event) -> None:
+            owned.add(number)
+            stopping.wait()
+            owned.remove(number)
+            raise Stopped
+
+        async def take(number: int, _: aio.Grant) -> None:
+            taken.add(number)
+
+        worker = asyncio.create_task(
+            asyncio.to_thread(session.assign, "p", 2, work, gather=0, stop=stop)
+        )
+        self.addCleanup(stop.set)
+        await until(lambda: len(owned) == 2)
+        await (await self.client.join(ttl=LONG_TTL)).assign("p", 2, take)
+        await until(lambda: len(owned) == 2 or worker.done())
+        self.assertEqual((len(taken), worker.done()), (1, False))
+        stop.set()
+        await worker
+
+    async def test_callbacks_outlast_the_main_thread(self) -> None:
+        script = f"""
+import threading, tidewater
+client, heard = tidewater.Client({self.cluster.endpoints}), threading.Event()
+client.follow(["k"])["k"].on_change(lambda snapshot: snapshot.kvs and heard.set())
+def work():
+    threading.main_thread().join()
+    client.put("k", "")
+    print(heard.wait({PATIENCE}))
+threading.Thread(target=work).start()
+"""
+        program = await asyncio.create_subprocess_exec(
+            sys.executable, "-c", script, stdout=asyncio.subprocess.PIPE
+        )
+        self.assertEqual((await program.communicate())[0], b"True\n")

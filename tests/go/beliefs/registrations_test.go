@@ -1,0 +1,93 @@
+//go:build thirdparty
+
+package beliefs
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// leaseOf is 0 for a key that is absent.
+func (s *memberSite) leaseOf(key string) clientv3.LeaseID {
+	for _, kv := range s.do(clientv3.OpGet(key)).Get().Kvs {
+		return clientv3.LeaseID(kv.Lease)
+	}
+	return 0
+}
+
+func (s *memberSite) untilLeasedAnew(key string, former clientv3.LeaseID) {
+	s.until(key+" is under a new lease", func() bool {
+		lease := s.leaseOf(key)
+		return lease != 0 && lease != former
+	})
+}
+
+func registered(t *testing.T, member client) *memberSite {
+	s := member.site(t)
+	s.join("KEY=instance")
+	// It answers only once it has joined.
+	s.state()
+	return s
+}
+
+// restore leads the gate to a restored cluster, which grants no lease until the gate lets it.
+func (s *memberSite) restore() {
+	s.front.set("grant", unanswered)
+	successor, err := s.StartSuccessor(s.ctx)
+	require.NoError(s.t, err)
+	s.front.leadTo(successor)
+	s.Nodes()[0].Kill()
+	s.admin = s.dial(successor.ClientURL)
+	// A long hold would keep the key in the same way.
+	lease, err := s.admin.Grant(s.ctx, 600)
+	require.NoError(s.t, err)
+	s.do(clientv3.OpPut("instance", "member", clientv3.WithLease(lease.ID)))
+}
+
+func TestRuleOfRegistrations(t *testing.T) {
+	t.Parallel()
+	scenario(t, "newer instance with the same value", func(t *testing.T, member client) {
+		s := registered(t, member)
+		newer, err := s.admin.Grant(s.ctx, 600)
+		require.NoError(t, err)
+		s.do(clientv3.OpPut("instance", "member", clientv3.WithLease(newer.ID)))
+		// By the second session's end, it has done all that it would.
+		for range 2 {
+			lease := s.leaseOf("instance2")
+			// It may have expired.
+			_, _ = s.admin.Revoke(s.ctx, lease)
+			s.untilLeasedAnew("instance2", lease)
+		}
+		require.Equal(t, newer.ID, s.leaseOf("instance"))
+	})
+	scenario(t, "older instance wakes during the start", func(t *testing.T, member client) {
+		s := member.site(t)
+		s.front.set("grant", beforeTheAnswer(func() {
+			_, err := s.admin.Put(s.ctx, "instance", "older")
+			assert.NoError(t, err)
+		}))
+		s.join("KEY=instance")
+		s.untilLeasedAnew("instance", 0)
+	})
+	scenario(t, "restored key is taken back", func(t *testing.T, member client) {
+		s := registered(t, member)
+		s.restore()
+		held := s.leaseOf("instance")
+		s.front.set("grant", nil)
+		s.front.CloseClientConnections()
+		s.untilLeasedAnew("instance", held)
+	})
+	scenario(t, "leaving after a restore", func(t *testing.T, member client) {
+		s := registered(t, member)
+		s.restore()
+		s.do(clientv3.OpPut("instance2", "newer"))
+		s.until("it reaches the restored cluster", func() bool { return s.member.ask("get") == "done" })
+		require.Equal(t, "done", s.member.ask("leave"))
+		left := s.do(clientv3.OpGet("instance", clientv3.WithPrefix())).Get().Kvs
+		require.Len(t, left, 1)
+		require.Equal(t, "newer", string(left[0].Value))
+	})
+}
