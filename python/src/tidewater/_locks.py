@@ -157,20 +157,27 @@ class Candidacy:
 
 
 async def work_while_held(work: Callable[[Grant], Awaitable[object]], grant: Grant) -> None:
-    """Runs the work in the caller's own task, so the lock cannot pass on before it has stopped."""
+    """Waits for the work even when cancelled, so the lock cannot pass on before it has stopped."""
+
+    async def perform() -> None:
+        with grant._excusing_its_end():
+            await work(grant)
 
     async def cancel_at_end() -> None:
         await grant.wait_ended()
-        tenure.reschedule(0)
+        working.cancel()
 
+    # A TaskGroup can leave its task marked as cancelled, which must not pass for the caller's wish.
+    working, watcher = asyncio.create_task(perform()), asyncio.create_task(cancel_at_end())
+    caller = asyncio.current_task()
+    assert caller
+    cancellations = caller.cancelling()
     try:
-        async with asyncio.timeout(None) as tenure:
-            watcher = asyncio.create_task(cancel_at_end())
-            try:
-                with grant._excusing_its_end():
-                    await work(grant)
-            finally:
-                watcher.cancel()
-    except TimeoutError:
-        if not tenure.expired():
+        await working
+    except asyncio.CancelledError:
+        if not working.cancelled():
+            working.result()
+        if caller.cancelling() > cancellations or not watcher.done():
             raise
+    finally:
+        watcher.cancel()

@@ -86,6 +86,24 @@ class RecoveryTest(NodeTest):
         await (await self.client.join(ttl=LONG_TTL)).lead("e", work)
         self.assertEqual(len(tokens), 2)
 
+    async def test_a_leader_stands_again_after_a_task_group_has_failed(self) -> None:
+        tokens = []
+
+        async def fail() -> None:
+            raise TimedOut
+
+        async def work(grant: aio.Grant) -> None:
+            tokens.append(grant.token)
+            if len(tokens) == 1:
+                with self.assertRaises(ExceptionGroup):
+                    async with asyncio.TaskGroup() as group:
+                        group.create_task(fail())
+                await self.client.delete(grant.fence.key)
+                await asyncio.Event().wait()
+
+        await (await self.client.join(ttl=LONG_TTL)).lead("e", work)
+        self.assertEqual(len(tokens), 2)
+
     async def test_a_worker_stays_when_recalled_work_raises_stopped(self) -> None:
         session = self.enterContext(Client(self.cluster.endpoints)).join(ttl=LONG_TTL)
         owned, taken, stop = set[int](), set[int](), Event()
