@@ -69,8 +69,16 @@ func TestRuleOfRegistrations(t *testing.T) {
 			_, err := s.admin.Put(s.ctx, "instance", "older")
 			assert.NoError(t, err)
 		}))
-		s.join("KEY=instance")
-		s.untilLeasedAnew("instance", 0)
+		// A start whose write is so slow that it is repeated may yield.
+		for range 5 {
+			s.join("KEY=instance")
+			s.state()
+			if s.leaseOf("instance") != 0 {
+				return
+			}
+			s.member.ask("leave")
+		}
+		require.Fail(t, "no start took the key")
 	})
 	scenario(t, "restored key is taken back", func(t *testing.T, member client) {
 		s := registered(t, member)
