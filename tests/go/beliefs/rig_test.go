@@ -38,7 +38,7 @@ func (c client) playing(role string, args ...string) []string {
 	switch c {
 	case "java":
 		command = []string{
-			"java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC",
+			"java", "-Xmx512m", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC",
 			"--class-path", installed + "/classes:" + installed + "/lib/*", strings.ToUpper(role[:1]) + role[1:],
 		}
 	case "python":
