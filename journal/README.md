@@ -435,3 +435,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [`--keep` guessed at leaps from the waits between full backups](bug-one-leap-deleted.md)
 - [One clock still named seconds: the leader's, or a machine's that counted twice](bug-one-clock-dated-the-log.md)
 - [Six smaller faults of backups](bug-archive-small-faults.md)
+- [Instances mistook whose key it was](bug-whose-key-it-is.md)
+- [Libraries passed stale data for fresh, or misread an answer](bug-libraries-answered-wrongly.md)
+- [Work ended for good after a passing fault](bug-work-ended-after-a-passing-fault.md)
+- [Go and Python clients lost sessions, or were stuck, beside healthy nodes](bug-clients-stuck-beside-healthy-nodes.md)

@@ -1,4 +1,4 @@
-"""Runs one case of the programs in go/ and rust/: compiled.py go|rust CASE [ARGUMENT...]"""
+"""Runs one case of the program in go/: compiled.py go CASE [ARGUMENT...]"""
 
 import os
 import sys
