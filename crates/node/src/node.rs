@@ -242,6 +242,11 @@ impl Node {
         Term(self.shared.consensus.term.load(Relaxed))
     }
 
+    /// The latest term that is known to have had a leader. The majority may never reach a later one.
+    pub fn led_term(&self) -> Term {
+        Term(self.shared.consensus.led_term.load(Relaxed))
+    }
+
     /// Queues a proposal at once, and resolves when it has been applied here. Proposals are
     /// applied in the order of the calls. A caller that could flood the log keeps within
     /// [`grant`](Self::grant).

@@ -13,6 +13,8 @@ use tidewater_flow::credit::Grant;
 #[derive(Default)]
 pub struct ConsensusGauges {
     pub term: AtomicU64,
+    /// The latest term that is known to have had a leader.
+    pub led_term: AtomicU64,
     pub committed: AtomicU64,
     pub apply_lag_micros: AtomicU64,
     pub round_trip_micros: AtomicU64,

@@ -108,6 +108,7 @@ impl Shared {
         Self {
             consensus: ConsensusGauges {
                 term: launched.log.hard_state().term.0.into(),
+                led_term: launched.log.last().term.0.into(),
                 committed: store.applied().0.into(),
                 ..ConsensusGauges::default()
             },
@@ -243,6 +244,9 @@ impl Shared {
     }
 
     pub(super) fn set_health(&self, mut health: Health) {
+        if let Some(term) = health.leader_term {
+            self.consensus.led_term.fetch_max(term.0, Relaxed);
+        }
         self.health.send_if_modified(|current| {
             health.serving &= !self.is_stopping();
             health.cut_off &= !self.is_stopping();

@@ -120,7 +120,8 @@ impl Shard {
             cluster_id: node.cluster_id().0,
             member_id: node.id().0,
             revision: revision.0,
-            raft_term: node.term().0,
+            // Clients such as Patroni refuse a lower term than they have seen.
+            raft_term: node.led_term().0,
         }
     }
 
