@@ -17,6 +17,7 @@ mod freed_memory;
 mod health_check;
 mod interrupt;
 mod job;
+mod libc_arenas;
 mod output;
 mod progress;
 mod static_names;
@@ -112,6 +113,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    libc_arenas::fit_address_space();
     static_names::use_only_built_in_sources();
     tidewater_node::RETURN_FREED_MEMORY.get_or_init(|| freed_memory::return_to_system);
     run(Command::parse()).unwrap_or_else(|error| exit::report(&error))

@@ -229,6 +229,20 @@ async fn the_default_quota_is_what_fits_in_memory() {
 }
 
 #[tokio::test]
+async fn a_limit_on_address_space_is_left_for_the_data() {
+    let mut cluster = after(&format!("ulimit -v {}", 16 << 20), 1);
+    cluster.start_all().await;
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(0).unwrap())).unwrap();
+    let mebibytes = |name: &str| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name));
+        let kibibytes = line.unwrap().trim_end_matches("kB").trim();
+        kibibytes.parse::<u64>().unwrap() >> 10
+    };
+    let reserved = mebibytes("VmSize:") - mebibytes("VmData:");
+    assert!(reserved < 512, "{reserved} MiB are mapped beside the data");
+}
+
+#[tokio::test]
 async fn the_default_quota_follows_a_change_of_the_memory_limit() {
     let mut cluster = after(&format!("ulimit -S -d {}", 4 << 20), 1);
     cluster.start_all().await;
