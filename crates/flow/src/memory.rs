@@ -181,6 +181,20 @@ impl Budget {
         self.free(purpose) > self.tuning.common_bytes() / 2
     }
 
+    /// Whether this use has no room left, and has taken most of it itself.
+    pub fn is_overdrawn(&self, purpose: Use) -> bool {
+        self.used(purpose) > self.tuning.common_bytes() / 2 && self.free(purpose) == 0
+    }
+
+    /// Whether the use that these [shared](Account::hold_shared_at) bytes are held for is overdrawn, and
+    /// so few clients hold them that each frees much by letting go.
+    pub fn is_overdrawn_by(&self, block: (usize, usize)) -> bool {
+        let shared = self.shared.lock().expect("nothing panics under the lock");
+        shared.get(&block).is_some_and(|&(holders, purpose)| {
+            block.1 / holders > 2 * self.tuning.least_bytes && self.is_overdrawn(purpose)
+        })
+    }
+
     fn is_awaited(&self, purpose: Use) -> bool {
         self.waiting[purpose as usize].load(Relaxed) > 0
     }

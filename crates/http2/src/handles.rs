@@ -111,15 +111,15 @@ impl<B: Buf> Connection<B> {
         self.owed_bytes() < MAX_OWED_BYTES
     }
 
-    /// Goes through the streams whose data waits for a window of their own.
-    /// `must_end` gets a stream's next chunk, and how many earlier calls found it so with nothing
-    /// sent since. If it says yes, what is queued is dropped, and a gRPC call ends with `trailers`.
-    pub fn end_shut_streams(
+    /// Goes through the streams that have data queued. `must_end` gets a stream's next chunk and, if
+    /// that waits for the stream's own window, how many earlier calls found it so with nothing sent
+    /// since. If it says yes, what is queued is dropped, and a gRPC call ends with `trailers`.
+    pub fn end_slow_streams(
         &self,
         trailers: impl Fn() -> HeaderMap,
-        must_end: impl FnMut(&B, u16) -> bool,
+        must_end: impl FnMut(&B, Option<u16>) -> bool,
     ) {
-        self.0.borrow_mut().end_shut_streams(trailers, must_end);
+        self.0.borrow_mut().end_slow_streams(trailers, must_end);
     }
 
     /// Whether the client's preface has come.

@@ -3,7 +3,7 @@
 //! Small parts are bytes. A long list stays a list of records until the client has room for it,
 //! so a slow reader of gigabytes holds eight bytes a key.
 
-use std::{collections::VecDeque, mem, sync::Arc, vec};
+use std::{collections::VecDeque, iter, mem, slice, sync::Arc, vec};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::{DecodeError, Message};
@@ -31,34 +31,103 @@ pub struct Body {
 #[derive(Clone, Debug)]
 enum Piece {
     Bytes(Bytes),
-    Records(RecordField, vec::IntoIter<Record>),
-    /// Becomes one of the others when its turn comes.
-    Cached(BlockRef),
+    /// What is left of a long record.
+    Begun(Bytes, Record),
+    Records(RecordField, vec::IntoIter<Record>, Marks),
+    /// With its length. Becomes one of the others when its turn comes.
+    Cached(BlockRef, usize),
+}
+
+/// A [`sample`] of a list: how many records follow each chosen one, and the memory that it stands for.
+type Marks = Box<[(usize, usize)]>;
+
+/// Chooses an item for about every `step` bytes, to stand for the bytes since the last. A choice by
+/// position would miss a few large values among many small ones.
+fn sample<T>(
+    items: impl Iterator<Item = (T, usize)>,
+    step: usize,
+) -> impl Iterator<Item = (T, usize)> {
+    let mut items = items.fuse();
+    iter::from_fn(move || {
+        let (mut chosen, mut sum) = items.next()?;
+        while sum < step
+            && let Some((item, bytes)) = items.next()
+        {
+            (chosen, sum) = (item, sum + bytes);
+        }
+        Some((chosen, sum))
+    })
+}
+
+fn marks(records: &[Record]) -> Marks {
+    let sizes = records.iter().rev().map(Record::memory_bytes);
+    let step = sizes.clone().sum::<usize>() / SAMPLED_RECORDS;
+    sample(sizes.enumerate(), step).collect()
 }
 
 impl Piece {
+    fn of_records(field: RecordField, records: Vec<Record>) -> Self {
+        let marks = marks(&records);
+        Self::Records(field, records.into_iter(), marks)
+    }
+
+    /// About the memory of the records that it keeps alive.
+    fn record_bytes(&self) -> usize {
+        match self {
+            Self::Bytes(_) => 0,
+            Self::Begun(_, record) => record.memory_bytes(),
+            Self::Records(_, _, marks) => self.marked(marks).map(|(_, bytes)| bytes).sum(),
+            Self::Cached(_, len) => *len,
+        }
+    }
+
+    /// Those of the chosen records that have not been sent.
+    fn marked(&self, marks: &Marks) -> impl Iterator<Item = (&Record, usize)> {
+        (marks.iter())
+            .filter_map(|&(after, bytes)| Some((self.records().iter().nth_back(after)?, bytes)))
+    }
+
+    /// The part of [`Piece::record_bytes`] that it answers for, going by a record in every `step` bytes.
+    fn unshared_part(&self, state: &State, step: usize) -> f64 {
+        let (marks, own_references) = match self {
+            Self::Records(_, _, marks) => (marks, 1),
+            // Its bytes are a reference too.
+            Self::Begun(..) => (&marks(self.records()), 2),
+            _ => (&marks(self.records()), 1),
+        };
+        let (mut all, mut unshared) = (0, 0);
+        for (record, bytes) in sample(self.marked(marks), step) {
+            all += bytes;
+            if (state.get(record.key())).is_none_or(|live| live.digest() != record.digest()) {
+                unshared += bytes * own_references / (record.holders() * self.sharers());
+            }
+        }
+        unshared as f64 / all.max(1) as f64
+    }
+
     /// The records that it keeps alive.
     fn records(&self) -> &[Record] {
         match self {
             Self::Bytes(_) => &[],
-            Self::Records(_, records) => records.as_slice(),
-            Self::Cached(block) => &block.records,
+            Self::Begun(_, record) => slice::from_ref(record),
+            Self::Records(_, records, _) => records.as_slice(),
+            Self::Cached(block, _) => &block.records,
         }
     }
 
     /// How many hold its records through the same references.
     fn sharers(&self) -> usize {
         match self {
-            Self::Cached(block) => Arc::strong_count(&block.records),
+            Self::Cached(block, _) => Arc::strong_count(&block.records),
             _ => 1,
         }
     }
 
     fn resolve(&mut self) {
-        if let Self::Cached(block) = self {
+        if let Self::Cached(block, _) = self {
             *self = match block.encoded() {
                 Some(bytes) => Self::Bytes(bytes),
-                None => Self::Records(BlockRef::FIELD, Vec::clone(&block.records).into_iter()),
+                None => Self::of_records(BlockRef::FIELD, Vec::clone(&block.records)),
             };
         }
     }
@@ -93,21 +162,19 @@ impl Body {
     /// An estimate of the memory that its records take and `state` does not: they are old, or have
     /// been replaced since it was made. Those who hold the same record each answer for a part.
     pub fn unshared_bytes(&self, state: &State) -> usize {
-        let count: usize = self.pieces.iter().map(|piece| piece.records().len()).sum();
-        let stride = count.div_ceil(SAMPLED_RECORDS).max(1);
-        let is_unshared = |record: &&Record| {
-            (state.get(record.key())).is_none_or(|live| live.digest() != record.digest())
-        };
-        let (mut bytes, mut next) = (0, 0);
-        for piece in &self.pieces {
-            let list = piece.records();
-            let sample = list.iter().skip(next).step_by(stride).filter(is_unshared);
-            bytes += sample
-                .map(|it| it.memory_bytes() / (it.holders() * piece.sharers()))
-                .sum::<usize>();
-            next = (next + stride - list.len() % stride) % stride;
-        }
-        bytes * stride
+        let pieces = self
+            .pieces
+            .iter()
+            .map(|piece| (piece, piece.record_bytes()));
+        let step = pieces.clone().map(|(_, bytes)| bytes).sum::<usize>() / SAMPLED_RECORDS;
+        let unshared = sample(pieces.filter(|(_, bytes)| *bytes > 0), step)
+            .map(|(piece, bytes)| piece.unshared_part(state, step) * bytes as f64);
+        unshared.sum::<f64>() as usize
+    }
+
+    /// Whether the next bytes are the rest of a long record.
+    pub fn is_within_record(&self) -> bool {
+        matches!(self.pieces.front(), Some(Piece::Begun(..)))
     }
 
     /// All that is still to come, if it is a few bytes that need no encoding.
@@ -121,7 +188,7 @@ impl Body {
             return Vec::new();
         }
         let records = self.pieces.iter().flat_map(|piece| match piece {
-            Piece::Records(field, records) if !field.keys_only => records.as_slice(),
+            Piece::Records(field, records, _) if !field.keys_only => records.as_slice(),
             _ => &[],
         });
         records.filter(|record| record.is_cold()).cloned().collect()
@@ -138,13 +205,13 @@ impl Body {
         self.seal_tail();
         while room > 0 {
             match self.pieces.front_mut().expect("`len` counts the pieces") {
-                Piece::Bytes(bytes) if !bytes.is_empty() => {
+                Piece::Bytes(bytes) | Piece::Begun(bytes, _) if !bytes.is_empty() => {
                     let taken = room.min(bytes.len());
                     out.put_slice(&bytes[..taken]);
                     bytes.advance(taken);
                     room -= taken;
                 }
-                Piece::Records(field, records) if records.len() > 0 => {
+                Piece::Records(field, records, _) if records.len() > 0 => {
                     let record = records.next().expect("a record remains");
                     let len = field.len(&record);
                     if len <= room {
@@ -157,12 +224,13 @@ impl Body {
                             field.encode(&record, &mut start);
                         } else {
                             open_field(field.number, record.wire_len(), &mut start);
-                            self.pieces.push_front(Piece::Bytes(record.into_wire()));
+                            let wire = record.clone().into_wire();
+                            self.pieces.push_front(Piece::Begun(wire, record));
                         }
                         self.pieces.push_front(Piece::Bytes(start.into()));
                     }
                 }
-                cached @ Piece::Cached(_) => cached.resolve(),
+                cached @ Piece::Cached(..) => cached.resolve(),
                 _ => drop(self.pieces.pop_front()),
             }
         }
@@ -174,7 +242,7 @@ impl Body {
     pub fn take_block(&mut self, max: usize) -> Option<Bytes> {
         let piece = self.pieces.front_mut()?;
         piece.resolve();
-        let Piece::Bytes(bytes) = piece else {
+        let (Piece::Bytes(bytes) | Piece::Begun(bytes, _)) = piece else {
             return None;
         };
         if bytes.is_empty()
@@ -209,7 +277,7 @@ impl Body {
     /// Splits about `max` bytes of whole records off a `RangeResponse`, as one chunk of a
     /// `RangeStream`. `None` means that the rest, with `count` and `more`, is the last chunk.
     pub fn split_records(&mut self, max: usize) -> Option<Self> {
-        let Some(Piece::Records(field, records)) = self.pieces.front_mut() else {
+        let Some(Piece::Records(field, records, _)) = self.pieces.front_mut() else {
             return None;
         };
         if self.len <= max || records.len() <= 1 {
@@ -222,7 +290,7 @@ impl Body {
             chunk.len += field.len(&record);
             taken.push(record);
         }
-        let piece = Piece::Records(*field, taken.into_iter());
+        let piece = Piece::of_records(*field, taken);
         chunk.pieces.push_back(piece);
         self.len -= chunk.len;
         Some(chunk)
@@ -252,7 +320,7 @@ impl Body {
     /// Adds a block of a cached list, whose records take `len` bytes.
     pub(crate) fn push_block(&mut self, block: BlockRef, len: usize) {
         self.seal_tail();
-        self.pieces.push_back(Piece::Cached(block));
+        self.pieces.push_back(Piece::Cached(block, len));
         self.len += len;
     }
 
@@ -285,7 +353,7 @@ impl Body {
         } else {
             self.seal_tail();
             let records: Vec<_> = records.cloned().collect();
-            let piece = Piece::Records(field, records.into_iter());
+            let piece = Piece::of_records(field, records);
             self.pieces.push_back(piece);
         }
     }

@@ -73,9 +73,13 @@ func (f *framer) call(path string, body []byte) {
 }
 
 func (f *framer) callGRPC(path string, request proto.Message) {
+	f.call(path, f.r.framed(request))
+}
+
+func (r *rig) framed(request proto.Message) []byte {
 	message, err := proto.Marshal(request)
-	f.r.must(err)
-	f.call(path, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
+	r.must(err)
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
 }
 
 func (f *framer) openUntil(done func() bool) {

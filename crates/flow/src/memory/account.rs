@@ -262,6 +262,13 @@ pub struct Shared {
     block: (usize, usize),
 }
 
+impl Shared {
+    /// See [`Budget::is_overdrawn_by`].
+    pub fn overdraws(&self) -> bool {
+        self.account.budget().is_overdrawn_by(self.block)
+    }
+}
+
 impl Drop for Shared {
     fn drop(&mut self) {
         self.account.book(self.purpose, self.block.1, 0);

@@ -110,19 +110,20 @@ impl<B: Buf> Session<B> {
         self.streams.get(&id).and_then(left).unwrap_or(0)
     }
 
-    pub fn end_shut_streams(
+    pub fn end_slow_streams(
         &mut self,
         trailers: impl Fn() -> HeaderMap,
-        mut must_end: impl FnMut(&B, u16) -> bool,
+        mut must_end: impl FnMut(&B, Option<u16>) -> bool,
     ) {
-        let mut shut = Vec::new();
+        let mut waiting = Vec::new();
         for (&id, stream) in &mut self.streams {
-            if stream.queued_bytes > 0 && stream.send_window <= 0 {
-                shut.push((id, stream.times_shut));
-                stream.times_shut = stream.times_shut.saturating_add(1);
+            if stream.queued_bytes > 0 {
+                let is_shut = stream.send_window <= 0;
+                waiting.push((id, is_shut.then_some(stream.times_shut)));
+                stream.times_shut = stream.times_shut.saturating_add(is_shut.into());
             }
         }
-        for (id, times) in shut {
+        for (id, times) in waiting {
             let stream = &self.streams[&id];
             if !must_end(&stream.queue[0], times) {
                 continue;

@@ -2,6 +2,7 @@
 
 mod auth;
 mod cluster;
+mod decoding;
 mod election;
 mod events;
 mod health;
@@ -49,6 +50,8 @@ use crate::{
 const CATCH_UP_PATIENCE: Duration = Duration::from_millis(400);
 /// Calls wait for a node that is starting until it is this old, since not every client retries.
 const START_PATIENCE: Duration = Duration::from_secs(5);
+/// More than a transaction takes that has 128 items in each of its lists.
+const USUAL_LIST_BYTES: usize = 64 << 10;
 
 const CANCELLED: Status = Status::constant(Code::Cancelled, "context canceled");
 /// Not "no leader", which would end a Go client's watches for good.
@@ -252,7 +255,8 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
         intake.wait(pin!(outbound.room().map(Ok))).await?;
     }
     let ungranted = grant.as_ref().map_or(message.len(), |_| 0);
-    let admitted = intake.admit(ungranted).ok_or(errors::REFUSED)?;
+    let admitted =
+        (intake.admit(ungranted + room_to_decode(call, &message)?)).ok_or(errors::REFUSED)?;
     call.trail.note_request(&message);
     let answer = tokio::select! {
         biased;
@@ -289,6 +293,15 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
     sending
         .await
         .map_err(|status| call.never_denying_a_write(status))
+}
+
+/// What `request` will take beside its own bytes. It is refused if that is much, and there is no room.
+fn room_to_decode(call: &Call, request: &[u8]) -> Result<usize, Status> {
+    let (memory, limits) = (&call.connection.memory, &call.server().config.limits);
+    let bytes = decoding::list_bytes(call.method, request, limits.requests.max_request_bytes)?;
+    let has_room = bytes <= USUAL_LIST_BYTES
+        || (memory.has_room(Use::Calls, bytes) && memory.node_has_room(Use::Calls, bytes));
+    has_room.then_some(bytes).ok_or(errors::REFUSED)
 }
 
 /// Counts a request that may wait for a long time, and so must not keep a grant from others.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use prost::Message;
 use tidewater_state::{Assignment, Caller, Claim, Progress, Rules, State, Turn, Worker};
 use tidewater_wire::{
     Revision, Status,
@@ -13,7 +14,10 @@ use tidewater_wire::{
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::events::{await_events, changes_after, deletions_after};
-use crate::call::{Call, Outbound};
+use crate::{
+    call::{Answer, Call, Outbound},
+    front::connection::refusal::reply_permit,
+};
 
 /// A waiter does not watch its own key, and learns within this time that it is gone.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
@@ -68,6 +72,9 @@ pub(super) async fn assign(
     let answer_by = answer_by(request.wait_ms);
     let gathered_at = Instant::now() + Duration::from_millis(request.gather_ms.into());
     let mut has_written = false;
+    let permit = |bytes| {
+        reply_permit(&call.connection, bytes, bytes).map_err(|it| call.never_denying_a_write(it))
+    };
     loop {
         let Look {
             found,
@@ -85,7 +92,13 @@ pub(super) async fn assign(
         if let Some(write) = take.or(toggle)
             && !(is_gathering || (has_written && has_news))
         {
-            match call.write(write).await {
+            let listed = (found.partitions.iter()).map(|it| size_of_val(it) + it.encoded_len());
+            let kept = listed.sum::<usize>() + size_of_val(&found.due[..]) + write.encoded_len();
+            let written = match permit(kept) {
+                Ok(_memory) => call.write(write).await,
+                Err(status) => Err(status),
+            };
+            match written {
                 Ok(_) => {
                     has_written = true;
                     continue;
@@ -95,12 +108,14 @@ pub(super) async fn assign(
             }
         }
         if has_news || Instant::now() >= answer_by {
-            let response = AssignResponse {
+            let response = Answer::from(AssignResponse {
                 header: call.header(revision),
                 standing: found.standing.into(),
                 partitions: found.partitions,
                 digest,
-            };
+            });
+            drop(found.due);
+            let _memory = permit(response.len())?;
             let sent = outbound.send(response).await;
             return sent.map_err(|status| call.never_denying_a_write(status));
         }
@@ -111,6 +126,7 @@ pub(super) async fn assign(
         } else {
             answer_by.min(Instant::now() + LAGGARD_POLL)
         };
+        drop(found);
         let changed = async {
             sleep(REST_PER_KEY * keys as u32).await;
             await_events(call, [changes_after(claim.queue(), revision)], 1).await

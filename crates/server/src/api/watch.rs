@@ -12,8 +12,9 @@ use tokio::time::{Sleep, sleep};
 use super::NOT_CURRENT;
 use crate::{
     call::{Call, InHand, Inbound, Outbound},
+    front::connection::{CHECK_EVERY, send_backlog::OVERDRAFT_CHECKS},
     resources::rebalancing::MOVED,
-    watches::subscription::Subscription,
+    watches::{history_reads::NO_ROOM, subscription::Subscription},
 };
 
 /// Requests answered in one write, when a client sends many without waiting.
@@ -34,7 +35,7 @@ pub(super) async fn watch(
     mut inbound: Inbound,
     outbound: &Rc<Outbound>,
 ) -> Result<(), Status> {
-    let caller = call.caller();
+    let (caller, memory) = (call.caller(), &call.connection.memory);
     let mut stream = Stream {
         call,
         subscription: Subscription::open(&call.connection, caller),
@@ -55,7 +56,15 @@ pub(super) async fn watch(
             ready = async { outbound.room().await; stream.subscription.ready().await } => ready?,
         }
         let mut requests = Vec::new();
-        outbound.room().await;
+        if !outbound.has_room() {
+            if let Some(next) = message.take() {
+                inbound.put_back(memory, next)?;
+            }
+            Box::pin(inbound.attend_during(memory, outbound.room())).await?;
+            if stream.reading {
+                message = inbound.next().now_or_never().transpose()?;
+            }
+        }
         while let Some(next) = message.take() {
             match next {
                 Some(request) => requests.push(pb::WatchRequest::decode(request)?),
@@ -85,7 +94,7 @@ pub(super) async fn watch(
         }
         stream.subscription.require_no_withdrawal()?;
         if let Some(long) = outlet.send(out) {
-            Box::pin(send_long(call, *long, outbound)).await;
+            Box::pin(inbound.attend_during(memory, send_long(call, *long, outbound))).await??;
         }
         if handled == REQUESTS_PER_TURN {
             tokio::task::yield_now().await;
@@ -94,11 +103,34 @@ pub(super) async fn watch(
 }
 
 /// Sends messages that are encoded as the client takes them.
-async fn send_long(call: &Call, out: Output, outbound: &Outbound) {
+async fn send_long(call: &Call, out: Output, outbound: &Outbound) -> Result<(), Status> {
     call.shard().load().events_sent.add(out.event_count());
-    let Some(mut out) = outbound.pass_unencoded(out) else {
-        return;
+    let unclaimed = out.unencoded_address().filter(|_| !out.has_claim());
+    let (len, budget) = (out.len(), &call.server().memory);
+    let overstayed = async {
+        sleep(CHECK_EVERY * OVERDRAFT_CHECKS.into()).await;
+        while !unclaimed.is_some_and(|address| budget.is_overdrawn_by((address, len))) {
+            sleep(CHECK_EVERY).await;
+        }
+        call.shard().load().slow_clients_closed.add(1);
     };
+    match outbound.pass_unencoded(out) {
+        Some(out) => tokio::select! {
+            biased;
+            () = send_chunks(call, out, outbound) => return Ok(()),
+            () = overstayed => {}
+        },
+        // The gateway has the records now, and cannot end half a message.
+        None => tokio::select! {
+            biased;
+            () = outbound.room() => return Ok(()),
+            () = overstayed => call.connection.close(),
+        },
+    }
+    Err(NO_ROOM)
+}
+
+async fn send_chunks(call: &Call, mut out: Output, outbound: &Outbound) {
     let (_in_hand, mut sent) = (InHand::new(&out, &call.connection.memory), 0);
     let turns = &call.shard().long_sends;
     if out.len() > BYTES_PER_TURN {

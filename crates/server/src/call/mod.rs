@@ -35,7 +35,11 @@ pub(crate) use unencoded::{InHand, Piped, Unencoded};
 use self::audit_trail::{AuditedWrite, Trail};
 use crate::{
     auth::{Shown, backup_role, cluster_time},
-    front::{connection::Connection, rounds::Fresh, shard::Shard},
+    front::{
+        connection::{Connection, request_body::SHORT_REQUEST},
+        rounds::Fresh,
+        shard::Shard,
+    },
     server::Server,
 };
 
@@ -100,6 +104,14 @@ impl Call {
             unshared: Cell::new(None),
             trail: Trail::default(),
         })
+    }
+
+    /// A renewal must never be an upload: its stream is not read while it is full, and would keep the grant.
+    pub fn max_message_bytes(&self) -> usize {
+        match self.method {
+            Method::LeaseKeepAlive => SHORT_REQUEST / 2,
+            _ => self.server().config.limits.max_message_bytes(),
+        }
     }
 
     pub fn is_overdue(&self) -> bool {

@@ -278,7 +278,10 @@ impl Outbound {
                 self.room().await;
             }
             let most = self.chunk_bytes();
+            // Such a chunk may outlast its call, and a slice would keep the whole record alive.
+            let may_stay = most <= SHORT_CHUNK_BYTES && matches!(self.sink, Sink::Grpc(_));
             let shared = match block.len().min(most) {
+                0 if may_stay && body.is_within_record() => Bytes::new(),
                 0 => body.take_block(most).unwrap_or_default(),
                 len => block.split_to(len),
             };

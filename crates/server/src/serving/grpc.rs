@@ -46,6 +46,13 @@ thread_local! {
     static INPUT: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
 }
 
+#[derive(PartialEq, Eq)]
+enum Ending {
+    /// Every reply has been handed to the kernel.
+    Parted,
+    Broken,
+}
+
 pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
     let http2 = Http2::new(Limits {
         streams: connection.max_streams(),
@@ -58,18 +65,25 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
     let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
     let link = Link::new(connection, http2, socket, waker);
     let (mut calls, mut patience) = (Running::default(), None);
-    unconstrained(poll_fn(|cx| {
-        if poll_turn(connection, &link, &mut calls, cx).is_ready() {
-            return Poll::Ready(());
+    let ending = unconstrained(poll_fn(|cx| {
+        if let Poll::Ready(ending) = poll_turn(connection, &link, &mut calls, cx) {
+            return Poll::Ready(ending);
         }
         if link.http2.has_begun() {
             patience = None;
             return Poll::Pending;
         }
         let timer = || Box::pin(tokio::time::sleep(HANDSHAKE_TIMEOUT));
-        patience.get_or_insert_with(timer).poll_unpin(cx)
+        patience
+            .get_or_insert_with(timer)
+            .poll_unpin(cx)
+            .map(|()| Ending::Broken)
     }))
     .await;
+    if ending == Ending::Parted {
+        let discard = |cx: &mut Context<'_>| link.socket.borrow_mut().poll_discard(cx);
+        Box::pin(connection.part(discard)).await;
+    }
     drop(link);
     calls.finish();
 }
@@ -80,12 +94,12 @@ fn poll_turn(
     link: &Link,
     calls: &mut Running,
     cx: &mut Context<'_>,
-) -> Poll<()> {
+) -> Poll<Ending> {
     let (http2, now) = (&link.http2, Instant::now());
     match connection.poll_order(cx) {
         Poll::Ready(Order::Ping) => http2.ping(),
         Poll::Ready(Order::WindDown) => http2.wind_down(),
-        Poll::Ready(Order::Close) => return Poll::Ready(()),
+        Poll::Ready(Order::Close) => return Poll::Ready(Ending::Broken),
         Poll::Pending => {}
     }
     link.begin_turn(cx);
@@ -100,7 +114,7 @@ fn poll_turn(
     let sent = link.end_turn(now, cx);
     calls.end_turn(cx);
     if has_ended || link.has_failed() {
-        return Poll::Ready(());
+        return Poll::Ready(Ending::Broken);
     }
     if was_sated && http2.wants_input() {
         cx.waker().wake_by_ref();
@@ -108,7 +122,7 @@ fn poll_turn(
     match sent.is_ready() && http2.has_parted() {
         true => Pin::new(&mut *link.socket.borrow_mut())
             .poll_shutdown(cx)
-            .map(drop),
+            .map(|_| Ending::Parted),
         false => Poll::Pending,
     }
 }
@@ -171,5 +185,6 @@ fn start_call(connection: &Rc<Connection>, calls: &mut Running, accepted: Accept
         Err(status) => return call::finish(&response, &status),
     };
     let outbound = Outbound::grpc(&call, response);
-    calls.start(api::run(call, Inbound::grpc(connection, body), outbound));
+    let inbound = Inbound::grpc(&call, body);
+    calls.start(api::run(call, inbound, outbound));
 }

@@ -36,7 +36,7 @@ const LONG_WHILE_SHORT: Long = Long {
     ..Long::USUAL
 };
 
-const NO_ROOM: Status = Status::constant(
+pub(crate) const NO_ROOM: Status = Status::constant(
     Code::Unavailable,
     "tidewater: this node has no memory to spare for so large a revision; try again, or another",
 );

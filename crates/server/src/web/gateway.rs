@@ -52,7 +52,7 @@ pub(super) async fn respond(
     };
 
     // Base64 takes four bytes for three.
-    let max_len = call.server().config.limits.max_message_bytes() / 3 * 4;
+    let max_len = call.max_message_bytes() / 3 * 4;
     let stated_len = head
         .headers
         .get(CONTENT_LENGTH)

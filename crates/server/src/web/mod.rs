@@ -59,16 +59,17 @@ pub(crate) async fn serve(connection: Rc<Connection>, mut socket: Socket) {
     let served = drive(&connection, Pin::new(&mut serving), |serving| {
         serving.graceful_shutdown()
     });
-    if let (Some(Ok(())), Some(upgrade)) = (served.await, upgrade.take()) {
-        let http1::Parts { io, read_buf, .. } = serving.into_parts();
-        let mut call = Box::pin(websocket::serve(
-            &connection,
-            upgrade,
-            io.into_inner(),
-            read_buf,
-        ));
+    let Some(Ok(())) = served.await else {
+        return;
+    };
+    let http1::Parts { io, read_buf, .. } = serving.into_parts();
+    let mut socket = io.into_inner();
+    if let Some(upgrade) = upgrade.take() {
+        let mut call = Box::pin(websocket::serve(&connection, upgrade, socket, read_buf));
         // It has only the one call.
         drive(&connection, call.as_mut(), |_| {}).await;
+    } else {
+        Box::pin(connection.part(|cx| socket.poll_discard(cx))).await;
     }
 }
 

@@ -7,7 +7,7 @@
 use std::{iter, mem, rc::Rc};
 
 use bytes::Buf;
-use tidewater_flow::memory::Use;
+use tidewater_flow::memory::{Held, Use};
 use tidewater_wire::{Code, Method, MethodKind, Status, frame};
 use tokio::sync::mpsc;
 
@@ -42,6 +42,8 @@ pub(super) struct Replies {
     source: Source,
     /// A unary reply that has been sent in part.
     unfinished: Option<Translation>,
+    /// Counts what has come of that reply, and is not yet translated.
+    untranslated: Held,
 }
 
 /// What has come from the handler and is not yet translated.
@@ -95,6 +97,7 @@ impl Replies {
             chunks,
             source: Source::default(),
             unfinished: None,
+            untranslated: connection.memory.hold(Use::Replies, 0),
         }
     }
 
@@ -130,6 +133,7 @@ impl Replies {
             self.step(&mut translation, &mut draft).await?;
         }
         self.unfinished = Some(translation).filter(|it| !it.is_done());
+        self.untranslated.resize(self.source.len());
         Ok(draft.held(&self.connection.memory, Use::Replies))
     }
 

@@ -14,6 +14,7 @@
 pub(crate) mod client_identity;
 pub(crate) mod http2_session;
 pub(crate) mod lease_holders;
+mod parting;
 pub(crate) mod read_backpressure;
 pub(crate) mod refusal;
 pub(crate) mod request_body;
@@ -34,7 +35,7 @@ use std::{
 
 use tidewater_flow::{
     fair_queue::Flow,
-    memory::{Account, Holding},
+    memory::{Account, Holding, Use},
 };
 use tidewater_wire::errors;
 use tokio::sync::{Notify, Semaphore};
@@ -277,17 +278,21 @@ impl Connection {
     /// replies to writes, so the status leaves the outcome open.
     fn end_stalled_streams(&self) {
         let patience = self.backlogs.patience();
-        let Some(link) = (self.link.borrow().upgrade()).filter(|_| !patience.is_empty()) else {
+        let may_end = !patience.is_empty()
+            || (self.memory.held(Use::Events) > 0
+                && self.memory.budget().is_overdrawn(Use::Events));
+        let Some(link) = (self.link.borrow().upgrade()).filter(|_| may_end) else {
             return;
         };
-        let must_end = |chunk: &Chunk, checks: u16| {
-            let has_overstayed = patience.iter().any(|&(purpose, patience)| {
-                purpose == chunk.purpose() && CHECK_EVERY * checks.into() >= patience
-            });
+        let must_end = |chunk: &Chunk, checks_shut: Option<u16>| {
+            let shut_for = checks_shut.map(|checks| CHECK_EVERY * checks.into());
+            let has_overstayed = chunk.has_overdrawn()
+                || (patience.iter())
+                    .any(|&(purpose, most)| purpose == chunk.purpose() && shut_for >= Some(most));
             (self.shard.load().slow_clients_closed).add(has_overstayed.into());
             has_overstayed
         };
-        (link.http2).end_shut_streams(|| errors::TIMED_OUT.to_trailers(), must_end);
+        (link.http2).end_slow_streams(|| errors::TIMED_OUT.to_trailers(), must_end);
     }
 
     fn check_standing(&self) {
@@ -344,7 +349,7 @@ impl Connection {
         self.give(Order::WindDown);
     }
 
-    pub(super) fn close(&self) {
+    pub fn close(&self) {
         self.give(Order::Close);
     }
 

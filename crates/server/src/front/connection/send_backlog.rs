@@ -24,6 +24,9 @@ const REPLY_BYTES: usize = 4 << 20;
 const SHARED_BYTES: usize = 8 << 10;
 /// How long a stream's window may stay shut while such streams leave the others no room.
 const NEIGHBOURS_PATIENCE: Duration = Duration::from_secs(2);
+/// Recent events are taken without asking for room. A stream may keep them for this many checks even
+/// if there is none, by when a client that reads nothing has been cut off.
+pub(crate) const OVERDRAFT_CHECKS: u8 = 6;
 
 /// What waits on one connection. The kinds are counted apart, so that watches that nobody reads
 /// cannot stop the renewals and requests beside them.
@@ -154,7 +157,7 @@ impl Backlog {
 /// Bytes of a response on their way to the socket. They need not end where a message does.
 pub(crate) struct Chunk {
     own: Held,
-    _shared: Option<Shared>,
+    shared: Option<Shared>,
     /// What was written for this call, then what it shares with others.
     bytes: Chain<BytesMut, Bytes>,
     charged: usize,
@@ -162,6 +165,7 @@ pub(crate) struct Chunk {
     of_connection: Option<Rc<Backlog>>,
     /// If it is shut in, it counts against its connection only for what is its own.
     is_shut_in: bool,
+    overdrafts: Cell<u8>,
 }
 
 impl Chunk {
@@ -180,12 +184,13 @@ impl Chunk {
         let counted_once = Some(&shared[..]).filter(|it| it.len() >= SHARED_BYTES);
         Self {
             own: memory.hold(purpose, charged - counted_once.map_or(0, <[u8]>::len)),
-            _shared: counted_once.map(|bytes| memory.hold_shared(purpose, bytes)),
+            shared: counted_once.map(|bytes| memory.hold_shared(purpose, bytes)),
             bytes: own.chain(shared),
             charged,
             of_stream: Rc::clone(of_stream),
             of_connection: of_connection.cloned(),
             is_shut_in: false,
+            overdrafts: Cell::new(0),
         }
     }
 
@@ -204,6 +209,14 @@ impl Chunk {
 
     pub fn purpose(&self) -> Use {
         self.of_stream.purpose
+    }
+
+    /// Whether it has kept a large value for too long, with no room for it. Ask at each check.
+    pub fn has_overdrawn(&self) -> bool {
+        let overdraws =
+            self.purpose() == Use::Events && self.shared.as_ref().is_some_and(Shared::overdraws);
+        (self.overdrafts).update(|checks| checks.saturating_add(overdraws.into()));
+        self.overdrafts.get() > OVERDRAFT_CHECKS
     }
 
     fn note_taken(&self, bytes: usize) {

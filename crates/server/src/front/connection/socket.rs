@@ -197,6 +197,18 @@ impl Socket {
         self.hang_up_check = Some(Box::pin(sleep(Duration::ZERO)));
     }
 
+    /// Drops what the client sends, a little in each turn. Ready at its end.
+    pub fn poll_discard(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let mut bytes = [0; 16 << 10];
+        let mut input = ReadBuf::new(&mut bytes);
+        let read = ready!(Pin::new(&mut self.io).poll_read(cx, &mut input));
+        if read.is_err() || input.filled().is_empty() {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
     fn is_abandoned(&mut self, cx: &mut Context<'_>) -> bool {
         let (Some(check), tcp) = (&mut self.hang_up_check, self.io.tcp()) else {
             return false;
