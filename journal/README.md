@@ -439,3 +439,8 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Libraries passed stale data for fresh, or misread an answer](bug-libraries-answered-wrongly.md)
 - [Work ended for good after a passing fault](bug-work-ended-after-a-passing-fault.md)
 - [Go and Python clients lost sessions, or were stuck, beside healthy nodes](bug-clients-stuck-beside-healthy-nodes.md)
+- [Calls kept gigabytes outside the memory budget](bug-calls-kept-uncounted-memory.md)
+- [Watch streams that stopped in mid-request blocked others' long puts](bug-stuck-watches-kept-uploads.md)
+- [A reset cut off the replies of writes that had been applied](bug-reset-cut-replies-off.md)
+- [A cut-off node's term kept Patroni from failing over](bug-header-showed-a-leaderless-term.md)
+- [Under `ulimit -v` a node aborted at a third of its quota](bug-arenas-filled-address-space.md)

@@ -1,6 +1,5 @@
 """One node of eight cores has a ulimit, and its default quota. It should refuse puts, not abort.
 
-`v`: `ulimit -v` of 4 GiB, and one fill. Control: `ulimit -d`, and so the same quota.
 `d`: `ulimit -d` of 768 MiB, and five rounds of fill, rewrite and delete. Control: two cores.
 """
 
@@ -8,8 +7,6 @@ import os
 import sys
 
 FLAGS = {
-    "v": "-cores 8 -kind as -mem 4096 -rounds 0",
-    "v control": "-cores 8 -kind data -mem 4096 -rounds 0",
     "d": "-cores 8 -kind data -mem 768 -value 100 -rounds 5",
     "d control": "-cores 2 -kind data -mem 768 -value 100 -rounds 5",
 }

@@ -3,9 +3,7 @@
 import contextlib
 import json
 import os
-import re
 import resource
-from pathlib import Path
 
 import rig
 
@@ -42,14 +40,6 @@ def confine(node, cores=None, memory=None):
     if memory:
         node.program = ["prlimit", "--core=0", f"--data={memory * 3 // 2}", *node.program]
     return node
-
-
-def mebibytes(node, field="VmHWM"):
-    """The most memory that the node has had, or 0 if it has ended."""
-    with contextlib.suppress(OSError, TypeError):
-        status = Path(f"/proc/{node.process.pid}/status").read_text()
-        return int(re.search(field + r":\s*(\d+)", status)[1]) >> 10
-    return 0
 
 
 def metrics(node):
