@@ -125,7 +125,7 @@ fn restore_with(
     let BackupContents { header, state } = load()?;
     let founding = founding.succeeding(
         &header,
-        state.members(),
+        &state,
         epoch,
         options.is_rehearsal,
         options.is_original_stopped,

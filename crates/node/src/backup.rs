@@ -27,7 +27,7 @@ use tidewater_wire::{ClusterId, Generation, LogIndex, Term};
 use crate::{
     NodeConfig, StartError,
     data_dir::refuse_unfinished,
-    machine::{Disks, Image, salvage_what_is_intact},
+    machine::{Disks, Image, salvage_what_is_intact, takeover::Plan},
 };
 
 /// How every backup starts.
@@ -111,7 +111,12 @@ impl Backup {
         Ok((backup, warnings.into_iter().flatten().collect()))
     }
 
-    pub fn new(Image { point, state }: Image, taken_at: SystemTime) -> Self {
+    pub fn new(Image { point, mut state }: Image, taken_at: SystemTime) -> Self {
+        state.set_lost_urls(
+            Plan::notice_in(&point.membership)
+                .unwrap_or_default()
+                .lost_urls,
+        );
         let first = Generation::of(point.cluster, None);
         let header = BackupHeader {
             cluster: point.cluster,

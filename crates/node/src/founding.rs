@@ -10,6 +10,7 @@
 //! | By a crash | The side folder, and no identity | A node refuses it. Start again; it is removed |
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -18,7 +19,7 @@ use std::{
 
 use tidewater_state::{Change, State};
 use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
-use tidewater_wire::{Ancestry, ClusterId, NodeId, Revision, Url, pb};
+use tidewater_wire::{Ancestry, ClusterId, Revision};
 
 use crate::{
     BackupHeader, NodeConfig, StartError,
@@ -77,20 +78,20 @@ impl Founding {
         })
     }
 
-    /// Records that the new cluster succeeds the one that `backup` is from, which had `members`. `epoch`
+    /// Records that the new cluster succeeds the one that `backup` is from, which had `state`. `epoch`
     /// is the time of the restore since 1970, and must be the same on every member.
     ///
-    /// A rehearsal supersedes nothing. Any other restore calls the members that it leaves behind. If those
-    /// are a rehearsal's, only `is_original_stopped` rules out that the cluster which they copied serves.
+    /// A rehearsal supersedes nothing. Any other restore calls the members that it leaves behind, and
+    /// those that they were to call. If they are a rehearsal's, only `is_original_stopped` rules out that
+    /// the cluster which they copied serves.
     pub fn succeeding(
         mut self,
         backup: &BackupHeader,
-        members: &[pb::Member],
+        state: &State,
         epoch: Duration,
         is_rehearsal: bool,
         is_original_stopped: bool,
     ) -> Result<Self, StartError> {
-        let left = Vec::from_iter(members.iter().filter(|it| !self.takes_the_place_of(it)));
         let mut ancestry = Ancestry {
             predecessor: backup.cluster,
             generation: backup.generation.successor(epoch.as_micros() as u64),
@@ -101,7 +102,7 @@ impl Founding {
         } else if is_of_rehearsal && !is_original_stopped {
             return Err(StartError::Config(OF_A_REHEARSAL.into()));
         } else {
-            let lost_urls = left.iter().flat_map(|it| it.peer_ur_ls.clone()).collect();
+            let lost_urls = self.lost_urls(state);
             self.identity.membership.notice =
                 Plan::notice_of_restore(self.cluster(), ancestry, lost_urls);
         }
@@ -109,17 +110,13 @@ impl Founding {
         Ok(self)
     }
 
-    /// A backup from before format 6 has no peer URLs. But a founder's id follows from them, and most
-    /// members serve clients and peers on one host.
-    fn takes_the_place_of(&self, old: &pb::Member) -> bool {
-        let host = |url: &String| url.parse::<Url>().ok().map(|it| it.host);
-        let seats = self.identity.membership.members.values();
-        let mut urls = seats.flat_map(|seat| &seat.peer_urls);
-        if !old.peer_ur_ls.is_empty() {
-            return urls.any(|url| old.peer_ur_ls.contains(url));
-        }
-        self.identity.membership.has_member(NodeId(old.id))
-            || urls.any(|url| old.client_ur_ls.iter().any(|it| host(it) == host(url)))
+    /// The old peer URLs at which the new cluster has no member. A backup from before format 6 has none.
+    fn lost_urls(&self, old: &State) -> Vec<String> {
+        let mut urls = BTreeSet::from_iter(old.lost_urls());
+        urls.extend(old.members().iter().flat_map(|it| &it.peer_ur_ls));
+        let seats = &self.identity.membership.members;
+        urls.retain(|url| !seats.values().any(|seat| seat.peer_urls.contains(url)));
+        urls.into_iter().cloned().collect()
     }
 
     pub fn cluster(&self) -> ClusterId {

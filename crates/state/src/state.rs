@@ -55,6 +55,9 @@ pub struct State {
     pub(crate) inherited_ttl_ms: u64,
     /// Sorted by id.
     pub(crate) members: Arc<Vec<pb::Member>>,
+    /// Only in a backup: the peer URLs of earlier clusters' members, which its cluster was to stop. It is
+    /// saved but not hashed.
+    pub(crate) lost_urls: Vec<String>,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
     pub(crate) withdrawals: crate::queue::Withdrawals,
@@ -94,6 +97,7 @@ impl Default for State {
             grants_from_ms: 0,
             inherited_ttl_ms: 0,
             members: Arc::default(),
+            lost_urls: Vec::new(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),
             withdrawals: Arc::default(),
@@ -189,6 +193,15 @@ impl State {
     /// What nodes have published about themselves, sorted by id.
     pub fn members(&self) -> &[pb::Member] {
         &self.members
+    }
+
+    /// In a backup, the peer URLs that an earlier restore or takeover left behind.
+    pub fn lost_urls(&self) -> &[String] {
+        &self.lost_urls
+    }
+
+    pub fn set_lost_urls(&mut self, urls: Vec<String>) {
+        self.lost_urls = urls;
     }
 
     pub fn member(&self, id: NodeId) -> Option<&pb::Member> {

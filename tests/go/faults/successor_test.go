@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -117,6 +119,41 @@ func TestOldSiteThatServesStopsForARealRestore(t *testing.T) {
 		elsewhere, err := s.NewMember(nil)
 		s.must(err)
 		meet(s, s.backUp(), elsewhere, s.nodes...)
+	})
+}
+
+func TestRestoreGoesOnCallingTheSiteThatWasLostBefore(t *testing.T) {
+	restoreAgain := func(s *site, node *cluster.Node) {
+		backup := filepath.Join(s.t.TempDir(), "backup")
+		tidewater(s.t, "backup", backup, "--endpoints="+node.ClientURL)
+		// Without an epoch the command reads the clock, which has passed the takeover's.
+		s.wipe(node)
+		node.Flags = slices.DeleteFunc(node.Flags, func(flag string) bool { return strings.HasPrefix(flag, "--replica-of") })
+		node.SetFlag("--initial-cluster", node.Name+"="+node.PeerURL)
+		tidewater(s.t, append([]string{"restore", backup, "--no-rehearsal"}, node.Flags...)...)
+		s.start(node, s.nodes[0])
+		s.awaitSuperseded(s.clusterID(node), s.nodes[0])
+	}
+	t.Run("a takeover", func(t *testing.T) {
+		s := openSite(t, 1)
+		survivor := s.addReplica()
+		s.nodes[0].Kill()
+		_, err := s.takeOver([]*cluster.Node{survivor})
+		s.must(err)
+		s.serve(survivor)
+		restoreAgain(s, survivor)
+	})
+	t.Run("an earlier restore", func(t *testing.T) {
+		s := openSite(t, 1)
+		s.awaitPublished(s.nodes[0])
+		backup := s.backUp()
+		s.nodes[0].Kill()
+		elsewhere, err := s.NewMember(nil)
+		s.must(err)
+		s.restoreAsCluster(backup, elsewhere)
+		s.start(elsewhere)
+		s.serve(elsewhere)
+		restoreAgain(s, elsewhere)
 	})
 }
 

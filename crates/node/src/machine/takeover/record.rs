@@ -139,7 +139,7 @@ impl Plan {
     }
 
     /// The [notice](Self::notice) that a cluster was founded with.
-    pub(super) fn notice_in(membership: &Membership) -> Option<Self> {
+    pub(crate) fn notice_in(membership: &Membership) -> Option<Self> {
         Self::decode(membership.notice.clone())
             .ok()
             .filter(|it| it.cluster != 0)
