@@ -16,6 +16,7 @@ async fn start_ready(voters: usize) -> TestCluster {
     for node in cluster.nodes() {
         let address = cluster.client_address(node);
         eventually(async || get(address, "/readyz").await.1 == "ok\n").await;
+        eventually(async || cluster.data_dir(node).join("log-reach").exists()).await;
     }
     cluster
 }
@@ -27,9 +28,21 @@ fn start(cluster: &mut TestCluster, nodes: &[usize]) {
     cluster.wait_until_listening(PATIENCE).unwrap();
 }
 
-/// Files that exist keep their inodes, as under a block snapshot.
+/// Files that exist keep their inodes.
 fn copy_in_place(from: &Path, to: &Path) {
     succeed(Command::new("cp").arg("-rT").args([from, to]));
+}
+
+/// The node replaces `log-reach` now and then, so the image keeps that file itself.
+fn take_block_snapshot(folder: &Path, image: &Path) {
+    copy_in_place(folder, image);
+    fs::hard_link(folder.join("log-reach"), image.with_extension("reach")).unwrap();
+}
+
+fn put_back_block_snapshot(image: &Path, folder: &Path) {
+    delete_files_not_in(image, folder);
+    fs::rename(image.with_extension("reach"), folder.join("log-reach")).unwrap();
+    copy_in_place(image, folder);
 }
 
 fn delete_files_not_in(image: &Path, folder: &Path) {
@@ -56,14 +69,13 @@ async fn with_a_rolled_back_disk() -> TestCluster {
     let mut cluster = start_ready(3).await;
     let (image, data_dir) = (cluster.dir().join("image"), cluster.data_dir(1));
     cluster.kill_together(&[1, 2]).unwrap();
-    copy_in_place(&data_dir, &image);
+    take_block_snapshot(&data_dir, &image);
     start(&mut cluster, &[1]);
     cluster.wait_for(1).await;
     cluster.client_of(&[1]).put("key", "value").await.unwrap();
     cluster.kill_together(&[0, 1]).unwrap();
-    copy_in_place(&data_dir, &cluster.dir().join("newest"));
-    delete_files_not_in(&image, &data_dir);
-    copy_in_place(&image, &data_dir);
+    take_block_snapshot(&data_dir, &cluster.dir().join("newest"));
+    put_back_block_snapshot(&image, &data_dir);
     cluster
 }
 
@@ -134,8 +146,7 @@ async fn the_right_disk_can_be_vouched_for_after_the_wrong_image_was_started() {
     start(&mut cluster, &[1, 2]);
     says(&cluster, 1, "2 of 3 answer").await;
     cluster.kill_together(&[1]).unwrap();
-    delete_files_not_in(&newest, &data_dir);
-    copy_in_place(&newest, &data_dir);
+    put_back_block_snapshot(&newest, &data_dir);
     start(&mut cluster, &[1]);
     says(&cluster, 1, "--despite-later-run").await;
     let refusal = fail(vouch(&data_dir).arg("--timeout=60s"), 1);
@@ -206,6 +217,56 @@ async fn voters_that_all_start_on_copies_wait_until_the_operator_accepts_a_loss(
         }
         assert_has_the_write(&cluster, voters - 1).await;
     }
+}
+
+#[tokio::test]
+async fn voters_whose_files_were_overwritten_by_old_copies_wait_after_a_reboot() {
+    for voters in [1, 3] {
+        let mut cluster = start_ready(voters).await;
+        let all = Vec::from_iter(cluster.nodes());
+        let folders = Vec::from_iter(cluster.nodes().map(|node| cluster.data_dir(node)));
+        cluster.client().put("key", "value").await.unwrap();
+        cluster.kill_together(&all).unwrap();
+        for folder in &folders {
+            copy_in_place(folder, &folder.with_extension("copy"));
+        }
+        start(&mut cluster, &all);
+        cluster.client().put("later", "value").await.unwrap();
+        for folder in &folders {
+            let note = |folder: &Path| fs::read(folder.join("log-reach")).ok();
+            eventually(async || note(folder) != note(&folder.with_extension("copy"))).await;
+        }
+        cluster.cut_power(&all).unwrap();
+        for folder in &folders {
+            delete_files_not_in(&folder.with_extension("copy"), folder);
+            copy_in_place(&folder.with_extension("copy"), folder);
+        }
+        // A start that waited must not wipe out the evidence.
+        for _ in 0..2 {
+            cluster.kill_together(&all).unwrap();
+            start(&mut cluster, &all);
+            says(&cluster, 0, "--accept-loss").await;
+        }
+        for node in 0..=voters / 2 {
+            says(&cluster, node, "--accept-loss").await;
+            succeed(vouch(&folders[node]).args(["--timeout=60s", "--accept-loss"]));
+        }
+        assert_has_the_write(&cluster, voters - 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_sole_voter_whose_data_folder_was_moved_away_from_its_log_needs_no_operator() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    let (folder, log) = (cluster.data_dir(0), cluster.dir().join("log"));
+    (cluster.extra_flags_mut()).extend(["--wal-dir".into(), log.into()]);
+    cluster.start_all().await;
+    cluster.client().put("key", "value").await.unwrap();
+    assert!(cluster.terminate(0).unwrap().success());
+    fs::rename(&folder, folder.with_extension("original")).unwrap();
+    copy_in_place(&folder.with_extension("original"), &folder);
+    start(&mut cluster, &[0]);
+    assert_has_the_write(&cluster, 0).await;
 }
 
 #[tokio::test]

@@ -328,6 +328,8 @@ func (n *Node) Wipe() error {
 	return os.RemoveAll(n.DataDir)
 }
 
+const reachNote = "log-reach"
+
 // SaveData copies the data folder to a new folder. A running node is frozen meanwhile, so the
 // copy is what a volume snapshot would hold.
 func (n *Node) SaveData(to string) error {
@@ -337,6 +339,11 @@ func (n *Node) SaveData(to string) error {
 		if err := waitFrozen(n.PID()); err != nil {
 			return err
 		}
+	}
+	// The server replaces this file now and then, and a block snapshot would bring its inode back.
+	_ = os.Remove(to + reachNote)
+	if err := os.Link(filepath.Join(n.DataDir, reachNote), to+reachNote); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return copyFolder(n.DataDir, to)
 }
@@ -363,6 +370,9 @@ func (n *Node) RollBackInPlace(from string) error {
 		}
 		return err
 	})
+	if moved := os.Rename(from+reachNote, filepath.Join(n.DataDir, reachNote)); !errors.Is(moved, fs.ErrNotExist) {
+		err = errors.Join(err, moved)
+	}
 	return errors.Join(err, copyFolder(from, n.DataDir))
 }
 

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | The log | Its disk is rolled back in place, or an old copy is put there | The data folder notes how far the log has been synced, which shows it |
 //! | The log | A copy is put there after a crash, when that note may be behind | A sole voter takes the copy only on the operator's word |
+//! | Both | An old copy is written over their files | The data folder's note is no longer in its own file, so the log counts as a copy that may be old |
 //! | The data folder | The node ran on a bare mount point, and the volume is then mounted | Meanwhile the log keeps what that volume's checkpoint needs |
 
 use tidewater_consensus::Recovered;
@@ -13,8 +14,11 @@ use crate::{
     Fatal, StartError,
     machine::{
         disk::{
-            folders::Disks, identity::Identity, log_identity::LogOwner, log_in_use,
-            log_reach::LogReach,
+            folders::Disks,
+            identity::Identity,
+            log_identity::LogOwner,
+            log_in_use,
+            log_reach::{LogReach, is_overwritten},
         },
         store::Store,
         tuning::Tuning,
@@ -41,11 +45,10 @@ pub(super) fn has_later_log(
     named: &DamagedLog,
     tuning: &Tuning,
 ) -> Result<bool, StorageError> {
-    let inner = Disks::new(disks.data.clone())?.log;
-    if inner.birthmark()? == disks.log.birthmark()? {
+    if disks.is_log_inside()? {
         return Ok(false);
     }
-    let inner = DamagedLog::open(inner, tuning.log)?;
+    let inner = DamagedLog::open(Disks::new(disks.data.clone())?.log, tuning.log)?;
     let cluster =
         |log: &DamagedLog| LogOwner::in_state(log.hard_state()).map(|it| (it.cluster, it.lineage));
     let reach = |log: &DamagedLog| (log.hard_state().term, log.hard_state().commit);
@@ -104,6 +107,10 @@ pub(super) fn weigh_folders(
         tracing::warn!("{GONE_BACK}, so a bare majority's word will not do");
         recovered.copied = true;
         LogReach::BEYOND_ANY.save(data, store.id)?;
+    }
+    if !identity.replica && !recovered.copied && is_overwritten(&store.disks, store.id)? {
+        tracing::warn!("a copy has been written over the data folder, so the log may be old");
+        recovered.copied = true;
     }
     let is_marked = recovered.copied
         || store.log_facts.is_unproven_copy()

@@ -35,6 +35,11 @@ impl Disks {
             data,
         })
     }
+
+    /// Whether the log is in the data folder's own `log/`.
+    pub(crate) fn is_log_inside(&self) -> Result<bool, StorageError> {
+        Ok(self.data.folder(LOG_FOLDER)?.birthmark()? == self.log.birthmark()?)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

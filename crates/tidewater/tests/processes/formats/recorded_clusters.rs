@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cluster::Spec;
 use tidewater_node::FORMAT;
-use tidewater_storage::{RealDisk, read_small_file, write_small_file};
+use tidewater_storage::{RealDisk, read_small_file, write_birthmarked_file, write_small_file};
 
 use crate::{shortcuts::*, support::*, web_client::*};
 
@@ -50,7 +50,8 @@ impl Recording {
     }
 
     /// A node knows an unpacked log for a copy, by the inode and birth time in its `stamp` file. This
-    /// appends the present ones as fields 2 and 3, which override the earlier ones in protobuf.
+    /// appends the present ones as fields 2 and 3, which override the earlier ones in protobuf. The
+    /// data folder's `log-reach` ends with its own, in the formats that have them.
     fn pass_for_originals(&self) {
         for folder in FOLDERS {
             let disk = RealDisk::open(self.dir.path().join(folder).join("log")).unwrap();
@@ -59,6 +60,15 @@ impl Recording {
             prost::encoding::uint64::encode(2, &birthmark.inode, &mut stamp);
             prost::encoding::uint64::encode(3, &birthmark.born, &mut stamp);
             write_small_file(&disk, "stamp", &stamp).unwrap();
+
+            let data = RealDisk::open(self.dir.path().join(folder)).unwrap();
+            let note = read_small_file(&data, "log-reach").unwrap();
+            if let Some((reach, [_, ..])) = note.as_ref().and_then(|it| it.split_at_checked(32)) {
+                write_birthmarked_file(&data, "log-reach", |own| {
+                    [reach, &own.inode.to_le_bytes(), &own.born.to_le_bytes()].concat()
+                })
+                .unwrap();
+            }
         }
     }
 
