@@ -30,7 +30,6 @@ An unopened founder no longer stops anybody, since nothing would lift that verdi
 - Sites that cannot talk both serve until they can.
 - A clone with its original's memory has every byte that a survivor has, so no rule on the node tells them apart. Without `--rehearsal`, only a running original protects production.
 - A restore with neither flag still guessed, until [it was refused](bug-restore-without-a-purpose.md).
-- A restore after a takeover does not call that takeover's lost site (`0.4/sites3-4`), since backups lack those URLs.
 
 **A tester's scripts then found three faults in this fix.**
 

@@ -370,6 +370,8 @@ func (n *Node) RollBackInPlace(from string) error {
 		}
 		return err
 	})
+	// Or the file may keep two names, and cp would then make a new one.
+	_ = os.Remove(filepath.Join(n.DataDir, reachNote))
 	if moved := os.Rename(from+reachNote, filepath.Join(n.DataDir, reachNote)); !errors.Is(moved, fs.ErrNotExist) {
 		err = errors.Join(err, moved)
 	}
