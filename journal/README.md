@@ -444,3 +444,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A reset cut off the replies of writes that had been applied](bug-reset-cut-replies-off.md)
 - [A cut-off node's term kept Patroni from failing over](bug-header-showed-a-leaderless-term.md)
 - [Under `ulimit -v` a node aborted at a third of its quota](bug-arenas-filled-address-space.md)
+- [A restore ended the calls to a site that was lost before](bug-restore-forgot-the-lost-site.md)
+- [Old folders that were copied over the present ones were served](bug-copied-over-in-place.md)
