@@ -249,7 +249,7 @@ async fn voters_whose_files_were_overwritten_by_old_copies_wait_after_a_reboot()
         }
         for node in 0..=voters / 2 {
             says(&cluster, node, "--accept-loss").await;
-            succeed(vouch(&folders[node]).args(["--timeout=60s", "--accept-loss"]));
+            succeed(vouch(&cluster.data_dir(node)).args(["--timeout=60s", "--accept-loss"]));
         }
         assert_has_the_write(&cluster, voters - 1).await;
     }
