@@ -63,7 +63,15 @@ impl Target {
                 _ => return None,
             }
         }
+        // Each instance is checked against each tag, until one is missing.
+        target.filter.tags.sort_unstable();
+        target.filter.tags.dedup();
         Some(target)
+    }
+
+    /// Whether every stream that asks for `resource_name` is sent the same encoding of its list.
+    pub fn is_shared(&self, resource_name: &str) -> bool {
+        resource_name == self.name
     }
 }
 
@@ -117,7 +125,7 @@ pub fn assignment(name: &str, target: &Target, list: &List) -> Any {
     let encode = || endpoints(name, target, list).encode_to_vec().into();
     Any {
         type_url: ResourceType::Assignment.url().into(),
-        value: match name == target.name {
+        value: match target.is_shared(name) {
             true => list.xds_assignment.get_or_init(encode).clone(),
             false => encode(),
         },

@@ -16,7 +16,8 @@ use tidewater_client::wire::{
     frame::{self, Deframer},
 };
 use tokio::{
-    task::JoinSet,
+    sync::Mutex,
+    task::{JoinSet, yield_now},
     time::{sleep, timeout},
 };
 
@@ -54,7 +55,7 @@ pub async fn serve_connection(stream: Box<dyn Stream>, directory: Arc<Directory>
     let Ok(Ok(mut connection)) = timeout(CLIENT_TIMEOUT, handshake).await else {
         return;
     };
-    let mut calls = JoinSet::new();
+    let (mut calls, turn) = (JoinSet::new(), Arc::new(Mutex::new(())));
     loop {
         let is_idle = calls.is_empty();
         tokio::select! {
@@ -62,7 +63,8 @@ pub async fn serve_connection(stream: Box<dyn Stream>, directory: Arc<Directory>
                 let Some(Ok((request, respond))) = accepted else {
                     return;
                 };
-                calls.spawn(serve_call(request, respond, Arc::clone(&directory)));
+                let (directory, turn) = (Arc::clone(&directory), Arc::clone(&turn));
+                calls.spawn(serve_call(request, respond, directory, turn));
             }
             Some(_) = calls.join_next() => {}
             () = sleep(CLIENT_TIMEOUT), if is_idle => return,
@@ -74,6 +76,7 @@ async fn serve_call(
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
     directory: Arc<Directory>,
+    turn: Arc<Mutex<()>>,
 ) -> Result<(), h2::Error> {
     let head = Response::builder().header(header::CONTENT_TYPE, "application/grpc");
     let mut responses = respond.send_response(head.body(()).expect("a constant head"), false)?;
@@ -89,17 +92,22 @@ async fn serve_call(
         &mut responses,
         implied_type,
         &directory,
+        &turn,
     )
     .await;
     responses.send_trailers(outcome.err().unwrap_or(Status::OK).to_trailers())
 }
 
 /// A slow client has no backlog: once it has read a response, it is sent the latest lists.
+///
+/// A connection's streams that are owed more than one response share its `turn`, so that together
+/// they hold up other clients by one response at a time.
 async fn converse(
     mut requests: RecvStream,
     responses: &mut SendStream<Bytes>,
     implied_type: Option<ResourceType>,
     directory: &Directory,
+    turn: &Mutex<()>,
 ) -> Result<(), Status> {
     let (mut subscriptions, mut changes) = (Subscriptions::default(), directory.subscribe());
     let (mut deframer, mut log) = (Deframer::new(MAX_REQUEST_BYTES), RejectionLog::default());
@@ -112,7 +120,8 @@ async fn converse(
                 let _ = requests.flow_control().release_capacity(chunk.len());
                 deframer.push(chunk);
             }
-            _ = timeout(RECHECK_INTERVAL, changes.changed()) => {}
+            _ = timeout(RECHECK_INTERVAL, changes.changed()), if !subscriptions.has_more() => {}
+            () = await_turn(turn), if subscriptions.has_more() => {}
         }
         while let Some(message) = deframer.next_message()? {
             let mut request = DiscoveryRequest::decode(message)?;
@@ -129,6 +138,11 @@ async fn converse(
             COUNTERS.xds_responses.increment();
         }
     }
+}
+
+async fn await_turn(turn: &Mutex<()>) {
+    let _turn = turn.lock().await;
+    yield_now().await;
 }
 
 /// Encodes a few resources at a time, so that a stream does not hold its own copy of every list.

@@ -25,6 +25,9 @@ const TOO_MANY_NAMES: Status = Status::constant(
     Code::ResourceExhausted,
     "a stream may name at most 10000 resources of a type",
 );
+/// A response ends once this many instances have been filtered for it. That takes a few milliseconds,
+/// and about 250 KiB.
+pub(super) const FILTERED_PER_RESPONSE: usize = 8192;
 const WILDCARD: &str = "*";
 
 #[derive(Default)]
@@ -48,6 +51,8 @@ struct Subscription {
     known_at_ms: u64,
     /// The latest version that the client has had, from any resolver.
     version_ms: u64,
+    /// The name after which the last response of assignments was cut short.
+    cut_after: Option<String>,
 }
 
 struct Named {
@@ -75,6 +80,11 @@ impl Subscriptions {
         let subscription = self.by_type.entry(resource_type).or_default();
         subscription.set_names(request.resource_names.into_iter().collect(), known_at_ms);
         Ok(())
+    }
+
+    /// Whether the last poll may have left something for the next.
+    pub fn has_more(&self) -> bool {
+        self.by_type.values().any(|it| it.cut_after.is_some())
     }
 
     /// The responses that the client is owed. `unix_time` is the same moment as `now`.
@@ -129,15 +139,19 @@ impl Subscription {
         }
     }
 
-    /// A response of assignments need have only those that changed.
+    /// A response of assignments need have only those that changed, and need not have them all.
     fn changed_assignments(
         &mut self,
         directory: &Directory,
         now: Instant,
         unix_time: Duration,
     ) -> Option<Vec<Any>> {
-        let mut changed = Vec::new();
-        for (name, named) in &mut self.named {
+        let (mut changed, mut filtered) = (Vec::new(), 0);
+        // It goes on where it stopped, or a list that keeps changing would starve the later names.
+        let cut_after = self.cut_after.take();
+        let (done, rest): (Vec<_>, Vec<_>) =
+            (self.named.iter_mut()).partition(|(name, _)| Some(*name) <= cut_after.as_ref());
+        for (name, named) in rest.into_iter().chain(done) {
             let Ok(found) = directory.find(named.target.kind, &named.target.name, now) else {
                 continue;
             };
@@ -147,6 +161,13 @@ impl Subscription {
             if !would_go_back && named.sent.replace(version) != Some(version) {
                 self.version_ms = self.version_ms.max(current_at_ms);
                 changed.push(resources::assignment(name, &named.target, &found.list));
+                if !named.target.is_shared(name) {
+                    filtered += found.list.instances.len();
+                }
+                if filtered >= FILTERED_PER_RESPONSE {
+                    self.cut_after = Some(name.clone());
+                    break;
+                }
             }
         }
         (!changed.is_empty()).then_some(changed)

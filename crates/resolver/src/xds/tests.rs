@@ -9,6 +9,7 @@ use super::{
     ResourceType::{self, Assignment, Cluster, Listener},
     Subscriptions,
     messages::{self, ClusterLoadAssignment},
+    subscriptions::FILTERED_PER_RESPONSE,
 };
 use crate::{
     decoders::{directory_with, unloaded_directory, xds_request},
@@ -154,4 +155,24 @@ fn an_older_stale_copy_deletes_no_cluster_from_a_client_that_connects_again() {
             assert_eq!(stream.receive(&directory), sent);
         }
     }
+}
+
+#[test]
+fn many_filters_of_a_large_list_are_sent_a_few_at_a_time_and_none_starves() {
+    let mut stream = Stream::new();
+    let start = stream.start;
+    let directory_on = |host| {
+        let ports = 1..=FILTERED_PER_RESPONSE / 2;
+        directory_with("api", ports.map(|port| format!("{host}:{port}")), start)
+    };
+    stream.ask(Assignment, &["api/tag=a", "api/tag=b", "api/tag=c"]);
+    assert_eq!(
+        stream.receive(&directory_on("10.0.0.1")),
+        "[api/tag=a, api/tag=b]"
+    );
+    let directory = directory_on("10.0.0.2");
+    assert_eq!(stream.receive(&directory), "[api/tag=c, api/tag=a]");
+    assert!(stream.subscriptions.has_more());
+    assert_eq!(stream.receive(&directory), "[api/tag=b]");
+    assert!(!stream.subscriptions.has_more());
 }
