@@ -10,7 +10,7 @@ use crate::health::{Report, Symptom, WAIT_UNIT};
 use crate::proto::{Headway, Load};
 use crate::timing::LINK_BLOCKED_AFTER;
 
-/// A member this many entries behind the commit index, about a second under load, is still current.
+/// A member this many entries behind the commit index is still current.
 const CAUGHT_UP_ENTRIES: u64 = 1000;
 
 impl Core {
@@ -134,8 +134,11 @@ impl Core {
         let Some(follower) = self.heard_follower(id) else {
             return Report::default().with(Symptom::Silent, true);
         };
-        let acknowledged = self.acknowledged_by(id).0;
-        let is_behind = acknowledged == 0 || acknowledged + CAUGHT_UP_ENTRIES < self.committed().0;
+        let acknowledged = self.acknowledged_by(id);
+        // Any number of entries may commit while a distant member's acknowledgement is on its way.
+        let keeps_up = acknowledged.0 + CAUGHT_UP_ENTRIES >= self.committed().0
+            || (self.role.leading()).is_some_and(|it| it.recent_commits.are_within(acknowledged));
+        let is_behind = acknowledged.0 == 0 || !keeps_up;
         let is_too_long = |(_, since)| self.now >= since + self.sync_patience();
         (follower.reported).with(Symptom::Behind, is_behind).with(
             Symptom::LogStuck,

@@ -1,6 +1,6 @@
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use tidewater_consensus::{Content, MemberChange, Refusal, Role};
+use tidewater_consensus::{Content, MemberChange, Message, Refusal, Role};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
@@ -104,6 +104,37 @@ fn a_learner_is_promoted_only_once_it_has_caught_up() {
     change(&mut cluster, 4, promote()).unwrap();
     assert_eq!(cluster.status(4).role, Role::Follower);
     assert_eq!(change(&mut cluster, 2, promote()), Err(Refusal::NotLearner));
+}
+
+#[test]
+fn a_distant_member_gets_its_vote_though_thousands_of_entries_commit_in_a_round_trip() {
+    let mut cluster = Cluster::new(3);
+    let leader = cluster.leader().unwrap();
+    change(&mut cluster, leader, add(4, false)).unwrap();
+    cluster.start(4);
+    let distant = cluster.disks[&4].incarnation;
+    // Each of its messages to the leader takes 400 ms, in which thousands of entries commit.
+    let (tick, mut on_the_way) = (MS / 25, VecDeque::new());
+    let mut applied_before = 0;
+    let deadline = cluster.now + 10 * SECOND;
+    while !cluster.votes(4) {
+        assert!(cluster.now < deadline, "it has no vote");
+        // One writer at a time gets an entry for each write.
+        let applied = cluster.node(leader).applied.len();
+        if std::mem::replace(&mut applied_before, applied) < applied {
+            cluster.propose(leader, "a");
+        }
+        cluster.step(tick);
+        let is_slow = |(from, to, _): &mut (u64, u64, _)| (*from, *to) == (distant, leader);
+        let sent = cluster.in_flight.extract_if(.., is_slow);
+        on_the_way.extend(sent.map(|message| (cluster.now + 400 * MS, message)));
+        while let Some((_, (from, _, bytes))) =
+            on_the_way.pop_front_if(|(at, _)| *at <= cluster.now)
+        {
+            let (message, now) = (Message::decode(bytes).unwrap(), cluster.now);
+            (cluster.core(leader)).handle_message(NodeId(from), message, now);
+        }
+    }
 }
 
 #[test]

@@ -51,6 +51,7 @@ pub struct Leading {
     /// The commit index, and when it last moved or had nothing to wait for.
     last_commit: LogIndex,
     last_commit_at: Duration,
+    pub recent_commits: signals::RecentCommits,
     /// How long the newest committed entry took, if the others committed it before this disk did.
     commit_time: Duration,
     next_heartbeat: Duration,
@@ -139,6 +140,7 @@ impl Core {
                 uncommitted: Window::default(),
                 last_commit: self.committed(),
                 last_commit_at: self.now,
+                recent_commits: signals::RecentCommits::default(),
                 commit_time: Duration::ZERO,
                 next_heartbeat: self.now + self.config.heartbeat,
                 transfer: None,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_wire::NodeId;
+use tidewater_wire::{LogIndex, NodeId};
 
 use super::Follower;
 use crate::Core;
@@ -16,6 +16,29 @@ pub(super) const OUTRUN_FACTOR: u32 = 4;
 /// One write to the log can take seven syncs: the one before it, one to end a segment, two for which
 /// the log's keeper is making a spare, two to make its own, and its frame's.
 const LOG_OUTRUN_FACTOR: u32 = 8;
+
+/// The commit index at the last two of a series of moments.
+#[derive(Default)]
+pub struct RecentCommits {
+    earlier: Option<LogIndex>,
+    later: Option<(LogIndex, Duration)>,
+}
+
+impl RecentCommits {
+    /// Longer than any round trip over which a member can keep up.
+    const INTERVAL: Duration = Duration::from_secs(1);
+
+    fn note(&mut self, committed: LogIndex, now: Duration) {
+        if self.later.is_none_or(|(_, at)| now >= at + Self::INTERVAL) {
+            self.earlier = self.later.replace((committed, now)).map(|(index, _)| index);
+        }
+    }
+
+    /// Whether `acknowledged` has all that was committed one or two seconds ago.
+    pub fn are_within(&self, acknowledged: LogIndex) -> bool {
+        self.earlier.is_some_and(|earlier| earlier <= acknowledged)
+    }
+}
 
 impl Core {
     /// What a member counts for in a change of membership.
@@ -35,6 +58,7 @@ impl Core {
         let unfinished = committed < self.last_index();
         let commit_time = self.durability.wait_of(committed, now);
         let leading = self.lead();
+        leading.recent_commits.note(committed, now);
         if committed > leading.last_commit {
             leading.commit_time = commit_time;
         }
