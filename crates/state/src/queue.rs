@@ -101,13 +101,16 @@ impl State {
         (is_mutex && self.get(&put.key).is_some_and(is_lock_calls)).then_some(put)
     }
 
-    /// A waiter of etcd's clients reads the last key that was created before its own, and has won
-    /// if there is none. That must fail if its own was created in a history that is lost.
+    /// A waiter of etcd's clients reads the last key that was created, or written, before its own, and
+    /// has won if there is none. That must fail if its own was created in a history that is lost.
     pub(crate) fn check_waiter_is_not_lost(&self, read: &pb::RangeRequest) -> Result<(), Status> {
-        let ahead = Revision(read.max_create_revision);
-        let is_waiters = ahead.0 > 0
-            && (read.limit, read.min_create_revision) == (1, 0)
-            && (read.sort_target(), read.sort_order()) == (SortTarget::Create, SortOrder::Descend);
+        let (least, ahead) = match read.sort_target() {
+            SortTarget::Create => (read.min_create_revision, Revision(read.max_create_revision)),
+            SortTarget::Mod => (read.min_mod_revision, Revision(read.max_mod_revision)),
+            _ => return Ok(()),
+        };
+        let is_waiters =
+            ahead.0 > 0 && (read.limit, least, read.sort_order()) == (1, 0, SortOrder::Descend);
         let is_lost = || {
             let is_restored = self.grants_from_ms > 0;
             (is_restored && ahead < self.epoch)

@@ -1,9 +1,10 @@
 //! Finding the locks and elections among the keys.
 //!
 //! Nothing marks a key as a contender's. But etcd's recipes and the Lock and Election calls all put
-//! `<name>/<lease in hex>` under that lease. The Lock call adds `.<token>` and our clients add
-//! `-<number>`, and then `+<kind>` if they [share](crate::sharing) the name. So a name is taken to be a
-//! queue if it has such a key. Its holder is the oldest key under it, of whatever shape.
+//! `<name>/<lease in hex>` under that lease, and npm's `etcd3` the same in decimal. The Lock call adds
+//! `.<token>` and our clients add `-<number>`, and then `+<kind>` if they [share](crate::sharing) the
+//! name. So a name is taken to be a queue if it has such a key. Its holder is the oldest key under it, of
+//! whatever shape.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -122,6 +123,9 @@ fn split_name(record: &Record) -> Option<(&[u8], LeaseId)> {
         return None;
     }
     let (under, last) = key.split_at(key.iter().rposition(|&byte| byte == b'/')? + 1);
+    if is_named_in_decimal(record) {
+        return Some((under, record.lease()));
+    }
     let last = str::from_utf8(last).ok()?;
     let last = last.split_once('+').map_or(last, |(claim, _kind)| claim);
     let id = match last.rsplit_once(['-', '.']) {
@@ -129,6 +133,13 @@ fn split_name(record: &Record) -> Option<(&[u8], LeaseId)> {
         _ => last,
     };
     Some((under, parse_lease(id)?))
+}
+
+/// Whether the last part of the key is its lease in decimal, where hex would differ.
+pub(crate) fn is_named_in_decimal(record: &Record) -> bool {
+    let last = record.key().rsplit(|&byte| byte == b'/').next();
+    let id = last.and_then(|last| str::from_utf8(last).ok()?.parse::<i64>().ok());
+    id.is_some_and(|id| id == record.lease().0 && id.unsigned_abs() > 9)
 }
 
 /// Reads a lease's id in hex. Go writes a negative id with a sign, and Rust in two's complement.

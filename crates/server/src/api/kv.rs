@@ -71,7 +71,8 @@ pub(super) async fn range(
     });
     let (revision, body) = found.await?;
     if let Some(token) = lapsed_token {
-        Box::pin(require_no_candidate(call, &request.key, token)).await?;
+        let prefix = State::queue_of_read(&request);
+        Box::pin(require_no_candidate(call, &prefix, token)).await?;
     }
     Ok(Answer::with_header(call.shard().header(revision), body))
 }

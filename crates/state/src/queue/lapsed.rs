@@ -10,6 +10,7 @@
 //!
 //! Only a plain Range is checked. Nodes keep different amounts of history, so apply must not ask.
 
+use bytes::Bytes;
 use tidewater_wire::{
     LeaseId, Revision, Status,
     pb::{
@@ -20,7 +21,12 @@ use tidewater_wire::{
 };
 
 use super::is_key_of;
-use crate::{Change, State, queues::queue_of, range::key_range, validate::requests};
+use crate::{
+    Change, State,
+    queues::{is_named_in_decimal, queue_of},
+    range::key_range,
+    validate::requests,
+};
 
 impl State {
     /// The token that `read` names, if it is a waiter's read that finds nobody ahead although no
@@ -32,13 +38,23 @@ impl State {
         if !is_waiters_read(read) || read.max_create_revision >= self.revision.0 {
             return Ok(None);
         }
-        let token = Revision(read.max_create_revision).next();
-        let holder = self.oldest(&read.key);
+        let (token, prefix) = (
+            Revision(read.max_create_revision).next(),
+            Self::queue_of_read(read),
+        );
+        let holder = self.oldest(&prefix);
         let is_lapsed = holder.is_none_or(|holder| holder.create_revision() > token);
-        if is_lapsed && self.skipped_around(token).is_some() && self.may_be_queue(&read.key) {
+        if is_lapsed && self.skipped_around(token).is_some() && self.may_be_queue(&prefix) {
             self.check_readable(token.0)?;
         }
         Ok(is_lapsed.then_some(token))
+    }
+
+    /// The prefix that a waiter's `read` covers. A client that reads a whole namespace, as npm's `etcd3`
+    /// does, starts at the prefix and a zero byte.
+    pub fn queue_of_read(read: &pb::RangeRequest) -> Bytes {
+        let prefix = read.key.strip_suffix(b"\0").unwrap_or(&read.key);
+        read.key.slice_ref(prefix)
     }
 
     /// Whether `prefix` has no keys, or its oldest key is named as a contender's is.
@@ -69,7 +85,9 @@ impl State {
     /// the read and gives its caller `ErrSessionExpired`, which a failed read would hide.
     pub fn creates_candidate(&self, change: &Change, prefix: &[u8]) -> bool {
         let record = &change.record;
-        let is_mutex = record.value_len() == 0 && record.mod_revision() > self.empty_candidate_at;
+        let is_mutex = record.value_len() == 0
+            && record.mod_revision() > self.empty_candidate_at
+            && !is_named_in_decimal(record);
         record.version() == 1 && !is_mutex && queue_of(record) == Some(prefix)
     }
 }
@@ -81,9 +99,10 @@ fn is_waiters_read(read: &pb::RangeRequest) -> bool {
         read.min_mod_revision,
         read.max_mod_revision,
     ];
+    let prefix = State::queue_of_read(read);
     read.max_create_revision > 0
         && (read.limit, other_bounds, read.count_only) == (1, [0; 4], false)
         && (read.sort_target(), read.sort_order()) == (SortTarget::Create, SortOrder::Descend)
-        && read.key.ends_with(b"/")
-        && key_range(&read.key, &read.range_end).is_prefix()
+        && prefix.ends_with(b"/")
+        && key_range(&prefix, &read.range_end).is_prefix()
 }

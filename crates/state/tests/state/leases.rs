@@ -261,6 +261,39 @@ fn a_long_shuffled_queue_is_searched_without_a_snapshot() {
     }
 }
 
+#[test]
+fn a_key_that_names_its_lease_in_decimal_is_a_candidates() {
+    let mut store = Store::default();
+    store.grant(1234, 60).unwrap();
+    for (key, value, is_candidate) in [
+        ("a/1234", "v", true),
+        ("b/1234", "", true),
+        ("c/1235", "v", false),
+    ] {
+        store.apply(Op::Put(put(key, value, 1234))).unwrap();
+        let (state, name) = (&store.state, &key.as_bytes()[..2]);
+        let change = tidewater_state::Change {
+            record: state.get(key.as_bytes()).unwrap().clone(),
+            prev: None,
+        };
+        assert_eq!(state.creates_candidate(&change, name), is_candidate);
+        assert_eq!(state.may_be_queue(name), is_candidate);
+    }
+    assert_eq!(store.state.queues(&"".into(), 9, 9).0.len(), 2);
+
+    let token = store.state.get(b"a/1234").unwrap().create_revision();
+    let revoke = Op::LeaseRevoke(pb::LeaseRevokeRequest { id: 1234 });
+    store.apply(revoke).unwrap();
+    let of_a_namespace = pb::RangeRequest {
+        limit: 1,
+        sort_target: pb::range_request::SortTarget::Create.into(),
+        sort_order: pb::range_request::SortOrder::Descend.into(),
+        max_create_revision: token.0 - 1,
+        ..range("a/\0", "a0")
+    };
+    assert_eq!(store.state.lapsed_token(&of_a_namespace), Ok(Some(token)));
+}
+
 /// The grant of `id` as a node with this state proposes it, after its way through the log.
 fn chosen(store: &Store, id: i64) -> Op {
     let grant = (store.state).chosen_grant(pb::LeaseGrantRequest { id, ttl: 5 });

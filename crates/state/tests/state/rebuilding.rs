@@ -307,6 +307,14 @@ fn a_waiter_from_a_lost_history_is_not_told_that_nobody_is_ahead() {
         for token in [10, JUMP.0, JUMP.0 + 5] {
             let refusal = ahead_of(&state, token).unwrap_err();
             assert!(refusal.is(&errors::COMPACTED), "{refusal}");
+            let of_rw_mutex = pb::RangeRequest {
+                max_create_revision: 0,
+                max_mod_revision: token - 1,
+                sort_target: pb::range_request::SortTarget::Mod.into(),
+                ..waiters_read(token)
+            };
+            let outcome = state.range(&Caller::Anonymous, &of_rw_mutex);
+            assert_eq!(outcome.err(), Some(refusal));
         }
         assert_eq!(ahead_of(&state, state.revision().0 + 1), Ok(0));
 
