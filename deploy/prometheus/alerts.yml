@@ -104,11 +104,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been overloaded for longer than a restart storm lasts."
       - alert: TidewaterDescriptorsShort
-        expr: process_open_fds / process_max_fds > 0.8 and on (job, instance) tidewater_serving
+        # A node keeps files back for itself, so under a small limit it is full well below 80%.
+        expr: >-
+          (process_open_fds / process_max_fds > 0.8 or rate(tidewater_connections_turned_away_total[3m]) > 0)
+          and on (job, instance) tidewater_serving
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} will soon turn clients away. Raise its limit on open files, or add replicas."
+          summary: "{{ $labels.instance }} turns clients away, or soon will. Raise its limit on open files or its memory, or add replicas."
       - alert: TidewaterCertificateExpiring
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 10m

@@ -15,6 +15,24 @@ tests:
           - exp_labels: {severity: warning, job: tidewater, instance: overloaded}
             exp_annotations:
               summary: overloaded has been overloaded for longer than a restart storm lasts.
+  - name: a node that keeps turning clients away alerts, however few files it has open
+    interval: 1m
+    input_series:
+      - series: tidewater_connections_turned_away_total{job="tidewater", instance="storm"}
+        values: 0 500x10
+      - series: tidewater_connections_turned_away_total{job="tidewater", instance="full"}
+        values: 0+100x10
+      - series: tidewater_serving{job="tidewater", instance="storm"}
+        values: 1x10
+      - series: tidewater_serving{job="tidewater", instance="full"}
+        values: 1x10
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: TidewaterDescriptorsShort
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tidewater, instance: full}
+            exp_annotations:
+              summary: full turns clients away, or soon will. Raise its limit on open files or its memory, or add replicas.
   - name: one early compaction alerts, and so does a tenant that stays at its limit but not a burst
     interval: 1m
     input_series:

@@ -157,10 +157,18 @@ async fn an_outrun_log_keeps_its_vote_if_the_whole_majority_includes_a_copy() {
 }
 
 fn enrolled_startup(member: &Member) -> Startup {
+    startup_after(member, Vec::new())
+}
+
+fn startup_after(member: &Member, contacts: Vec<Description>) -> Startup {
+    let heard = Heard {
+        contacts,
+        ..Heard::default()
+    };
     let (config, tuning) = (member.config.clone(), member.tuning.clone());
     let mut startup = Startup::begin(disks(member), config, tuning).unwrap();
-    let Step::Ready(enrolled) = open(member).step(&Heard::default(), 2).unwrap() else {
-        panic!("an ordinary start asks nobody");
+    let Step::Ready(enrolled) = open(member).step(&heard, 2).unwrap() else {
+        panic!("it should wait for nobody else");
     };
     startup.handle_enrolled(*enrolled);
     startup
@@ -368,15 +376,18 @@ async fn serve_and_stop(member: &mut Member) {
 
 #[tokio::test]
 async fn a_replicas_folder_of_format_1_is_saved_with_a_warning_until_it_has_served() {
-    let (_cluster, mut replica) = with_replica_of_format_1().await;
+    let (mut cluster, mut replica) = with_replica_of_format_1().await;
+    let source = &mut cluster.members[0];
+    source.stop().await;
     for _ in 0..3 {
         let found = salvage(disks(&replica));
         assert_eq!(found.loss, None);
         assert!(found.doubt.unwrap().contains("may lack writes"));
         assert!(found.image.state.get(b"first write").is_some());
-        // A start that reaches no voter.
-        recover(&replica, Vec::new()).unwrap();
+        // A start that gets no entry from its source.
+        recover(&replica, vec![answer(source)]).unwrap();
     }
+    source.start();
     serve_and_stop(&mut replica).await;
     let found = salvage(disks(&replica));
     assert_eq!((found.loss, found.doubt), (None, None));
@@ -384,12 +395,20 @@ async fn a_replicas_folder_of_format_1_is_saved_with_a_warning_until_it_has_serv
 
 #[tokio::test]
 async fn a_replicas_log_of_format_1_that_really_lost_entries_is_refused() {
-    let (mut cluster, mut replica) = with_replica_of_format_1().await;
+    let (mut cluster, replica) = with_replica_of_format_1().await;
     cluster.members[0].stop().await;
     let (path, at) = find(&replica.disk, "log/", "first write").unwrap();
     replica.disk.damage(&path, at, 1);
-    replica.start();
-    replica.stop().await;
+    // A start that gets no entry from its source.
+    let answers = vec![answer(&cluster.members[0])];
+    let mut startup = startup_after(&replica, answers.clone());
+    loop {
+        match startup.next_step(|| 3).unwrap() {
+            StartStep::Enrol(_) => startup = startup_after(&replica, answers.clone()),
+            StartStep::RepairLog(repair) => drop(repair.step(&mut []).unwrap()),
+            StartStep::Run(..) => break,
+        }
+    }
     assert!(
         Identity::load(&replica.disk.disk())
             .unwrap()

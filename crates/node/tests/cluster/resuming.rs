@@ -13,7 +13,10 @@ use tidewater_node::{
 use tidewater_storage::MemDisk;
 use tidewater_wire::{ClusterId, NodeId};
 
-use crate::identity::{Founders, lone_config};
+use crate::{
+    identity::{Founders, lone_config},
+    support::copy_files,
+};
 
 fn open(disk: &MemDisk, config: &NodeConfig) -> Result<Enrolment, StartError> {
     let disks = Disks::new(disk.disk()).unwrap();
@@ -380,17 +383,73 @@ fn a_member_at_anothers_old_url_starts_only_if_a_peer_says_that_it_was_moved_the
 }
 
 #[test]
-fn a_replica_stops_if_most_of_its_sources_are_another_cluster_and_none_its_own() {
-    let own = led(three_nodes().1.remove(0));
-    let mut other = own.clone();
-    other.identity.membership.lineage ^= 1;
-    let config = NodeConfig {
+fn a_member_that_was_renamed_can_move_under_its_new_name() {
+    let (founders, nodes) = three_nodes();
+    let (disk, moved) = (&founders.disks[0], elsewhere());
+    assert!(open(disk, &moved).is_err());
+    let renamed = NodeConfig {
+        name: moved.name.clone(),
+        ..Founders::config(0)
+    };
+    start(disk, &renamed, &from(&nodes[1..])).unwrap();
+    start(disk, &moved, &from(&nodes[1..])).unwrap();
+}
+
+fn replica_config() -> NodeConfig {
+    NodeConfig {
         replica_of: (0..3)
             .flat_map(|n| Founders::config(n).advertise_peer_urls)
             .collect(),
         ..elsewhere()
+    }
+}
+
+#[test]
+fn a_replica_on_a_copy_of_a_folder_takes_an_id_of_its_own_and_keeps_it() {
+    let (heard, config) = (from(&[led(three_nodes().1.remove(0))]), replica_config());
+    let id_after_start = |disk: &MemDisk, entropy| {
+        let step = open(disk, &config).unwrap().step(&heard, entropy);
+        let Ok(Step::Ready(enrolled)) = step else {
+            panic!("it should start");
+        };
+        let disks = Disks::new(disk.disk()).unwrap();
+        let recovery = recover(disks, Tuning::default(), *enrolled).unwrap();
+        recovery.store.member
     };
-    let disk = MemDisk::new();
+    let (original, copy) = (MemDisk::new(), MemDisk::new());
+    let first = id_after_start(&original, 1);
+    copy_files(&original, "", &copy, "");
+    let second = id_after_start(&copy, 2);
+    assert_ne!(first, second);
+    assert_eq!(id_after_start(&original, 3), first);
+    assert_eq!(id_after_start(&copy, 4), second);
+}
+
+#[test]
+fn a_replica_of_format_1_writes_nothing_before_a_source_has_answered() {
+    let mut source = Description {
+        identity: Identity::founder(&Founders::config(0), 0).unwrap(),
+        ..Description::default()
+    };
+    source.identity.membership.format = 1;
+    let (disk, config) = (MemDisk::new(), replica_config());
+    let identity = Identity {
+        id: NodeId(9),
+        replica: true,
+        ..source.identity.clone()
+    };
+    identity.save(&disk.disk()).unwrap();
+    let step = |sources| open(&disk, &config).unwrap().step(&from(sources), 1);
+    assert!(matches!(step(&[]), Ok(Step::Waiting(_))));
+    assert!(matches!(step(&[source]), Ok(Step::Ready(_))));
+}
+
+#[test]
+fn a_replica_stops_if_most_of_its_sources_are_another_cluster_and_none_its_own() {
+    let own = led(three_nodes().1.remove(0));
+    let mut other = own.clone();
+    other.identity.membership.lineage ^= 1;
+    let (disk, config) = (MemDisk::new(), replica_config());
     start(&disk, &config, &from(std::slice::from_ref(&own))).unwrap();
     assert_eq!(open(&disk, &config).unwrap().contacts(), config.replica_of);
     assert!(start(&disk, &config, &Heard::default()).is_none());

@@ -9,7 +9,7 @@ use tidewater_client::{
     wire::{Method, NodeId, pb},
 };
 
-use super::Admin;
+use super::{Admin, nodes};
 use crate::{
     connect::ConnectArgs,
     output::{Format, escape},
@@ -170,17 +170,14 @@ async fn move_leader(
     target_id: u64,
 ) -> anyhow::Result<()> {
     let status: pb::StatusResponse = client.read(Method::Status, &()).await?;
-    let leader = members.iter().filter(|member| member.id == status.leader);
-    let mut urls = leader.flat_map(|leader| &leader.client_ur_ls);
-    let endpoint = urls
-        .find_map(|url| url.parse().ok())
-        .context("no leader's client URL is known: see `tidewater status`")?;
-    let (endpoint, request) = (
-        connect.secured(endpoint),
-        pb::MoveLeaderRequest { target_id },
-    );
+    let leader = (members.iter().find(|member| member.id == status.leader))
+        .context("no leader is known: see `tidewater status`")?;
+    let endpoints = [nodes::endpoints_of(leader, connect), connect.endpoints()].concat();
     // A leader that cannot be reached has certainly not been asked.
-    let _: pb::StatusResponse = client.ask(&endpoint, Method::Status, &()).await?;
+    let found = nodes::ask_one(client, NodeId(leader.id), &endpoints, Method::Status, &()).await;
+    let (endpoint, status) = found.context("no leader's client URL is known")?;
+    let _: pb::StatusResponse = status?;
+    let request = pb::MoveLeaderRequest { target_id };
     match client.ask(&endpoint, Method::MoveLeader, &request).await {
         Err(Error::Unavailable(status)) => Err(Error::OutcomeUnknown(status).into()),
         moved => Ok(moved?),

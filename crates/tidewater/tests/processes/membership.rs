@@ -244,6 +244,24 @@ async fn clients_learn_of_the_replicas_that_are_running_and_the_member_list_leav
 }
 
 #[tokio::test]
+async fn a_handover_finds_a_leader_whose_first_client_url_is_anothers() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    for node in cluster.nodes() {
+        let urls = [(node + 1) % 3, node].map(|it| cluster.client_url(it));
+        let mut command = cluster.command(node);
+        command.args(["--advertise-client-urls", &urls.join(",")]);
+        cluster.restart_as(node, command).unwrap();
+    }
+    for node in cluster.nodes() {
+        cluster.wait_for(node).await;
+    }
+    for node in [0, 1] {
+        let mut lead = cluster.tidewater(&["member", "lead", &cluster.name(node)]);
+        eventually(async || lead.output().unwrap().status.success()).await;
+    }
+}
+
+#[tokio::test]
 async fn a_handover_that_times_out_is_not_reported_as_refused() {
     let cluster = TestCluster::start(3).await;
     cluster.pause(0).unwrap();

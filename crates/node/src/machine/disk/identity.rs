@@ -22,7 +22,7 @@ pub struct Identity {
     pub cluster: ClusterId,
     /// The member's, whatever its incarnation.
     pub id: NodeId,
-    /// The `--name` that the folder was made for.
+    /// The `--name` with which the folder last started at its member's peer URLs.
     pub name: String,
     /// A hash of the cluster token.
     pub token: u64,

@@ -11,7 +11,7 @@
 //! | Has a log that only format 1 has written | Asks a majority whether the cluster has left that format. The log is then a copy |
 //! | Has a copy of a log | Asks whether a majority can do without that incarnation |
 //! | Has an [`outrun`] log | Asks whether the other voters have whole logs |
-//! | Is a replica | Asks its sources whether they are of its cluster |
+//! | Is a replica | Asks its sources whether they are of its cluster. In format 1 it waits for one |
 
 use tidewater_consensus::Membership;
 use tidewater_wire::NodeId;
@@ -117,19 +117,33 @@ impl Enrolment {
             Ok(tenure) => tenure,
             Err(reason) => return Ok(Step::Waiting(reason)),
         };
+        let mut identity = answers.identity;
+        // After a move, only the name shows whose the folder is.
+        if identity.is_at_home(&self.config) {
+            identity.name.clone_from(&self.config.name);
+        }
         // A copy goes on showing its age until it has taken part.
-        if tenure != Tenure::KeptByCopy && answers.identity != self.identity {
-            answers.identity.save(&self.disks.data)?;
-            self.identity = answers.identity;
+        if tenure != Tenure::KeptByCopy && identity != self.identity {
+            identity.save(&self.disks.data)?;
+            self.identity = identity;
         }
         Ok(self.ready(self.identity.clone(), tenure, entropy))
     }
 
-    fn resume_replica(&self, heard: &Heard, entropy: u64) -> Result<Step, StartError> {
-        if !self.identity.check_sources(&heard.contacts, &self.config)? && !heard.complete {
+    fn resume_replica(&mut self, heard: &Heard, entropy: u64) -> Result<Step, StartError> {
+        let has_source = self.identity.check_sources(&heard.contacts, &self.config)?;
+        if !has_source && self.is_of_format_1() {
+            // Its sources may be too old to answer, and its former build could not read what it wrote.
+            let reason = "this folder is of format 1: waiting for a source";
+            return Ok(Step::Waiting(reason.into()));
+        }
+        if !has_source && !heard.complete {
             return Ok(Step::Waiting("asking the sources whose they are".into()));
         }
         let tenure = if self.copied {
+            // Its original may be running, and each would take the other's waiters for orphans.
+            self.identity.id = NodeId(entropy.max(1));
+            self.identity.save(&self.disks.data)?;
             Tenure::Ended
         } else {
             Tenure::Kept
