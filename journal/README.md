@@ -446,3 +446,8 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Under `ulimit -v` a node aborted at a third of its quota](bug-arenas-filled-address-space.md)
 - [A restore ended the calls to a site that was lost before](bug-restore-forgot-the-lost-site.md)
 - [Old folders that were copied over the present ones were served](bug-copied-over-in-place.md)
+- [Waiters of other recipes won after their keys had gone](bug-other-recipes-waiters-won.md)
+- [One xDS request held up every other client](bug-xds-request-held-the-resolver.md)
+- [Replicas that were seeded from one folder shared an id](bug-replicas-shared-an-id.md)
+- [A distant voter with a new disk got no vote under load](bug-distant-voter-got-no-vote.md)
+- [Five steps of the manual failed](bug-steps-of-the-upgrade-guide.md)
