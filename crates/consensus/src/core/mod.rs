@@ -370,7 +370,9 @@ impl Core {
                 self.monitors.transit.observe(self.now, passed, lateness);
             }
         }
-        self.now += passed.min(self.config.heartbeat * 2);
+        let counted = passed.min(self.config.heartbeat * 2);
+        self.loads.note_pause(passed - counted);
+        self.now += counted;
     }
 
     /// Whether `time` has come. If not, the next poll will be no later.

@@ -97,6 +97,11 @@ impl Loads {
         self.counted_elsewhere_until = now + self.silence + self.timing.grace;
     }
 
+    /// This node's clock has left out `time`, in which its former source's ran on.
+    pub fn note_pause(&mut self, time: Duration) {
+        self.counted_elsewhere_until = self.counted_elsewhere_until.saturating_sub(time);
+    }
+
     /// Takes the replicas that a new topology shows at other sources. One that has left is counted
     /// there, and the link that it left may delay or lose its farewell.
     pub fn note_elsewhere(&mut self, elsewhere: BTreeMap<NodeId, Move>) {
@@ -118,11 +123,13 @@ impl Loads {
         if last.is_some_and(is_overtaken) || load.precedes(moved) {
             return;
         }
-        // Stray reports may be late ones, from a node now counted elsewhere. A node that has once
-        // reported steadily still counts if it is starved and reports only in bursts.
+        // Stray reports may be late ones, from a node now counted elsewhere. A starved node reports
+        // only in bursts. It counts if it once reported steadily, or has run on since the last burst.
         let is_steady = |since: Duration, until: Duration| until >= since + self.silence / 4;
+        let sent = |load: &Load| Duration::from_millis(load.sent_ms);
+        let has_run_on = |last: &Load| load.boot == last.boot && is_steady(sent(last), sent(&load));
         let since = last
-            .filter(|last| is_recent(last) || is_steady(last.since, last.at))
+            .filter(|it| is_recent(it) || is_steady(it.since, it.at) || has_run_on(&it.load))
             .map_or(now, |last| last.since);
         // If another run is listed elsewhere, the next topology will show which of the two is alive.
         if !is_steady(since, now) || moved.is_some_and(|moved| moved.boot != load.boot) {
@@ -338,6 +345,12 @@ mod tests {
             (900, 900, slow)
         ]));
         assert!(!counts(&[(0, 0, slow), (100, 100, quick), (50, 110, slow)]));
+    }
+
+    #[test]
+    fn a_node_that_has_always_been_starved_counts_from_its_second_burst() {
+        let slow = Stretch::of(4.0);
+        assert!(counts(&[(0, 0, slow), (200, 1300, slow)]));
     }
 
     #[test]

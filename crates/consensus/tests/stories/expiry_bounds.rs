@@ -134,6 +134,21 @@ fn slow_links_cause_no_election_and_delay_expiry_only_within_the_bound() {
 }
 
 #[test]
+fn a_replica_that_moves_as_it_starves_is_soon_counted_again() {
+    let unmoved = Scene::new(3).life_of_a_lease(most_are_starved);
+    let mut scene = Scene::new(3);
+    scene.cluster.cut.extend([(REPLICA, SOURCE), (REPLICA, 3)]);
+    while scene.cluster.core(REPLICA).source() != Some(NodeId(LEADER)) {
+        scene.run(10 * MS, nobody);
+    }
+    let moved = scene.life_of_a_lease(most_are_starved);
+    assert!(
+        moved > unmoved - 3 * SECOND,
+        "{moved:?} against {unmoved:?}"
+    );
+}
+
+#[test]
 fn expiry_resumes_when_starved_nodes_recover() {
     let life = starved().life_of_a_lease(nobody);
     assert!(life <= longest_life(10 * MS), "{life:?}");
