@@ -15,7 +15,7 @@ use crate::{
     Disk, DiskFile, Run, RunName, RunShrinker, RunWriter,
     codec::{Encode, Format, PREAMBLE_BYTES},
     error::Result,
-    files::{self, Extent, NewFile, Pace},
+    files::{self, Extent, NewFile, Pace, WholeFile},
     patch,
     values::run,
 };
@@ -280,14 +280,16 @@ impl CheckpointWriter {
     }
 
     /// Makes the checkpoint durable and visible, and returns its size on disk.
-    pub fn finish(mut self, meta: &[u8]) -> Result<u64> {
+    pub fn finish(self, meta: &[u8]) -> Result<u64> {
+        self.write_out(meta)?.install()
+    }
+
+    pub fn write_out(mut self, meta: &[u8]) -> Result<WholeFile> {
         let mut footer = Vec::new();
         footer.sized(meta);
         footer.append(&mut self.lengths);
         self.file.write_footer(&footer, self.index.0)?;
-        let size = self.file.len();
-        self.file.install()?;
-        Ok(size)
+        self.file.write_out()
     }
 }
 

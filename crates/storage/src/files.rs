@@ -186,6 +186,11 @@ impl NewFile {
         self.install()
     }
 
+    pub fn write_out(mut self) -> Result<WholeFile> {
+        self.flush(self.buffer.len(), u64::MAX)?;
+        Ok(WholeFile(self))
+    }
+
     pub fn install(mut self) -> Result<()> {
         self.flush(self.buffer.len(), 0)?;
         self.disk.rename(&temporary(&self.name), &self.name)?;
@@ -211,6 +216,21 @@ impl NewFile {
         }
         self.broken = false;
         Ok(())
+    }
+}
+
+/// A file that has taken all its room, but not yet its name. Dropping it gives the room back.
+pub struct WholeFile(NewFile);
+
+impl WholeFile {
+    pub fn size(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// Makes it durable and visible, and returns its size.
+    pub fn install(self) -> Result<u64> {
+        let size = self.size();
+        self.0.install().map(|()| size)
     }
 }
 

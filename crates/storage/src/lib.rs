@@ -22,7 +22,7 @@ pub use disk::{Birthmark, Disk, DiskFile, FolderLock, Io, IoScope, Overlay, Real
 pub use disk::{DiskSpeed, MemDisk};
 pub use error::StorageError;
 pub use files::{
-    Pace, read_small_file, scrub_small_file, write_birthmarked_file, write_small_file,
+    Pace, WholeFile, read_small_file, scrub_small_file, write_birthmarked_file, write_small_file,
     write_small_file_for,
 };
 pub use history::{

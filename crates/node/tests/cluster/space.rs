@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use tidewater_node::{
     Node, Retention,
     machine::{
-        Backfiller, Call, HistoryCheck, Peers, Progress, RetentionPoller, Tuning, compaction_due,
+        Backfiller, Call, HistoryCheck, Peers, Point, Progress, RetentionPoller, Tuning,
+        compaction_due,
     },
 };
 use tidewater_state::Op;
@@ -475,6 +476,43 @@ async fn a_full_disk_gets_back_the_room_of_a_few_keys_all_over_one_large_run() {
     }
 }
 
+impl Manual {
+    fn keep_fetching(&mut self, peer: &Self) -> Option<Point> {
+        (0..100).find_map(|_| {
+            self.now += Duration::from_secs(1);
+            (self.checkpointer).want_snapshot(NodeId(1), peer.store.applied());
+            match self.checkpointer.step(&peer.peer(), self.now).unwrap() {
+                Progress::Fetched(point) => Some(point),
+                _ => None,
+            }
+        })
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_gets_the_room_of_history_if_the_store_fills_the_disk() {
+    for is_crowded in [false, true] {
+        let mut peer = Manual::filled(3).await;
+        let mut node = peer.restarted(0);
+        node.store.load_all().unwrap();
+        for member in [&mut peer, &mut node] {
+            for round in 1..4 {
+                member.apply((0..KEYS).map(|number| put_value(number, round)));
+                member.tend();
+            }
+        }
+        peer.overwrite(0..KEYS);
+        if is_crowded {
+            let other = node.disk.create("other").unwrap();
+            other.write(0, &vec![0; 8 << 20]).unwrap();
+        }
+        let history_bytes = node.store.history.disk_bytes();
+        node.leave_free(100 << 10);
+        assert_eq!(node.keep_fetching(&peer).is_none(), is_crowded);
+        assert_eq!(node.store.history.disk_bytes() == history_bytes, is_crowded);
+    }
+}
+
 #[tokio::test]
 async fn a_snapshot_that_does_not_fit_reuses_the_values_that_the_node_has_and_no_others() {
     for has_diverged in [false, true] {
@@ -488,15 +526,7 @@ async fn a_snapshot_that_does_not_fit_reuses_the_values_that_the_node_has_and_no
         peer.overwrite(0..10);
         let _ = node.disk.remove("ballast");
         node.leave_free(100 << 10);
-        let fetched = (0..100).find_map(|_| {
-            node.now += Duration::from_secs(1);
-            node.checkpointer
-                .want_snapshot(NodeId(1), peer.store.applied());
-            match node.checkpointer.step(&peer.peer(), node.now).unwrap() {
-                Progress::Fetched(point) => Some(point),
-                _ => None,
-            }
-        });
+        let fetched = node.keep_fetching(&peer);
         assert_eq!(fetched.is_none(), has_diverged);
         let Some(point) = fetched else { continue };
         node.applier.install(point.position).unwrap();
@@ -691,6 +721,29 @@ async fn the_log_has_a_checkpoints_room_only_while_that_would_not_fit() {
     }
 }
 
+#[tokio::test]
+async fn a_checkpoint_that_fails_in_enough_room_keeps_that_until_the_log_waits() {
+    for is_waiting in [false, true] {
+        let mut node = node_in_mid_checkpoint().await;
+        node.store.relieve_log(is_waiting).unwrap();
+        // As when each try finds its room taken, and that is given back before the node looks.
+        node.leave_free(0);
+        node.disk.overstate_room(600_000);
+        assert!(!(0..20).any(|_| matches!(node.step_after(20), Progress::Written(_))));
+        assert_eq!(node.store.log.is_leaving_free(), !is_waiting);
+    }
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_fails_in_its_index_leaves_no_run_behind() {
+    let mut node = node_in_mid_checkpoint().await;
+    let before = node.runs();
+    // The new run is no larger than the one that it replaces.
+    node.leave_free(before[0].1);
+    assert!(!(0..5).any(|_| matches!(node.step_after(0), Progress::Written(_))));
+    assert_eq!(node.runs()[..], before[..1]);
+}
+
 /// About the size of the index of [`node_with_a_large_index`]. It is four reserves.
 const LARGE_INDEX: u64 = 1 << 20;
 
@@ -738,6 +791,20 @@ async fn history_leaves_room_for_a_large_index() {
     assert!(!node.refuses_puts_with(LARGE_INDEX * 5 / 4));
     assert!(history.seal_through(history.head()).is_err());
     assert!(node.disk.available_bytes().unwrap() > LARGE_INDEX);
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_the_log_waits_for_goes_ahead_of_history_while_puts_still_fit() {
+    let mut node = node_with_a_large_index().await;
+    node.delete(0..KEYS);
+    assert!(!node.refuses_puts_with(LARGE_INDEX * 5 / 4));
+    // For a frame that is larger than the room that puts leave.
+    node.store.relieve_log(true).unwrap();
+    assert!((0..20).any(|_| {
+        node.now += Duration::from_secs(10);
+        let step = node.checkpointer.step(&Peer(None), node.now);
+        matches!(step.unwrap(), Progress::Written(_))
+    }));
 }
 
 #[tokio::test]

@@ -42,6 +42,7 @@ struct Volume {
     unsynced_names: Vec<NameChange>,
     locks: BTreeMap<String, Weak<()>>,
     capacity: Option<u64>,
+    overstated_bytes: u64,
     steps_until_crash: Option<u64>,
     fail_next_sync: bool,
     /// Syncs of files wait for as long as this guard lives.
@@ -261,6 +262,11 @@ impl MemDisk {
         self.volume.lock().capacity = bytes;
     }
 
+    /// Reports this much more free space than writes get.
+    pub fn overstate_room(&self, bytes: u64) {
+        self.volume.lock().overstated_bytes = bytes;
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.volume.lock().used_bytes()
     }
@@ -413,7 +419,10 @@ impl Disk for MemDisk {
     }
 
     fn available_bytes(&self) -> Result<u64> {
-        Ok(self.volume.lock().available_bytes())
+        let volume = self.volume.lock();
+        Ok(volume
+            .available_bytes()
+            .saturating_add(volume.overstated_bytes))
     }
 
     fn capacity_bytes(&self) -> Result<u64> {

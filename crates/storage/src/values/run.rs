@@ -17,7 +17,7 @@ use crate::{
     Disk, DiskFile,
     codec::{self, Decoder, Encode, Format, PREAMBLE_BYTES},
     error::{Result, StorageError},
-    files::{self, Extent, NewFile, Pace},
+    files::{self, Extent, NewFile, Pace, WholeFile},
 };
 
 const FORMAT: Format = Format {
@@ -211,12 +211,14 @@ impl RunWriter {
     }
 
     /// Makes the run durable, and returns its size on disk.
-    pub fn finish(mut self) -> Result<u64> {
+    pub fn finish(self) -> Result<u64> {
+        self.write_out()?.install()
+    }
+
+    pub fn write_out(mut self) -> Result<WholeFile> {
         self.close_block()?;
         self.file.write_footer(&self.footer, self.seed)?;
-        let size = self.file.len();
-        self.file.install()?;
-        Ok(size)
+        self.file.write_out()
     }
 
     fn close_block(&mut self) -> Result<()> {

@@ -260,14 +260,19 @@ impl Checkpointer {
                 } else {
                     tracing::warn!(%error, "a checkpoint or snapshot was abandoned, and will be retried");
                 }
-                if was_fetch {
-                    self.reuses_runs = matches!(error, Failure::Disk(_));
-                }
+                let (lacked_room, had_reused) =
+                    (matches!(error, Failure::Disk(_)), self.reuses_runs);
                 self.merger = None;
                 let spent = self.job.take().map(|job| now - job.started);
                 self.retry_at = now + RETRY_DELAY.max(spent.unwrap_or_default());
-                if was_own && matches!(error, Failure::Disk(_)) {
+                if was_own && lacked_room {
                     self.note_cramped(now)?;
+                }
+                if was_fetch {
+                    self.reuses_runs = lacked_room;
+                    if lacked_room && had_reused {
+                        self.store.make_room_for_a_snapshot()?;
+                    }
                 }
                 Ok(Progress::Idle)
             }
@@ -702,11 +707,14 @@ impl Checkpointer {
             now - job.started,
         );
         let through = job.needs_history.min(store.history.head());
+        // History gets the room that was kept for it only once it has taken its own.
+        let draft = job.draft.write_out(&job.point)?;
         store.set_draft_bytes(Some(job.room_bytes));
         match store.history.seal_at(pace, through) {
             // History may need the very room that this frees.
             Err(StorageError::Full(_))
                 if matches!(job.source, Source::Peer(_))
+                    || store.space.is_log_waiting()
                     || (job.names_merged && store.is_short_of_space())
                     || self.would_free_room()?
                     || self.would_relieve(now)? =>
@@ -723,7 +731,7 @@ impl Checkpointer {
             runs,
             index_bytes,
             run_bytes,
-        } = job.draft.finish(&job.point)?;
+        } = draft.install()?;
         let is_whole = job.reused.is_none()
             && !matches!(
                 job.source,

@@ -22,6 +22,8 @@ pub(super) struct Cramped {
     live_bytes: u64,
     /// The room in which it is worth trying again.
     needed_bytes: u64,
+    /// It seemed to fit, and the log was taking no room.
+    is_unexplained: bool,
 }
 
 impl Cramped {
@@ -34,8 +36,10 @@ impl Cramped {
         at: Duration,
     ) -> Result<Self, StorageError> {
         let free_bytes = store.disks.data.available_bytes()?;
-        // A second failure in enough room shows that one of the two figures is wrong.
-        let is_misjudged = bytes <= free_bytes && last.is_some();
+        // While writes go on, the log and history can take room that they have given back by now.
+        let is_unexplained = bytes <= free_bytes && store.space.is_log_waiting();
+        // A second such failure shows that one of the two figures is wrong.
+        let is_misjudged = is_unexplained && last.is_some_and(|last| last.is_unexplained);
         let needed_bytes = if is_misjudged {
             store.last_resort_room()?.saturating_add(bytes)
         } else {
@@ -47,6 +51,7 @@ impl Cramped {
             free_bytes,
             live_bytes: store.state().live_bytes(),
             needed_bytes,
+            is_unexplained,
         })
     }
 

@@ -2,7 +2,7 @@
 
 use tidewater_state::{Chunk, IndexEncoder, Record, State};
 use tidewater_storage::{
-    CheckpointWriter, Checkpoints, Pace, RunName, RunShrinker, RunWriter, StorageError,
+    CheckpointWriter, Checkpoints, Pace, RunName, RunShrinker, RunWriter, StorageError, WholeFile,
 };
 use tidewater_wire::Revision;
 
@@ -22,6 +22,13 @@ pub struct Draft {
     run: NewRun,
     keys: IndexEncoder,
     index: CheckpointWriter,
+}
+
+/// A checkpoint that has taken all its room. Dropping it gives all of that back.
+pub(crate) struct WholeDraft {
+    runs: Runs,
+    run: Option<WholeFile>,
+    index: WholeFile,
 }
 
 /// A checkpoint that is durable.
@@ -120,20 +127,34 @@ impl Draft {
         self.run.push(record)
     }
 
-    /// The run is durable before the index that names it. A run with nothing live is left out.
-    pub fn finish(mut self, point: &Point) -> Result<Written, StorageError> {
+    pub fn finish(self, point: &Point) -> Result<Written, StorageError> {
+        self.write_out(point)?.install()
+    }
+
+    /// A run with nothing live is left out.
+    pub(crate) fn write_out(mut self, point: &Point) -> Result<WholeDraft, StorageError> {
         if let Some(chunk) = self.keys.finish() {
             self.index.push(&chunk)?;
         }
         let mut runs = self.runs;
         runs.all.retain(|run| run.live_bytes > 0);
-        let added = self.run.finish()?;
+        let (added, run) = self.run.write_out()?.unzip();
         runs.all.extend(added);
-        let index_bytes = self.index.finish(&manifest::encode(point, &runs))?;
-        Ok(Written {
+        Ok(WholeDraft {
+            index: self.index.write_out(&manifest::encode(point, &runs))?,
+            run: run.flatten(),
             runs,
-            index_bytes,
-            run_bytes: added.map_or(0, |run| run.file_bytes),
+        })
+    }
+}
+
+impl WholeDraft {
+    /// The run is durable before the index that names it.
+    pub fn install(self) -> Result<Written, StorageError> {
+        Ok(Written {
+            run_bytes: self.run.map_or(Ok(0), WholeFile::install)?,
+            index_bytes: self.index.install()?,
+            runs: self.runs,
         })
     }
 }
@@ -174,16 +195,24 @@ impl NewRun {
     }
 
     /// `None` if it is empty.
-    pub fn finish(mut self) -> Result<Option<NamedRun>, StorageError> {
+    pub fn finish(self) -> Result<Option<NamedRun>, StorageError> {
+        let (named, file) = self.write_out()?.unzip();
+        file.flatten().map(WholeFile::install).transpose()?;
+        Ok(named)
+    }
+
+    /// Also returns the file that is yet to be installed, unless it was written in place.
+    fn write_out(mut self) -> Result<Option<(NamedRun, Option<WholeFile>)>, StorageError> {
         if self.named.record_bytes == 0 {
             return Ok(None);
         }
         self.named.live_bytes = self.named.record_bytes;
-        self.named.file_bytes = match self.output {
-            Output::NewFile(writer) => writer.finish()?,
-            Output::InPlace(shrinker) => shrinker.finish()?,
+        let (bytes, file) = match self.output {
+            Output::NewFile(writer) => writer.write_out().map(|it| (it.size(), Some(it)))?,
+            Output::InPlace(shrinker) => (shrinker.finish()?, None),
         };
-        Ok(Some(self.named))
+        self.named.file_bytes = bytes;
+        Ok(Some((self.named, file)))
     }
 }
 

@@ -115,6 +115,17 @@ impl Store {
         Ok(())
     }
 
+    /// Call when a snapshot has not fitted even on top of this node's runs. Its size is not known, so
+    /// the next try gets twice the room.
+    pub(crate) fn make_room_for_a_snapshot(&self) -> Result<(), StorageError> {
+        if !self.is_last_resort_due()? {
+            return Ok(());
+        }
+        let doubled = self.disks.data.available_bytes()?.saturating_mul(2);
+        let wanted = doubled.max(self.tuning.reserve_bytes);
+        self.make_room_at_any_cost(wanted.min(self.last_resort_room()?))
+    }
+
     fn has_one_disk(&self) -> Result<bool, StorageError> {
         Ok(self.disks.data.capacity_bytes()? == self.disks.log.capacity_bytes()?)
     }
