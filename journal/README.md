@@ -451,3 +451,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Replicas that were seeded from one folder shared an id](bug-replicas-shared-an-id.md)
 - [A distant voter with a new disk got no vote under load](bug-distant-voter-got-no-vote.md)
 - [Five steps of the manual failed](bug-steps-of-the-upgrade-guide.md)
+- [Starved nodes abstained, so the lease clock ran on](bug-starved-nodes-abstained.md)
+- [A checkpoint that failed once could lose its room for good](bug-checkpoint-gave-up-its-room.md)
