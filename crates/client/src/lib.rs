@@ -81,3 +81,9 @@ pub use tidewater_wire::{
 pub use txn::{Condition, Operation, Txn};
 pub use watch::view::{ChangedKeys, View};
 pub use watch::watches::{Changes, Watch, WatchOptions};
+
+/// What views are made of, for the resolver, which needs the events of several ranges in order.
+#[doc(hidden)]
+pub mod mirror {
+    pub use crate::watch::mirror::{Mirror, Update, apply, index};
+}

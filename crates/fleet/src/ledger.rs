@@ -7,11 +7,11 @@ use tidewater_client::{
     discovery::{LISTINGS, RECORDS, split_key},
     leader_among,
 };
+use tidewater_resolver::succession::{self, Fate, Identity, Lifetime, Moment, Timing};
 
 use crate::{
-    baseline::{self, Fate, Lifetime, Moment, Timing},
     liveness::Liveness,
-    report::{self, ElectionState, Report, name_as_text},
+    report::{self, ElectionState, InstanceCounts, Report, name_as_text},
 };
 
 /// The TTL that is assumed for a service when no node knows any of its leases.
@@ -34,7 +34,7 @@ pub struct Ledger {
 #[derive(Default)]
 struct Service {
     registered: BTreeMap<Vec<u8>, Instance>,
-    /// Oldest departure first. Each takes 56 bytes until [`Ledger::forget_before`] drops it.
+    /// Oldest departure first. Each takes 80 bytes until [`Ledger::forget_before`] drops it.
     departed: VecDeque<Lifetime>,
     last_emptied: Moment,
 }
@@ -43,6 +43,8 @@ struct Instance {
     arrived: Moment,
     listing_lease: Option<i64>,
     record_lease: Option<i64>,
+    /// The Unix time of the last renewal that a report saw. The nodes forget it with the lease.
+    renewed: Option<u64>,
 }
 
 #[derive(Default)]
@@ -89,6 +91,7 @@ impl Ledger {
             arrived: self.moment,
             listing_lease: None,
             record_lease: None,
+            renewed: None,
         });
         let lease = (change == Change::Put).then_some(entry.lease);
         if is_listing {
@@ -98,12 +101,15 @@ impl Ledger {
         }
         if instance.lease().is_none() {
             service.departed.push_back(Lifetime {
+                identity: Identity::of(id),
                 arrived: instance.arrived,
                 fate: match change {
                     Change::Expired => Fate::Lost(self.moment),
                     _ => Fate::Stopped(self.moment),
                 },
                 ttl: None,
+                // In a deployment, an instance runs on for a while beside its replacement.
+                renewed: instance.renewed.filter(|_| change == Change::Expired),
             });
             service.registered.remove(id);
             if service.registered.is_empty() {
@@ -148,23 +154,24 @@ impl Ledger {
     }
 
     /// `now` is the Unix time by the cluster's clock.
-    pub fn report(&self, liveness: &Liveness, now: u64) -> Report {
+    pub fn report(&mut self, liveness: &Liveness, now: u64) -> Report {
         let now = now.max(self.moment.seconds);
         let registered: usize = self.services.values().map(|it| it.registered.len()).sum();
         let mut report = Report::default();
-        for (name, service) in &self.services {
+        for (name, service) in &mut self.services {
             let instances = service.registered.values();
-            let heard = instances.clone().filter_map(|it| liveness.get(it.lease()?));
+            let heard = instances.filter_map(|it| liveness.get(it.lease()?));
             let longest_ttl = heard.map(|heard| heard.ttl_seconds).max();
             let timing = Timing {
                 now,
                 ttl: longest_ttl.unwrap_or(DEFAULT_TTL_SECONDS),
                 expiry_delay: EXPIRY_DELAY_SECONDS + (registered / EXPIRIES_PER_SECOND) as u64,
             };
-            let lifetimes = instances
-                .map(|instance| instance.lifetime(liveness, now))
-                .chain(service.departed.iter().copied());
-            let instances = baseline::count(lifetimes.collect(), timing);
+            let lifetimes: Vec<_> = (service.registered.iter_mut())
+                .map(|(id, instance)| instance.observe(id, liveness, now))
+                .chain(service.departed.iter().copied())
+                .collect();
+            let instances = count(&lifetimes, timing);
             let name = name_as_text(name);
             report.instances += instances;
             report.services.push(report::Service { name, instances });
@@ -181,6 +188,23 @@ impl Ledger {
         }
         report
     }
+}
+
+/// A service should have its live instances, and one more for each that has gone and is not replaced.
+fn count(lifetimes: &[Lifetime], timing: Timing) -> InstanceCounts {
+    let mut counts = InstanceCounts::default();
+    let replaced = succession::replaced(lifetimes, timing);
+    for (lifetime, _) in lifetimes.iter().zip(replaced).filter(|(_, it)| !it) {
+        counts.expected += 1;
+        *match lifetime.fate {
+            Fate::Back => &mut counts.back,
+            Fate::Unlisted => &mut counts.unlisted,
+            Fate::Silent => &mut counts.silent,
+            Fate::Lost(_) => &mut counts.lost,
+            Fate::Stopped(_) => &mut counts.stopped,
+        } += 1;
+    }
+    counts
 }
 
 impl Service {
@@ -210,20 +234,23 @@ impl Instance {
         self.listing_lease.or(self.record_lease)
     }
 
-    fn lifetime(&self, liveness: &Liveness, now: u64) -> Lifetime {
+    fn observe(&mut self, id: &[u8], liveness: &Liveness, now: u64) -> Lifetime {
         // An address that was put without a lease has no session to hear from.
         let fate = match self.lease() {
-            Some(lease) if lease != 0 && !liveness.is_alive(lease) => {
-                let idle_seconds = liveness.get(lease).map(|it| it.idle_ms.div_ceil(1000));
-                Fate::Silent(idle_seconds.map(|idle| now.saturating_sub(idle)))
-            }
+            Some(lease) if lease != 0 && !liveness.is_alive(lease) => Fate::Silent,
             _ if self.listing_lease.is_some() => Fate::Back,
             _ => Fate::Unlisted,
         };
-        let arrived = self.arrived;
         let heard = self.lease().and_then(|lease| liveness.get(lease));
-        let ttl = heard.map(|heard| heard.ttl_seconds);
-        Lifetime { arrived, fate, ttl }
+        let renewed = heard.map(|it| now.saturating_sub(it.idle_ms.div_ceil(1000)));
+        self.renewed = self.renewed.max(renewed);
+        Lifetime {
+            identity: Identity::of(id),
+            arrived: self.arrived,
+            fate,
+            ttl: heard.map(|heard| heard.ttl_seconds),
+            renewed: self.renewed,
+        }
     }
 }
 

@@ -6,16 +6,15 @@
 //!
 //! ```text
 //! the store's history -> follow -> ledger (who was there) --+
-//!                                                           +-> baseline -> report -> site
+//!                                                           +-> report -> site
 //! every node -> nodes -> liveness (who is heard from) ------+
 //! ```
 //!
 //! Nothing is saved or written. The baseline comes from the store's history, so it survives a power
 //! cut, and an observer that starts after the cut has it too.
 //!
-//! `ledger`, `liveness`, `baseline` and `report` take the time as an argument and do no I/O.
+//! `ledger`, `liveness` and `report` take the time as an argument and do no I/O.
 
-mod baseline;
 mod follow;
 mod ledger;
 mod liveness;

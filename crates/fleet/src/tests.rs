@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use tidewater_client::{KeyValue, wire::operatorpb::Session};
+use tidewater_resolver::succession::Moment;
 
 use crate::{
     ElectionState, Report,
-    baseline::Moment,
     ledger::{
         Change::{self, Expired, Put, Removed},
         Ledger,
@@ -42,7 +42,7 @@ impl Story {
         self
     }
 
-    fn report(&self, alive: Range<i64>) -> Report {
+    fn report(&mut self, alive: Range<i64>) -> Report {
         let mut liveness = Liveness::default();
         alive.for_each(|lease| liveness.add(&session(lease, 0, false)));
         self.ledger.report(&liveness, self.moment.seconds)
@@ -123,6 +123,45 @@ fn a_second_blip_during_the_recovery_keeps_the_first_baseline() {
     story.reads(0..0, "4 silent, 6 lost of 10");
     story.at(515, Expired, 11..15).at(600, Put, 21..30);
     story.reads(21..30, "9 back, 1 lost of 10");
+}
+
+#[test]
+fn two_quick_restarts_under_new_ids_keep_the_baseline() {
+    let mut story = Story::default();
+    story.at(100, Put, 1..11).at(500, Put, 11..21);
+    story.at(504, Put, 21..31).reads(21..31, "10 back of 10");
+    story.at(507, Expired, 1..11).reads(21..31, "10 back of 10");
+    story
+        .at(511, Expired, 11..21)
+        .reads(21..31, "10 back of 10");
+}
+
+#[test]
+fn a_rolling_restart_hides_no_crash() {
+    for first in [4, 14] {
+        let mut story = Story::default();
+        story.at(100, Put, 1..7);
+        for (old, new) in (4..7).zip(first..) {
+            story
+                .at(502, Removed, old..old + 1)
+                .at(502, Put, new..new + 1);
+        }
+        story.reads(first..first + 3, "3 back, 3 silent of 6");
+        story
+            .at(508, Expired, 1..4)
+            .reads(first..first + 3, "3 back, 3 lost of 6");
+    }
+}
+
+#[test]
+fn instances_that_were_seen_alive_together_do_not_replace_each_other() {
+    let mut story = Story::default();
+    story.at(100, Put, 1..5).at(104, Put, 5..9);
+    story.change(107, Put, "other", 0);
+    story.reads(1..9, "8 back of 8");
+    story
+        .at(115, Expired, 1..5)
+        .reads(5..9, "4 back, 4 lost of 8");
 }
 
 #[test]
@@ -216,19 +255,19 @@ fn an_instance_that_fails_its_check_is_expected_but_not_back() {
 #[test]
 fn an_election_is_led_only_by_a_live_oldest_candidate() {
     let mut story = Story::default();
-    let state = |story: &Story, alive| story.report(alive).leaderless.pop().map(|it| it.state);
+    let state = |story: &mut Story, alive| story.report(alive).leaderless.pop().map(|it| it.state);
     story.change(100, Put, "/elections/e/note", 0);
     assert_eq!(story.report(0..0).elections.expected, 0);
     story.change(100, Put, "/elections/e/b", 1);
     story.change(100, Put, "/elections/e/a", 2);
-    assert_eq!(state(&story, 1..3), Some(ElectionState::Blocked));
+    assert_eq!(state(&mut story, 1..3), Some(ElectionState::Blocked));
     story.change(101, Removed, "/elections/e/note", 0);
-    assert_eq!(state(&story, 1..3), None);
-    assert_eq!(state(&story, 2..3), Some(ElectionState::Silent));
+    assert_eq!(state(&mut story, 1..3), None);
+    assert_eq!(state(&mut story, 2..3), Some(ElectionState::Silent));
     story.change(110, Expired, "/elections/e/b", 0);
     assert_eq!(story.report(2..3).elections.led, 1);
     story.change(120, Expired, "/elections/e/a", 0);
-    assert_eq!(state(&story, 0..0), Some(ElectionState::Vacant));
+    assert_eq!(state(&mut story, 0..0), Some(ElectionState::Vacant));
     story.ledger.forget_before(121);
     assert_eq!(story.report(0..0), Report::default());
 }

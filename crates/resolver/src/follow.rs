@@ -1,33 +1,34 @@
 //! The task that follows one scope in the store, and publishes its snapshots.
 
 use std::{
+    convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use futures_util::future::{BoxFuture, select_all};
 use tidewater_client::{
-    ChangedKeys, Client, Error, KeyRange, View,
-    wire::{Code, errors},
+    ChangedKeys, Client, Error, Event, EventType, Result,
+    mirror::{self, Mirror, Update},
+    wire::{Code, Method, errors, pb},
 };
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::{
-    directory::{Directory, Section, Snapshot, Unanswerable},
+    directory::{Directory, Snapshot, Unanswerable},
+    history::{Backlog, Step, range_of},
     leaders,
     list::{BadRecords, Entries, Lists},
     scope::{Kind, Scope},
-    services::ServiceLists,
+    services::{Listing, ServiceLists},
 };
 
-/// Changes are gathered for this long, so that a storm builds each list at most 50 times a second,
-/// and a listing and a record that were written together usually show together.
+/// Changes are gathered for this long, so that a storm builds each list at most 50 times a second.
 const BATCH_TIME: Duration = Duration::from_millis(20);
+/// Fresh lists wait no longer than this for the history that says why instances have gone.
+const HISTORY_TIME: Duration = Duration::from_secs(10);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
 /// Each try with a wrong password costs a node a password hash.
 const RETRY_AFTER_REJECTION: Duration = Duration::from_secs(3);
-
-static NO_ENTRIES: Entries = Entries::new();
 
 /// Follows the scope at `index` in the directory, through any outage or refusal.
 pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hold: Duration) {
@@ -35,186 +36,231 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
         .sections()
         .nth(index)
         .expect("the index is a scope's");
-    let lists = Arc::unwrap_or_clone(saved)
+    let now = Instant::now();
+    let lists = (Arc::unwrap_or_clone(saved).ok())
+        .filter(|saved| directory.freshness(saved, now).is_ok())
         .map(|saved| saved.lists)
         .unwrap_or_default();
     let mut follower = Follower {
+        client: &client,
+        directory: &directory,
+        index,
         scope,
-        sources: scope
-            .prefixes()
-            .into_iter()
-            .map(|prefix| Source::new(&client, prefix))
-            .collect(),
-        changed: ChangedKeys::Any,
-        services: ServiceLists::new(&lists, hold, Instant::now()),
+        backlog: Backlog::default(),
+        services: ServiceLists::new(&lists, hold, now),
+        candidates: Entries::new(),
         lists,
         bad_records: BadRecords::new(),
+        has_logged_failure: false,
     };
+    let wanted = scope.prefixes();
+    let mut allowed = wanted.clone();
     loop {
-        follower.step().await;
-        let batch_end = tokio::time::Instant::now() + BATCH_TIME;
-        loop {
-            tokio::select! {
-                biased;
-                () = sleep_until(batch_end) => break,
-                () = follower.step() => {}
+        let may_list = allowed.first() == wanted.first();
+        if !may_list {
+            follower.show_denial();
+        }
+        let permitted = tokio::select! {
+            Err(error) = follower.follow(&allowed), if may_list => {
+                follower.handle_failure(&error, &allowed).await
             }
+            permitted = other_permissions(&client, &wanted, &allowed), if allowed != wanted => permitted,
+        };
+        for prefix in allowed.iter().filter(|it| !permitted.contains(it)) {
+            follower.has_logged_failure = true;
+            tracing::warn!(
+                ?prefix,
+                "the store denies the login or the permission; showing nothing of this prefix; let the user read it, or choose names with --service and --election"
+            );
         }
-        if let Some(section) = follower.section() {
-            directory.publish(index, section);
-        }
+        allowed = permitted;
     }
 }
 
 struct Follower<'a> {
+    client: &'a Client,
+    directory: &'a Directory,
+    index: usize,
     scope: &'a Scope,
-    /// One for each of [`Scope::prefixes`].
-    sources: Vec<Source>,
-    /// What has changed since `lists` was brought up to date.
-    changed: ChangedKeys,
+    backlog: Backlog,
     services: ServiceLists,
+    /// The keys of a scope of elections.
+    candidates: Entries,
     lists: Lists,
     bad_records: BadRecords,
+    has_logged_failure: bool,
 }
 
 impl Follower<'_> {
-    async fn step(&mut self) {
-        let steps = self
-            .sources
-            .iter_mut()
-            .map(|source| Box::pin(source.step()));
-        match (select_all(steps).await.0, &mut self.changed) {
-            (ChangedKeys::Only(more), ChangedKeys::Only(keys)) => keys.extend(more),
-            _ => self.changed = ChangedKeys::Any,
+    /// Publishes only revisions that every prefix has reached. After an error, the last snapshot
+    /// stays, and grows old.
+    async fn follow(&mut self, prefixes: &[String]) -> Result<Infallible> {
+        let ranges: Vec<_> = prefixes.iter().map(|prefix| range_of(prefix)).collect();
+        let client = self.client.sharing_watches();
+        let (mut mirror, copies) = Mirror::start(&client, &ranges, || {}).await?;
+        if std::mem::take(&mut self.has_logged_failure) {
+            tracing::info!(?prefixes, "reading the store again");
+        }
+        let mut first = Update::Replace(copies);
+        loop {
+            let batch_end = tokio::time::Instant::now() + BATCH_TIME;
+            self.take(first, &mirror, prefixes).await;
+            self.level(&mut mirror);
+            while tokio::time::Instant::now() < batch_end
+                && let Ok(update) = timeout_at(batch_end, mirror.step()).await
+            {
+                self.take(update?, &mirror, prefixes).await;
+            }
+            let reached = (0..ranges.len()).map(|place| mirror.revision(place)).min();
+            let is_deletion = |event: &Event| event.r#type() == EventType::Delete;
+            let mut apply = |step: Step| self.services.apply(&step, Instant::now());
+            // An outage is waited out, since giving up would mean listing everything again.
+            while let Err(error) = (self.backlog)
+                .apply(
+                    self.client,
+                    reached.unwrap_or_default(),
+                    is_deletion,
+                    &mut apply,
+                )
+                .await
+            {
+                match error {
+                    Error::Unavailable(_) => sleep(RETRY_AFTER_FAILURE).await,
+                    _ => return Err(error),
+                }
+            }
+            self.level(&mut mirror);
+            self.publish(mirror.age());
+            first = mirror.step().await?;
         }
     }
 
-    /// What to publish, or `None` until every source has been read or denied.
-    fn section(&mut self) -> Option<Section> {
-        if self.sources[0].is_denied {
-            self.services.clear();
-            self.lists.clear();
-            self.bad_records.clear();
-            self.changed = ChangedKeys::Any;
-            return Some(Err(Unanswerable::Denied));
+    /// A quiet watch does not say by itself that it has passed the events that wait.
+    fn level(&self, mirror: &mut Mirror) {
+        if !self.backlog.0.is_empty() {
+            mirror.ask_to_level();
         }
-        if self
-            .sources
-            .iter()
-            .any(|source| source.view.is_none() && !source.is_denied)
-        {
-            return None;
-        }
-        let now = Instant::now();
-        let age = self
-            .sources
-            .iter()
-            .flat_map(|source| &source.view)
-            .map(View::age)
-            .max()?;
-        let changed = std::mem::replace(&mut self.changed, ChangedKeys::Only(Vec::new()));
-        match self.scope.kind() {
-            Kind::Service => {
-                let views = [0, 1, 2].map(|index| self.sources[index].entries());
-                self.services.update(views, changed, now, age);
-                self.lists = self.services.lists().clone();
-                self.bad_records = self.services.bad_records.clone();
+    }
+
+    async fn take(&mut self, update: Update, mirror: &Mirror, prefixes: &[String]) {
+        match (update, self.scope.kind()) {
+            (Update::Nothing, _) => {}
+            (Update::Apply(_, events), Kind::Service) => self.backlog.0.extend(events),
+            (Update::Replace(copies), Kind::Service) => {
+                let listing = Listing {
+                    prefixes: prefixes.into(),
+                    entries: copies.into_iter().flatten().collect(),
+                    cluster: mirror.cluster(),
+                    revision: mirror.revision(0),
+                };
+                self.take_listing(listing).await;
             }
-            Kind::Leader => leaders::update(
-                self.scope,
-                self.sources[0].entries(),
-                changed,
-                &mut self.lists,
-                &mut self.bad_records,
-            ),
+            (Update::Apply(_, events), Kind::Leader) => {
+                let keys = (events.iter()).filter_map(|it| mirror::apply(&mut self.candidates, it));
+                let changed = ChangedKeys::Only(keys.collect());
+                self.update_leaders(changed);
+            }
+            (Update::Replace(mut copies), Kind::Leader) => {
+                self.candidates = copies.remove(0);
+                self.update_leaders(ChangedKeys::Any);
+            }
         }
-        Some(Ok(Snapshot {
+    }
+
+    async fn take_listing(&mut self, listing: Listing) {
+        self.backlog.0.clear();
+        if self.services.needs_history(&listing) {
+            let read = self.services.read_history(self.client, &listing);
+            let outcome = timeout(HISTORY_TIME, read).await;
+            if !matches!(outcome, Ok(Ok(()))) {
+                tracing::warn!(
+                    ?outcome,
+                    "cannot read why instances have gone; they count as vanished"
+                );
+            }
+        }
+        self.services.take_listing(listing, Instant::now());
+    }
+
+    fn update_leaders(&mut self, changed: ChangedKeys) {
+        let (lists, bad_records) = (&mut self.lists, &mut self.bad_records);
+        leaders::update(self.scope, &self.candidates, changed, lists, bad_records);
+    }
+
+    fn publish(&mut self, age: Duration) {
+        let now = Instant::now();
+        if self.scope.kind() == Kind::Service {
+            self.services.settle(now, age);
+            self.lists = self.services.lists().clone();
+            self.bad_records = self.services.bad_records.clone();
+        }
+        let snapshot = Snapshot {
             lists: self.lists.clone(),
             bad_records: self.bad_records.clone(),
             taken: now,
             age_when_taken: age,
             is_from_file: false,
-        }))
-    }
-}
-
-/// A view of one prefix, which is opened again whenever it fails.
-struct Source {
-    client: Client,
-    prefix: String,
-    /// A view that has failed is kept, and grows old, until another is open.
-    view: Option<View>,
-    opening: Option<BoxFuture<'static, Result<View, Error>>>,
-    is_denied: bool,
-    has_logged_failure: bool,
-}
-
-impl Source {
-    fn new(client: &Client, prefix: String) -> Self {
-        let mut source = Self {
-            client: client.clone(),
-            prefix,
-            view: None,
-            opening: None,
-            is_denied: false,
-            has_logged_failure: false,
         };
-        source.open_after(Duration::ZERO);
-        source
+        self.directory.publish(self.index, Ok(snapshot));
     }
 
-    fn entries(&self) -> &Entries {
-        self.view.as_ref().map_or(&NO_ENTRIES, View::entries)
+    fn show_denial(&mut self) {
+        self.services.clear();
+        self.directory
+            .publish(self.index, Err(Unanswerable::Denied));
     }
 
-    fn open_after(&mut self, pause: Duration) {
-        let (client, range) = (
-            self.client.clone(),
-            KeyRange::prefix(self.prefix.clone().into()),
-        );
-        self.opening = Some(Box::pin(async move {
-            sleep(pause).await;
-            client.view(range).await
-        }));
-    }
-
-    /// Waits for one thing to happen. Cancelling the wait loses nothing.
-    async fn step(&mut self) -> ChangedKeys {
-        let outcome = match (&mut self.opening, &mut self.view) {
-            (Some(opening), _) => opening.await.map(|view| self.handle_opened(view)),
-            (None, Some(view)) => view.advance().await,
-            (None, None) => unreachable!("a source without a view is opening one"),
-        };
-        outcome.unwrap_or_else(|error| self.handle_failure(&error))
-    }
-
-    fn handle_opened(&mut self, view: View) -> ChangedKeys {
-        if std::mem::take(&mut self.has_logged_failure) {
-            tracing::info!(prefix = ?self.prefix, "reading the store again");
+    /// Returns the prefixes to follow next: at once if they have changed, and otherwise after a pause.
+    async fn handle_failure(&mut self, error: &Error, allowed: &[String]) -> Vec<String> {
+        if is_denial(error)
+            && let Ok(permitted) = readable(self.client, &self.scope.prefixes()).await
+            && permitted != allowed
+        {
+            return permitted;
         }
-        (self.view, self.opening, self.is_denied) = (Some(view), None, false);
-        ChangedKeys::Any
-    }
-
-    fn handle_failure(&mut self, error: &Error) -> ChangedKeys {
-        self.open_after(match error {
+        if !std::mem::replace(&mut self.has_logged_failure, true) {
+            tracing::warn!(prefixes = ?allowed, %error, "cannot read the store; still trying");
+        }
+        let pause = match error {
             Error::Rejected(_) => RETRY_AFTER_REJECTION,
             _ => RETRY_AFTER_FAILURE,
-        });
-        let is_first_failure = !std::mem::replace(&mut self.has_logged_failure, true);
-        if is_denial(error) && !self.is_denied {
-            tracing::warn!(
-                prefix = ?self.prefix, %error,
-                "showing nothing of this prefix; let the user read it, or choose names with --service and --election"
-            );
-            (self.view, self.is_denied) = (None, true);
-            return ChangedKeys::Any;
-        }
-        if is_first_failure {
-            tracing::warn!(prefix = ?self.prefix, %error, "cannot read the store; still trying");
-        }
-        ChangedKeys::Only(Vec::new())
+        };
+        sleep(pause).await;
+        allowed.into()
     }
+}
+
+/// Waits until the user may read other prefixes than those `allowed`, and returns them.
+async fn other_permissions(client: &Client, wanted: &[String], allowed: &[String]) -> Vec<String> {
+    loop {
+        sleep(RETRY_AFTER_REJECTION).await;
+        if let Ok(permitted) = readable(client, wanted).await
+            && permitted != allowed
+        {
+            return permitted;
+        }
+    }
+}
+
+/// The prefixes that the user may read. Without the first, the others are of no use.
+async fn readable(client: &Client, prefixes: &[String]) -> Result<Vec<String>> {
+    let mut readable = Vec::new();
+    for prefix in prefixes {
+        let (key, range_end) = range_of(prefix).into_wire();
+        let request = pb::RangeRequest {
+            key,
+            range_end,
+            count_only: true,
+            ..Default::default()
+        };
+        match client.read(Method::Range, &request).await {
+            Ok(pb::RangeResponse { .. }) => readable.push(prefix.clone()),
+            Err(error) if !is_denial(&error) => return Err(error),
+            Err(_) if readable.is_empty() => break,
+            Err(_) => {}
+        }
+    }
+    Ok(readable)
 }
 
 /// Whether the store has said that this user may not read the keys, or is no user.

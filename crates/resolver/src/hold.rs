@@ -4,43 +4,71 @@
 //! alive or about to be. Passing that on would empty every load balancer, or send all traffic to
 //! the first instance that returns.
 //!
-//! An instance *vanishes* when it stops being up without being failing or drained. While more have
-//! vanished lately than are up, the vanished ones stay in the list. Each instance that comes up
-//! takes the place of a vanished one, so a rolling deployment under new ids holds nothing.
+//! An instance *vanishes* when its lease expires while it is up, or it restarts. While more have
+//! vanished lately than are up, the vanished ones stay in the list. Those that another instance has
+//! replaced, by the rule in `succession`, do not count.
 //!
 //! For example, all ten instances expire, and all ten are held. Three return: three are live and
 //! seven held. When five have returned, the hold ends and the list has those five.
-//!
-//! The store does not say why a key was deleted, so a clean stop counts as vanishing too.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use tidewater_client::discovery::{Record, State};
 
-use crate::list::{Instance, List};
+use crate::{
+    list::{Instance, List},
+    succession::{self, Fate, Identity, Lifetime, Moment, Timing},
+};
 
 /// Instances that vanish within this time of each other count as vanishing at once. Their leases
-/// may have different TTLs.
-const WINDOW: Duration = Duration::from_secs(60);
+/// may have different TTLs. For the same reason, an instance may come this long before the one that
+/// it replaces vanishes.
+pub const WINDOW: Duration = Duration::from_secs(60);
+/// The store does not say what TTL an expired lease had.
+const ASSUMED_TTL_SECONDS: u64 = 10;
+/// The present, on a scale of seconds that reaches back past any instant.
+const PRESENT_SECONDS: u64 = 1 << 32;
 
-/// The present and the recently vanished instances of one service.
+/// The present and the recently departed instances of one service.
 #[derive(Default)]
 pub struct ServiceState {
-    registered: BTreeMap<Arc<str>, Arc<Record>>,
-    /// Never more than the most instances that were up at one time.
-    vanished: BTreeMap<Arc<str>, Vanished>,
-    /// The instances that have come up under other ids since [`Self::settle`] last ran.
-    newcomers: usize,
+    registered: BTreeMap<Arc<str>, Registered>,
+    /// By id, each time that it stopped being up, oldest first.
+    departed: BTreeMap<Arc<str>, Vec<Departure>>,
+    /// Counts the calls of [`Self::set`], which orders those of one instant.
+    changes: i64,
     held_until: Option<Instant>,
 }
 
-struct Vanished {
+struct Registered {
     record: Arc<Record>,
-    since: Instant,
+    /// When it entered its state, unless that was before the first listing.
+    since: Option<Stamp>,
+}
+
+struct Departure {
+    was: Registered,
+    at: Stamp,
+    has_vanished: bool,
+    /// It vanished, and nothing has been heard of its id or its address since.
+    may_be_held: bool,
+    /// When it became part of the running hold.
+    held_since: Option<Instant>,
+}
+
+type Stamp = (Instant, i64);
+
+/// What the store says of one instance.
+pub struct Sighting {
+    pub record: Option<Arc<Record>>,
+    /// Whether it is drained, or has just deregistered.
+    pub is_withdrawn: bool,
+    /// Whether it may have been so for long, as in a first listing.
+    pub is_old: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -53,104 +81,163 @@ pub struct Times {
 
 impl ServiceState {
     /// Notes what the store now says of one instance. Call [`Self::settle`] after a batch.
-    pub fn set(
-        &mut self,
-        id: Arc<str>,
-        record: Option<Arc<Record>>,
-        is_drained: bool,
-        now: Instant,
-    ) {
-        let state = record.as_ref().map(|record| record.state);
-        let previous = match record {
-            Some(record) => self.registered.insert(Arc::clone(&id), record),
-            None => self.registered.remove(&id),
-        };
-        let was_up = previous.filter(|record| record.state == State::Up);
-        if state == Some(State::Up) {
-            let has_returned = self.vanished.remove(&id).is_some();
-            self.newcomers += usize::from(was_up.is_none() && !has_returned);
-        } else if is_drained || matches!(state, Some(State::Failing | State::Drained)) {
-            self.vanished.remove(&id);
-        } else if let Some(record) = was_up {
-            self.vanished.insert(id, Vanished { record, since: now });
+    pub fn set(&mut self, id: Arc<str>, sighting: Sighting, now: Instant) {
+        self.changes += 1;
+        let at = (now, self.changes);
+        let state = sighting.record.as_ref().map(|record| record.state);
+        let may_be_held = !sighting.is_withdrawn && matches!(state, None | Some(State::Starting));
+        if let Some(last) = self.departed.get_mut(&id).and_then(|all| all.last_mut()) {
+            last.may_be_held &= may_be_held;
         }
+        let mut since = (!sighting.is_old).then_some(at);
+        match self.registered.remove(&id) {
+            Some(was) if Some(was.record.state) == state => since = was.since,
+            Some(was) if was.record.state == State::Up => {
+                let departure = Departure {
+                    was,
+                    at,
+                    has_vanished: may_be_held,
+                    may_be_held,
+                    held_since: None,
+                };
+                self.departed
+                    .entry(Arc::clone(&id))
+                    .or_default()
+                    .push(departure);
+            }
+            _ => {}
+        }
+        if let Some(record) = sighting.record {
+            self.registered.insert(id, Registered { record, since });
+        }
+    }
+
+    /// Takes up a saved list. The time of its hold starts again.
+    pub fn from_saved(list: &List, hold: Duration, now: Instant) -> Self {
+        let mut state = Self::default();
+        for Instance { id, record, held } in list.instances.iter().cloned() {
+            let was = Registered {
+                record,
+                since: None,
+            };
+            if held {
+                let departure = Departure {
+                    was,
+                    // Before any history that is read, so that whoever came since may replace it.
+                    at: (now - hold - WINDOW * 2, 0),
+                    has_vanished: true,
+                    may_be_held: true,
+                    held_since: Some(now),
+                };
+                state.departed.insert(id, vec![departure]);
+            } else {
+                state.registered.insert(id, was);
+            }
+        }
+        state
     }
 
     /// Starts, continues or ends the hold, and returns the list to answer with.
     pub fn settle(&mut self, hold: Duration, times: Times) -> List {
-        let was_holding = self.held_until.is_some();
-        let memory = if was_holding { hold } else { WINDOW };
-        self.vanished
-            .retain(|_, gone| !hold.is_zero() && gone.since + memory > times.confirmed);
-        self.forget_replaced();
-
-        let up = self
-            .registered
-            .values()
-            .filter(|record| record.state == State::Up)
-            .count();
-        self.held_until = None;
-        if self.vanished.len() > up {
-            if !was_holding {
-                self.vanished
-                    .values_mut()
-                    .for_each(|gone| gone.since = times.now);
+        self.forget_old(hold, times.confirmed);
+        let replaced = self.find_replaced(times.now);
+        let mut vanished = Vec::new();
+        for ((id, gone), is_replaced) in each(&mut self.departed).zip(replaced) {
+            if gone.may_be_held {
+                let since = *gone.held_since.get_or_insert(times.now);
+                if !is_replaced {
+                    vanished.push((since, instance(id, &gone.was.record, true)));
+                }
             }
-            // The hold ends when so many have timed out that the rest are no longer the majority.
-            let mut starts: Vec<_> = self.vanished.values().map(|gone| gone.since).collect();
-            let deciding = starts.len() - up - 1;
-            self.held_until = Some(*starts.select_nth_unstable(deciding).1 + hold);
-        } else if was_holding {
-            self.vanished.clear();
         }
-        self.list()
+        // The hold ends when so many have timed out that the rest are no longer the majority.
+        vanished.sort_by_key(|(since, _)| *since);
+        let deciding = vanished.iter().rev().nth(self.up().count());
+        self.held_until = deciding.map(|(since, _)| *since + hold);
+        if self.held_until.is_none() {
+            vanished.clear();
+            each(&mut self.departed).for_each(|(_, gone)| gone.held_since = None);
+        }
+        self.list(vanished.into_iter().map(|(_, held)| held).collect())
     }
 
-    /// Drops each vanished instance whose address is up, failing or drained under another id, and
-    /// then the oldest one for each newcomer that is left over.
-    fn forget_replaced(&mut self) {
-        let keep = self
-            .vanished
-            .len()
-            .saturating_sub(std::mem::take(&mut self.newcomers));
-        if keep == 0 {
-            self.vanished.clear();
-            return;
+    /// When [`Self::settle`] is due although nothing has changed.
+    pub fn review_at(&self, hold: Duration) -> Option<Instant> {
+        let departures = self.departed.values().flatten();
+        if self.held_until.is_none() {
+            return departures.map(|gone| gone.at.0 + WINDOW * 2).max();
         }
-        let started = self
-            .registered
-            .values()
-            .filter(|record| record.state != State::Starting);
-        let in_use: HashSet<_> = started
-            .map(|record| (&record.address, record.port))
-            .collect();
-        self.vanished
-            .retain(|_, gone| !in_use.contains(&(&gone.record.address, gone.record.port)));
-        if self.vanished.len() > keep {
-            let mut by_time: Vec<_> = std::mem::take(&mut self.vanished).into_iter().collect();
-            by_time.sort_by_key(|(_, gone)| gone.since);
-            self.vanished = by_time.into_iter().rev().take(keep).collect();
-        }
+        let held = departures.filter(|gone| gone.may_be_held);
+        Some(held.filter_map(|gone| gone.held_since).min()? + hold)
     }
 
-    fn list(&self) -> List {
-        let instance = |id: &Arc<str>, record: &Arc<Record>, held| Instance {
-            id: Arc::clone(id),
-            record: Arc::clone(record),
-            held,
+    /// A departure explains a return, which would otherwise pass for a new instance. So it is kept
+    /// for as long as that return could be taken to replace one that may be held.
+    fn forget_old(&mut self, hold: Duration, confirmed: Instant) {
+        let mut oldest = confirmed - WINDOW;
+        for (_, gone) in each(&mut self.departed) {
+            let end = gone.held_since.map_or(gone.at.0 + WINDOW, |it| it + hold);
+            gone.may_be_held &= !hold.is_zero() && end > confirmed;
+            if gone.may_be_held {
+                oldest = oldest.min(gone.at.0);
+            }
+        }
+        self.departed.retain(|_, all| {
+            all.retain(|gone| gone.at.0 + WINDOW > oldest);
+            !all.is_empty()
+        });
+    }
+
+    /// Says of each departure whether it has been replaced. One whose address is up, failing or
+    /// drained under another id counts as that instance, and is never held.
+    fn find_replaced(&mut self, now: Instant) -> Vec<bool> {
+        if !each(&mut self.departed).any(|(_, gone)| gone.may_be_held) {
+            return Vec::new();
+        }
+        let moment = |(at, revision): Stamp| Moment {
+            seconds: PRESENT_SECONDS - now.duration_since(at).as_secs(),
+            revision,
         };
-        let mut instances = Vec::with_capacity(self.registered.len());
-        if self.held_until.is_some() {
-            instances.extend(
-                self.vanished
-                    .iter()
-                    .map(|(id, gone)| instance(id, &gone.record, true)),
-            );
+        let lifetime = |id: &str, instance: &Registered, fate| Lifetime {
+            identity: Identity::of(id.as_bytes()),
+            arrived: instance.since.map(moment).unwrap_or_default(),
+            fate,
+            ttl: None,
+            renewed: None,
+        };
+        let users: HashMap<_, _> = (self.registered.iter())
+            .filter(|(_, it)| it.record.state != State::Starting)
+            .map(|(id, it)| ((&it.record.address, it.record.port), id))
+            .collect();
+        let mut lifetimes = Vec::new();
+        for (id, gone) in each(&mut self.departed) {
+            let user = users.get(&(&gone.was.record.address, gone.was.record.port));
+            gone.may_be_held &= user.is_none();
+            let fate = match gone.has_vanished {
+                true => Fate::Lost(moment(gone.at)),
+                false => Fate::Stopped(moment(gone.at)),
+            };
+            lifetimes.push(lifetime(user.unwrap_or(&id), &gone.was, fate));
         }
+        lifetimes.extend(self.up().map(|(id, it)| lifetime(id, it, Fate::Back)));
+        let timing = Timing {
+            now: PRESENT_SECONDS,
+            ttl: ASSUMED_TTL_SECONDS,
+            expiry_delay: WINDOW.as_secs() - ASSUMED_TTL_SECONDS,
+        };
+        succession::replaced(&lifetimes, timing)
+    }
+
+    fn up(&self) -> impl Iterator<Item = (&Arc<str>, &Registered)> {
+        (self.registered.iter()).filter(|(_, it)| it.record.state == State::Up)
+    }
+
+    fn list(&self, held: Vec<Instance>) -> List {
+        let mut instances = held;
         instances.extend(
             self.registered
                 .iter()
-                .map(|(id, record)| instance(id, record, false)),
+                .map(|(id, it)| instance(id, &it.record, false)),
         );
         // The sort is stable, so an instance that is both held and starting again stays held.
         instances.sort_by(|a, b| a.id.cmp(&b.id));
@@ -160,6 +247,20 @@ impl ServiceState {
 
     pub fn ids(&self) -> impl Iterator<Item = &Arc<str>> {
         self.registered.keys()
+    }
+}
+
+fn each(
+    departed: &mut BTreeMap<Arc<str>, Vec<Departure>>,
+) -> impl Iterator<Item = (&Arc<str>, &mut Departure)> {
+    (departed.iter_mut()).flat_map(|(id, all)| all.iter_mut().map(move |gone| (id, gone)))
+}
+
+fn instance(id: &Arc<str>, record: &Arc<Record>, held: bool) -> Instance {
+    Instance {
+        id: Arc::clone(id),
+        record: Arc::clone(record),
+        held,
     }
 }
 
@@ -197,13 +298,21 @@ mod tests {
             for id in ids {
                 let record = Record::at(&format!("10.0.0.{id}:80")).unwrap();
                 let record = state.map(|state| Arc::new(Record { state, ..record }));
-                self.service
-                    .set(id.to_string().into(), record, false, self.times.now);
+                self.sight(&id.to_string(), record, false);
             }
             let list = self.service.settle(self.hold, self.times);
             let held = list.serving().filter(|instance| instance.held).count();
             assert_eq!(list.held_until.is_some(), held > 0);
             (list.serving().count() - held, held)
+        }
+
+        fn sight(&mut self, id: &str, record: Option<Arc<Record>>, is_withdrawn: bool) {
+            let sighting = Sighting {
+                record,
+                is_withdrawn,
+                is_old: false,
+            };
+            self.service.set(id.into(), sighting, self.times.now);
         }
 
         fn wait(&mut self, seconds: u64) -> (usize, usize) {
@@ -232,6 +341,8 @@ mod tests {
         story.set(0..6, None);
         assert_eq!(story.wait(299), (4, 6));
         story.set(6..10, None);
+        let first_end = story.times.now + Duration::from_secs(1);
+        assert_eq!(story.service.review_at(story.hold), Some(first_end));
         assert_eq!(story.wait(1), (0, 4));
         story.times.now += Duration::from_secs(3600);
         assert_eq!(story.set(0..0, None), (0, 4));
@@ -244,7 +355,7 @@ mod tests {
         assert_eq!(story.set(0..7, Some(State::Failing)), (3, 0));
         assert_eq!(story.set(0..10, None), (0, 3));
         assert_eq!(story.set(7..8, Some(State::Failing)), (0, 2));
-        story.service.set("8".into(), None, true, story.times.now);
+        story.sight("8", None, true);
         assert_eq!(story.wait(0), (0, 1));
     }
 
@@ -261,12 +372,7 @@ mod tests {
                 state,
                 ..Record::at("10.0.0.3:80").unwrap()
             };
-            story.service.set(
-                "new".into(),
-                Some(record.into()),
-                state == State::Drained,
-                story.times.now,
-            );
+            story.sight("new", Some(record.into()), state == State::Drained);
             assert_eq!(story.wait(0), (0, held));
         }
     }
@@ -282,6 +388,49 @@ mod tests {
             story.wait(61);
             assert_eq!(story.set(id..id + 1, None).1, 0);
         }
+    }
+
+    #[test]
+    fn an_instance_that_flaps_replaces_only_one() {
+        let mut story = Story::with_ten_up();
+        story.set(0..10, None);
+        for _ in 0..12 {
+            assert_eq!(story.set(20..21, UP), (1, 9));
+            story.wait(10);
+            assert_eq!(story.set(20..21, Some(State::Failing)), (0, 9));
+            story.wait(10);
+        }
+    }
+
+    #[test]
+    fn a_return_while_leases_still_expire_makes_a_hold_forget_nobody() {
+        let mut story = Story::with_ten_up();
+        assert_eq!(story.set(0..6, None), (4, 6));
+        assert_eq!(story.set(0..1, UP), (5, 0));
+        assert_eq!(story.set(6..10, None), (1, 9));
+    }
+
+    #[test]
+    fn instances_that_return_before_the_old_leases_expire_replace_them() {
+        for (back, held) in [(9, 0), (3, 7)] {
+            let mut story = Story::with_ten_up();
+            story.wait(100);
+            story.set(20..20 + back, UP);
+            story.wait(25);
+            assert_eq!(story.set(0..10, None), (back.into(), held));
+        }
+    }
+
+    #[test]
+    fn instances_that_restart_cleanly_replace_none_that_crash() {
+        let mut story = Story::with_ten_up();
+        story.wait(100);
+        for id in 0..4 {
+            story.sight(&id.to_string(), None, true);
+            story.wait(1);
+            story.set(id..id + 1, UP);
+        }
+        assert_eq!(story.set(4..10, None), (4, 6));
     }
 
     #[test]

@@ -10,7 +10,7 @@
 //!                                         state_file
 //! ```
 //!
-//! `hold`, `services`, `leaders`, `dns::answer`, `http::api` and `xds::subscriptions` make the
+//! `succession`, `hold`, `leaders`, `dns::answer`, `http::api` and `xds::subscriptions` make the
 //! decisions. They take the time and randomness as arguments and do no I/O.
 
 #[doc(hidden)]
@@ -18,6 +18,7 @@ pub mod decoders;
 mod directory;
 mod dns;
 mod follow;
+pub mod history;
 mod hold;
 mod http;
 mod leaders;
@@ -28,6 +29,7 @@ mod resolver;
 mod scope;
 mod services;
 mod state_file;
+pub mod succession;
 mod tls;
 pub mod web;
 mod xds;
@@ -36,6 +38,6 @@ pub use dns::Domain;
 pub use list::{Entries, Instance, Lists};
 pub use resolver::{Addresses, Config, MAX_HOLD, Resolver};
 pub use scope::Scope;
-pub use services::ServiceLists;
+pub use services::{Listing, ServiceLists};
 pub use state_file::Owner;
 pub use tls::TlsFiles;

@@ -1,6 +1,8 @@
 //! Turns changed listings, records and drains into lists. Only the changed instances are parsed,
 //! and only their services' lists are built again.
 
+mod gaps;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -9,49 +11,61 @@ use std::{
 
 use bytes::Bytes;
 use tidewater_client::{
-    ChangedKeys,
+    EventType, Revision,
     discovery::{InstanceKeys, read_instance, split_key},
+    mirror,
 };
 
+pub use self::gaps::Listing;
 use crate::{
-    hold::{ServiceState, Times},
+    history::Step,
+    hold::{ServiceState, Sighting, Times},
     list::{BadRecords, Entries, Lists, log_bad_records},
 };
 
 /// The lists of some services, with the instances that are held.
+#[derive(Default)]
 pub struct ServiceLists {
     lists: Lists,
     pub(crate) bad_records: BadRecords,
+    /// The listings, records and drains at `revision`.
+    entries: Entries,
+    revision: Revision,
+    /// Whose revision that is, once the store has been read.
+    cluster: Option<u64>,
     states: BTreeMap<String, ServiceState>,
-    /// When each running hold ends, by service.
-    holds: BTreeMap<String, Instant>,
+    /// The services whose lists are behind their states.
+    unsettled: BTreeSet<String>,
+    /// By service, when time alone may change its state.
+    reviews: BTreeMap<String, Instant>,
+    held: BTreeSet<String>,
+    logged_held: BTreeSet<String>,
+    logged_bad: BadRecords,
     hold: Duration,
+}
+
+/// Why a key is read again.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    FirstListing,
+    /// It was put, it expired, or nobody knows.
+    Change,
+    /// If it is gone, its instance is not to be held.
+    Removal,
 }
 
 impl ServiceLists {
     /// Starts from saved lists, so that the first read of the store is compared with them.
     pub fn new(saved: &Lists, hold: Duration, now: Instant) -> Self {
-        let mut states = BTreeMap::new();
-        for (name, list) in saved {
-            let mut state = ServiceState::default();
-            for instance in list.instances.iter().cloned() {
-                state.set(instance.id, Some(instance.record), false, now);
-            }
-            state.settle(
-                hold,
-                Times {
-                    now,
-                    confirmed: now,
-                },
-            );
-            states.insert(name.clone(), state);
-        }
+        let state = |list| ServiceState::from_saved(list, hold, now);
         Self {
             lists: saved.clone(),
-            bad_records: BadRecords::new(),
-            states,
-            holds: BTreeMap::new(),
+            states: (saved.iter())
+                .map(|(name, list)| (name.clone(), state(list)))
+                .collect(),
+            unsettled: saved.keys().cloned().collect(),
             hold,
+            ..Self::default()
         }
     }
 
@@ -59,121 +73,122 @@ impl ServiceLists {
         &self.lists
     }
 
-    /// Brings the lists up to date with the listings, records and drains in `views`, which have every
-    /// change from more than `age` ago. Logs new bad records, and holds that begin or end.
-    pub fn update(
-        &mut self,
-        views: [&Entries; 3],
-        changed: ChangedKeys,
-        now: Instant,
-        age: Duration,
-    ) {
-        let (held_before, known_bad) = (self.held(), self.bad_records.clone());
+    /// Takes in one revision. Call [`Self::settle`] after a batch.
+    pub(crate) fn apply(&mut self, step: &Step, now: Instant) {
+        self.revision = step.revision;
+        let mut changed = Vec::new();
+        for event in step.events {
+            let occasion = match event.r#type() {
+                EventType::Delete if step.is_deliberate => Occasion::Removal,
+                _ => Occasion::Change,
+            };
+            changed.extend(mirror::apply(&mut self.entries, event).map(|key| (key, occasion)));
+        }
+        for (key, occasion) in changed {
+            self.read(&key, occasion, now);
+        }
+    }
+
+    /// Brings the lists up to date with what has been taken in, which is every change from more than
+    /// `age` ago. Logs new bad records, and holds that begin or end.
+    pub fn settle(&mut self, now: Instant, age: Duration) {
         let confirmed = now - age;
-        self.apply(views, changed, Times { now, confirmed });
-        log_bad_records(&known_bad, &self.bad_records);
-        let held = self.held();
-        for service in held.difference(&held_before) {
+        self.settle_quietly(Times { now, confirmed });
+        log_bad_records(&self.logged_bad, &self.bad_records);
+        for service in self.held.difference(&self.logged_held) {
             tracing::warn!(
                 ?service,
                 "most instances have vanished; holding the last list"
             );
         }
-        for service in held_before.difference(&held) {
+        for service in self.logged_held.difference(&self.held) {
             tracing::info!(?service, "no longer holding the last list");
         }
+        (self.logged_held, self.logged_bad) = (self.held.clone(), self.bad_records.clone());
     }
 
-    fn apply(&mut self, views: [&Entries; 3], changed: ChangedKeys, times: Times) {
-        let keys = match changed {
-            ChangedKeys::Only(keys) => keys,
-            ChangedKeys::Any => self.every_key(views),
-        };
-        let mut instances = BTreeMap::<&str, BTreeSet<&str>>::new();
-        for key in &keys {
-            if let Some((service, id)) = names_in(key) {
-                instances.entry(service).or_default().insert(id);
-            } else if views.iter().any(|view| view.contains_key(key)) {
-                self.bad_records.insert(
-                    key.clone(),
-                    "the key does not end in SERVICE/ID, in UTF-8".into(),
-                );
-            } else {
-                self.bad_records.remove(key);
+    fn settle_quietly(&mut self, times: Times) {
+        let mut due = std::mem::take(&mut self.unsettled);
+        let reviews = self.reviews.extract_if(.., |_, at| *at <= times.confirmed);
+        due.extend(reviews.map(|(service, _)| service));
+        for service in due {
+            let state = self.states.entry(service.clone()).or_default();
+            let list = state.settle(self.hold, times);
+            match list.held_until {
+                Some(_) => self.held.insert(service.clone()),
+                None => self.held.remove(&service),
+            };
+            match state.review_at(self.hold) {
+                Some(at) => self.reviews.insert(service.clone(), at),
+                None => self.reviews.remove(&service),
+            };
+            if !list.instances.is_empty() {
+                self.lists.insert(service, Arc::new(list));
+                continue;
+            }
+            self.lists.remove(&service);
+            if !self.reviews.contains_key(&service) {
+                self.states.remove(&service);
             }
         }
-        for (service, ids) in instances {
-            let state = self.states.entry(service.into()).or_default();
-            for id in ids {
-                let keys = InstanceKeys::new(service.as_bytes(), id.as_bytes());
-                self.bad_records.remove(&keys.listing);
-                self.bad_records.remove(&keys.record);
-                let [listings, records, drains] = views;
-                let drain = drains.get(&keys.drain);
-                let record = read_instance(
-                    listings.get(&keys.listing),
-                    records.get(&keys.record),
-                    drain,
-                    |bad| {
-                        self.bad_records.insert(bad.key, bad.error.to_string());
-                    },
-                );
-                state.set(id.into(), record.map(Arc::new), drain.is_some(), times.now);
-            }
-            self.settle(service, times);
-        }
-        let ended: Vec<_> = self
-            .holds
-            .extract_if(.., |_, until| *until <= times.confirmed)
-            .collect();
-        for (service, _) in ended {
-            self.settle(&service, times);
-        }
     }
 
-    fn settle(&mut self, service: &str, times: Times) {
-        let state = self
-            .states
-            .get_mut(service)
-            .expect("a changed or held service has a state");
-        let list = state.settle(self.hold, times);
-        match list.held_until {
-            Some(until) => self.holds.insert(service.into(), until),
-            None => self.holds.remove(service),
+    /// Reads every key that exists, and those that may have been deleted unseen.
+    fn replace_entries(&mut self, entries: Entries, mut occasion: Occasion, now: Instant) {
+        if self.states.is_empty() {
+            occasion = Occasion::FirstListing;
+        }
+        self.entries = entries;
+        self.bad_records.clear();
+        let listing_of = |(service, id): (&str, &str)| {
+            InstanceKeys::new(service.as_bytes(), id.as_bytes()).listing
         };
-        if list.instances.is_empty() {
-            self.states.remove(service);
-            self.lists.remove(service);
-        } else {
-            self.lists.insert(service.into(), Arc::new(list));
+        let known = (self.states.iter())
+            .flat_map(|(service, state)| state.ids().map(|id| listing_of((service, id))));
+        let present =
+            (self.entries.keys()).map(|key| names_in(key).map_or(key.clone(), listing_of));
+        for key in known.chain(present).collect::<BTreeSet<_>>() {
+            self.read(&key, occasion, now);
         }
     }
 
-    /// The keys that exist, and those that may have been deleted unseen.
-    fn every_key(&self, views: [&Entries; 3]) -> Vec<Bytes> {
-        let known = self.states.iter().flat_map(|(service, state)| {
-            state
-                .ids()
-                .map(|id| InstanceKeys::new(service.as_bytes(), id.as_bytes()).listing)
+    /// Reads the instance that `key` belongs to.
+    fn read(&mut self, key: &Bytes, occasion: Occasion, now: Instant) {
+        let Some((service, id)) = names_in(key) else {
+            let reason = "the key does not end in SERVICE/ID, in UTF-8";
+            match self.entries.contains_key(key) {
+                true => self.bad_records.insert(key.clone(), reason.into()),
+                false => self.bad_records.remove(key),
+            };
+            return;
+        };
+        let keys = InstanceKeys::new(service.as_bytes(), id.as_bytes());
+        self.bad_records.remove(&keys.listing);
+        self.bad_records.remove(&keys.record);
+        let [listing, record, drain] =
+            [&keys.listing, &keys.record, &keys.drain].map(|key| self.entries.get(key));
+        // A process that restarts deletes the former listing as it writes its own record.
+        let has_deregistered = occasion == Occasion::Removal
+            && *key != keys.drain
+            && record.is_none_or(|record| record.mod_revision != self.revision.0);
+        let record = read_instance(listing, record, drain, |bad| {
+            self.bad_records.insert(bad.key, bad.error.to_string());
         });
-        let present = views.into_iter().flat_map(Entries::keys);
-        present
-            .chain(self.bad_records.keys())
-            .cloned()
-            .chain(known)
-            .collect()
+        let sighting = Sighting {
+            record: record.map(Arc::new),
+            is_withdrawn: has_deregistered || drain.is_some(),
+            is_old: occasion == Occasion::FirstListing,
+        };
+        let state = self.states.entry(service.into()).or_default();
+        state.set(id.into(), sighting, now);
+        self.unsettled.insert(service.into());
     }
 
     pub fn clear(&mut self) {
-        self.states.clear();
-        self.holds.clear();
-        self.lists.clear();
-        self.bad_records.clear();
-    }
-
-    /// The services whose lists are being held.
-    fn held(&self) -> BTreeSet<String> {
-        self.holds.keys().cloned().collect()
+        *self = Self {
+            hold: self.hold,
+            ..Self::default()
+        };
     }
 }
 

@@ -166,7 +166,9 @@ impl Client {
         }
     }
 
-    pub(crate) fn sharing_watches(&self) -> Self {
+    /// The same client and connection, whose new watches share a stream, as a mirror's must.
+    #[doc(hidden)]
+    pub fn sharing_watches(&self) -> Self {
         Self {
             trunks: Some(Arc::default()),
             ..self.clone()

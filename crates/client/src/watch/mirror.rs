@@ -35,7 +35,7 @@ pub(crate) type Entries = BTreeMap<Bytes, KeyValue>;
 
 /// If it falls behind compaction, finds that the cluster has been replaced, or gets nothing from
 /// its watches, it lists all its ranges again.
-pub(crate) struct Mirror {
+pub struct Mirror {
     client: Client,
     ranges: Vec<KeyRange>,
     watches: Watches,
@@ -45,10 +45,12 @@ pub(crate) struct Mirror {
 }
 
 /// What the holder of a mirror must do to its copies.
-pub(crate) enum Update {
+pub enum Update {
+    /// No key has changed.
     Nothing,
     /// For the range in this place.
     Apply(usize, Vec<Event>),
+    /// Every range has been listed again, at one revision.
     Replace(Vec<Entries>),
 }
 
@@ -114,7 +116,17 @@ impl Mirror {
         }
     }
 
-    pub fn confirmed(&self) -> Moment {
+    /// Every change that was committed more than this long ago has been passed on.
+    pub fn age(&self) -> Duration {
+        self.confirmed.elapsed()
+    }
+
+    /// Has the node bring quiet ranges to the revision of the others.
+    pub fn ask_to_level(&mut self) {
+        self.watches.ask_for_progress();
+    }
+
+    pub(crate) fn confirmed(&self) -> Moment {
         self.confirmed
     }
 
@@ -123,6 +135,7 @@ impl Mirror {
         self.watches.through(place)
     }
 
+    /// The id of the cluster whose revisions these are.
     pub fn cluster(&self) -> u64 {
         self.watches.cluster()
     }
@@ -240,12 +253,13 @@ impl Mirror {
     }
 }
 
-pub(crate) fn index(entries: &[KeyValue]) -> Entries {
+/// Copies the entries out of their reply, so that they do not keep it in memory.
+pub fn index(entries: &[KeyValue]) -> Entries {
     entries.iter().map(keyed).collect()
 }
 
 /// Returns the key that the event changed.
-pub(crate) fn apply(entries: &mut Entries, event: &Event) -> Option<Bytes> {
+pub fn apply(entries: &mut Entries, event: &Event) -> Option<Bytes> {
     let (key, entry) = keyed(event.kv.as_ref()?);
     match event.r#type() {
         EventType::Put => entries.insert(key.clone(), entry),

@@ -246,7 +246,7 @@ async fn a_power_cut_of_store_fleet_and_renderer_empties_no_list() {
         cluster.run(&["put", &format!("/services/api/{id}"), &format!("h:{id}")]);
     }
     succeed(&mut render(&cluster, &["in:out"]));
-    cluster.run(&["del", "/services/", "--prefix"]);
+    cluster.expire("/services/").await;
     cluster.kill(0).unwrap();
     fail(&mut render(&cluster, &["in:out", "--timeout=100ms"]), 1);
 
@@ -264,11 +264,30 @@ async fn a_power_cut_of_store_fleet_and_renderer_empties_no_list() {
     drop(renderer);
     let renderer = Background::start(render(
         &cluster,
-        &["in:out", "--watch", "--settle=10ms", "--hold=200ms"],
+        &["in:out", "--watch", "--settle=10ms", "--hold=3s"],
     ));
     renderer.line();
-    cluster.run(&["del", "/services/", "--prefix"]);
+    cluster.expire("/services/").await;
     becomes("!").await;
+}
+
+#[tokio::test]
+async fn a_start_holds_the_servers_that_vanished_and_not_those_that_were_retired() {
+    let cluster = TestCluster::start(1).await;
+    write(&cluster, "in", SERVERS);
+    for id in 1..=3 {
+        cluster.run(&[
+            "put",
+            &format!("/services/api/old{id}"),
+            &format!("old:{id}"),
+        ]);
+    }
+    succeed(&mut render(&cluster, &["in:out"]));
+    cluster.run(&["del", "/services/", "--prefix"]);
+    cluster.run(&["put", "/services/api/new", "new:1"]);
+    cluster.expire("/services/").await;
+    succeed(&mut render(&cluster, &["in:out"]));
+    assert_eq!(read(&cluster, "out"), "new:1 ");
 }
 
 #[tokio::test]
@@ -279,7 +298,7 @@ async fn a_vanished_service_is_held_after_a_restart_although_another_has_grown()
     write(&cluster, "in", template);
     cluster.run(&["put", "/services/fx/1", "f:1"]);
     succeed(&mut render(&cluster, &["in:out"]));
-    cluster.run(&["del", "/services/fx/1"]);
+    cluster.expire("/services/fx/").await;
     cluster.run(&["put", "/services/web/1", "w:1"]);
     cluster.run(&["put", "/services/web/2", "w:2"]);
     succeed(&mut render(&cluster, &["in:out"]));

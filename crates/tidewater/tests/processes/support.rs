@@ -18,7 +18,7 @@ use nix::{
 };
 use serde_json::Value;
 use tidewater_client::{
-    Client, Config, KeyRange,
+    Client, Config, KeyRange, LeaseId, Operation, Txn,
     transport::{Connection, Options},
     wire::{Method, pb},
 };
@@ -88,6 +88,23 @@ impl TestCluster {
 
     pub fn client(&self) -> Client {
         Client::new(self.config()).unwrap()
+    }
+
+    /// Makes the keys under a prefix expire together, as if their machines had lost power.
+    pub async fn expire(&self, under: &'static str) {
+        let client = self.client();
+        let entries = async || client.list(prefix(under)).await.unwrap().entries;
+        let request = pb::LeaseGrantRequest { ttl: 2, id: 0 };
+        // On a busy machine the lease may end before the keys are on it.
+        eventually(async || {
+            let granted: pb::LeaseGrantResponse =
+                client.write(Method::LeaseGrant, &request).await.unwrap();
+            let puts = (entries().await.into_iter())
+                .map(|it| Operation::put_leased(it.key, it.value, LeaseId(granted.id)));
+            client.txn(puts.fold(Txn::new(), Txn::then)).await.is_ok()
+        })
+        .await;
+        eventually(async || entries().await.is_empty()).await;
     }
 
     pub fn client_of(&self, nodes: &[usize]) -> Client {

@@ -6,6 +6,10 @@ use std::{
     time::Duration,
 };
 
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use tidewater_client::{Operation, Txn};
+
 use super::{Listeners, dig, saved_state, start, start_at};
 use crate::support::{Background, TestCluster, eventually, prefix, spec};
 
@@ -141,9 +145,128 @@ async fn a_hold_ends_after_its_time_or_with_a_drain() {
     let (_first, long) = start(&cluster, &[]);
     let (_second, short) = start(&cluster, &["--hold=1s", "--state-file=second"]);
     eventually(async || [long, short].iter().all(|at| live_and_held(at) == (1, 0))).await;
-    cluster.run(&["del", "/services/api/1"]);
+    cluster.expire("/services/").await;
     eventually(async || short.dig("api.service").contains("NXDOMAIN")).await;
     eventually(async || live_and_held(&long) == (0, 1)).await;
     cluster.run(&["drain", "api", "1", "--force"]);
     eventually(async || long.dig("api.service").contains("NXDOMAIN")).await;
+}
+
+#[tokio::test]
+async fn a_service_that_stops_cleanly_is_not_held_even_by_a_resolver_that_was_down() {
+    let cluster = TestCluster::start(1).await;
+    let instance = register(&cluster, 1, "120s");
+    let (absent, _) = start(&cluster, &[]);
+    let (_present, at) = start(&cluster, &["--state-file=second"]);
+    eventually(async || live_and_held(&at) == (1, 0)).await;
+    eventually(async || saved_state(&cluster).contains("127.0.2.1\"")).await;
+    drop(absent);
+    instance.signal(Signal::SIGTERM);
+    eventually(async || at.dig("api.service").contains("NXDOMAIN")).await;
+
+    let (_returned, at) = start(&cluster, &[]);
+    eventually(async || at.get("services/api").1["stale"] == false).await;
+    assert_eq!(live_and_held(&at), (0, 0));
+}
+
+/// Takes every version of the list, and fails if the filter leaves fewer than `least` instances.
+fn follow_tagged(at: Listeners, least: usize, stop: &mpsc::Receiver<()>) {
+    let mut known = String::new();
+    while stop.recv_timeout(Duration::ZERO) == Err(RecvTimeoutError::Timeout) {
+        let (_, list) = at.get(&format!("services/api?tag=v2&wait=1s{known}"));
+        assert!(
+            list["instances"].as_array().unwrap().len() >= least,
+            "{list}"
+        );
+        known = format!("&version={}", list["version"].as_str().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_listing_never_shows_without_the_record_that_was_written_with_it() {
+    let mut cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let move_to = async |port: u16| {
+        let record = format!(r#"{{"address": "h", "port": {port}, "tags": ["v2"]}}"#);
+        let txn = Txn::new()
+            .then(Operation::put("/services/api/1", format!("h:{port}")))
+            .then(Operation::put("/instances/api/1", record));
+        eventually(async || client.txn(txn.clone()).await.is_ok()).await;
+    };
+    move_to(1).await;
+    let (resolver, at) = start(&cluster, &[]);
+    at.get("services/api?wait=50s");
+    let (stop, stopped) = mpsc::channel();
+    let consumer = thread::spawn(move || follow_tagged(at, 1, &stopped));
+    for port in 2..8 {
+        resolver.signal(Signal::SIGSTOP);
+        cluster.kill(0).unwrap();
+        cluster.start_all().await;
+        move_to(port).await;
+        resolver.signal(Signal::SIGCONT);
+        eventually(async || at.get("services/api").1["instances"][0]["port"] == port).await;
+    }
+    for port in 8..500 {
+        move_to(port).await;
+    }
+    drop(stop);
+    consumer.join().unwrap();
+}
+
+/// Waits until `fleet` exits with `code`, and finds `back` of four instances.
+async fn fleet_finds(cluster: &TestCluster, back: u64, code: i32) {
+    eventually(async || {
+        let output = cluster.tidewater(&["fleet", "--json"]).output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        println!("{report}");
+        let counts = &report["instances"];
+        assert!(!output.status.success() || counts["back"] == 4);
+        output.status.code() == Some(code) && counts["back"] == back && counts["expected"] == 4
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn fleet_and_a_filtered_list_stay_right_through_a_rolling_restart_and_two_blips() {
+    let boot = |cluster: &TestCluster, host: u8, port: u16| {
+        let (address, id) = (format!("127.0.2.{host}:{port}"), format!("--id={host}"));
+        Background::start(
+            cluster.tidewater(&["register", "api", &address, &id, "--tag=v2", "--ttl=6"]),
+        )
+    };
+    let mut cluster = TestCluster::start(3).await;
+    // In one revision, so that no slow starter passes for another's replacement.
+    let puts = (1..=4).map(|host| Operation::put(format!("/services/api/{host}"), "booting:1"));
+    cluster
+        .client()
+        .txn(puts.fold(Txn::new(), Txn::then))
+        .await
+        .unwrap();
+    let mut instances: Vec<_> = (1..=4).map(|host| boot(&cluster, host, 80)).collect();
+    let (_resolver, at) = start(&cluster, &[]);
+    eventually(async || at.get("services/api?tag=v2").1["instances"][3].is_object()).await;
+    let (stop, stopped) = mpsc::channel();
+    // A hold ends when half are back.
+    let consumer = thread::spawn(move || follow_tagged(at, 2, &stopped));
+
+    for node in cluster.nodes() {
+        cluster.terminate(node).unwrap();
+        cluster.restart(node).unwrap();
+        cluster.wait_for(node).await;
+        fleet_finds(&cluster, 4, 0).await;
+    }
+    for port in [81, 82] {
+        cluster.cut_power(&[0, 1, 2]).unwrap();
+        instances.clear();
+        cluster.start_all().await;
+        fleet_finds(&cluster, 0, 3).await;
+        instances.push(boot(&cluster, 1, port));
+        eventually(async || live_and_held(&at) == (1, 3)).await;
+        fleet_finds(&cluster, 1, 3).await;
+    }
+    instances.extend((2..=4).map(|host| boot(&cluster, host, 82)));
+    fleet_finds(&cluster, 4, 0).await;
+    eventually(async || live_and_held(&at) == (4, 0)).await;
+    drop(stop);
+    consumer.join().unwrap();
 }
