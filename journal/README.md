@@ -453,3 +453,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Five steps of the manual failed](bug-steps-of-the-upgrade-guide.md)
 - [Starved nodes abstained, so the lease clock ran on](bug-starved-nodes-abstained.md)
 - [A checkpoint that failed once could lose its room for good](bug-checkpoint-gave-up-its-room.md)
+- [Lists mixed revisions, and holds and baselines counted the wrong instances](bug-holds-and-baselines.md)
