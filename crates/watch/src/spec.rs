@@ -10,6 +10,8 @@ pub struct WatchSpec {
     pub range: KeyRange,
     /// The first revision to deliver. `None` means the next one.
     pub start: Option<Revision>,
+    /// Whether it asks to count against no tenant's limit.
+    pub is_unlimited: bool,
     /// An id of the client's choosing.
     pub(crate) id: Option<i64>,
     pub(crate) options: Options,
@@ -115,6 +117,7 @@ impl From<&pb::WatchCreateRequest> for WatchSpec {
         Self {
             range: KeyRange::new(key, request.range_end.clone()),
             start: (request.start_revision != 0).then_some(Revision(request.start_revision)),
+            is_unlimited: request.unlimited,
             id: (request.watch_id != 0).then_some(request.watch_id),
             options: Options {
                 puts: allows(FilterType::Noput),

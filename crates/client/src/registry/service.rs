@@ -25,6 +25,16 @@ pub struct Instance {
 }
 
 impl Client {
+    /// Reads a service's instances once, as [`Service::raw_instances`] gives them. It takes no watch.
+    pub async fn raw_instances(&self, service: &str) -> Result<Vec<(Bytes, Bytes)>> {
+        let prefix = prefix_of(service)?;
+        let listing = self.list(KeyRange::prefix(prefix.clone().into())).await?;
+        let entries = listing.entries.into_iter();
+        Ok(Vec::from_iter(entries.map(|entry| {
+            (entry.key.slice(prefix.len()..), entry.value)
+        })))
+    }
+
     /// Reads a service's instances, and keeps following them.
     pub async fn discover(&self, service: &str) -> Result<Service> {
         let prefix = prefix_of(service)?;

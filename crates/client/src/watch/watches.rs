@@ -60,6 +60,7 @@ struct Position {
     /// The first revision that has not been delivered, or 0 until a node has said what "now" is.
     next: Revision,
     previous_values: bool,
+    is_unlimited: bool,
     landmark: Landmark,
 }
 
@@ -97,10 +98,25 @@ struct Stream {
 impl Client {
     /// Starts a watch, and returns once a node has confirmed it.
     pub async fn watch(&self, range: KeyRange, options: WatchOptions) -> Result<Watch> {
+        self.watch_as(range, options, false).await
+    }
+
+    /// As [`Self::watch`], for an operator's brief look. If root asks, it counts against no tenant's limit.
+    pub async fn watch_unlimited(&self, range: KeyRange, options: WatchOptions) -> Result<Watch> {
+        self.watch_as(range, options, true).await
+    }
+
+    async fn watch_as(
+        &self,
+        range: KeyRange,
+        options: WatchOptions,
+        is_unlimited: bool,
+    ) -> Result<Watch> {
         let position = Position {
             range,
             next: Revision(options.from.map_or(0, |from| from.0.max(1))),
             previous_values: options.previous_values,
+            is_unlimited,
             landmark: Landmark::default(),
         };
         let group = Group {
@@ -121,6 +137,7 @@ impl Client {
             range: range.clone(),
             next: listing.revision.next(),
             previous_values: false,
+            is_unlimited: false,
             landmark: Landmark::of_listing(&listing.entries, listing.revision),
         };
         let group = Group {
@@ -309,6 +326,7 @@ impl Position {
             range_end,
             start_revision: self.next.0 - i64::from(is_shared && self.next.0 > 1),
             prev_kv: self.previous_values,
+            unlimited: self.is_unlimited,
             // Keeps the position of a quiet watch ahead of compaction.
             progress_notify: true,
             ..Default::default()

@@ -151,7 +151,8 @@ impl Subscription {
         let node = self.shard().node();
         let auth = node.auth();
         (self.connection.credentials).may_read(caller, &spec.range, &auth)?;
-        let permit = match is_limited && !auth.limits().is_empty() {
+        let is_exempt = spec.is_unlimited && auth.require_root(caller).is_ok();
+        let permit = match is_limited && !is_exempt && !auth.limits().is_empty() {
             true => (self.shard().server.tenants).admit_watch(node, caller, &spec.range)?,
             false => None,
         };

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, process::ExitCode};
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tidewater_client::{
-    Client, Error, Service,
+    Client, Error,
     discovery::{BadRecord, Catalog, Record, State},
 };
 
@@ -82,15 +82,17 @@ impl DiscoverArgs {
     }
 
     async fn print_listings(&self, client: &Client) -> anyhow::Result<()> {
+        if !self.watch {
+            let read = async || client.raw_instances(&self.service).await;
+            let rows = listing_rows(self.first_read(read).await?);
+            return Ok(self.print_changes(&mut Rows::new(), rows)?);
+        }
         let mut service = self
             .first_read(async || client.discover(&self.service).await)
             .await?;
         let (mut shown, mut staleness) = (Rows::new(), Staleness::default());
         loop {
-            self.print_changes(&mut shown, listing_rows(&service))?;
-            if !self.watch {
-                return Ok(());
-            }
+            self.print_changes(&mut shown, listing_rows(service.raw_instances()))?;
             staleness.report(service.is_stale(), service.age(), self.format)?;
             service.updated().await?;
         }
@@ -221,15 +223,15 @@ impl Row {
     }
 }
 
-fn listing_rows(service: &Service) -> Rows {
+fn listing_rows(instances: impl IntoIterator<Item = (Bytes, Bytes)>) -> Rows {
     let row = |value| Row {
         state: State::Up,
         value,
         record: None,
         reason: String::new(),
     };
-    service
-        .raw_instances()
+    instances
+        .into_iter()
         .map(|(id, value)| (id, row(value)))
         .collect()
 }

@@ -57,7 +57,7 @@ pub async fn run(args: HistoryArgs) -> anyhow::Result<ExitCode> {
         from: Some(first),
         previous_values: args.prev,
     };
-    let mut watch = client.watch(args.keys.range(), options).await?;
+    let mut watch = client.watch_unlimited(args.keys.range(), options).await?;
     let (mut printer, mut is_empty) = (args.format.printer(), true);
     while watch.through() < last {
         let mut events = next_events(&mut watch, args.connect.timeout()).await?;

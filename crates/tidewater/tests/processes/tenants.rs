@@ -207,6 +207,28 @@ async fn a_tenant_out_of_writes_can_let_go_and_holds_up_nobody_on_its_connection
 }
 
 #[tokio::test]
+async fn a_limit_on_watches_stops_neither_roots_history_nor_a_plain_discover() {
+    let (cluster, _) = shared_cluster(1).await;
+    for line in [
+        "put /batch/key old",
+        "put /services/api/a 10.0.0.7:80",
+        "limit set --prefix /batch/ --watches 0",
+        "limit set --prefix /services/ --watches 0",
+    ] {
+        as_root(&cluster, line);
+    }
+    assert!(as_root(&cluster, "history /batch/key").contains("old"));
+    assert_eq!(as_root(&cluster, "discover api"), "a\t10.0.0.7:80\n");
+    for (user, line) in [
+        ("batch", "history /batch/key"),
+        ("root", "watch /batch/key"),
+    ] {
+        let complaint = fail(&mut command(&cluster, user, line), 1);
+        assert!(complaint.contains("over the limit"), "{complaint}");
+    }
+}
+
+#[tokio::test]
 async fn watches_are_limited_over_all_of_a_nodes_connections() {
     let (cluster, _) = shared_cluster(1).await;
     as_root(&cluster, "limit set --for-user batch --watches 3");
