@@ -454,3 +454,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Starved nodes abstained, so the lease clock ran on](bug-starved-nodes-abstained.md)
 - [A checkpoint that failed once could lose its room for good](bug-checkpoint-gave-up-its-room.md)
 - [Lists mixed revisions, and holds and baselines counted the wrong instances](bug-holds-and-baselines.md)
+- [The log was trimmed before the uploader had it](bug-log-trimmed-under-the-uploader.md)
+- [An uploader began a new archive on the disk below its volume](bug-archive-below-its-volume.md)
+- [After two takeovers the archive was refused](bug-archive-after-two-takeovers.md)
+- [A tenant's limit on watches stopped two commands that only read](bug-reads-took-a-watch.md)

@@ -22,4 +22,3 @@ The handover creates `successors/OLD-ID`, so of two successors only one gets the
 
 - A rehearsal that passes for a real takeover, and is given production's archive while its uploaders are silent, takes that archive. Production's age alert then fires.
 - While both sites run and an uploader of the old one keeps writing, the new cluster's uploader only warns.
-- After two takeovers with no upload between them, the archive is refused as another cluster's.

@@ -3,6 +3,7 @@
 //! ```text
 //! cluster                        the first cluster that the archive was for
 //! successors/CLUSTER             the cluster that took over from that one
+//! end                            the number of a recent segment, which shows a loss of the newest
 //! log/NUMBER                     segments, numbered from 1 without gaps
 //! full/NUMBER-SECONDS.backup     a backup file that was begun after segment NUMBER was stored
 //! sums/NUMBER-SECONDS.sha256     its checksum, which is stored first
@@ -12,7 +13,7 @@
 
 use std::{fs, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{
     Stream, StreamExt, TryStreamExt,
@@ -23,7 +24,8 @@ use tracing::warn;
 
 use crate::{Location, messages::describe, segment::Link};
 
-const LOG: &str = "log";
+const END: &str = "end";
+pub(crate) const LOG: &str = "log";
 const FULL: &str = "full";
 const SUMS: &str = "sums";
 /// A partial file that nobody has written for this long belongs to an uploader that died.
@@ -220,11 +222,22 @@ impl Archive {
         Ok(self.segments_after(known).await?.pop().unwrap_or(known))
     }
 
-    /// Whether a full backup, or the checksum of one, names a segment after the last that is there.
+    /// Call once the segment with that `number` is stored.
+    pub(crate) async fn note_end(&self, number: u64) -> Result<()> {
+        self.store
+            .put(&END.into(), format!("{number}\n").into())
+            .await?;
+        Ok(())
+    }
+
+    /// Whether `end`, a full backup or a checksum names a segment after the last that is there.
     pub(crate) async fn has_lost_its_end(&self) -> Result<bool> {
+        let end = insist(async || self.get(&END.into()).await).await;
+        let end = end.context("cannot read the object `end`: remove it to do without")?;
+        let end = end.and_then(|it| parse_number(str::from_utf8(&it).ok()?.trim_end()));
         let mut all = self.list(SUMS, FullBackup::checksum_path).await?;
         all.extend(self.full_backups().await?);
-        Ok(match all.iter().map(|full| full.segment).max() {
+        Ok(match all.iter().map(|full| full.segment).chain(end).max() {
             Some(named) => self
                 .segments_after(named.saturating_sub(1))
                 .await?

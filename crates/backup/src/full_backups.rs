@@ -138,6 +138,8 @@ impl<S: Source> Uploader<S> {
         });
         let mut relied_on = inherited.filter(|full| full.segment >= saved.link.chain);
         if is_due {
+            // An archive that has vanished lists no full backup either.
+            self.archive.check_reach().await?;
             self.archive.remove_abandoned_files();
             let full = self
                 .take_full_backup(saved)

@@ -3,7 +3,7 @@
 use std::{
     env, fmt,
     fs::{DirBuilder, File},
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -19,6 +19,8 @@ use object_store::{
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
+
+use crate::archive::LOG;
 
 /// How long one S3 request is retried before its failure is reported.
 const RETRY_TIME: Duration = Duration::from_secs(15);
@@ -60,18 +62,23 @@ impl Location {
 
     /// Makes a folder that is missing, for its owner alone. A bucket must exist already.
     pub fn create(&self) -> Result<()> {
-        if let Self::Folder(path) = self {
-            ensure!(path.is_dir() || !path.exists(), "it is not a folder");
-            let path = std::path::absolute(path)?;
-            let missing = path.ancestors().take_while(|it| !it.exists()).count();
-            DirBuilder::new()
-                .recursive(true)
-                .mode(0o700)
-                .create(&path)?;
-            // The library syncs no folder above the archive's own.
-            for parent in path.ancestors().skip(1).take(missing) {
-                File::open(parent)?.sync_all()?;
-            }
+        let Self::Folder(path) = self else {
+            return Ok(());
+        };
+        ensure!(path.is_dir() || !path.exists(), "it is not a folder");
+        let log = std::path::absolute(path)?.join(LOG);
+        let missing = log.ancestors().take_while(|it| !it.exists()).count();
+        let found = log.ancestors().nth(missing).context("it has no root")?;
+        ensure!(
+            missing == 0 || !may_lack_its_volume(found)?,
+            "{} is empty, as when its volume is not mounted. To begin an archive there, make the folder {}",
+            found.display(),
+            log.display()
+        );
+        DirBuilder::new().recursive(true).mode(0o700).create(&log)?;
+        // The library syncs no folder above the archive's own.
+        for parent in log.ancestors().skip(1).take(missing) {
+            File::open(parent)?.sync_all()?;
         }
         Ok(())
     }
@@ -96,6 +103,15 @@ impl Location {
             .with_bucket_name(bucket);
         Ok(Box::new(PrefixStore::new(store.build()?, prefix)))
     }
+}
+
+/// Whether `folder` is empty, and is not itself the top of a volume.
+fn may_lack_its_volume(folder: &Path) -> Result<bool> {
+    // A folder that may only be passed through cannot be listed.
+    let is_empty = folder
+        .read_dir()
+        .is_ok_and(|mut entries| entries.next().is_none());
+    Ok(is_empty && folder.metadata()?.dev() == folder.join("..").metadata()?.dev())
 }
 
 /// Keys come from the environment, so only a new process can have new ones.

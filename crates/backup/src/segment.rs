@@ -58,6 +58,9 @@ pub struct Link {
     /// What the uploader's own clock showed, since 1970.
     #[prost(uint64, tag = "9")]
     pub(crate) uploaders_seconds: u64,
+    /// The id of its first uploader, by which the nodes keep log for the archive.
+    #[prost(fixed64, optional, tag = "10")]
+    pub(crate) archive: Option<u64>,
 }
 
 #[derive(Message)]

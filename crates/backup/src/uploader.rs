@@ -35,7 +35,7 @@ use crate::{
 
 /// An uploader that has stored nothing for this many intervals is replaced.
 const SILENT_INTERVALS: u32 = 3;
-/// A node may keep as little as 64 MiB of log, which a burst can fill within an interval. So the log
+/// A node keeps only so much log for an archive, and a burst can fill that within an interval. So the log
 /// is read at least this often, and is stored early if [`BURST_BYTES`] of it wait.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const BURST_BYTES: usize = 1 << 20;
@@ -102,10 +102,15 @@ impl LastSeen {
     }
 }
 
+/// Whether takeovers, none of them a rehearsal, have led from `cluster` to that of `log`.
+fn succeeds(log: &ReadLogResponse, cluster: u64) -> bool {
+    log.taken_over_from == Some(cluster) || log.earlier_predecessors.contains(&cluster)
+}
+
 impl<S: Source> Uploader<S> {
     /// Uploads until the archive turns out to be unusable, or the cluster rejects the first call.
     pub async fn follow(&self) -> Result<Infallible> {
-        if let Err(error) = self.read_log(None, 0).await
+        if let Err(error) = self.read_log(ReadLogRequest::default()).await
             && matches!(
                 error.downcast_ref(),
                 Some(Error::Rejected(_) | Error::Invalid(_))
@@ -241,8 +246,7 @@ impl<S: Source> Uploader<S> {
     /// Only a takeover's survivors know of it, so every node of `log`'s cluster may have to be asked.
     async fn has_taken_over(&self, log: &ReadLogResponse, from: Owner) -> bool {
         let confirms = |other: &ReadLogResponse| {
-            other.taken_over_from == Some(from.cluster)
-                && other.last.map(Owner::of) == log.last.map(Owner::of)
+            succeeds(other, from.cluster) && other.last.map(Owner::of) == log.last.map(Owner::of)
         };
         confirms(log)
             || self
@@ -273,7 +277,10 @@ impl<S: Source> Uploader<S> {
         follows: bool,
         seen: &mut LastSeen,
     ) -> Result<Option<u64>> {
-        let (asked, start) = (Instant::now(), self.read_log(None, 0).await?);
+        let (asked, start) = (
+            Instant::now(),
+            self.read_log(ReadLogRequest::default()).await?,
+        );
         if !self.may_write(&start.log, follows, seen).await? {
             return Ok(None);
         }
@@ -286,6 +293,7 @@ impl<S: Source> Uploader<S> {
             leaps: self.archive.leaps(inherited).await?,
             ..inherited.unwrap_or_default()
         };
+        let archive = *link.archive.get_or_insert(self.id);
         let timeline = link.timeline.unwrap_or_default();
         self.clocks.archived_seconds.set(timeline.reached_seconds);
         let start = self.with_agreed_times(asked, start).await;
@@ -294,7 +302,12 @@ impl<S: Source> Uploader<S> {
         loop {
             let began = Instant::now();
             let reached = saved.borrow().restorable_seconds();
-            let segment = self.read_log(after, reached.unwrap_or(0)).await?;
+            let request = ReadLogRequest {
+                after,
+                saved_seconds: reached.unwrap_or(0),
+                archive,
+            };
+            let segment = self.read_log(request).await?;
             // That call has also set the node's metric.
             if !follows && wanted_seconds.is_some() && reached >= wanted_seconds {
                 return Ok(reached);
@@ -327,6 +340,9 @@ impl<S: Source> Uploader<S> {
                 return Ok(None);
             }
             seen.note(number);
+            // The volume may have gone since that check, and the put has then made its folders again.
+            self.archive.check_reach().await?;
+            self.archive.note_end(number).await?;
             if number == first {
                 info!("uploading, from segment {number}");
             }
@@ -417,24 +433,25 @@ impl<S: Source> Uploader<S> {
     }
 
     pub(crate) async fn dated_log_end(&self) -> Result<Segment> {
-        let (asked, end) = (Instant::now(), self.read_log(None, 0).await?);
+        let (asked, end) = (
+            Instant::now(),
+            self.read_log(ReadLogRequest::default()).await?,
+        );
         Ok(self.with_agreed_times(asked, end).await)
     }
 
     pub(crate) async fn log_end(&self) -> Result<LogPosition> {
-        Ok(self.read_log(None, 0).await?.log.last.unwrap_or_default())
+        Ok(self
+            .read_log(ReadLogRequest::default())
+            .await?
+            .log
+            .last
+            .unwrap_or_default())
     }
 
-    /// The entries that follow `after`, or the start of a new chain if no node has them.
-    async fn read_log(
-        &self,
-        mut after: Option<LogPosition>,
-        saved_seconds: u64,
-    ) -> Result<Segment> {
-        let request = |after| ReadLogRequest {
-            after,
-            saved_seconds,
-        };
+    /// The entries that are `wanted`, or the start of a new chain if no node has them.
+    async fn read_log(&self, wanted: ReadLogRequest) -> Result<Segment> {
+        let (mut after, request) = (wanted.after, |after| ReadLogRequest { after, ..wanted });
         let mut reply = self.client.read_log(request(after)).await;
         if after.is_some() && matches!(reply, Err(Error::Unavailable(_))) {
             self.client.read_log(request(None)).await?;
@@ -448,7 +465,7 @@ impl<S: Source> Uploader<S> {
         {
             let end = self.client.read_log(request(None)).await?;
             // The nodes that a takeover left behind would each take a whole timeout.
-            if end.taken_over_from != Some(last.cluster) {
+            if !succeeds(&end, last.cluster) {
                 if let Some(log) = self.ask_every_node(request(after), |_| true).await {
                     return Ok(Segment::new(after, log));
                 }

@@ -58,6 +58,7 @@ fn sample_segment() -> Segment {
         is_in_doubt: false,
         log: ReadLogResponse {
             taken_over_from: None,
+            earlier_predecessors: Vec::new(),
             steady_seconds: None,
             has_stepped: false,
             other_voters: Vec::new(),

@@ -145,6 +145,11 @@ impl Node {
         self.shared.store.export_log(after, end, max_bytes)
     }
 
+    /// See [`Store::hold_log_for`](crate::machine::Store::hold_log_for).
+    pub fn hold_log_for(&self, archive: u64, after: LogPosition) {
+        self.shared.store.hold_log_for(archive, after);
+    }
+
     /// The time, since 1970, by which a leader dates its changes: its own, unless most voters overrule it.
     pub fn date(&self) -> Duration {
         self.shared.date()

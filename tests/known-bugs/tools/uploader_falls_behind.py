@@ -1,4 +1,4 @@
-"""Between two runs of the uploader, 400 MiB of log are written. That time should be restorable.
+"""Between two runs of the uploader, 700 MiB of log are written. That time should be restorable.
 
 Control: 4 MiB are.
 """
@@ -13,7 +13,7 @@ node.tool("backup", "--to=archive")
 time.sleep(3)
 second = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 time.sleep(3)
-for _ in range(4 if rig.CONTROL else 400):
+for _ in range(4 if rig.CONTROL else 700):
     node.put("key", os.urandom(1 << 20))
 node.tool("backup", "--to=archive")
 done = rig.run(rig.TIDEWATER, "backup", "verify", "archive", f"--at={second}", check=False)

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::stream::BoxStream;
+use futures_util::{TryStreamExt, stream::BoxStream};
 use object_store::{memory::InMemory, path::Path, *};
 
 #[derive(Clone, Debug, Default)]
@@ -21,6 +21,8 @@ pub struct Faults {
     /// A download of a full backup breaks after this many bytes.
     pub breaks_after: Option<usize>,
     pub refuses_full_backups: bool,
+    /// Every object vanishes just before the next put of this one.
+    pub vanishes_before: Option<Path>,
 }
 
 impl Bucket {
@@ -38,6 +40,16 @@ impl fmt::Display for Bucket {
 #[async_trait::async_trait]
 impl ObjectStore for Bucket {
     async fn put_opts(&self, at: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if self
+            .faults()
+            .vanishes_before
+            .take_if(|it| it == at)
+            .is_some()
+        {
+            for object in self.0.list(None).try_collect::<Vec<_>>().await? {
+                self.0.delete(&object.location).await?;
+            }
+        }
         if self.faults().repeats_puts {
             self.0.put_opts(at, bytes.clone(), how.clone()).await?;
         }

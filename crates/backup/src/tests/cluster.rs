@@ -198,6 +198,7 @@ impl Source for Node {
             began_seconds: seconds,
             ended_seconds: seconds,
             taken_over_from: None,
+            earlier_predecessors: Vec::new(),
             other_voters: other_voters.collect(),
             steady_seconds: is_new.then(|| self.0.steady_seconds(self.1) + 1),
             has_stepped: is_new && self.0.voters.get() < 3 && self.0.steady[self.1].get().1 > 0,

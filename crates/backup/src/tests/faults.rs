@@ -167,3 +167,37 @@ async fn downloads_that_keep_breaking_are_resumed() {
     let reached = cluster.uploader(None).catch_up().await.unwrap() - START_SECONDS;
     assert_eq!(cluster.restore(Some(reached)).await, Ok(reached));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_even_one_newest_segment_is_noticed() {
+    let cluster = Cluster::new(3);
+    (cluster.uploader(None).follow_during(sleep(20 * SECOND))).await;
+    let archive = cluster.archive();
+    let last = archive.last_segment().await.unwrap();
+    archive.delete(vec![segment_path(last)]).await.unwrap();
+    let complaint = cluster.restore(None).await.unwrap_err();
+    assert!(
+        complaint.contains("newest objects are missing"),
+        "{complaint}"
+    );
+    assert_eq!(cluster.restore(Some(15)).await, Ok(15));
+
+    archive.delete(vec!["end".into()]).await.unwrap();
+    assert!(cluster.restore(None).await.unwrap() > 15);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_vanishes_during_a_put_is_not_begun_again() {
+    for put in [segment_path(8), "end".into()] {
+        let cluster = Cluster::new(3);
+        let events = async {
+            sleep(10 * SECOND).await;
+            cluster.bucket.faults().vanishes_before = Some(put);
+            sleep(60 * SECOND).await;
+        };
+        cluster.uploader(None).follow_during(events).await;
+        let archive = cluster.archive();
+        assert_eq!(archive.full_backups().await.unwrap(), []);
+        assert!(archive.segments_after(0).await.unwrap().len() <= 1);
+    }
+}

@@ -52,6 +52,11 @@ impl Store {
         }
     }
 
+    /// Keeps the entries that `archive` lacks, up to a limit. `after` must be in this node's log.
+    pub fn hold_log_for(&self, archive: u64, after: LogPosition) {
+        (self.log_holds).hold_for_archive(archive, LogIndex(after.index));
+    }
+
     /// About `max_bytes` of the entries from `after` to `end`, or none without `after`. The caller
     /// fills in the reply's times. `end` must be current: an `after` beyond it is of another history.
     pub fn export_log(
@@ -94,14 +99,16 @@ impl Store {
             }
             last.term_nonce = end.term_nonces.nonce(Term(last.term));
         }
+        let (taken_over_from, earlier_predecessors) = match after {
+            None => self.taken_over_from().map_err(unreadable)?,
+            Some(_) => Default::default(),
+        };
         Ok(ReadLogResponse {
             last: Some(last),
             entries,
             state_hash: (last == end.position).then_some(end.state_hash),
-            taken_over_from: match after {
-                None => self.taken_over_from().map_err(unreadable)?,
-                Some(_) => None,
-            },
+            taken_over_from,
+            earlier_predecessors,
             ..ReadLogResponse::default()
         })
     }

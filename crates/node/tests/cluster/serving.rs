@@ -302,3 +302,41 @@ async fn a_listener_is_woken_for_each_of_its_changes_and_seldom_for_others() {
     let wake_ups = other.1.load(Relaxed);
     assert!(WAKE_ALL_INTERVAL * wake_ups.saturating_sub(1) <= started.elapsed());
 }
+
+#[tokio::test]
+async fn the_log_is_kept_for_the_archive_that_lags_most_up_to_a_limit() {
+    const KEPT_BYTES: u64 = 16 << 10;
+    let cluster = Cluster::start_members(1, |member| {
+        (member.tuning.log_bytes, member.tuning.checkpoint_work) = (KEPT_BYTES, 1);
+    })
+    .await;
+    let node = cluster.node(0);
+    let end = || {
+        node.export_log(None, &node.export_end(), 0)
+            .unwrap()
+            .last
+            .unwrap()
+    };
+    // Another archive keeps up.
+    let write = async |bytes| {
+        for _ in 0..bytes / 128 {
+            put(node, "filler").await;
+            node.hold_log_for(2, end());
+        }
+    };
+    put(node, "first").await;
+    let archived = end();
+    node.hold_log_for(1, archived);
+    write(2 * KEPT_BYTES).await;
+    eventually("the log is trimmed", || {
+        node.status().trimmed.0 >= archived.index
+    })
+    .await;
+    assert_eq!(node.status().trimmed.0, archived.index);
+
+    write(8 * KEPT_BYTES).await;
+    eventually("the archive is given up", || {
+        node.status().log_bytes < 2 * KEPT_BYTES
+    })
+    .await;
+}

@@ -175,6 +175,7 @@ fn last_where(mut low: LogIndex, mut high: LogIndex, holds: impl Fn(LogIndex) ->
 /// The log is normally short, to save room. But while a peer is catching up, the
 /// entries that it will need next stay, until they outweigh a fresh snapshot twice over. A log
 /// that is trimmed faster than a snapshot loads would have that peer fetch snapshots for ever.
+/// The entries that a continuous backup lacks stay too, up to a limit.
 #[derive(Default)]
 pub struct Trimmer {
     /// The oldest snapshot served lately, and until when the entries after it are held.
@@ -199,6 +200,11 @@ impl Trimmer {
         let (base, last) = (log.base().index, log.last().index);
         let keeping = |bytes| last_where(base, last, |index| log.bytes_after(index) >= bytes);
         let mut through = keeping(tuning.log_bytes.max(state_bytes / 8));
+        // A start reads all of the log, so an archive gets less than a peer.
+        let least = keeping(8 * tuning.log_bytes).min(through);
+        if let Some(archived) = store.log_holds.archived_through(least) {
+            through = through.min(archived);
+        }
         if let Some(count) = tuning.checkpoint_writes {
             through = through.max(LogIndex(covered.0.saturating_sub(count)));
         }

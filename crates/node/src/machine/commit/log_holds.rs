@@ -1,7 +1,12 @@
 //! How other jobs keep the log from being trimmed.
 
+use std::collections::BTreeMap;
+
 use parking_lot::Mutex;
 use tidewater_wire::LogIndex;
+
+/// The log is held for this many archives. Further ones have what the node keeps anyway.
+const MAX_ARCHIVES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct LogHolds(Mutex<Holds>);
@@ -10,6 +15,8 @@ pub(crate) struct LogHolds(Mutex<Holds>);
 struct Holds {
     snapshot_served: Option<LogIndex>,
     is_whole_log_held: bool,
+    /// By archive, the last entry that it has.
+    archived: BTreeMap<u64, LogIndex>,
 }
 
 impl LogHolds {
@@ -22,6 +29,22 @@ impl LogHolds {
     /// The oldest snapshot of which a chunk was sent since the last call.
     pub(super) fn take_snapshot_served(&self) -> Option<LogIndex> {
         self.0.lock().snapshot_served.take()
+    }
+
+    /// Call when the uploader of `archive` asks for the entries after `index`.
+    pub fn hold_for_archive(&self, archive: u64, index: LogIndex) {
+        let archived = &mut self.0.lock().archived;
+        if archived.len() < MAX_ARCHIVES || archived.contains_key(&archive) {
+            archived.insert(archive, index);
+        }
+    }
+
+    /// The last entry that every archive has. One that is behind `least` will have a gap, and is
+    /// forgotten, so a backup that has been given up costs nothing for long.
+    pub(super) fn archived_through(&self, least: LogIndex) -> Option<LogIndex> {
+        let archived = &mut self.0.lock().archived;
+        archived.retain(|_, index| *index >= least);
+        archived.values().copied().min()
     }
 
     /// Keeps every entry while the data folder is [provisional](crate::machine::Identity::provisional).

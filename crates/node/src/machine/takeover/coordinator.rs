@@ -416,6 +416,15 @@ impl Coordinator {
             }
             None => false,
         };
+        // A survivor that does not know format 6 would drop them from its copy of the plan.
+        let earlier_predecessors = (notice.iter())
+            .filter(|it| it.founder != 0 && !follows_rehearsal && old.membership.format >= 6)
+            .flat_map(|it| {
+                it.earlier_predecessors
+                    .iter()
+                    .copied()
+                    .chain([it.predecessor])
+            });
         let cluster = ClusterId(entropy.max(1));
         let generation = match is_rehearsal {
             true => generation.rehearsed_by(cluster),
@@ -432,6 +441,7 @@ impl Coordinator {
             is_rehearsal,
             is_declared_real: self.options.is_rehearsal == Some(false),
             lost_urls: unlisted(contacts, old, earlier_urls),
+            earlier_predecessors: earlier_predecessors.collect(),
             survivors,
         })
     }

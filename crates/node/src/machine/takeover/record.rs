@@ -110,6 +110,9 @@ pub struct Plan {
     /// Whether the operator has said that it is no rehearsal, so that no evidence may overrule that.
     #[prost(bool, tag = "11")]
     pub is_declared_real: bool,
+    /// The clusters from which real takeovers had led to the predecessor. The successor inherits their archive.
+    #[prost(fixed64, repeated, tag = "12")]
+    pub earlier_predecessors: Vec<u64>,
 }
 
 impl Plan {

@@ -46,6 +46,9 @@ pub(super) async fn read(call: &Call, request: ReadLogRequest) -> Result<Answer,
         metric.set(request.saved_seconds.min(ended_seconds));
     }
     let node = call.node();
+    if let Some(after) = request.after {
+        node.hold_log_for(request.archive, after);
+    }
     let (clocks, (steady, has_stepped)) = (node.voters_clocks(), node.clock_steady_for());
     let other_voters = clocks.iter().map(|(member, date)| VoterClock {
         member: member.0,

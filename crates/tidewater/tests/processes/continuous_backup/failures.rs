@@ -240,3 +240,20 @@ async fn a_leader_whose_clock_is_behind_dates_by_the_other_voters_and_tells_of_t
     let write = entries.iter().rfind(|entry| !entry.steps.is_empty());
     assert!(is_right(write.unwrap().date_seconds.unwrap()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_goes_on_after_two_takeovers_with_no_upload_between_them() {
+    let mut cluster = TestCluster::start(5).await;
+    let archive = Archive::in_folder_of(&cluster);
+    succeed(&mut archive.back_up(&cluster, &[]));
+    for (lost, left) in [(&[2, 3, 4][..], 2), (&[1], 1)] {
+        cluster.kill_together(lost).unwrap();
+        let survivors = Vec::from_iter((0..left).map(|node| cluster.peer_url(node))).join(",");
+        succeed(&mut tidewater(["takeover", "--survivors", &survivors]));
+    }
+    let new = cluster.client_of(&[0]).put("key", "new").await.unwrap();
+    let uploader = archive.follow(&cluster, &[]);
+    saved(&cluster).await;
+    drop(uploader);
+    assert_eq!(archive.verify(&[])["revision"], new.0);
+}

@@ -28,6 +28,22 @@ async fn objects_are_private_and_an_archive_that_vanishes_is_not_begun_again() {
 }
 
 #[tokio::test]
+async fn an_archive_is_begun_in_what_may_be_a_bare_mount_point_only_when_asked() {
+    let cluster = TestCluster::start(1).await;
+    let (mut archive, mount) = (Archive::in_folder_of(&cluster), cluster.dir().join("mount"));
+    fs::create_dir(&mount).unwrap();
+    for location in [mount.clone(), mount.join("prod")] {
+        archive.location = location.display().to_string();
+        let complaint = fail(&mut archive.back_up(&cluster, &[]), 1);
+        assert!(complaint.contains("not mounted"), "{complaint}");
+        assert_eq!(mount.read_dir().unwrap().count(), 0);
+    }
+    fs::create_dir_all(mount.join("prod/log")).unwrap();
+    succeed(&mut archive.back_up(&cluster, &[]));
+    archive.verify(&[]);
+}
+
+#[tokio::test]
 async fn damaged_segments_do_not_hide_that_an_archive_is_encrypted() {
     let cluster = TestCluster::start(1).await;
     let archive = Archive::in_folder_of(&cluster);

@@ -1,0 +1,7 @@
+# After two takeovers the archive was refused
+
+Part of `0.4/J3`, a limit that [the design](backup-after-a-takeover.md) had recorded. With no upload between two takeovers, the archive belonged to a cluster that the newest did not name, so its uploaders exited.
+
+A plan now carries the ids that its predecessor had taken over from, as it carries their URLs, and `ReadLog` gives them. A restore or a rehearsal ends that line. The old cluster must be in format 6. It costs eight bytes for each takeover. The test is `an_archive_goes_on_after_two_takeovers_with_no_upload_between_them`.
+
+The other two cases stay, because an archive holds one history and they pull against each other. A real successor waits while the old cluster's uploader writes, and a copy that passes for a real successor takes a silent archive. Handing over at once would cure the first, and let such a copy take production's archive at any time. Never handing over would cure the second, and leave every successor without a backup. Each raises the alert on the backup's age in the cluster that has none.
