@@ -71,7 +71,7 @@ func (c *claim) awaitAdmission(ctx context.Context, mayQueue bool) (*place, erro
 			return nil, err
 		}
 		call := c.session.client.router.Insist()
-		switch reply, err := sharing.Turn(ctx, call, c.onWire(), wait); {
+		switch reply, err := sharing.Turn(ctx, call, c.onWire(), wait, !mayQueue); {
 		case err != nil:
 			return nil, asPlainKey(err)
 		case reply.Standing == sharing.Holding:

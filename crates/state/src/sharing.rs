@@ -13,6 +13,7 @@ use bytes::Bytes;
 use tidewater_wire::{
     Code, KeyRange, LeaseId, Revision, Status,
     claim_keys::{Kind, split_partition},
+    pb::{self, compare::TargetUnion, request_op::Request},
     sharingpb::{self, Standing},
 };
 
@@ -20,7 +21,7 @@ pub use self::{
     assignment::{Assignment, Worker},
     idleness::{Laggards, Progress},
 };
-use crate::{Caller, Record, State, validate::require};
+use crate::{Caller, Limits, Op, Record, State, has, validate::require};
 
 /// A transaction names a claim's key in each partition that it takes, and must stay small.
 const MAX_KEY_BYTES: usize = 1024;
@@ -91,8 +92,7 @@ impl Claim {
         (state.auth()).may_write(caller, &KeyRange::Key(self.key.clone()))?;
         let is_own =
             |own: &Record| (own.create_revision(), own.lease()) == (self.token, self.lease);
-        let is_ahead = |it: &&Record| it.create_revision() <= self.token && it.key() != self.key;
-        let ahead: Vec<&Record> = self.line(state).filter(is_ahead).collect();
+        let ahead = self.ahead(state);
         let is_tied = ahead.iter().any(|it| it.create_revision() == self.token);
         if is_tied || !state.get(&self.key).is_some_and(is_own) {
             return Ok(Turn::Gone);
@@ -115,6 +115,42 @@ impl Claim {
             },
             _ => Turn::Holding,
         })
+    }
+
+    /// The transaction that deletes a waiting claim, and fails if keys that make it wait have gone. A
+    /// claim that was refused, and deleted only later, could meanwhile seem to hold.
+    pub fn give_up(&self, state: &State, limits: &Limits) -> Op {
+        let mut ahead = self.ahead(state);
+        // Any one key of another kind is enough. Of its own kind, the newest are the last to go.
+        ahead.sort_by_key(|it| (self.kind_of(it) != Some(self.kind), it.create_revision()));
+        let needed = match (self.kind, ahead.last().map(|it| self.kind_of(it))) {
+            (Kind::Limit(limit), Some(last)) if last == Some(self.kind) => limit as usize,
+            _ => 1,
+        };
+        let is_there = |key: &[u8], token: Revision| {
+            let created = TargetUnion::CreateRevision(token.0);
+            has(Bytes::copy_from_slice(key), created)
+        };
+        let blockers = (ahead.iter().rev())
+            .take(needed.min(limits.max_txn_ops.saturating_sub(1)))
+            .map(|it| is_there(it.key(), it.create_revision()));
+        let delete = Request::RequestDeleteRange(pb::DeleteRangeRequest {
+            key: self.key.clone(),
+            ..Default::default()
+        });
+        Op::Txn(pb::TxnRequest {
+            compare: blockers.chain([is_there(&self.key, self.token)]).collect(),
+            success: vec![pb::RequestOp {
+                request: Some(delete),
+            }],
+            failure: Vec::new(),
+        })
+    }
+
+    /// The other keys of its line that are no newer than this one.
+    fn ahead<'a>(&self, state: &'a State) -> Vec<&'a Record> {
+        let is_ahead = |it: &&Record| it.create_revision() <= self.token && it.key() != self.key;
+        self.line(state).filter(is_ahead).collect()
     }
 
     /// The keys that contend with this claim, in key order. Partitions do not contend with their workers.

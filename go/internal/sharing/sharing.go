@@ -54,8 +54,13 @@ type Assignment struct {
 }
 
 // Turn asks whether a claim holds its name. The node may put off the answer Waiting for the wait.
-func Turn(ctx context.Context, call *conn.Call, claim Claim, wait time.Duration) (*Reply, error) {
-	return invoke(ctx, call, "Turn", claim, wait, nil)
+// If the caller gives up, the node deletes the claim before that answer, so that no try takes it for a holder.
+func Turn(ctx context.Context, call *conn.Call, claim Claim, wait time.Duration, givesUp bool) (*Reply, error) {
+	var request message
+	if givesUp {
+		request = request.withNumber(3, 1)
+	}
+	return invoke(ctx, call, "Turn", claim, wait, request)
 }
 
 // Assign takes the partitions that are a worker's due, and lists all that it has. The node may put

@@ -149,7 +149,7 @@ class Claim:
         call = Call()
         with self.lease.waiters.including(self._queue, self._token):
             while True:
-                reply, origin = await self.ask("turn", {}, call)
+                reply, origin = await self.ask("turn", {"gives_up": not may_wait}, call)
                 if reply.get("standing") == "GONE":
                     raise Fenced(f"{self._key} is gone")
                 if reply.get("standing") == "HOLDING":

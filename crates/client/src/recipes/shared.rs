@@ -84,6 +84,7 @@ impl Session {
                 let request = TurnRequest {
                     claim: Some(claim.to_wire()),
                     wait_ms: whole_millis(left.min(self.longest_poll(client).await?)),
+                    gives_up: left.is_zero(),
                 };
                 let reply: TurnResponse = client
                     .read(Method::Turn, &request)

@@ -9,7 +9,7 @@ use prost::Message;
 use tidewater_state::{Assignment, Caller, Claim, Progress, Rules, State, Turn, Worker};
 use tidewater_wire::{
     Revision, Status,
-    sharingpb::{AssignRequest, AssignResponse, TurnRequest, TurnResponse},
+    sharingpb::{AssignRequest, AssignResponse, Standing, TurnRequest, TurnResponse},
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -54,12 +54,37 @@ pub(super) async fn turn(
                 let deleted = await_events(call, [deletions_after(range, revision)], deletions);
                 timeout_at(answer_by, deleted).await.unwrap_or(Ok(()))?;
             }
+            Turn::Waiting { .. } if request.gives_up => {
+                let revision = match give_up(call, &claim).await {
+                    Ok(Some(deleted_at)) => deleted_at,
+                    Ok(None) => continue,
+                    // The client deletes its claim in any case.
+                    Err(_) => revision,
+                };
+                let (header, standing) = (call.header(revision), Standing::Waiting.into());
+                let sent = outbound.send(TurnResponse { header, standing }).await;
+                return sent.map_err(|status| call.never_denying_a_write(status));
+            }
             turn => {
                 let (header, standing) = (call.header(revision), turn.standing().into());
                 return outbound.send(TurnResponse { header, standing }).await;
             }
         }
     }
+}
+
+/// Deletes a claim that is still waiting, and returns the revision. `None` if its line has moved.
+async fn give_up(call: &Call, claim: &Claim) -> Result<Option<Revision>, Status> {
+    let subject = (claim.clone(), call.server().config.limits.requests);
+    let planned = look(call, claim, subject, |(claim, limits), state, caller| {
+        let is_waiting = claim.turn(state, caller)?.standing() == Standing::Waiting;
+        Ok(is_waiting.then(|| claim.give_up(state, limits)))
+    });
+    let Some(deletion) = planned.await?.found else {
+        return Ok(None);
+    };
+    let reply = call.write(deletion).await?.value;
+    Ok(reply.succeeded().then_some(reply.revision))
 }
 
 pub(super) async fn assign(

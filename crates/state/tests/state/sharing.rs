@@ -150,6 +150,27 @@ fn any_holders_release_admits_the_oldest_waiter() {
 }
 
 #[test]
+fn a_claim_is_given_up_only_while_it_still_waits() {
+    for (kind, ahead) in [
+        ("limit=2", ["limit=2"; 2]),
+        ("shared", ["shared", "limit=1"]),
+    ] {
+        let mut name = Name::default();
+        _ = ahead.map(|kind| name.claim(kind));
+        let last = name.claim(kind);
+        let deletion = last.give_up(&name.store.state, &Limits::default());
+        let in_time = name.store.clone();
+        name.apply(revocation(2));
+        name.apply(deletion.clone());
+        assert_eq!(name.turn(&last), Ok(Turn::Holding));
+
+        name.store = in_time;
+        name.apply(deletion);
+        assert_eq!(name.turn(&last), Ok(Turn::Gone));
+    }
+}
+
+#[test]
 fn only_the_caller_that_disagrees_is_refused() {
     let mut name = Name::default();
     let [_, wrong, right] = ["limit=5", "limit=9", "limit=5"].map(|kind| name.claim(kind));

@@ -1,8 +1,14 @@
 //! Read-write locks, semaphores and partitions, through the library and the commands.
 
-use std::{process::Command, time::Duration};
+use std::{
+    process::Command,
+    time::{Duration, Instant},
+};
 
-use futures_util::FutureExt;
+use futures_util::{
+    FutureExt,
+    future::{OptionFuture, join_all},
+};
 use nix::{
     libc,
     sys::{
@@ -12,7 +18,7 @@ use nix::{
     unistd::Pid,
 };
 use tidewater_client::{
-    AssignOptions, Assignment, Client, Error, KeyRange, Partition, Plan, Session, Share,
+    AssignOptions, Assignment, Client, Error, Grant, KeyRange, Partition, Plan, Session, Share,
     wire::{Code, Method, lockpb, sharingpb},
 };
 
@@ -88,6 +94,31 @@ async fn a_semaphore_admits_its_waiters_in_order_across_the_loss_of_their_node()
         .await
         .unwrap();
     assert_eq!(first.put("k", "stale").await, Err(Error::Fenced));
+}
+
+#[tokio::test]
+async fn a_try_for_a_permit_is_refused_only_beside_one_that_wins() {
+    let cluster = TestCluster::start(1).await;
+    let poll = async || {
+        let session = cluster.client().session(LONG_TTL).await.unwrap();
+        let mut tries = Vec::new();
+        for _ in 0..60 {
+            let began = Instant::now();
+            let grant = session.try_lock_shared("s", Share::Limit(1), Duration::ZERO);
+            let released = OptionFuture::from(grant.await.unwrap().map(Grant::release)).await;
+            tries.push((
+                began,
+                Instant::now(),
+                released.transpose().unwrap().is_some(),
+            ));
+        }
+        tries
+    };
+    let tries = join_all((0..8).map(|_| poll())).await.concat();
+    let (won, refused): (Vec<_>, Vec<_>) = tries.into_iter().partition(|it| it.2);
+    for (began, ended, _) in refused {
+        assert!(won.iter().any(|it| it.0 < ended && began < it.1));
+    }
 }
 
 #[tokio::test]

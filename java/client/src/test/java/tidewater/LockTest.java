@@ -7,10 +7,13 @@ import static tidewater.DevCluster.until;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import tidewater.TidewaterException.Kind;
@@ -158,6 +161,28 @@ class LockTest extends OneNode {
     long token = other.session(LONG).tryLock("a").orElseThrow().token();
     assertEquals(Optional.empty(), client.session(LONG).tryLock("a"));
     assertEquals(token + 1, other.put("next", ""));
+  }
+
+  @Test
+  void tryWithShortWaitIsRefusedOnlyBesideOneThatWins() throws Exception {
+    record Try(long began, long ended, boolean hasWon) {}
+    var session = client.session(LONG);
+    Callable<Try> poll = () -> {
+      long began = System.nanoTime();
+      var grant = session.tryLock("a", Duration.ofNanos(1));
+      grant.ifPresent(Grant::close);
+      return new Try(began, System.nanoTime(), grant.isPresent());
+    };
+    var tries = new ArrayList<Try>();
+    var pollers = Executors.newFixedThreadPool(16);
+    for (var outcome : pollers.invokeAll(Collections.nCopies(400, poll))) {
+      tries.add(outcome.get());
+    }
+    pollers.shutdown();
+    for (var each : tries) {
+      assertTrue(tries.stream().anyMatch(
+          it -> it.hasWon && it.began <= each.ended && each.began <= it.ended));
+    }
   }
 
   @Test

@@ -220,7 +220,7 @@ public final class Claim {
       first = null;
       if (isShared && !isAdmitted) {
         lease.waiters.add(queue.getKey(), token, scope);
-        askForTurn(scope.child(), 0, this::awaitAdmission);
+        askForTurn(scope.child(), 0, false, this::awaitAdmission);
       } else if (known != null && (token == 0 || Time.since(known.from().sentAt()) < FRESH_FOR)) {
         judge(known);
       } else {
@@ -229,8 +229,9 @@ public final class Claim {
     }
 
     /** The store's answer HOLDING ends the asking. */
-    private void askForTurn(Scope asking, long wait, Runnable onWaiting) {
+    private void askForTurn(Scope asking, long wait, boolean givesUp, Runnable onWaiting) {
       var request = TurnRequest.newBuilder().setClaim(onWire()).setWaitMs(Time.millis(wait));
+      request.setGivesUp(givesUp);
       var before = lease.run();
       lease.call(asking, Methods.TURN, request.build()).longPoll(wait).start(answer -> {
         switch (answer.reply().getStanding()) {
@@ -249,11 +250,11 @@ public final class Claim {
     private void awaitAdmission() {
       var behind = scope.child();
       lease.waiters.whenOldest(queue.getKey(), token, behind, () -> poll(behind));
-      giveUpWithPatience(behind);
+      whenPatienceEnds(behind, () -> askForTurn(scope.child(), 0, true, this::giveUp));
     }
 
     private void poll(Scope behind) {
-      askForTurn(behind, lease.pollWait(), () -> poll(behind));
+      askForTurn(behind, lease.pollWait(), false, () -> poll(behind));
     }
 
     /** Learns in one step who is ahead and that its own key is still there. */
@@ -295,14 +296,35 @@ public final class Claim {
             behind.end();
             look();
           });
-      giveUpWithPatience(behind);
+      whenPatienceEnds(behind, () -> leaveIfBehind(next));
     }
 
-    private void giveUpWithPatience(Scope behind) {
+    /** A key that had given up, and was first until its deletion, would pass for a holder's. */
+    private void leaveIfBehind(KeyValue next) {
+      if (token == 0) {
+        giveUp();
+        return;
+      }
+      var isAhead = Ops.createdAt(next.getKey(), next.getCreateRevision());
+      lease.transact(scope, List.of(Ops.when(isAhead, List.of(Ops.delete(key)))), results -> {
+        if (results.get(0).succeeded()) {
+          giveUp();
+        } else {
+          look();
+        }
+      }, this::fail);
+    }
+
+    private void whenPatienceEnds(Scope behind, Runnable step) {
       behind.onOutliving(patience, () -> {
-        scope.end();
-        onTurn.accept(null);
+        behind.end();
+        step.run();
       });
+    }
+
+    private void giveUp() {
+      scope.end();
+      onTurn.accept(null);
     }
 
     private void fail(TidewaterException failure) {
