@@ -458,3 +458,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [An uploader began a new archive on the disk below its volume](bug-archive-below-its-volume.md)
 - [After two takeovers the archive was refused](bug-archive-after-two-takeovers.md)
 - [A tenant's limit on watches stopped two commands that only read](bug-reads-took-a-watch.md)
+- [Dependencies had open advisories](bug-advisories.md)

@@ -6,9 +6,21 @@
 
 **Fix.** In all four libraries a try for a plain lock puts its key only if the queue is empty, in one transaction. A refused try writes nothing.
 
-**Not cured.** A try for a permit or a read lock, and one with a short wait, must still queue to learn its turn. Such tries can keep each other out.
-
 **Tests.** Each library has one whose name says that a refused try puts no key.
+
+## Tries that must queue
+
+**Found by** a check of that fix (`0.4/ports3-1`, `0.4/ports3-2`). Of 2,213 tries for a semaphore's one permit, 611 were refused though nobody held it. With a wait of 1 ms, 32 Java clients left a lock free for 10 s.
+
+**Cause.** A key that had been refused stayed in line until its client deleted it, and meanwhile passed for a holder's.
+
+**Fix.** A try now gives up by a transaction that deletes its key only if the keys that it waits for are still there. Otherwise it looks again, so a key that comes first always wins. For a permit or a read lock the node does that, when Turn has `gives_up`, which all four libraries set. Java does it itself for a plain lock. Both scripts now count no wrong refusal.
+
+Reading the queue before the put was rejected: it needs the rules of sharing in each library, and does nothing for a try that waits. A pause before the refusal was too: it is right only while deletions are quick.
+
+**Cost.** A refused try takes one more commit. A transaction names at most 127 keys ahead, so above that limit a release in the very same moment can still be missed. A node of 0.4.0 ignores the field.
+
+**Tests.** `a_claim_is_given_up_only_while_it_still_waits`, `a_try_for_a_permit_is_refused_only_beside_one_that_wins`, and Java's `tryWithShortWaitIsRefusedOnlyBesideOneThatWins`. Python's part was checked by the find's script, and Go's only by its older tests.
 
 ## Two differences that a comparison of the sources found
 
