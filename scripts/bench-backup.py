@@ -81,6 +81,7 @@ def main() -> None:
     [recipient] = re.findall(r"age1\w+", args.identity.read_text())
     with tempfile.TemporaryDirectory() as name:
         archive, report = Path(name, "archive"), Path(name, "report.json")
+        (archive / "log").mkdir(parents=True)
         backup = [args.binary, "backup", f"--to={archive}", "--follow", f"--encrypt-to={recipient}"]
         run_drill(args.binary, words, None if args.no_backup else backup, report)
         if args.restore:
