@@ -13,3 +13,9 @@
 **Test.** `a_replica_whose_feed_lapsed_in_a_pause_catches_up_within_a_heartbeat`, in the consensus stories.
 
 With the fix, 24 such clusters lost no session, and answered every renewal in the first turn.
+
+## What that fix missed
+
+A tester found that after a pause of 1.2 to 1.7 s under heavy writes, a replica still took 0.2 to 0.4 s to answer a read, in steps of one heartbeat. It had pulled, and gone back to the first window, before it read what the lapsed feed had left in its socket. Those entries enlarged its window again, and the source's stayed small.
+
+The replica now also goes back to the first window whenever a message does not follow the one before it, which is how a new feed shows. `entries_of_a_lapsed_feed_do_not_slow_the_next_feed` fails without that.

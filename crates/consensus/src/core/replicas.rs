@@ -79,6 +79,7 @@ impl Core {
             return self.handle_enquiry_answer(from, &feed);
         }
         let (now, committed) = (self.now, self.committed().0);
+        let first_window = self.first_feed_window();
         let link = self
             .role
             .source_mut()
@@ -88,11 +89,7 @@ impl Core {
         };
         link.hear(&feed, now);
         self.grants.latest = feed.grant;
-        link.unacknowledged_bytes += feed
-            .entries
-            .iter()
-            .map(|entry| weight(&entry.data))
-            .sum::<usize>();
+        link.count_bytes(&feed, first_window);
         let after_gap = feed.after > committed;
         if after_gap && now >= link.next_rewind {
             (link.rewind, link.next_pull, link.next_rewind) =

@@ -29,21 +29,42 @@ fn a_replica_of_a_replica_writes_and_reads() {
     assert!(cluster.node(REPLICA + 1).confirmed.1 >= written);
 }
 
+fn write_much(cluster: &mut Cluster) {
+    for _ in 0..120 {
+        cluster.propose(1, &"x".repeat(20_000));
+        cluster.run(10 * MS);
+    }
+}
+
 #[test]
 fn a_replica_whose_feed_lapsed_in_a_pause_catches_up_within_a_heartbeat() {
     let mut cluster = Cluster::new(3);
     start_replica(&mut cluster, REPLICA, 2);
-    let write_much = |cluster: &mut Cluster| {
-        for _ in 0..120 {
-            cluster.propose(1, &"x".repeat(20_000));
-            cluster.run(10 * MS);
-        }
-    };
     write_much(&mut cluster);
     cluster.paused.insert(REPLICA);
     cluster.run(1100 * MS);
     write_much(&mut cluster);
     cluster.paused.clear();
+    cluster.run(50 * MS);
+    assert_eq!(
+        cluster.core(REPLICA).committed(),
+        cluster.core(1).committed()
+    );
+}
+
+/// It pulls before it has read what the lapsed feed had left in its socket.
+#[test]
+fn entries_of_a_lapsed_feed_do_not_slow_the_next_feed() {
+    let mut cluster = Cluster::new(3);
+    start_replica(&mut cluster, REPLICA, 2);
+    write_much(&mut cluster);
+    cluster.paused.insert(REPLICA);
+    write_much(&mut cluster);
+    write_much(&mut cluster);
+    cluster.paused.clear();
+    cluster.delayed.insert((2, REPLICA));
+    cluster.run(MS);
+    cluster.delayed.clear();
     cluster.run(50 * MS);
     assert_eq!(
         cluster.core(REPLICA).committed(),

@@ -20,6 +20,7 @@ use tidewater_wire::{LogIndex, NodeId};
 
 use crate::core::Core;
 use crate::core::role::RoleState;
+use crate::log::weight;
 use crate::proto::{self, Body, Pull};
 use crate::tiers::MAX_TIERS;
 use crate::{Event, Listing};
@@ -68,9 +69,11 @@ pub(super) struct Link {
     pulled_at: Duration,
     pub rewind: bool,
     pub next_rewind: Duration,
-    pub unacknowledged_bytes: usize,
+    unacknowledged_bytes: usize,
     /// How many bytes the source now lets be in flight.
     window: usize,
+    /// The entry that the feed's next message should follow.
+    fed_through: u64,
 }
 
 /// An entry that was known to be committed at this time, when the replica lacked so many.
@@ -123,6 +126,16 @@ impl Source {
 }
 
 impl Link {
+    /// A message that does not follow the last begins a new feed, which has only the first window.
+    pub fn count_bytes(&mut self, feed: &proto::Feed, first_window: usize) {
+        let through = feed.after + feed.entries.len() as u64;
+        if std::mem::replace(&mut self.fed_through, through) != feed.after {
+            (self.window, self.unacknowledged_bytes) = (first_window, 0);
+        }
+        let weights = feed.entries.iter().map(|entry| weight(&entry.data));
+        self.unacknowledged_bytes += weights.sum::<usize>();
+    }
+
     pub fn hear(&mut self, feed: &proto::Feed, now: Duration) {
         (self.heard_at, self.doubted, self.unready) = (Some(now), false, feed.unready);
         self.via.clone_from(&feed.via);
@@ -330,6 +343,7 @@ impl Core {
             next_rewind: self.now + self.config.heartbeat,
             unacknowledged_bytes: 0,
             window: self.first_feed_window(),
+            fed_through: 0,
         }
     }
 
