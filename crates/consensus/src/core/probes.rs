@@ -133,18 +133,25 @@ impl Core {
         }
     }
 
-    pub(super) fn send_padding(&mut self, upstream: NodeId) {
+    pub(super) fn try_blocked_link(&mut self, upstream: NodeId) {
         let oldest = self.upstream.pending.oldest();
         if self.monitors.bulk_lane.take_padding_turn(self.now, oldest) {
-            let forward = Forward {
-                padding: Bytes::from_static(&PADDING),
-                ..Forward::default()
-            };
-            self.send(upstream, Body::Forward(forward));
+            self.send_padding(upstream);
         }
     }
 
+    pub(super) fn send_padding(&mut self, to: NodeId) {
+        let forward = Forward {
+            padding: Bytes::from_static(&PADDING),
+            ..Forward::default()
+        };
+        self.send(to, Body::Forward(forward));
+    }
+
     pub(super) fn handle_passed(&mut self, from: NodeId) {
+        if let Some(source) = self.role.source_mut() {
+            source.note_padding_passed(from);
+        }
         if self.upstream_peer() == Some(from) {
             self.monitors.bulk_lane.note_own_writes_pass();
         }

@@ -201,7 +201,7 @@ impl Core {
             return;
         };
         self.forward(peer);
-        self.send_padding(peer);
+        self.try_blocked_link(peer);
         self.report_load(peer, moved);
     }
 

@@ -8,6 +8,9 @@
 //! shunned for a while. So a replica whose own link is at fault tries each of them once, and stays.
 //! A relay that the leader chose is left much sooner, and the leader is told.
 //!
+//! One that has lost this replica's writes would pass any small test. So it is the last choice, and
+//! no place to move to, until it has answered a large message.
+//!
 //! The best of all is the place that the leader has given it in the [tiers](crate::tiers). No link
 //! to that node may be open yet, so a replica whose source fails goes there by way of a member.
 
@@ -45,6 +48,8 @@ pub struct Source {
     /// Until when, and for how long. Each is remembered for as long again.
     shunned: BTreeMap<NodeId, (Duration, Duration)>,
     last_shunned_relay: Option<NodeId>,
+    /// Those that have lost this replica's writes, and when to send each padding next.
+    deaf: BTreeMap<NodeId, Duration>,
 }
 
 pub(super) struct Link {
@@ -116,6 +121,10 @@ impl Source {
         if let Some(link) = self.link.as_mut().filter(|link| link.peer == peer) {
             link.fed_at = now;
         }
+    }
+
+    pub fn note_padding_passed(&mut self, peer: NodeId) {
+        self.deaf.remove(&peer);
     }
 
     pub fn doubt(&mut self, peer: NodeId) {
@@ -200,6 +209,7 @@ impl Core {
             source.next_enquiry = self.now + self.config.heartbeat;
             self.pull(peer, ENQUIRY, false);
         }
+        self.try_deaf_sources(&mut source);
         if let Some(link) = &mut source.link
             && (self.is_due(link.next_pull) || link.unacknowledged_bytes > link.window / 4)
         {
@@ -216,6 +226,14 @@ impl Core {
             self.pull(link.peer, self.committed().0, rewind);
         }
         self.role = RoleState::Replica(source);
+    }
+
+    fn try_deaf_sources(&mut self, source: &mut Source) {
+        let due = (source.deaf.iter_mut()).filter(|(_, next_try)| self.now >= **next_try);
+        for (&peer, next_try) in Vec::from_iter(due) {
+            *next_try = self.now + self.timing.replica.source_timeout;
+            self.send_padding(peer);
+        }
     }
 
     fn pull(&mut self, from: NodeId, after: u64, rewind: bool) {
@@ -303,6 +321,9 @@ impl Core {
                 source.tried.clear();
             }
             source.tried.insert(link.peer);
+            if link.hears_no_writes {
+                source.deaf.insert(link.peer, self.now);
+            }
             // A node that can answer but cannot feed would otherwise draw it back at once.
             let rest = self.timing.replica.move_cooldown;
             if link.by_choice && !link.doubted && self.now < link.since + rest {
@@ -314,7 +335,9 @@ impl Core {
         source.assigned_source = None;
         let mut untried = self.ranked_sources(source);
         untried.retain(|(_, id)| !source.tried.contains(id));
-        let order = |&(rank, id): &(Rank, NodeId)| (rank, !self.is_neighbour(id));
+        let order = |&(rank, id): &(Rank, NodeId)| {
+            (source.deaf.contains_key(&id), rank, !self.is_neighbour(id))
+        };
         let best = untried.iter().map(order).min();
         untried.retain(|source| Some(order(source)) == best);
         match untried.choose(&mut self.rng) {
@@ -403,6 +426,7 @@ impl Core {
         let leaves_relay = link.is_too_slow && self.is_relay(source, link.peer);
         let is_shunned = |id| !link.unready && source.shuns(id, self.now);
         better
+            .filter(|(_, id)| !source.deaf.contains_key(id))
             .filter(|&(_, id)| match self.is_relay(source, id) {
                 true => !stays_off_relays && !is_shunned(id),
                 false => leaves_relay || !is_shunned(id),
