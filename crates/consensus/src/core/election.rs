@@ -163,7 +163,8 @@ impl Core {
     /// A voter that would have to give way lets the others go first.
     /// It may have the only log that can win.
     fn reluctance(&self) -> Duration {
-        let is_unfit = self.own_health().reasons_to_give_way().next().is_some();
+        let is_unfit =
+            self.has_failed_as_leader() || self.own_health().reasons_to_give_way().next().is_some();
         self.timing.give_way.unfit_candidate_delay * u32::from(is_unfit)
     }
 
@@ -193,8 +194,12 @@ impl Core {
     }
 
     /// The leader hands over. Even this goes through a pre-vote, which recovery relies on.
+    /// Two voters that both fail at the job must not hand it to each other while others could do it.
     pub(super) fn take_over(&mut self, term: Term, last: LogIndex) {
-        if term == self.term() && self.raft.state() == State::Follower {
+        if term == self.term()
+            && self.raft.state() == State::Follower
+            && !self.has_failed_as_leader()
+        {
             self.election.taking_over =
                 Some((term, self.now + self.timing.give_way.transfer_timeout));
             self.election.awaited = Some((last, self.now + self.config.heartbeat));

@@ -10,6 +10,7 @@ mod failover;
 mod grants;
 mod headway;
 mod incarnations;
+mod large_packets;
 mod lease_clock;
 mod links;
 mod log_fetch;

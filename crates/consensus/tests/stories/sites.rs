@@ -20,7 +20,7 @@ fn place(cluster: &mut Cluster, id: u64, site: char, leader_sites: &str) {
 }
 
 /// One voter for each letter of `sites`. Node 1 leads.
-fn in_sites(sites: &str, leader_sites: &str) -> Cluster {
+pub fn in_sites(sites: &str, leader_sites: &str) -> Cluster {
     let mut cluster = Cluster::new(sites.len() as u64);
     for (id, site) in (1..).zip(sites.chars()) {
         place(&mut cluster, id, site, leader_sites);

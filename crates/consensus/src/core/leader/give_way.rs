@@ -27,7 +27,7 @@ pub struct Cooldowns {
     next_step_down: Duration,
     /// The end of the cooldown that this node's own step-down began. Its probes tell the others.
     own_step_down_until: Duration,
-    /// The commit index at this node's last resignation, and how often it has resigned there.
+    /// The commit index when this node last stepped down or resigned, and how often it has done so there.
     resigned: (LogIndex, u32),
 }
 
@@ -108,6 +108,8 @@ impl Core {
                 self.acknowledged_by(*id),
             )
         };
+        // A follower that large packets still reach looks fittest, but may share this leader's uplink.
+        let beyond_the_fault = |id: &NodeId| (self.blocked_voters_could_elect(*id), fitness(id));
         let heard = self.heard_voters().map(|(id, _)| id);
         match kind {
             Successor::Any => heard.max_by_key(fitness),
@@ -119,9 +121,9 @@ impl Core {
                 .max_by_key(fitness),
             Successor::KeptWaiting => heard
                 .filter(|id| self.is_kept_waiting(*id))
-                .max_by_key(fitness),
+                .max_by_key(beyond_the_fault),
             Successor::WellLinked => {
-                (self.monitors.links.well_linked_peers(self.now)).max_by_key(fitness)
+                (self.monitors.links.well_linked_peers(self.now)).max_by_key(beyond_the_fault)
             }
         }
     }
@@ -137,20 +139,24 @@ impl Core {
                 self.cooldowns.note_step_down(now, &timing);
                 self.step_down_for(successor);
             }
-            Method::Resign => {
-                let committed = self.committed();
-                self.cooldowns.resigned =
-                    (committed, self.cooldowns.resignations_at(committed) + 1);
-                self.step_down_for(successor);
-            }
+            Method::Resign => self.step_down_for(successor),
         }
     }
 
     fn step_down_for(&mut self, successor: NodeId) {
+        let (committed, timing) = (self.committed(), self.timing.give_way);
+        self.cooldowns.resigned = (committed, self.cooldowns.resignations_at(committed) + 1);
         self.raft.send_timeout_now(successor);
         self.send_raft_messages();
         self.become_follower(self.term());
-        self.take_turn_after(self.now + self.timing.give_way.abstain_for, self.config.id);
+        // It now stands late in any case, which makes up the rest.
+        let wait = timing.abstain_for - timing.unfit_candidate_delay;
+        self.take_turn_after(self.now + wait, self.config.id);
+    }
+
+    /// Whether this voter has given up the job, and knows of no commit since. It would fail again.
+    pub(in crate::core) fn has_failed_as_leader(&self) -> bool {
+        self.cooldowns.resignations_at(self.committed()) > 0
     }
 
     fn start_transfer(&mut self, to: NodeId) {

@@ -123,16 +123,35 @@ impl Core {
     /// Whether only small messages pass on links that every majority needs, as when full-sized
     /// packets are dropped.
     pub(in crate::core) fn is_majority_blocked(&self) -> bool {
-        let has_stalled = self.commit_stall() >= self.timing.health.entries_blocked_after;
         let (mut open, mut blocked) = (1, 0);
         for (id, follower) in self.heard_voters() {
-            let gets_nothing = follower.headway.is_some_and(|headway| headway.gets_nothing);
-            let lacks_entries = has_stalled && self.acknowledged_by(id) < self.last_index();
-            match (gets_nothing && lacks_entries) || self.now < follower.writes_blocked_until {
+            match self.is_blocked(id, follower) {
                 true => blocked += 1,
                 false => open += 1,
             }
         }
         blocked > 0 && open < self.members.current.majority()
+    }
+
+    /// Whether only small messages pass between this leader and a follower, in either direction.
+    fn is_blocked(&self, id: NodeId, follower: &Follower) -> bool {
+        let patience = self.timing.health.entries_blocked_after;
+        let gets_nothing = follower.headway.is_some_and(|headway| headway.gets_nothing);
+        // Commits go on without it if the followers whose writes are lost still take entries.
+        let is_left_behind =
+            (follower.stands_at).is_some_and(|(_, since)| self.now >= since + patience);
+        let lacks_entries = is_left_behind
+            || (self.commit_stall() >= patience && self.acknowledged_by(id) < self.last_index());
+        (gets_nothing && lacks_entries) || self.now < follower.writes_blocked_until
+    }
+
+    /// Whether `id` is blocked, and would win by the votes of blocked followers alone. The other
+    /// voters may have longer logs.
+    pub(super) fn blocked_voters_could_elect(&self, id: NodeId) -> bool {
+        let backers = Vec::from_iter(self.heard_voters().filter_map(|(voter, follower)| {
+            let is_no_further = self.acknowledged_by(voter) <= self.acknowledged_by(id);
+            (is_no_further && self.is_blocked(voter, follower)).then_some(voter)
+        }));
+        backers.contains(&id) && backers.len() >= self.members.current.majority()
     }
 }
