@@ -459,3 +459,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [After two takeovers the archive was refused](bug-archive-after-two-takeovers.md)
 - [A tenant's limit on watches stopped two commands that only read](bug-reads-took-a-watch.md)
 - [Dependencies had open advisories](bug-advisories.md)
+- [A leader that lost large packets stayed, or handed over to its neighbour](bug-site-lost-large-packets.md)
+- [A replica kept leaving the only source that took its writes](bug-replica-left-its-only-source.md)
