@@ -21,6 +21,9 @@ type publisher struct {
 	review <-chan time.Time
 	// published has the weights of the addresses that gRPC was last given.
 	published map[string]uint16
+	// owners has the id under which each address that the guard knows was last listed. A drain names
+	// only an id, and outlasts the record that has the address.
+	owners map[string]string
 	// reported has the errors of the latest selection, so that each is logged once.
 	reported map[string]bool
 }
@@ -29,8 +32,17 @@ type publisher struct {
 // it brings back no address that has gone already, since that one may be failing or drained.
 func (p *publisher) publish(found selection, awaitsDetails bool) (isHolding bool) {
 	p.report(found.skipped)
+	for address, id := range p.owners {
+		if found.drained[id] {
+			found.withdrawn[address] = true
+		}
+	}
 	p.guard.forget(found.withdrawn)
 	addresses, reviewAfter := p.guard.update(slices.Sorted(maps.Keys(found.weights)), time.Now())
+	for _, address := range slices.AppendSeq(slices.Clone(addresses), maps.Keys(p.guard.vanished)) {
+		found.owners[address] = cmp.Or(found.owners[address], p.owners[address])
+	}
+	p.owners = found.owners
 	if p.review = nil; reviewAfter > 0 {
 		p.review = time.After(reviewAfter)
 	}

@@ -27,7 +27,10 @@ type selection struct {
 	weights map[string]uint16
 	// withdrawn has the addresses whose records or drains say that they should not.
 	withdrawn map[string]bool
-	skipped   []error
+	// owners has an id for each address in weights, and drained the ids that have a drain.
+	owners  map[string]string
+	drained map[string]bool
+	skipped []error
 }
 
 func parseTarget(target resolver.Target) (query, error) {
@@ -52,11 +55,17 @@ func (q query) matches(record tidewater.Record) bool {
 
 // selectFrom takes the service's listings, and its records and drains if those are being followed.
 func (q query) selectFrom(listings, details []*mvccpb.KeyValue) selection {
-	found := selection{weights: map[string]uint16{}, withdrawn: map[string]bool{}}
+	found := selection{weights: map[string]uint16{}, withdrawn: map[string]bool{}, owners: map[string]string{}, drained: map[string]bool{}}
+	for _, kv := range details {
+		if id, isDrain := strings.CutPrefix(string(kv.Key), "/drains/"+q.service+"/"); isDrain {
+			found.drained[id] = true
+		}
+	}
 	listings = slices.DeleteFunc(slices.Clone(listings), func(kv *mvccpb.KeyValue) bool {
 		address, ok := grpcOnlyAddress(kv.Value)
 		if ok && q.matches(tidewater.Record{}) {
 			found.weights[address] = 1
+			found.owners[address] = strings.TrimPrefix(string(kv.Key), tidewater.ServiceKey(q.service, ""))
 		}
 		return ok
 	})
@@ -66,6 +75,7 @@ func (q query) selectFrom(listings, details []*mvccpb.KeyValue) selection {
 		switch address := instance.Endpoint(); {
 		case instance.State == tidewater.Up && q.matches(instance.Record):
 			found.weights[address] = max(found.weights[address], instance.Weight)
+			found.owners[address] = instance.ID
 		// While a session ends, one of its two keys may be seen without the other.
 		case !instance.Bare && (instance.State != tidewater.Starting || instance.Reason != tidewater.ReasonNotListed):
 			found.withdrawn[address] = true

@@ -12,7 +12,7 @@ const { test } = require('node:test');
 const { chromium } = require('playwright-core');
 
 const PATIENCE_MS = 60_000;
-const MARKUP = '<img src=x onerror="document.title=1"><b>&amp;';
+const MARKUP = '<img src=x onerror="document.title=1"><b>&amp;\\';
 /** A loopback address of this process's own, so that its ports are free again after the cut. */
 const HOST = `127.254.${(process.pid >> 7) % 256}.${1 + (process.pid % 128)}`;
 const ENDPOINT = `http://${HOST}:22379`;
@@ -100,8 +100,9 @@ test('the page plots a power cut and the recovery, and names stay text', async (
 
   await page.setViewportSize({ width: 375, height: 700 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
-  await page.fill('#filter', 'API');
-  assert.deepEqual(await names(), ['api']);
+  assert.ok((await page.evaluate(() => document.querySelector('td').offsetWidth)) > 140);
+  await page.fill('#filter', 'API ');
+  assert.deepEqual(await names(), ['api', `/elections/${MARKUP}`]);
 
   register(MARKUP, 'b:1');
   elect();

@@ -177,7 +177,7 @@ impl Ledger {
             report.services.push(report::Service { name, instances });
         }
         for (name, election) in &self.elections {
-            let Some(state) = election.state(liveness) else {
+            let Some(state) = election.state(self.first_below(name), liveness) else {
                 continue;
             };
             report.elections.add(state);
@@ -187,6 +187,17 @@ impl Ledger {
             }
         }
         report
+    }
+
+    /// The create revision of the oldest key in the elections below this one, which queue with it.
+    fn first_below(&self, name: &[u8]) -> Option<i64> {
+        let prefix = [name, b"/"].concat();
+        let below = self.elections.range(prefix.clone()..);
+        below
+            .take_while(|(name, _)| name.starts_with(&prefix))
+            .flat_map(|(_, election)| election.queue.values())
+            .map(|key| key.create_revision)
+            .min()
     }
 }
 
@@ -256,11 +267,17 @@ impl Instance {
 
 impl Election {
     /// `None` if the name has had only keys without a lease, and so is no election.
-    fn state(&self, liveness: &Liveness) -> Option<ElectionState> {
+    fn state(&self, first_below: Option<i64>, liveness: &Liveness) -> Option<ElectionState> {
         if self.queue.values().all(|key| key.lease == 0) {
-            return self.last_departure.map(|_| ElectionState::Vacant);
+            // A candidate that finds a key without a lease ahead of it gives up.
+            return self.last_departure.map(|_| match self.queue.is_empty() {
+                true => ElectionState::Vacant,
+                false => ElectionState::Blocked,
+            });
         }
-        Some(match leader_among(self.queue.values()) {
+        let leader = leader_among(self.queue.values())
+            .filter(|it| first_below.is_none_or(|first| it.create_revision <= first));
+        Some(match leader {
             Some(leader) if liveness.is_alive(leader.lease) => ElectionState::Led,
             Some(_) => ElectionState::Silent,
             None => ElectionState::Blocked,

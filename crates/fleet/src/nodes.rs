@@ -51,7 +51,12 @@ impl Nodes {
     /// Fails if no node answers.
     pub async fn ask(&mut self, cluster: &Client) -> anyhow::Result<(Liveness, Vec<Unanswered>)> {
         self.update_list(cluster).await?;
-        let replies = join_all(self.known.values_mut().map(Node::ask)).await;
+        let failed_before = self.failures();
+        let mut replies = join_all(self.known.values_mut().map(Node::ask)).await;
+        // The others answered seconds ago, before a node that has just failed had passed on its clients.
+        if self.failures() > failed_before && replies.iter().any(Result::is_ok) {
+            replies = join_all(self.known.values_mut().map(Node::ask)).await;
+        }
         if let Some(Err(error)) = replies.first()
             && replies.iter().all(Result::is_err)
         {
@@ -76,6 +81,11 @@ impl Nodes {
             unanswered.push(Unanswered { node, reason });
         }
         Ok((liveness, unanswered))
+    }
+
+    fn failures(&self) -> usize {
+        let nodes = self.known.values();
+        nodes.filter(|node| node.last_failure.is_some()).count()
     }
 
     async fn update_list(&mut self, cluster: &Client) -> anyhow::Result<()> {

@@ -71,7 +71,7 @@ pub enum ElectionState {
     Silent,
     /// There is no candidate.
     Vacant,
-    /// A key without a lease is ahead of the candidates.
+    /// A key without a lease, or one of an election further down, is ahead of the candidates.
     Blocked,
 }
 
@@ -102,6 +102,12 @@ impl Report {
 }
 
 impl InstanceCounts {
+    /// Lower is worse. Those that may have stopped on purpose count only between equals.
+    pub fn rank(&self) -> [u64; 2] {
+        let accounted_for = self.back + self.stopped.min(self.back);
+        [accounted_for, self.back].map(|count| (count * 1000).div_ceil(self.expected))
+    }
+
     pub fn by_state(&self) -> [(&'static str, u64); 5] {
         [
             ("back", self.back),

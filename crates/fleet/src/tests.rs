@@ -286,3 +286,27 @@ fn a_session_is_alive_if_any_node_has_heard_from_it_in_time() {
     }
     assert!((1..6).filter(|&lease| liveness.is_alive(lease)).eq([1, 4]));
 }
+
+#[test]
+fn an_election_is_blocked_by_one_below_it_and_by_a_key_that_its_candidates_gave_up_on() {
+    let mut story = Story::default();
+    story.change(100, Put, "/elections/e/eu/a", 1);
+    story.change(101, Put, "/elections/e/b", 2);
+    story.change(102, Put, "/elections/e/us/c", 3);
+    assert_eq!(story.report(1..4).elections.blocked, 1);
+    story.change(103, Removed, "/elections/e/eu/a", 1);
+    assert_eq!(story.report(1..4).elections.blocked, 0);
+    story.change(104, Put, "/elections/e/us/note", 0);
+    story.change(105, Removed, "/elections/e/us/c", 3);
+    assert_eq!(story.report(1..4).elections.blocked, 1);
+}
+
+#[test]
+fn a_failure_ranks_before_a_larger_scale_down() {
+    let mut story = Story::default();
+    story.at(100, Put, 1..11).at(500, Removed, 1..5);
+    let scaled_down = story.report(5..11).instances;
+    let mut story = Story::default();
+    story.at(100, Put, 1..11).at(500, Expired, 1..2);
+    assert!(story.report(2..11).instances.rank() < scaled_down.rank());
+}

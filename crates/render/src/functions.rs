@@ -15,12 +15,11 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use tidewater_client::{
     KeyValue,
     discovery::{Record, State},
-    leader_among,
 };
-use tidewater_resolver::Instance;
+use tidewater_resolver::{Instance, own_leader};
 use tokio::runtime::Handle;
 
-use crate::{services::Services, snapshot::Snapshot};
+use crate::{services::Services, snapshot::Snapshot, undefined};
 
 /// Whoever may register chooses names, ids, sites and tags. These characters are percent-encoded in
 /// them, so that such text cannot add a word or a line to a file.
@@ -94,6 +93,7 @@ impl SharedStore {
 
 impl Store {
     async fn key(&mut self, name: &str, options: Kwargs) -> anyhow::Result<Value> {
+        undefined::refuse_options(&options)?;
         let default = options
             .has("default")
             .then(|| options.get::<Value>("default"))
@@ -117,6 +117,7 @@ impl Store {
     }
 
     async fn service(&mut self, name: &str, options: Kwargs) -> anyhow::Result<Value> {
+        undefined::refuse_options(&options)?;
         let site = options.get::<Option<&str>>("site")?.map(decode);
         let tag = options.get::<Option<&str>>("tag")?.map(decode);
         let wants_all = options.get::<Option<bool>>("all")?.unwrap_or(false);
@@ -149,7 +150,7 @@ impl Store {
     async fn leader(&mut self, election: &str) -> anyhow::Result<Value> {
         let prefix = format!("{}/", election.strip_suffix('/').unwrap_or(election));
         let queue = self.snapshot.prefix(&prefix).await?;
-        let Some(leader) = leader_among(queue.values()) else {
+        let Some((_, leader)) = own_leader(prefix.as_bytes(), queue.values()) else {
             return Ok(Value::from(()));
         };
         let record = Record::parse(&leader.value).ok();

@@ -17,6 +17,7 @@ mod services;
 mod shell;
 mod snapshot;
 mod templates;
+mod undefined;
 
 pub use changes::{Changes, Settle};
 pub use install::Installer;

@@ -19,6 +19,7 @@ use crate::{
     install::resolve,
     services::Services,
     snapshot::Snapshot,
+    undefined,
 };
 
 const MAX_TEMPLATE_BYTES: u64 = 4 << 20;
@@ -164,6 +165,7 @@ fn compile(targets: &[Target], store: &SharedStore) -> anyhow::Result<Environmen
         .build()?;
     environment.set_syntax(syntax);
     environment.set_undefined_behavior(UndefinedBehavior::Strict);
+    undefined::refuse_in_filters(&mut environment);
     environment.set_auto_escape_callback(|_| AutoEscape::None);
     store.add_functions_to(&mut environment);
     for Target { template, .. } in targets {

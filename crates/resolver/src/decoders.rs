@@ -10,7 +10,7 @@ use hickory_proto::{
     rr::{Name, RecordType},
 };
 use prost::Message as _;
-use tidewater_client::discovery::Record;
+use tidewater_client::{Revision, discovery::Record};
 
 use crate::{
     Owner, Scope,
@@ -89,9 +89,7 @@ pub fn answer_xds(message: &[u8]) -> bool {
         subscriptions
             .handle_request(DiscoveryRequest::decode(message).ok()?)
             .ok()?;
-        subscriptions
-            .poll_responses(&directory, now, Duration::from_secs(9))
-            .pop()
+        subscriptions.poll_responses(&directory, now).pop()
     };
     let is_answered = exchange().is_some();
     assert!(exchange().is_none());
@@ -153,6 +151,7 @@ pub(crate) fn directory_with(
             Arc::new(List::new(instances.collect(), None)),
         ),
         bad_records: BadRecords::new(),
+        revision: Revision(1000),
         taken: now,
         age_when_taken: Duration::ZERO,
         is_from_file: false,

@@ -13,6 +13,7 @@ use std::{
 };
 
 use arc_swap::ArcSwap;
+use tidewater_client::Revision;
 use tokio::sync::watch;
 
 use crate::{
@@ -35,8 +36,8 @@ pub struct Directory {
 #[derive(Default)]
 struct Routes {
     by_name: HashMap<String, usize>,
-    /// The scopes that may have any name.
-    open_ended: Vec<usize>,
+    /// The scope that may have any other name.
+    open_ended: Option<usize>,
 }
 
 /// What is known of one scope.
@@ -46,6 +47,8 @@ pub type Section = Result<Snapshot, Unanswerable>;
 pub struct Snapshot {
     pub lists: Lists,
     pub bad_records: BadRecords,
+    /// The lists are those of this revision.
+    pub revision: Revision,
     pub taken: Instant,
     /// The lists had every change that was committed more than this long before `taken`.
     pub age_when_taken: Duration,
@@ -60,10 +63,11 @@ pub enum Unanswerable {
     NotFollowed,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Freshness {
     pub age: Duration,
     pub is_stale: bool,
+    pub revision: Revision,
 }
 
 pub struct Found {
@@ -85,7 +89,10 @@ impl Directory {
                     routes.by_name.insert(name.into(), sections.len()).is_none(),
                     "two elections would both be called {name:?}"
                 ),
-                None => routes.open_ended.push(sections.len()),
+                None => anyhow::ensure!(
+                    routes.open_ended.replace(sections.len()).is_none(),
+                    "elections under two prefixes could have one name; give --election only one prefix, and name the other elections"
+                ),
             }
             sections.push((
                 scope.clone(),
@@ -141,24 +148,42 @@ impl Directory {
         self.changes.subscribe()
     }
 
-    /// The list from the scope that has exactly this name, or else from the first that contains it.
+    /// The list from the scope that has exactly this name, or else from the one that has any.
     pub fn find(&self, kind: Kind, name: &str, now: Instant) -> Result<Found, Unanswerable> {
         let routes = &self.routes[kind as usize];
-        let named = routes.by_name.get(name).map(std::slice::from_ref);
-        let mut absent = Err(Unanswerable::NotFollowed);
-        for &index in named.unwrap_or(&routes.open_ended) {
-            let section = self.sections[index].1.load();
-            let snapshot = Result::as_ref(&section).map_err(|reason| *reason)?;
-            let freshness = self.freshness(snapshot, now)?;
-            match snapshot.lists.get(name).cloned() {
-                Some(list) => return Ok(Found { list, freshness }),
-                None => absent = Ok(freshness.or_older(absent.unwrap_or_default())),
-            }
-        }
-        absent.map(|freshness| Found {
-            list: Arc::default(),
-            freshness,
+        let index = routes.by_name.get(name).copied().or(routes.open_ended);
+        let section = self.sections[index.ok_or(Unanswerable::NotFollowed)?]
+            .1
+            .load();
+        let snapshot = Result::as_ref(&section).map_err(|reason| *reason)?;
+        Ok(Found {
+            freshness: self.freshness(snapshot, now)?,
+            list: snapshot.lists.get(name).cloned().unwrap_or_default(),
         })
+    }
+
+    /// Whether some name ends with a dot and `parent`, and so lies below that in DNS.
+    pub fn has_name_below(&self, kind: Kind, parent: &str) -> bool {
+        let routes = &self.routes[kind as usize];
+        let is_below = |name: &String| {
+            name.strip_suffix(parent)
+                .is_some_and(|it| it.ends_with('.'))
+        };
+        routes.by_name.keys().any(is_below)
+            || routes.open_ended.is_some_and(|index| {
+                let section = self.sections[index].1.load();
+                Result::as_ref(&section).is_ok_and(|it| it.lists.keys().any(is_below))
+            })
+    }
+
+    /// The services that are followed by name, but may not be read.
+    pub fn denied_services(&self) -> impl Iterator<Item = &String> {
+        let named = self.routes[Kind::Service as usize].by_name.iter();
+        named
+            .filter(|&(_, &index)| {
+                matches!(**self.sections[index].1.load(), Err(Unanswerable::Denied))
+            })
+            .map(|(name, _)| name)
     }
 
     pub fn freshness(&self, snapshot: &Snapshot, now: Instant) -> Result<Freshness, Unanswerable> {
@@ -167,7 +192,11 @@ impl Directory {
         if is_stale && age > self.max_age {
             return Err(Unanswerable::TooOld);
         }
-        Ok(Freshness { age, is_stale })
+        Ok(Freshness {
+            age,
+            is_stale,
+            revision: snapshot.revision,
+        })
     }
 }
 
@@ -177,12 +206,24 @@ impl Snapshot {
     }
 }
 
+/// That of an answer that draws on nothing.
+impl Default for Freshness {
+    fn default() -> Self {
+        Self {
+            age: Duration::ZERO,
+            is_stale: false,
+            revision: Revision(i64::MAX),
+        }
+    }
+}
+
 impl Freshness {
     /// The freshness of an answer that draws on both.
     pub fn or_older(self, other: Self) -> Self {
         Self {
             age: self.age.max(other.age),
             is_stale: self.is_stale || other.is_stale,
+            revision: self.revision.min(other.revision),
         }
     }
 }

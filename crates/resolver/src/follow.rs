@@ -7,7 +7,7 @@ use std::{
 };
 
 use tidewater_client::{
-    ChangedKeys, Client, Error, Event, EventType, Result,
+    ChangedKeys, Client, Error, Event, EventType, Result, Revision,
     mirror::{self, Mirror, Update},
     wire::{Code, Method, errors, pb},
 };
@@ -112,16 +112,12 @@ impl Follower<'_> {
                 self.take(update?, &mirror, prefixes).await;
             }
             let reached = (0..ranges.len()).map(|place| mirror.revision(place)).min();
+            let reached = reached.expect("a prefix is followed");
             let is_deletion = |event: &Event| event.r#type() == EventType::Delete;
             let mut apply = |step: Step| self.services.apply(&step, Instant::now());
             // An outage is waited out, since giving up would mean listing everything again.
             while let Err(error) = (self.backlog)
-                .apply(
-                    self.client,
-                    reached.unwrap_or_default(),
-                    is_deletion,
-                    &mut apply,
-                )
+                .apply(self.client, reached, is_deletion, &mut apply)
                 .await
             {
                 match error {
@@ -130,7 +126,7 @@ impl Follower<'_> {
                 }
             }
             self.level(&mut mirror);
-            self.publish(mirror.age());
+            self.publish(reached, mirror.age());
             first = mirror.step().await?;
         }
     }
@@ -187,7 +183,7 @@ impl Follower<'_> {
         leaders::update(self.scope, &self.candidates, changed, lists, bad_records);
     }
 
-    fn publish(&mut self, age: Duration) {
+    fn publish(&mut self, revision: Revision, age: Duration) {
         let now = Instant::now();
         if self.scope.kind() == Kind::Service {
             self.services.settle(now, age);
@@ -197,6 +193,7 @@ impl Follower<'_> {
         let snapshot = Snapshot {
             lists: self.lists.clone(),
             bad_records: self.bad_records.clone(),
+            revision,
             taken: now,
             age_when_taken: age,
             is_from_file: false,

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_client::{
-    ChangedKeys,
+    ChangedKeys, KeyValue,
     discovery::{Record, State},
     leader_among,
 };
@@ -42,13 +42,10 @@ pub fn update(
         bad_records.remove(&prefix);
         let queue = candidates.range(prefix.clone()..).map(|(_, entry)| entry);
         let queue = queue.take_while(|entry| entry.key.starts_with(&prefix));
-        let Some(leader) = leader_among(queue) else {
+        let Some((id, leader)) = own_leader(&prefix, queue) else {
             continue;
         };
-        let id = &leader.key[prefix.len()..];
         match Record::parse(&leader.value) {
-            // This key belongs to an election further down, such as NAME/shard-1.
-            _ if id.contains(&b'/') => {}
             Ok(record) => {
                 let leader = Instance {
                     id: String::from_utf8_lossy(id).into(),
@@ -66,6 +63,19 @@ pub fn update(
         }
     }
     log_bad_records(&known_bad, bad_records);
+}
+
+/// The leader among the keys under an election's `prefix`, with its id. There is none while the first
+/// key belongs to an election further down, such as NAME/shard-1.
+pub fn own_leader<'a>(
+    prefix: &[u8],
+    queue: impl IntoIterator<Item = &'a KeyValue>,
+) -> Option<(&'a [u8], &'a KeyValue)> {
+    let leader = leader_among(queue)?;
+    let id = &leader.key[prefix.len()..];
+    // A candidate may have given the election's name with a final slash.
+    let id = id.strip_prefix(b"/").unwrap_or(id);
+    (!id.contains(&b'/')).then_some((id, leader))
 }
 
 /// The name by which consumers know the election that `key` is in, and the prefix of its keys.

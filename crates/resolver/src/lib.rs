@@ -35,6 +35,7 @@ pub mod web;
 mod xds;
 
 pub use dns::Domain;
+pub use leaders::own_leader;
 pub use list::{Entries, Instance, Lists};
 pub use resolver::{Addresses, Config, MAX_HOLD, Resolver};
 pub use scope::Scope;

@@ -7,7 +7,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, Metadata},
     io::{self, Read, Write},
     os::unix::fs::MetadataExt,
     path::PathBuf,
@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tidewater_client::Revision;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -26,6 +27,8 @@ use crate::{
 };
 
 const MAGIC: &[u8] = b"tidewater resolver 1\n";
+/// What follows the magic line. It shows whose file this is if that line is damaged.
+const JSON_START: &[u8] = br#"{"owner":{"endpoints":"#;
 
 pub struct StateFile {
     /// An absolute path.
@@ -52,6 +55,9 @@ struct SavedSection {
     scope: Scope,
     /// The lists have every change before this Unix time.
     confirmed_ms: u64,
+    /// Zero in a file of 0.4.0.
+    #[serde(default)]
+    revision: i64,
     lists: BTreeMap<String, Vec<Instance>>,
 }
 
@@ -64,34 +70,49 @@ impl StateFile {
         now: Instant,
         unix_time: Duration,
     ) -> anyhow::Result<()> {
-        let mut file = match File::open(&self.path) {
+        let metadata = match fs::metadata(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            metadata => metadata?,
+        };
+        ensure!(metadata.is_file(), "it is not a regular file");
+        let is_ours = |metadata: &Metadata| metadata.uid() == rustix::process::geteuid().as_raw();
+        let mut file = match File::open(&self.path) {
+            Err(error) if !is_ours(&metadata) => {
+                self.warn_of(&error.into());
+                return Ok(());
+            }
             opened => opened?,
         };
-        let (metadata, mut magic) = (file.metadata()?, Vec::new());
-        ensure!(metadata.is_file(), "it is not a regular file");
-        (&file).take(MAGIC.len() as u64).read_to_end(&mut magic)?;
+        let (metadata, mut start) = (file.metadata()?, Vec::new());
+        (&file)
+            .take((MAGIC.len() + JSON_START.len()) as u64)
+            .read_to_end(&mut start)?;
+        let (magic, json_start) = start.split_at(start.len().min(MAGIC.len()));
         // A file system may leave a file short, or full of zeros, after a power cut.
         ensure!(
-            MAGIC.starts_with(&magic) || magic == [0; MAGIC.len()],
+            MAGIC.starts_with(magic) || magic == [0; MAGIC.len()] || json_start == JSON_START,
             "it is not a resolver's state file; delete it or choose another --state-file"
         );
         let mut read_rest = || {
-            let is_ours = metadata.uid() == rustix::process::geteuid().as_raw();
             ensure!(
-                is_ours && metadata.mode() & 0o002 == 0,
+                is_ours(&metadata) && metadata.mode() & 0o002 == 0,
                 "another user could have written it"
             );
-            let mut rest = Vec::new();
+            ensure!(magic == MAGIC, "it is damaged");
+            let mut rest = json_start.to_vec();
             file.read_to_end(&mut rest)?;
             let (json, checksum) = rest.split_last_chunk().context("it is damaged")?;
             ensure!(xxh3_64(json).to_le_bytes() == *checksum, "it is damaged");
             restore(json, &self.owner, directory, now, unix_time)
         };
         if let Err(cause) = read_rest() {
-            tracing::warn!(path = ?self.path, cause = ?cause.to_string(), "ignoring the state file");
+            self.warn_of(&cause);
         }
         Ok(())
+    }
+
+    fn warn_of(&self, cause: &anyhow::Error) {
+        tracing::warn!(path = ?self.path, cause = ?cause.to_string(), "ignoring the state file");
     }
 
     pub fn save(&self, directory: &Directory, now: Instant, unix_time: Duration) -> io::Result<()> {
@@ -116,6 +137,7 @@ pub fn encode(owner: &Owner, directory: &Directory, now: Instant, unix_time: Dur
         Some(SavedSection {
             scope: scope.clone(),
             confirmed_ms: unix_time.saturating_sub(snapshot.age(now)).as_millis() as u64,
+            revision: snapshot.revision.0,
             lists: lists
                 .map(|(name, list)| (name.clone(), list.instances.clone()))
                 .collect(),
@@ -168,6 +190,7 @@ pub fn restore(
                 .map(|(name, instances)| (name, Arc::new(List::new(instances, None))))
                 .collect(),
             bad_records: BadRecords::new(),
+            revision: Revision(section.revision),
             taken: now,
             // A clock is often behind after a power cut, so a file from the future is used too.
             age_when_taken: unix_time.saturating_sub(Duration::from_millis(section.confirmed_ms)),
@@ -218,6 +241,7 @@ mod tests {
             let Found { list, freshness } = load(&file, clock).unwrap();
             assert_eq!(list.instances[0].record.endpoint(), "10.0.0.1:80");
             assert_eq!((freshness.age.as_secs(), freshness.is_stale), (age, true));
+            assert_eq!(freshness.revision, Revision(1000));
         }
         assert_eq!(load(&file, SAVED_AT * 2).err(), Some(Unanswerable::TooOld));
     }
@@ -245,7 +269,7 @@ mod tests {
         }
         let file = saved_in(&folder);
         let good = fs::read(&file.path).unwrap();
-        for position in MAGIC.len()..good.len() {
+        for position in 0..good.len() {
             let mut flipped = good.clone();
             flipped[position] ^= 1;
             for bad in [&flipped, &good[..position], &[0; 100], &[]] {

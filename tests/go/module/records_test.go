@@ -105,6 +105,17 @@ func TestADrainOutlastsARestartAndTheResolverDoesNotHoldTheInstance(t *testing.T
 	s.until("it knows that it is listed", func() bool { return second.Registration() == tidewater.Listed })
 }
 
+func TestADrainEndsTheHoldOfAnInstanceThatHasNoRecordLeft(t *testing.T) {
+	s, servers := start(t, 1), backends{}
+	instance := s.join(s.admin, servers.add(s, "a", tidewater.Record{}))
+	call := servers.dial(s, s.admin, "tidewater:///pay")
+	s.untilCalled(call, "a")
+	require.NoError(t, instance.Leave(s.ctx, nil))
+	s.untilCalled(call, "a")
+	s.drain("a")
+	s.untilCalled(call)
+}
+
 func TestAReplacedInstanceLeavesTheListingToWhoeverHasTheRecord(t *testing.T) {
 	s, servers := start(t, 1), backends{}
 	older, plan := s.join(s.admin, servers.add(s, "a", tidewater.Record{})), servers.add(s, "a", tidewater.Record{})

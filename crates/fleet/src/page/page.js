@@ -21,7 +21,7 @@ const STATES = {
     led: 'The leader is heard from',
     silent: 'The leader is silent',
     vacant: 'No candidates',
-    blocked: 'A key with no lease is first',
+    blocked: 'A key with no lease, or a nested election, is first',
   },
 };
 
@@ -45,6 +45,20 @@ const isStale = () => answer.stale || !isReachable;
  * @type {(service: Record<string, number>) => boolean}
  */
 const isShort = ({ back, stopped, expected }) => back + stopped < expected || stopped > back;
+
+/**
+ * Those that may have stopped on purpose count only between equals.
+ * @type {(a: Record<string, number>, b: Record<string, number>) => number}
+ */
+function worstFirst(a, b) {
+  const accountedFor = ({ back, stopped, expected }) => (back + Math.min(stopped, back)) / expected;
+  return accountedFor(a) - accountedFor(b) || a.back / a.expected - b.back / b.expected;
+}
+/**
+ * A report doubles the backslashes in a name.
+ * @type {(item: {name: string}) => string}
+ */
+const nameOf = ({ name }) => name.replaceAll('\\\\', '\\');
 
 /** @type {(tag: string, ...children: (Node | string)[]) => HTMLElement} */
 function element(tag, ...children) {
@@ -173,15 +187,14 @@ function serviceRow(service) {
   });
   const bar = Object.assign(element('div', ...parts), { className: 'bar' });
   const back = `${number(service.back)} of ${number(service.expected)}`;
-  const made = row(service.name, back, bar, missing('instances', service));
+  const made = row(nameOf(service), back, bar, missing('instances', service));
   made.classList.toggle('empty', service.back === 0);
   return made;
 }
 
-/** @type {<T extends {name: string}>(id: string, items: T[], toRow: (item: T) => Node) => void} */
-function showRows(id, items, toRow) {
-  const wanted = byId('filter').value.toLowerCase();
-  const matching = items.filter((item) => item.name.toLowerCase().includes(wanted));
+/** @type {<T extends {name: string}>(id: string, items: T[], toRow: (item: T) => Node, wanted?: string) => void} */
+function showRows(id, items, toRow, wanted = '') {
+  const matching = items.filter((item) => nameOf(item).toLowerCase().includes(wanted));
   fill(id, ...matching.slice(0, MAX_ROWS).map(toRow));
   let note = '';
   if (matching.length > MAX_ROWS) note = `And ${number(matching.length - MAX_ROWS)} more.`;
@@ -202,9 +215,9 @@ function show() {
   showFigures();
   showPlots();
   const { services, leaderless } = answer.report;
-  services.sort((a, b) => a.back / a.expected - b.back / b.expected);
-  showRows('service-rows', services, serviceRow);
-  showRows('election-rows', leaderless, ({ name, state }) => row(name, STATES.elections[state]));
+  services.sort(worstFirst);
+  showRows('service-rows', services, serviceRow, byId('filter').value.trim().toLowerCase());
+  showRows('election-rows', leaderless, (it) => row(nameOf(it), STATES.elections[it.state]));
 }
 
 /** @type {(fromMs: number) => Promise<object>} */

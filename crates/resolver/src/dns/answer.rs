@@ -15,7 +15,10 @@ use super::{
     names::{Domain, Subject},
     records::{Encoded, EncodedRecords, SRV_TARGET_OFFSET, Slot},
 };
-use crate::directory::{Directory, Found};
+use crate::{
+    directory::{Directory, Found, Unanswerable},
+    scope::Kind,
+};
 
 const HEADER_BYTES: usize = 12;
 const POINTER_BYTES: usize = 2;
@@ -91,7 +94,7 @@ impl Zone {
         }
     }
 
-    fn answer_question(&self, question: &Query, now: Instant, mut reply: Reply) {
+    fn answer_question(&self, question: &Query, now: Instant, reply: Reply) {
         let wanted = question.query_type;
         if question.query_class != DNSClass::IN
             || matches!(wanted, RecordType::AXFR | RecordType::IXFR)
@@ -106,22 +109,50 @@ impl Zone {
                 reply.send(&[Encoded::new(ip.into(), self.ttl_seconds)]);
             }
             Subject::Apex | Subject::Branch | Subject::Address(_) => reply.send(&[]),
-            Subject::List(kind, name) => match self.directory.find(kind, &name, now) {
-                Ok(found) => self.answer_from(&found, wanted, now, reply),
-                Err(reason) => {
-                    let (code, info_code) = if reason.is_refusal() {
-                        (ResponseCode::Refused, PROHIBITED)
-                    } else {
-                        (ResponseCode::ServFail, NOT_READY)
-                    };
-                    reply.note = Some((info_code, reason.message().into()));
-                    reply.fail(code);
-                }
-            },
+            Subject::List(kind, name) => self.answer_name((kind, &name), wanted, true, now, reply),
+            // A CNAME would hide the SRV records from a recursive resolver that asks for A first.
+            Subject::Targets(kind, name) => {
+                self.answer_name((kind, &name), wanted, false, now, reply)
+            }
         }
     }
 
-    fn answer_from(&self, found: &Found, wanted: RecordType, now: Instant, mut reply: Reply) {
+    fn answer_name(
+        &self,
+        (kind, name): (Kind, &str),
+        wanted: RecordType,
+        may_alias: bool,
+        now: Instant,
+        mut reply: Reply,
+    ) {
+        let found = self.directory.find(kind, name, now);
+        let is_absent = match &found {
+            Ok(found) => found.list.instances.is_empty(),
+            Err(reason) => *reason == Unanswerable::NotFollowed,
+        };
+        match found {
+            _ if is_absent && self.directory.has_name_below(kind, name) => reply.send(&[]),
+            Ok(found) => self.answer_from(&found, wanted, may_alias, now, reply),
+            Err(reason) => {
+                let (code, info_code) = if reason.is_refusal() {
+                    (ResponseCode::Refused, PROHIBITED)
+                } else {
+                    (ResponseCode::ServFail, NOT_READY)
+                };
+                reply.note = Some((info_code, reason.message().into()));
+                reply.fail(code);
+            }
+        }
+    }
+
+    fn answer_from(
+        &self,
+        found: &Found,
+        wanted: RecordType,
+        may_alias: bool,
+        now: Instant,
+        mut reply: Reply,
+    ) {
         let list = &found.list;
         if found.freshness.is_stale || list.held_until.is_some() {
             reply.note = Some((STALE_ANSWER, describe(found, now)));
@@ -134,7 +165,7 @@ impl Zone {
             RecordType::A | RecordType::AAAA => {
                 let (hosts, max_records) = match EncodedRecords::hosts(list) {
                     // A name may have only one CNAME record.
-                    [[], [], names] => (names, 1),
+                    [[], [], names] if may_alias => (names, 1),
                     [ipv4, ..] if wanted == RecordType::A => (ipv4, usize::MAX),
                     [_, ipv6, _] => (ipv6, usize::MAX),
                 };

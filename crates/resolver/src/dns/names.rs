@@ -23,6 +23,8 @@ pub enum Subject {
     /// A name that only has names below it. Answering NXDOMAIN would deny those too (RFC 8020).
     Branch,
     List(Kind, String),
+    /// The same, as `_NAME._tcp`.
+    Targets(Kind, String),
     /// The target of an SRV record, which spells out its own address.
     Address(IpAddr),
     Unknown,
@@ -83,20 +85,19 @@ impl Domain {
 fn list_named(kind: Kind, labels: &[&[u8]]) -> Subject {
     let is_protocol =
         |label: &[u8]| label.eq_ignore_ascii_case(b"_tcp") || label.eq_ignore_ascii_case(b"_udp");
-    let (labels, prefix) = match labels {
-        [rest @ .., last] if is_protocol(last) => (rest, "_"),
-        _ => (labels, ""),
+    let (labels, has_protocol) = match labels {
+        [rest @ .., last] if is_protocol(last) => (rest, true),
+        _ => (labels, false),
     };
-    if labels.is_empty() {
-        return Subject::Branch;
+    let Ok(name) = String::from_utf8(labels.join(&b'.').to_ascii_lowercase()) else {
+        return Subject::Unknown;
+    };
+    match name.strip_prefix('_') {
+        Some(name) if has_protocol => Subject::Targets(kind, name.into()),
+        // `eu._tcp` is above `_api.eu._tcp`.
+        _ if has_protocol || labels.is_empty() => Subject::Branch,
+        _ => Subject::List(kind, name),
     }
-    let name = labels.join(&b'.');
-    let name = str::from_utf8(&name)
-        .ok()
-        .and_then(|name| name.strip_prefix(prefix));
-    name.map_or(Subject::Unknown, |name| {
-        Subject::List(kind, name.to_ascii_lowercase())
-    })
 }
 
 fn address_in(label: &[u8]) -> Option<IpAddr> {

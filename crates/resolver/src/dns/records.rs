@@ -80,16 +80,26 @@ impl EncodedRecords {
     }
 
     pub(super) fn targets(list: &List) -> &[Slot<Target>] {
-        let targets = list.serving().filter_map(|instance| {
-            let record = &instance.record;
-            Some(Target {
-                host: Host::parse(&record.address)?,
-                port: record.port?,
-                weight: record.weight,
-            })
-        });
-        list.dns_records.targets.get_or_init(|| slots(targets))
+        list.dns_records.targets.get_or_init(|| {
+            let factor = weight_factor(list.serving().map(|it| it.record.weight));
+            slots(list.serving().filter_map(|instance| {
+                let record = &instance.record;
+                Some(Target {
+                    host: Host::parse(&record.address)?,
+                    port: record.port?,
+                    weight: record.weight * factor,
+                })
+            }))
+        })
     }
+}
+
+/// Weights that differ are made as large as they can be, since HAProxy divides them by 256.
+fn weight_factor(weights: impl Iterator<Item = u16>) -> u16 {
+    let (least, most) = weights.fold((u16::MAX, 0), |(least, most), it| {
+        (it.min(least), it.max(most))
+    });
+    if least < most { u16::MAX / most } else { 1 }
 }
 
 fn slots<Data: Ord>(data: impl Iterator<Item = Data>) -> Vec<Slot<Data>> {

@@ -94,6 +94,18 @@ fn a_service_of_host_names_is_an_alias() {
         ask(&zone, "pay.db.service.test.", A, now),
         (NoError, "db.example.".into())
     );
+    let targets = ask(&zone, "_pay.db._tcp.service.test.", A, now);
+    assert_eq!(targets, (NoError, String::new()));
+}
+
+#[test]
+fn the_names_above_one_with_a_dot_exist() {
+    let now = Instant::now();
+    let zone = zone(directory_with("api.eu", ["10.0.0.1:80"], now));
+    for (name, code) in [("eu", NoError), ("eu._tcp", NoError), ("u", NXDomain)] {
+        let name = format!("{name}.service.test.");
+        assert_eq!(ask(&zone, &name, A, now), (code, String::new()), "{name}");
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{
     future::poll_fn,
     mem::take,
     sync::Arc,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -131,8 +131,7 @@ async fn converse(
             log.note(&request);
             subscriptions.handle_request(request)?;
         }
-        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
-        for response in subscriptions.poll_responses(directory, Instant::now(), unix_time) {
+        for response in subscriptions.poll_responses(directory, Instant::now()) {
             let sent = timeout(CLIENT_TIMEOUT, send_response(responses, response)).await;
             sent.ok().flatten().ok_or(CLIENT_GONE)?;
             COUNTERS.xds_responses.increment();
@@ -238,10 +237,9 @@ mod tests {
         let (prefix, message) = bytes.split_at(frame::PREFIX_LEN);
         assert_eq!(prefix, frame::prefix(message.len()));
         let received = DiscoveryResponse::decode(message).unwrap();
-        let unix_time = Duration::from_millis(received.version_info.parse().unwrap());
         let mut subscriptions = Subscriptions::default();
         subscriptions.handle_request(request).unwrap();
-        let expected = subscriptions.poll_responses(&directory, Instant::now(), unix_time);
+        let expected = subscriptions.poll_responses(&directory, Instant::now());
         assert!(received.encode_to_vec() == expected[0].encode_to_vec());
     }
 }

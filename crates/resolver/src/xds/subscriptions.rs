@@ -3,13 +3,13 @@
 //! xDS has no answer that means "not known yet". A list that the resolver cannot answer for is
 //! therefore withheld, and the client keeps what it has. An empty assignment is never a guess.
 //!
-//! A response's version is the Unix time, in milliseconds, at which its lists were known to be
-//! current. A client repeats that when it connects again, perhaps to a resolver that has only an
-//! older saved file. Such a stale list is withheld too, so that the client does not go back in time.
+//! A response's version is the store's revision for its lists. A client repeats that when it
+//! connects again, perhaps to a resolver that has only an older saved file. Such a stale list is
+//! withheld too, so that the client does not go back in time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use tidewater_client::wire::{Code, Status};
@@ -18,7 +18,7 @@ use super::{
     messages::{Any, DiscoveryRequest, DiscoveryResponse},
     resources::{self, ResourceType, Target},
 };
-use crate::directory::{Directory, Freshness, Selection, Unanswerable};
+use crate::directory::{Directory, Selection, Unanswerable};
 
 const MAX_NAMES: usize = 10_000;
 const TOO_MANY_NAMES: Status = Status::constant(
@@ -29,6 +29,8 @@ const TOO_MANY_NAMES: Status = Status::constant(
 /// and about 250 KiB.
 pub(super) const FILTERED_PER_RESPONSE: usize = 8192;
 const WILDCARD: &str = "*";
+/// Envoy parses a name that begins so, and rejects every cluster if it cannot.
+const RESOURCE_URL: &str = "xdstp:";
 
 #[derive(Default)]
 pub struct Subscriptions {
@@ -48,9 +50,9 @@ struct Subscription {
     /// The directory's version of its names for which a wildcard's `sent_names` are up to date.
     names_version: Option<u64>,
     /// The version that the client had before the stream began, until a response replaces its set.
-    known_at_ms: u64,
+    known_version: i64,
     /// The latest version that the client has had, from any resolver.
-    version_ms: u64,
+    version: i64,
     /// The name after which the last response of assignments was cut short.
     cut_after: Option<String>,
 }
@@ -60,7 +62,7 @@ struct Named {
     /// The version of the list that was last sent on this stream.
     sent: Option<u64>,
     /// The version at which the client had this resource before the stream began, or zero.
-    known_at_ms: u64,
+    known_version: i64,
 }
 
 impl Subscriptions {
@@ -73,12 +75,12 @@ impl Subscriptions {
         let Some(resource_type) = types.find(|it| it.url() == request.type_url) else {
             return Ok(());
         };
-        let known_at_ms = match self.by_type.contains_key(&resource_type) {
+        let known_version = match self.by_type.contains_key(&resource_type) {
             true => 0,
             false => request.version_info.parse().unwrap_or(0),
         };
         let subscription = self.by_type.entry(resource_type).or_default();
-        subscription.set_names(request.resource_names.into_iter().collect(), known_at_ms);
+        subscription.set_names(request.resource_names.into_iter().collect(), known_version);
         Ok(())
     }
 
@@ -87,25 +89,37 @@ impl Subscriptions {
         self.by_type.values().any(|it| it.cut_after.is_some())
     }
 
-    /// The responses that the client is owed. `unix_time` is the same moment as `now`.
+    /// The responses that the client is owed.
     pub fn poll_responses(
         &mut self,
         directory: &Directory,
         now: Instant,
-        unix_time: Duration,
     ) -> Vec<DiscoveryResponse> {
-        let mut responses = Vec::new();
+        let (mut responses, mut added_clusters) = (Vec::new(), Vec::new());
         for (&resource_type, subscription) in &mut self.by_type {
             let resources = match resource_type {
                 ResourceType::Assignment => {
-                    subscription.changed_assignments(directory, now, unix_time)
+                    // Envoy waits for a new cluster's list, even if another cluster has that one.
+                    for name in &added_clusters {
+                        if let Some(named) = subscription.named.get_mut(name) {
+                            named.sent = None;
+                        }
+                    }
+                    subscription.changed_assignments(directory, now)
                 }
-                _ => subscription.changed_set(resource_type, directory, now, unix_time),
+                ResourceType::Cluster => {
+                    subscription.changed_set(directory, now, true).map(|added| {
+                        added_clusters = added;
+                        subscription.whole_set(resources::cluster)
+                    })
+                }
+                ResourceType::Listener => (subscription.changed_set(directory, now, false))
+                    .map(|_| subscription.whole_set(resources::listener)),
             };
             if let Some(resources) = resources {
                 self.responses_sent += 1;
                 responses.push(DiscoveryResponse {
-                    version_info: subscription.version_ms.to_string(),
+                    version_info: subscription.version.to_string(),
                     resources,
                     type_url: resource_type.url().into(),
                     nonce: self.responses_sent.to_string(),
@@ -117,9 +131,9 @@ impl Subscriptions {
 }
 
 impl Subscription {
-    fn set_names(&mut self, mut names: BTreeSet<String>, known_at_ms: u64) {
-        self.version_ms = self.version_ms.max(known_at_ms);
-        self.known_at_ms = self.known_at_ms.max(known_at_ms);
+    fn set_names(&mut self, mut names: BTreeSet<String>, known_version: i64) {
+        self.version = self.version.max(known_version);
+        self.known_version = self.known_version.max(known_version);
         self.names_version = None;
         self.has_had_names |= !names.is_empty();
         self.is_wildcard = names.remove(WILDCARD) || !self.has_had_names;
@@ -132,7 +146,7 @@ impl Subscription {
                     Named {
                         target,
                         sent: None,
-                        known_at_ms,
+                        known_version,
                     },
                 );
             }
@@ -140,12 +154,7 @@ impl Subscription {
     }
 
     /// A response of assignments need have only those that changed, and need not have them all.
-    fn changed_assignments(
-        &mut self,
-        directory: &Directory,
-        now: Instant,
-        unix_time: Duration,
-    ) -> Option<Vec<Any>> {
+    fn changed_assignments(&mut self, directory: &Directory, now: Instant) -> Option<Vec<Any>> {
         let (mut changed, mut filtered) = (Vec::new(), 0);
         // It goes on where it stopped, or a list that keeps changing would starve the later names.
         let cut_after = self.cut_after.take();
@@ -155,11 +164,11 @@ impl Subscription {
             let Ok(found) = directory.find(named.target.kind, &named.target.name, now) else {
                 continue;
             };
-            let current_at_ms = current_at_ms(found.freshness, unix_time);
-            let would_go_back = found.freshness.is_stale && current_at_ms < named.known_at_ms;
+            let revision = found.freshness.revision.0;
+            let would_go_back = found.freshness.is_stale && revision < named.known_version;
             let version = found.list.version();
             if !would_go_back && named.sent.replace(version) != Some(version) {
-                self.version_ms = self.version_ms.max(current_at_ms);
+                self.version = self.version.max(revision);
                 changed.push(resources::assignment(name, &named.target, &found.list));
                 if !named.target.is_shared(name) {
                     filtered += found.list.instances.len();
@@ -173,14 +182,13 @@ impl Subscription {
         (!changed.is_empty()).then_some(changed)
     }
 
-    /// A response of listeners or clusters has them all, since one that is left out is deleted.
+    /// Updates the set of listeners or clusters. If it is to be sent, returns the names that are new.
     fn changed_set(
         &mut self,
-        resource_type: ResourceType,
         directory: &Directory,
         now: Instant,
-        unix_time: Duration,
-    ) -> Option<Vec<Any>> {
+        is_of_clusters: bool,
+    ) -> Option<Vec<String>> {
         let names_version = directory.names_version();
         if self.names_version == Some(names_version) {
             return None;
@@ -193,39 +201,40 @@ impl Subscription {
         };
         let followed = self.named.iter().filter(|(_, it)| is_followed(&it.target));
         let mut names: BTreeSet<_> = followed.map(|(name, _)| name.clone()).collect();
-        let mut version_ms = unix_time.as_millis() as u64;
-        if self.is_wildcard && resource_type == ResourceType::Cluster {
+        let mut version = self.version;
+        if self.is_wildcard && is_of_clusters {
             let Selection { lists, freshness } = Selection::all(directory, now).ok()?;
-            version_ms = current_at_ms(freshness, unix_time);
-            if freshness.is_stale && version_ms < self.known_at_ms {
+            version = freshness.revision.0;
+            if freshness.is_stale && version < self.known_version {
                 return None;
             }
-            names.extend(lists.into_keys().filter(|name| name != WILDCARD));
+            // Leaving out a cluster that the client may have would delete its list.
+            let may_have = |name: &&String| match &self.sent_names {
+                Some(sent) => sent.contains(*name),
+                None => self.version != 0,
+            };
+            let kept = directory.denied_services().filter(may_have).cloned();
+            let is_plain = |name: &String| name != WILDCARD && !name.starts_with(RESOURCE_URL);
+            names.extend(lists.into_keys().chain(kept).filter(is_plain));
             self.names_version = Some(names_version);
         }
         if self.sent_names.as_ref() == Some(&names) {
             return None;
         }
-        (self.version_ms, self.known_at_ms) = (version_ms, 0);
-        let build = match resource_type {
-            ResourceType::Listener => resources::listener,
-            _ => resources::cluster,
-        };
+        (self.version, self.known_version) = (version, 0);
+        let former = self.sent_names.take().unwrap_or_default();
         Some(
             self.sent_names
                 .insert(names)
-                .iter()
-                .map(|name| build(name))
+                .difference(&former)
+                .cloned()
                 .collect(),
         )
     }
-}
 
-/// The Unix time at which a list was known to be current. One that is not stale has each change
-/// within moments, whatever its confirmed age.
-fn current_at_ms(freshness: Freshness, unix_time: Duration) -> u64 {
-    let stale_for = freshness.is_stale.then_some(freshness.age);
-    unix_time
-        .saturating_sub(stale_for.unwrap_or_default())
-        .as_millis() as u64
+    /// A response of listeners or clusters has them all, since one that is left out is deleted.
+    fn whole_set(&self, build: fn(&str) -> Any) -> Vec<Any> {
+        let names = self.sent_names.iter().flatten();
+        names.map(|name| build(name)).collect()
+    }
 }

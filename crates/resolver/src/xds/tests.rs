@@ -12,11 +12,13 @@ use super::{
     subscriptions::FILTERED_PER_RESPONSE,
 };
 use crate::{
+    Scope,
     decoders::{directory_with, unloaded_directory, xds_request},
-    directory::Directory,
+    directory::{Directory, Unanswerable},
 };
 
-const START_UNIX_SECONDS: u64 = 1000;
+/// That of the samples' lists.
+const REVISION: i64 = 1000;
 
 struct Stream {
     subscriptions: Subscriptions,
@@ -42,10 +44,9 @@ impl Stream {
 
     /// Each response in brackets, with its resources' names and its assignments' addresses.
     fn receive(&mut self, directory: &Directory) -> String {
-        let unix_time = Duration::from_secs(START_UNIX_SECONDS) + self.elapsed;
-        let responses =
-            self.subscriptions
-                .poll_responses(directory, self.start + self.elapsed, unix_time);
+        let responses = self
+            .subscriptions
+            .poll_responses(directory, self.start + self.elapsed);
         let texts = responses.iter().map(|response| {
             let resources: Vec<_> = response.resources.iter().map(describe).collect();
             format!("[{}]", resources.join(", "))
@@ -116,13 +117,10 @@ fn instances_that_a_client_would_reject_are_left_out() {
 
 #[test]
 fn a_client_that_connects_again_gets_no_stale_list_older_than_its_own() {
-    for (known_seconds, from_stale) in [
-        (START_UNIX_SECONDS + 30, ""),
-        (START_UNIX_SECONDS - 30, "[api 10.0.0.1:80]"),
-    ] {
+    for (known, from_stale) in [(REVISION + 1, ""), (REVISION, "[api 10.0.0.1:80]")] {
         let mut stream = Stream::new();
         let request = DiscoveryRequest {
-            version_info: (known_seconds * 1000).to_string(),
+            version_info: known.to_string(),
             ..xds_request(Assignment, &["api"])
         };
         stream.subscriptions.handle_request(request).unwrap();
@@ -136,13 +134,10 @@ fn a_client_that_connects_again_gets_no_stale_list_older_than_its_own() {
 
 #[test]
 fn an_older_stale_copy_deletes_no_cluster_from_a_client_that_connects_again() {
-    for (known_seconds, from_stale) in [
-        (START_UNIX_SECONDS + 30, ""),
-        (START_UNIX_SECONDS - 30, "[old]"),
-    ] {
+    for (known, from_stale) in [(REVISION + 1, ""), (REVISION, "[old]")] {
         let mut stream = Stream::new();
         let request = DiscoveryRequest {
-            version_info: (known_seconds * 1000).to_string(),
+            version_info: known.to_string(),
             ..xds_request(Cluster, &[])
         };
         stream.subscriptions.handle_request(request).unwrap();
@@ -175,4 +170,41 @@ fn many_filters_of_a_large_list_are_sent_a_few_at_a_time_and_none_starves() {
     assert!(stream.subscriptions.has_more());
     assert_eq!(stream.receive(&directory), "[api/tag=b]");
     assert!(!stream.subscriptions.has_more());
+}
+
+#[test]
+fn a_new_cluster_gets_its_list_although_the_client_has_that_already() {
+    let mut stream = Stream::new();
+    let directory = directory_with("api", ["10.0.0.1:80"], stream.start);
+    stream.ask(Assignment, &["api"]).receive(&directory);
+    let sent = stream.ask(Cluster, &[]).receive(&directory);
+    assert_eq!(sent, "[api][api 10.0.0.1:80]");
+}
+
+#[test]
+fn a_name_that_envoy_would_parse_is_no_cluster() {
+    let mut stream = Stream::new();
+    let directory = directory_with("xdstp:x", ["10.0.0.1:80"], stream.start);
+    assert_eq!(stream.ask(Cluster, &[]).receive(&directory), "[]");
+}
+
+#[test]
+fn a_denied_service_stays_a_cluster_only_for_a_client_that_may_have_it() {
+    let [mut early, mut returning, mut new] = [(); 3].map(|()| Stream::new());
+    let scopes = ["a", "b"].map(|name| Scope::Service(name.into()));
+    let directory = Directory::new(&scopes, Duration::MAX).unwrap();
+    for (index, name) in ["a", "b"].into_iter().enumerate() {
+        let loaded = directory_with(name, ["10.0.0.1:80"], new.start);
+        directory.publish(index, (*loaded.sections().next().unwrap().1).clone());
+    }
+    assert_eq!(early.ask(Cluster, &[]).receive(&directory), "[a, b]");
+    directory.publish(1, Err(Unanswerable::Denied));
+    assert_eq!(early.receive(&directory), "");
+    assert_eq!(new.ask(Cluster, &[]).receive(&directory), "[a]");
+    let request = DiscoveryRequest {
+        version_info: REVISION.to_string(),
+        ..xds_request(Cluster, &[])
+    };
+    returning.subscriptions.handle_request(request).unwrap();
+    assert_eq!(returning.receive(&directory), "[a, b]");
 }

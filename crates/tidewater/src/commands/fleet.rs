@@ -185,6 +185,12 @@ impl Monitor {
     }
 }
 
+/// A report has escaped the backslashes in its names, but not the control characters.
+fn shown(name: &str) -> String {
+    let parts: Vec<_> = name.split('\\').map(|it| escape(it.as_bytes())).collect();
+    parts.join("\\")
+}
+
 fn now() -> String {
     format_time(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()).unwrap_or_default()
 }
@@ -201,7 +207,7 @@ fn warn_of_unanswered(report: &Report) {
 fn summary(report: &Report) -> [[String; 2]; 3] {
     let (instances, elections) = (report.instances, report.elections);
     let empty = report.services.iter().filter(|it| it.instances.back == 0);
-    let mut names: Vec<_> = empty.map(|it| escape(it.name.as_bytes())).collect();
+    let mut names: Vec<_> = empty.map(|it| shown(&it.name)).collect();
     let mut services = format!("{} of {} empty", names.len(), report.services.len());
     if names.len() > MAX_NAMES {
         names.splice(MAX_NAMES.., ["...".into()]);
@@ -240,13 +246,10 @@ fn describe(report: &Report, shows_all: bool) -> String {
     let mut services: Vec<_> = report.services.iter().collect();
     if !shows_all {
         services.retain(|it| it.instances.back < it.instances.expected);
-        services.sort_by_key(|it| (it.instances.back * 1000).div_ceil(it.instances.expected));
+        services.sort_by_key(|it| it.instances.rank());
     }
     let services = services.into_iter().map(|service| {
-        let mut row = vec![
-            escape(service.name.as_bytes()),
-            service.instances.expected.to_string(),
-        ];
+        let mut row = vec![shown(&service.name), service.instances.expected.to_string()];
         row.extend(
             service
                 .instances
@@ -260,9 +263,11 @@ fn describe(report: &Report, shows_all: bool) -> String {
             ElectionState::Led => "led",
             ElectionState::Silent => "silent: its leader is not heard from",
             ElectionState::Vacant => "vacant: it has no candidate",
-            ElectionState::Blocked => "blocked: a key without a lease is first",
+            ElectionState::Blocked => {
+                "blocked: a key without a lease, or a nested election, is first"
+            }
         };
-        vec![escape(election.name.as_bytes()), cause.into()]
+        vec![shown(&election.name), cause.into()]
     });
     let limit = if shows_all { usize::MAX } else { MAX_ROWS };
     table(&summary(report).map(Vec::from))

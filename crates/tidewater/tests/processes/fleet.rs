@@ -4,7 +4,10 @@ use std::{fs, net::SocketAddr};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
-use tidewater_client::{LeaseId, Operation, Txn};
+use tidewater_client::{
+    LeaseId, Operation, Txn,
+    wire::{Method, pb},
+};
 
 use crate::{
     support::{Background, TestCluster, eventually, fail, succeed},
@@ -158,6 +161,30 @@ async fn every_node_is_asked_and_each_way_to_be_missing_has_its_name() {
 }
 
 #[tokio::test]
+async fn after_waiting_for_a_dead_node_the_others_are_asked_again() {
+    let mut cluster = TestCluster::start(3).await;
+    let asked = async |cluster: &TestCluster| -> u64 {
+        let metrics = get(cluster.client_address(0), "/metrics").await.1;
+        let series = r#"grpc_server_started_total{grpc_method="Sessions""#;
+        let line = metrics.lines().find(|line| line.starts_with(series));
+        line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+    };
+    let client = cluster.client();
+    eventually(async || {
+        let request = pb::MemberListRequest::default();
+        let list: pb::MemberListResponse = client.read(Method::MemberList, &request).await.unwrap();
+        list.members.iter().all(|it| !it.client_ur_ls.is_empty())
+    })
+    .await;
+    cluster.kill(2).unwrap();
+    eventually(async || {
+        let before = asked(&cluster).await;
+        fleet(&cluster).0 == Some(0) && asked(&cluster).await >= before + 2
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_gateway_client_is_back_although_it_keeps_no_connection() {
     let cluster = TestCluster::start(1).await;
     let mut response = post(
@@ -174,6 +201,7 @@ async fn a_gateway_client_is_back_although_it_keeps_no_connection() {
     cluster.client().txn(Txn::new().then(put)).await.unwrap();
     let (watcher, page) = monitor(&cluster);
     assert!(watcher.line().contains("1 of 1 back"));
+    assert!(cluster.run(&["fleet", "--all"]).contains("\na\"\\n\\\\ "));
     assert!(
         get(page, "/metrics")
             .await

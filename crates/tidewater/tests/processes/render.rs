@@ -51,6 +51,7 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
     }
     let session = client.session(LONG_TTL).await.unwrap();
     let _leadership = session.campaign("ledger", "l:7").await.unwrap();
+    let _nested = session.campaign("region/eu", "l:8").await.unwrap();
     for (template, expected) in [
         (
             "{{ (key(key('/config/which')) | fromjson).fee }}",
@@ -59,6 +60,18 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
         ("\u{feff}{{ key('none', default=5) }}\r\n", "5\r\n"),
         ("{{ keys('/config/') | join(',') }}", "pay,which"),
         (SERVERS, "[::1]:80 h:2 "),
+        (
+            "{{ service('api') | join(d='+', attribute='port') }}",
+            "80+2",
+        ),
+        (
+            "{{ {'a': [1, none]} | tojson(indent=0) | replace('\\n', '') }}",
+            r#"{"a": [1,null]}"#,
+        ),
+        (
+            "{% if leader('region') %}!{% endif %}{{ leader('region/eu').port }}",
+            "8",
+        ),
         ("{{ service('api')[0].id }}", "a%0Aevil%20b"),
         (
             "{{ service('api', tag='v 2') | map(attribute='port') | join }}",
@@ -82,6 +95,16 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
         ("\n{{ key('none') }}", "there is no key \"none\""),
         ("\n{{ service('api')[0].adress }}", "undefined"),
         ("\n{{ service('api', tga='v2') }}", "tga"),
+        ("\n{{ service('api', tag=typo) }}", "undefined"),
+        (
+            "\n{{ service('api') | map(attribute='prot') | join }}",
+            "undefined",
+        ),
+        (
+            "\n{{ service('api') | join(',', attribute='prot') }}",
+            "undefined",
+        ),
+        ("\n{{ {'limit': typo} | tojson }}", "undefined"),
         ("\n{% for %}", "syntax error"),
     ] {
         write(&cluster, "in", template);

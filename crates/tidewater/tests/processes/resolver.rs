@@ -14,7 +14,9 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tidewater_client::{Operation, Txn};
 
-use crate::support::{Background, LONG_TTL, TestCluster, eventually, fail, succeed, tidewater};
+use crate::support::{
+    Background, LONG_TTL, TestCluster, eventually, fail, spec, succeed, tidewater,
+};
 
 /// Where a resolver listens.
 #[derive(Clone, Copy, serde::Deserialize)]
@@ -181,7 +183,11 @@ async fn dig_and_curl_find_the_healthy_instances_and_a_bad_record_spoils_nothing
     }
     assert_eq!(at.records("api.service", "AAAA"), ["::1"]);
     let srv = at.records("_api._tcp.service", "SRV");
-    assert_eq!(srv[2..], ["1 5 82 7f000002-82.addr.tidewater.internal."]);
+    assert_eq!(
+        srv[2..],
+        ["1 65535 82 7f000002-82.addr.tidewater.internal."]
+    );
+    assert!(srv[0].starts_with("1 13107 "), "{srv:?}");
     assert!(at.dig("absent.service").contains("status: NXDOMAIN"));
     assert!(dig(at.dns, "elsewhere.example").contains("status: REFUSED"));
 
@@ -334,7 +340,7 @@ async fn dev_starts_a_resolver() {
 
 #[test]
 fn a_file_of_something_else_is_not_overwritten() {
-    let cluster = TestCluster::stopped(crate::support::spec(1));
+    let cluster = TestCluster::stopped(spec(1));
     let notes = cluster.dir().join("notes");
     fs::write(&notes, "my notes").unwrap();
     let mut command = resolver_command(&cluster, &["--state-file=notes"]);
@@ -344,4 +350,37 @@ fn a_file_of_something_else_is_not_overwritten() {
         "{complaint}"
     );
     assert_eq!(fs::read_to_string(notes).unwrap(), "my notes");
+}
+
+#[test]
+fn two_prefixes_of_elections_are_refused() {
+    let cluster = TestCluster::stopped(spec(1));
+    let flags = [
+        "--election=/prod/",
+        "--election=/test/",
+        "--dns=127.0.0.1:0",
+        "--http=127.0.0.1:0",
+    ];
+    let process = Background::start(resolver_command(&cluster, &flags));
+    assert_eq!(process.finish(), Some(1));
+}
+
+#[test]
+fn a_file_that_another_account_keeps_private_does_not_stop_the_start() {
+    let cluster = TestCluster::stopped(spec(1));
+    let file = tempfile::NamedTempFile::new_in(cluster.dir()).unwrap();
+    if std::os::unix::fs::chown(file.path(), Some(65_534), None).is_err() {
+        return eprintln!("skipped: only root can give a file away");
+    }
+    let usual = resolver_command(&cluster, &["--dns=127.0.0.1:0", "--http=127.0.0.1:0"]);
+    let mut command = Command::new("setpriv");
+    command.arg("--bounding-set=-dac_override,-dac_read_search");
+    command.arg(usual.get_program()).args(usual.get_args());
+    command.envs(
+        usual
+            .get_envs()
+            .filter_map(|(name, value)| Some((name, value?))),
+    );
+    command.arg("--state-file").arg(file.path());
+    assert!(Background::start(command).json()["http"].is_string());
 }
