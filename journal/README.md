@@ -461,3 +461,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Dependencies had open advisories](bug-advisories.md)
 - [A leader that lost large packets stayed, or handed over to its neighbour](bug-site-lost-large-packets.md)
 - [A replica kept leaving the only source that took its writes](bug-replica-left-its-only-source.md)
+- [HAProxy, Envoy, unbound and templates got something else than was meant](bug-consumers-got-something-else.md)
+- [`fleet` misread blocked elections, and showed false outages](bug-fleet-misread-elections-and-nodes.md)
