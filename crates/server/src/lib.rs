@@ -42,7 +42,7 @@ mod tls;
 mod watches;
 mod web;
 
-pub use config::ServeArgs;
+pub use config::{ServeArgs, memory::available as available_memory};
 pub use run::serve;
 pub use tls::peer_tls_for;
 

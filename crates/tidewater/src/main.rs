@@ -20,6 +20,7 @@ mod job;
 mod libc_arenas;
 mod output;
 mod progress;
+mod small_node;
 mod static_names;
 
 use std::process::ExitCode;
@@ -121,7 +122,10 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Serve(args) => tidewater_server::serve(args).map(|()| ExitCode::SUCCESS),
+        Command::Serve(args) => {
+            small_node::restart_with_fewer_arenas()?;
+            tidewater_server::serve(args).map(|()| ExitCode::SUCCESS)
+        }
         Command::Init(args) => found::init(&args),
         Command::Drill(args) => tidewater_drill::run(*args),
         Command::Dev(args) => block_on(dev::run(args)),

@@ -243,6 +243,15 @@ async fn a_limit_on_address_space_is_left_for_the_data() {
 }
 
 #[tokio::test]
+async fn a_small_node_has_arenas_by_its_memory_and_not_by_its_cores() {
+    let mut cluster = after(&format!("ulimit -d {}", 1536 << 10), 1);
+    cluster.start_all().await;
+    let variables = fs::read(format!("/proc/{}/environ", cluster.pid(0).unwrap())).unwrap();
+    let mut variables = variables.split(|&byte| byte == 0);
+    assert!(variables.any(|it| it == b"_RJEM_MALLOC_CONF=narenas:4"));
+}
+
+#[tokio::test]
 async fn the_default_quota_follows_a_change_of_the_memory_limit() {
     let mut cluster = after(&format!("ulimit -S -d {}", 4 << 20), 1);
     cluster.start_all().await;
