@@ -24,7 +24,7 @@ its time at most and is then refused, and its connection keeps the place. A read
 instances were up after 62 s. With the greater of the two, 80 are.
 
 **A bug that it caused** (`0.4/load3-1`, found by the check of this change). 20 clients on a slow link of their own kept giving up on lists of 1.2 MB. That counted as congestion, and clients beside an idle node got 40 of 600 lists of 20 kB.
-Now, while the link shows no queue, a reply under a quarter of the weight of the lightest that was given up does not wait. Heavier ones still do, which 0.4.0's did not.
+Now, while the link shows no queue, a reply under a quarter of the weight of the lightest that was given up does not wait behind them. Heavier ones [pass by their address](bug-slow-path-starved-lists.md).
 The test is `heavy_replies_that_are_given_up_hold_no_light_ones_back_unless_the_link_is_full`.
 
 **Cost.** A long read is looked up twice. A reply of 16 KiB or more takes locks that all shards share, a timer, and a system call every 10 ms; throughput was not measured.

@@ -11,7 +11,11 @@
 //!
 //! A call that leaves the line unserved leaves its place to its connection's next one.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    time::{Duration, Instant},
+};
 
 use crate::{
     Ticket, Tuning,
@@ -28,6 +32,8 @@ const HEAVIEST_REPLY_BYTES: usize = 1 << 20;
 const USUAL_SENDING: Duration = Duration::from_millis(250);
 /// Even on a full link, a client with a slow path of its own gives up its place after this long.
 const LONGEST_SENDING: Duration = Duration::from_secs(5);
+/// For how long an address counts as slow after a reply to it was.
+const SLOW_FOR: Duration = Duration::from_secs(60);
 /// The bounds of the reads under way, for each worker. A place changes hands on a shard, so quick
 /// reads need many to keep a worker busy.
 const READS_PER_WORKER: [usize; 2] = [2, 64];
@@ -67,8 +73,9 @@ impl<T> Gate<T> {
         Self::new(least, most, now)
     }
 
-    pub fn for_replies(now: Instant) -> Self {
-        Self::new(2 * HEAVIEST_REPLY_BYTES, usize::MAX, now)
+    pub fn for_replies(lane: Lane, now: Instant) -> Self {
+        let heaviest = if lane == Lane::Usual { 2 } else { 1 };
+        Self::new(heaviest * HEAVIEST_REPLY_BYTES, usize::MAX, now)
     }
 
     pub fn new(least: usize, most: usize, now: Instant) -> Self {
@@ -142,6 +149,21 @@ impl<T> Gate<T> {
     }
 }
 
+/// A long reply takes the first of these that is [open](Congestion::opens) to it and has room. Each has a
+/// [`Gate`] of its own, so slow clients that fill the usual one do not hold everybody up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Usual,
+    /// For replies that are much lighter than those that were given up.
+    Light,
+    /// For addresses that have not lately been slow.
+    Quick,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Usual, Self::Light, Self::Quick];
+}
+
 /// Tells whether replies are slow because there are too many, or because their clients are far away.
 #[derive(Debug, Default)]
 pub struct Congestion {
@@ -151,6 +173,8 @@ pub struct Congestion {
     harm_seen: Option<Instant>,
     /// The weight of the lightest reply that has been given up since that began.
     lightest_harmed: usize,
+    /// When a reply to each was last seen to be slow.
+    slow_clients: HashMap<IpAddr, Instant>,
 }
 
 /// What becomes of the place of a reply that is still on its way.
@@ -174,11 +198,35 @@ impl Congestion {
         }
     }
 
-    /// Whether a reply of this `weight` need not wait. With no queue on the `link`, those that were
-    /// given up may have had slow paths of their own, and say nothing of much lighter ones.
-    pub fn spares(&self, weight: usize, link: Duration, now: Instant) -> bool {
+    /// A reply to `client` is still on its way at this `age`.
+    pub fn note_under_way(&mut self, client: IpAddr, age: Duration, now: Instant) {
+        if age >= USUAL_SENDING {
+            let slow = &mut self.slow_clients;
+            if slow.len() == slow.capacity() {
+                slow.retain(|_, at| now < *at + SLOW_FOR);
+                slow.reserve(slow.len());
+            }
+            slow.insert(client, now);
+        }
+    }
+
+    /// Whether a reply of this `weight` may take `lane`. With no queue on the `link`, those that were
+    /// given up may have had slow paths of their own, and say nothing of other replies.
+    pub fn opens(
+        &self,
+        lane: Lane,
+        (client, weight): (IpAddr, usize),
+        link: Duration,
+        now: Instant,
+    ) -> bool {
         let has_queue = link > TUNING.tolerated || is_recent(self.queue_seen, now);
-        !has_queue && is_recent(self.harm_seen, now) && weight < self.lightest_harmed / 4
+        let is_in_doubt = !has_queue && is_recent(self.harm_seen, now);
+        let is_slow = || (self.slow_clients.get(&client)).is_some_and(|&at| now < at + SLOW_FOR);
+        match lane {
+            Lane::Usual => true,
+            Lane::Light => is_in_doubt && weight < self.lightest_harmed / 4,
+            Lane::Quick => is_in_doubt && !is_slow(),
+        }
     }
 
     /// Judges a reply of this `age`. `link` is the link's standing delay, and so many replies are `waiting`.
@@ -207,6 +255,8 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
+    const NEAR: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
+    const FAR: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2));
 
     #[test]
     fn a_repeated_call_keeps_its_place_unless_its_time_is_running_out() {
@@ -229,11 +279,26 @@ mod tests {
         let (now, mut congestion) = (Instant::now(), Congestion::default());
         let (light, heavy) = (LONG_REPLY_BYTES, HEAVIEST_REPLY_BYTES);
         congestion.note_abandoned(SECOND, heavy, now);
-        assert!(congestion.spares(light, Duration::ZERO, now));
-        assert!(!congestion.spares(heavy, Duration::ZERO, now));
-        assert!(!congestion.spares(light, SECOND, now));
+        assert!(congestion.opens(Lane::Light, (FAR, light), Duration::ZERO, now));
+        assert!(!congestion.opens(Lane::Light, (FAR, heavy), Duration::ZERO, now));
+        assert!(!congestion.opens(Lane::Light, (FAR, light), SECOND, now));
         congestion.note_abandoned(SECOND, light, now);
-        assert!(!congestion.spares(light, Duration::ZERO, now));
+        assert!(!congestion.opens(Lane::Light, (FAR, light), Duration::ZERO, now));
+    }
+
+    #[test]
+    fn slow_addresses_hold_no_others_back_unless_the_link_is_full() {
+        let (start, mut congestion) = (Instant::now(), Congestion::default());
+        congestion.note_under_way(FAR, SECOND, start);
+        congestion.note_under_way(NEAR, USUAL_SENDING / 2, start);
+        let mut is_quick = |client, link, now| {
+            congestion.note_abandoned(SECOND, HEAVIEST_REPLY_BYTES, now);
+            congestion.opens(Lane::Quick, (client, HEAVIEST_REPLY_BYTES), link, now)
+        };
+        assert!(is_quick(NEAR, Duration::ZERO, start));
+        assert!(!is_quick(NEAR, SECOND, start));
+        assert!(!is_quick(FAR, Duration::ZERO, start));
+        assert!(is_quick(FAR, Duration::ZERO, start + SLOW_FOR));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::{io, num::NonZero, sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 use tidewater_flow::{
-    long_work::{self, Congestion},
+    long_work::{self, Congestion, Lane},
     memory::{Budget, Stock, Tuning},
 };
 use tidewater_node::Node;
@@ -54,7 +54,7 @@ pub(crate) struct Server {
     pub seen_replicas: SeenReplicas,
     pub workers: Arc<Workers>,
     pub long_reads: Gate,
-    pub long_replies: Gate,
+    long_replies: [Gate; Lane::ALL.len()],
     pub congestion: Mutex<Congestion>,
     pub credit: Arc<SharedCredit>,
     pub tenants: Tenants,
@@ -93,13 +93,18 @@ impl Server {
             seen_replicas: SeenReplicas::default(),
             workers,
             long_reads: Gate::new(long_work::Gate::for_reads(shards, Instant::now())),
-            long_replies: Gate::new(long_work::Gate::for_replies(Instant::now())),
+            long_replies: Lane::ALL
+                .map(|lane| Gate::new(long_work::Gate::for_replies(lane, Instant::now()))),
             congestion: Mutex::default(),
             credit: Arc::new(SharedCredit::new()),
             tenants: Tenants::default(),
             last_summary: LastSummary::default(),
             stopping: watch::Sender::new(false),
         })
+    }
+
+    pub fn long_replies(&self, lane: Lane) -> &Gate {
+        &self.long_replies[lane as usize]
     }
 
     pub async fn extend_used_tokens(self: Arc<Self>) {

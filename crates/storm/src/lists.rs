@@ -10,7 +10,7 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_flow::{
     Ticket,
-    long_work::{Gate, Seniority, patience, reply_weight},
+    long_work::{Gate, Lane, Seniority, patience, reply_weight},
 };
 
 use crate::setting::MS;
@@ -69,7 +69,10 @@ pub fn play(setting: Setting, time: Duration) -> usize {
     let epoch = Instant::now();
     let (gate, weight) = match setting.shortage {
         _ if !setting.has_gate => (Gate::new(1, 1, epoch), 0),
-        Shortage::Link(bytes) => (Gate::for_replies(epoch), reply_weight(bytes).unwrap_or(0)),
+        Shortage::Link(bytes) => (
+            Gate::for_replies(Lane::Usual, epoch),
+            reply_weight(bytes).unwrap_or(0),
+        ),
         Shortage::Worker => (Gate::for_reads(1, epoch), 1),
     };
     let instances = (0..setting.instances).map(|id| Instance {

@@ -33,6 +33,7 @@ type lister struct {
 	pb.KVClient
 	channel *grpc.ClientConn
 	socket  atomic.Pointer[net.TCPConn]
+	dialer  net.Dialer
 }
 
 // listers dial at their first call.
@@ -40,7 +41,7 @@ func listers(t *testing.T, node *cluster.Node, count int) (all []*lister) {
 	for range count {
 		l := new(lister)
 		dial := func(ctx context.Context, address string) (net.Conn, error) {
-			socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			socket, err := l.dialer.DialContext(ctx, "tcp", address)
 			if err == nil {
 				l.socket.Store(socket.(*net.TCPConn))
 			}
@@ -140,6 +141,34 @@ func TestFullLinkCarriesFewListsAtATimeAndRefusesThoseThatWouldBeLate(t *testing
 		require.NoError(t, client.losePacketsOver(anyPacket))
 	}
 	require.NoError(t, lists.Wait(), "a call with no deadline must only be delayed")
+}
+
+func TestClientsOnASlowPathKeepNoOtherFromListing(t *testing.T) {
+	const far = 40
+	_, node := stocked(t, 1, 1000, 2000)
+	ctx, cancel := trial.Deadline()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	for i, client := range admittedListers(t, node, far) {
+		require.NoError(t, client.losePacketsOver(shortPacket))
+		calls.Go(func() {
+			// Each keeps its place for as long as it may, and they do not all give up together.
+			for patience := time.Second + time.Duration(i)*200*time.Millisecond; ctx.Err() == nil; {
+				try, giveUp := context.WithTimeout(ctx, patience)
+				_, _ = client.Range(try, bulkList())
+				giveUp()
+			}
+		})
+	}
+	awaitMetric(t, node, "tidewater_long_replies_waiting", far/2)
+
+	for i := range byte(10) {
+		near := listers(t, node, 1)[0]
+		near.dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 100+i)}
+		_, err := near.Range(ctx, bulkList())
+		require.NoError(t, err)
+	}
 }
 
 func TestFullLinkIsNotKeptForClientsThatStopReading(t *testing.T) {

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"os"
+	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -152,6 +155,31 @@ func TestSlowWatchersThatOverdrawTheBudgetAreEnded(t *testing.T) {
 			require.Len(t, reply.Events, 1)
 			r.await("them to fit", func() bool { return r.counted() < 160<<20 })
 		})
+	}
+}
+
+func TestBackupThatKeepsTooManyReplacedValuesIsEnded(t *testing.T) {
+	const keys, memory = 250, 720 << 20
+	// A node takes two thirds of this limit for its memory.
+	limited := append([]string{"prlimit", fmt.Sprint("--data=", memory/2*3)}, cluster.Command(os.Getenv(cluster.BinaryEnv))...)
+	flags := []string{"--quota-backend-bytes=1000000000", "--history-budget-bytes=33554432"}
+	r := newSerialRig(t, cluster.Config{Size: 1, Command: limited, Flags: flags})
+	client, web := r.client(r.first), r.web(1)
+	ended := regexp.MustCompile(`grpc_server_handled_total\{.*"Unavailable".*"Snapshot".*\} [1-9]`)
+	hasEnded := func() bool {
+		_, metrics := r.fetch(web, r.first.ClientURL+"/metrics", "")
+		return ended.MatchString(metrics)
+	}
+	for put := 0; !hasEnded(); put++ {
+		if put == keys || put == 2*keys {
+			r.begin(r.connect(r.first, smallWindow), "/etcdserverpb.Maintenance/Snapshot", &pb.SnapshotRequest{})
+		}
+		require.Less(t, put, 4*keys, "the node's memory never ran short")
+		r.put(client, fmt.Sprint(put%keys), mebibyte[:1_000_000])
+		// However late the node looks, it must not be pushed far past its memory.
+		for deadline := time.Now().Add(patience); r.metric("process_resident_memory_bytes") > memory && !hasEnded(); time.Sleep(poll) {
+			require.True(t, time.Now().Before(deadline), "the node stayed past its memory")
+		}
 	}
 }
 

@@ -1,8 +1,8 @@
-"""Clients behind a slow link of their own keep every other client of the node from listing 20 kB.
+"""Clients behind a slow link of their own keep others with the same address from listing 500 kB.
 
 20 clients share a link of 1 MB/s. Each needs one list of 1.2 MB, gives it 5 s, and repeats it. Ten
-clients beside the node list 20 kB twice a second, with the same deadline. The node's own link has no limit.
-It needs root, `ip` and `tc`. Control: no link is slow.
+clients beside the node list 500 kB twice a second, with the same deadline. The node's own link has no
+limit, and it sees one address for all. It needs root, `ip`, `tc` and `nft`. Control: no link is slow.
 """
 
 import time
@@ -16,8 +16,11 @@ FAR, SECONDS = 20, 30
 nodes = boot([confine(machine(it)) for it in planned(3)])
 site = machine(Node(9), None if CONTROL else float(1), "100k")
 used = nodes[:1]
+rule = f"tcp dport {rig.CLIENT_PORT} snat to {rig.NET}.253;"
+table = f"table ip one {{ chain in {{ type nat hook input priority 100; {rule} }}; }}"
+rig.run("ip", "netns", "exec", used[0].name, "nft", table)
 Crowd("fill", nodes, keys=1000, size=1200, batch=100).wait()
-Crowd("fill", nodes, prefix="service/", keys=100, size=200, batch=100).wait()
+Crowd("fill", nodes, prefix="service/", keys=100, size=5000, batch=100).wait()
 
 spawn = rig.spawn
 rig.spawn = lambda argv, log: spawn([*site.program[:2], *argv], log)

@@ -14,7 +14,7 @@ use crate::{
     API_VERSION,
     auth::{NO_READS_WHILE_CUT_OFF, backup_role::may_back_up, stale_read_age},
     call::{Answer, Call, Outbound, audit_trail},
-    resources::read_workers::Length,
+    resources::{memory_limit, read_workers::Length},
 };
 
 /// Well within the 4 MiB that gRPC clients accept by default.
@@ -29,6 +29,10 @@ const BACKUP_PATIENCE: Duration = Duration::from_secs(10);
 const BACKUP_NOT_READ: Status = Status::constant(
     Code::Unavailable,
     "tidewater: the backup was not being read, and gave way to another",
+);
+const BACKUP_OUTGROWN: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: this node has no memory to keep the values that were replaced during the backup; take it again, or from another node",
 );
 
 pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
@@ -222,6 +226,7 @@ pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Sta
     tokio::select! {
         sent = send_backup(call, outbound) => sent,
         () = in_the_way => Err(BACKUP_NOT_READ),
+        () = memory_limit::running_out() => Err(BACKUP_OUTGROWN),
     }
 }
 

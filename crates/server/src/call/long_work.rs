@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_flow::long_work::{Tenure, patience};
+use tidewater_flow::long_work::{Lane, Tenure, patience};
 use tidewater_state::{Body, Caller, Reply, State};
 use tidewater_wire::{Revision, Status, errors};
 use tokio::{
@@ -132,26 +132,50 @@ impl Call {
         weight: usize,
         mut review: impl FnMut() -> Result<(), Status>,
     ) -> Result<LinkTurn<'_>, Status> {
-        let (connection, gate) = (&self.connection, &self.server().long_replies);
-        let enter = async |left| gate.enter(&connection.to_link, weight, left).await;
+        let enter = async |left| {
+            tokio::select! {
+                biased;
+                place = self.enter_lane(Lane::Usual, weight, left) => place,
+                place = self.enter_lane(Lane::Light, weight, left) => place,
+                place = self.enter_lane(Lane::Quick, weight, left) => place,
+            }
+        };
         let mut entering = pin!(self.in_time(enter));
         let place = loop {
             review()?;
-            let link = self.node().network_queue();
-            if (self.server().congestion.lock()).spares(weight, link, Instant::now()) {
-                break None;
-            }
             if let Ok(place) = timeout(REVIEW_INTERVAL, &mut entering).await {
-                break Some(place?);
+                break place?;
             }
         };
         Ok(LinkTurn {
-            connection,
-            place,
+            connection: &self.connection,
+            place: Some(place),
             weight,
             began: Instant::now(),
             is_over: false,
         })
+    }
+
+    async fn enter_lane(&self, lane: Lane, weight: usize, time_left: Duration) -> Place {
+        let (server, connection) = (self.server(), &self.connection);
+        let reply = (connection.credentials.address.ip(), weight);
+        let is_open = || {
+            let link = server.node.network_queue();
+            (server.congestion.lock()).opens(lane, reply, link, Instant::now())
+        };
+        let (gate, approach) = (
+            server.long_replies(lane),
+            &connection.to_link[lane as usize],
+        );
+        loop {
+            while !is_open() {
+                sleep(REVIEW_INTERVAL).await;
+            }
+            let place = gate.enter(approach, weight, time_left).await;
+            if is_open() {
+                return place;
+            }
+        }
     }
 }
 
@@ -201,10 +225,16 @@ async fn keep(
     let (server, mut tenure) = (&connection.shard.server, Tenure::Kept);
     while tenure == Tenure::Kept {
         sleep(LOOK_EVERY).await;
-        let (link, waiting) = (server.node.network_queue(), server.long_replies.waiting());
-        tenure = (server.congestion.lock()).judge(began.elapsed(), link, waiting, Instant::now());
-        if needs_no_link() {
-            tenure = Tenure::Excused;
+        let (link, waiting) = (
+            server.node.network_queue(),
+            server.long_replies(Lane::Usual).waiting(),
+        );
+        let (is_over, age, now) = (needs_no_link(), began.elapsed(), Instant::now());
+        let mut congestion = server.congestion.lock();
+        tenure = congestion.judge(age, link, waiting, now);
+        match is_over {
+            true => tenure = Tenure::Excused,
+            false => congestion.note_under_way(connection.credentials.address.ip(), age, now),
         }
     }
     if let Some(place) = place.take().filter(|_| tenure == Tenure::Excused) {

@@ -3,7 +3,7 @@
 //! Each figure is kept by the thread that it describes, and read only when Prometheus asks.
 
 mod limits;
-mod process;
+pub(crate) mod process;
 
 use std::{
     collections::VecDeque,
@@ -16,7 +16,7 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
-use tidewater_flow::Gauges;
+use tidewater_flow::{Gauges, long_work::Lane};
 use tidewater_node::Role;
 
 use crate::{
@@ -135,7 +135,7 @@ impl Readings {
         self.gauge("tidewater_watches", "Open watches", sum(|shard| &shard.watches));
         self.counter("tidewater_watch_events", "Events sent to watchers", sum(|shard| &shard.events_sent));
         self.gauge("tidewater_catch_up_backlog", "Long reads that wait for a thread", (server.workers.backlog() + server.long_reads.waiting()) as u64);
-        self.gauge("tidewater_long_replies_waiting", "Connections in line to be sent a long reply", server.long_replies.waiting() as u64);
+        self.gauge("tidewater_long_replies_waiting", "Connections in line to be sent a long reply", server.long_replies(Lane::Usual).waiting() as u64);
         self.millis("tidewater_renewal_delay_seconds", "How long the latest round of renewals took", load.max(|shard| &shard.renewal_delay_ms));
         self.counter("tidewater_renewals_looked_up", "Repeated renewals that were answered without being logged", sum(|shard| &shard.renewals_looked_up));
         self.0.register("tidewater_network_queue_seconds", "How much longer than usual round trips to peers take", ConstGauge::new(server.node.network_queue().as_secs_f64()));

@@ -1,12 +1,14 @@
-//! Follows a change of the node's memory limit, as when a pod is resized in place.
+//! Follows the node's memory limit, which changes when a pod is resized in place, and its use.
 
 use std::{sync::Arc, time::Duration};
 
+use tidewater_node::RETURN_FREED_MEMORY;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{config::memory, server::Server};
+use crate::{config::memory, metrics::process::resident_bytes, server::Server};
 
 const READ_EVERY: Duration = Duration::from_secs(2);
+const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
 /// Keeps the default quota, and the limits on connections and watches, within the node's memory.
 pub(crate) async fn follow(server: Arc<Server>) {
@@ -29,4 +31,28 @@ pub(crate) async fn follow(server: Arc<Server>) {
         }
         sleep(READ_EVERY).await;
     }
+}
+
+/// Returns when the node has all but a sixteenth of its memory in use, and has grown since the call.
+pub(crate) async fn running_out() {
+    let mut first = None;
+    loop {
+        if let Ok((Some(used), limit)) = spawn_blocking(measure).await {
+            let grown = *first.get_or_insert(used) + limit / 32;
+            if used > grown.max(limit - limit / 16) {
+                return;
+            }
+        }
+        sleep(MEASURE_EVERY).await;
+    }
+}
+
+/// The memory in use, and the limit. Near that, it first gives back what the allocator has freed: each
+/// thread's arena would keep that for itself.
+fn measure() -> (Option<u64>, u64) {
+    let limit = memory::available();
+    if resident_bytes().is_some_and(|used| used > limit - limit / 8) {
+        RETURN_FREED_MEMORY.get().inspect(|give_back| give_back());
+    }
+    (resident_bytes(), limit)
 }

@@ -35,6 +35,7 @@ use std::{
 
 use tidewater_flow::{
     fair_queue::Flow,
+    long_work::Lane,
     memory::{Account, Holding, Use},
 };
 use tidewater_wire::errors;
@@ -78,7 +79,7 @@ pub(crate) struct Connection {
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
     pub to_workers: Approach,
-    pub to_link: Approach,
+    pub to_link: [Approach; Lane::ALL.len()],
     pub memory: Rc<Account>,
     pub uploads: Rc<Grants>,
     /// Only an HTTP/2 connection has one.
@@ -140,7 +141,7 @@ impl Connection {
             backlogs: Backlogs::new(&memory),
             heavy_reads: Semaphore::new(HEAVY_READS),
             to_workers: Approach::default(),
-            to_link: Approach::default(),
+            to_link: Default::default(),
             uploads: Grants::new(&memory, &shard.lines),
             link: RefCell::default(),
             memory,
