@@ -463,3 +463,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A replica kept leaving the only source that took its writes](bug-replica-left-its-only-source.md)
 - [HAProxy, Envoy, unbound and templates got something else than was meant](bug-consumers-got-something-else.md)
 - [`fleet` misread blocked elections, and showed false outages](bug-fleet-misread-elections-and-nodes.md)
+- [A few clients on a slow path kept others from listing](bug-slow-path-starved-lists.md)
+- [A small node with many cores aborted within its quota](bug-arenas-outgrew-a-small-node.md)
+- [A slow backup could run a full node out of memory](bug-backup-kept-replaced-values.md)
