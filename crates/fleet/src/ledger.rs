@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_client::{
     KeyValue,
-    discovery::{LISTINGS, RECORDS, split_key},
+    discovery::{LISTINGS, RECORDS, Record, split_key},
     leader_among,
 };
 use tidewater_resolver::succession::{self, Fate, Identity, Lifetime, Moment, Timing};
@@ -14,6 +14,8 @@ use crate::{
     report::{self, ElectionState, InstanceCounts, Report, name_as_text},
 };
 
+/// How the reason in a record begins when `register` is about to remove an instance that crashed.
+pub const CRASHED: &str = "the command crashed: ";
 /// The TTL that is assumed for a service when no node knows any of its leases.
 const DEFAULT_TTL_SECONDS: u64 = 10;
 /// Beside slow or dead nodes a lease lasts up to 5.3 s longer than its TTL.
@@ -45,6 +47,7 @@ struct Instance {
     record_lease: Option<i64>,
     /// The Unix time of the last renewal that a report saw. The nodes forget it with the lease.
     renewed: Option<u64>,
+    has_crashed: bool,
 }
 
 #[derive(Default)]
@@ -92,8 +95,13 @@ impl Ledger {
             listing_lease: None,
             record_lease: None,
             renewed: None,
+            has_crashed: false,
         });
         let lease = (change == Change::Put).then_some(entry.lease);
+        if change == Change::Put {
+            instance.has_crashed = !is_listing
+                && Record::parse(&entry.value).is_ok_and(|it| it.reason.starts_with(CRASHED));
+        }
         if is_listing {
             instance.listing_lease = lease;
         } else {
@@ -103,9 +111,9 @@ impl Ledger {
             service.departed.push_back(Lifetime {
                 identity: Identity::of(id),
                 arrived: instance.arrived,
-                fate: match change {
-                    Change::Expired => Fate::Lost(self.moment),
-                    _ => Fate::Stopped(self.moment),
+                fate: match change == Change::Expired || instance.has_crashed {
+                    true => Fate::Lost(self.moment),
+                    false => Fate::Stopped(self.moment),
                 },
                 ttl: None,
                 // In a deployment, an instance runs on for a while beside its replacement.
@@ -219,7 +227,7 @@ fn count(lifetimes: &[Lifetime], timing: Timing) -> InstanceCounts {
 }
 
 impl Service {
-    /// A UPS stops a fleet cleanly, and `register -- COMMAND` deregisters a service that crashed.
+    /// A UPS stops a fleet cleanly, so a service whose instances have all stopped counts as lost.
     /// If most of the last instances expired, it was a blip, and the stops before it a scale-down.
     fn count_shutdown_as_loss(&mut self, now: u64) {
         let is_earlier =

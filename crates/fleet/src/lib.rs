@@ -26,6 +26,7 @@ mod site;
 #[cfg(test)]
 mod tests;
 
+pub use ledger::CRASHED;
 pub use observer::{Config, Observer};
 pub use report::{ElectionCounts, ElectionState, InstanceCounts, Report};
 pub use site::Site;

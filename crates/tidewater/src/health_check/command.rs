@@ -4,24 +4,32 @@ use std::{
     io,
     os::unix::process::CommandExt,
     process::{ExitStatus, Stdio},
-    time::Duration,
+    sync::Mutex,
 };
 
-use rustix::process::{Pid, Signal, WaitOptions, kill_process_group, waitpgid};
+use nix::{
+    sys::signal::{Signal, killpg},
+    unistd::Pid,
+};
 use tidewater_client::discovery::Record;
 use tidewater_cluster::die_with_parent;
 use tokio::{
     io::AsyncReadExt,
     net::unix::pipe::{Receiver, pipe},
-    time::sleep,
+    process::Child,
 };
 
 use super::Failure;
+use crate::job::descendants;
 
-const REAP_PAUSE: Duration = Duration::from_millis(50);
+/// The shells whose exit status a check waits for.
+static RUNNING: Mutex<Vec<Pid>> = Mutex::new(Vec::new());
 
-/// Dropping it kills the group, also when the check is cancelled by its time-out.
-struct ProcessGroup(Pid);
+/// Dropping it kills what it has started, also when the check is cancelled by its time-out.
+struct Shell {
+    child: Child,
+    id: Pid,
+}
 
 pub async fn run(script: &str) -> Result<(), Failure> {
     let mut output = Vec::new();
@@ -47,14 +55,10 @@ async fn execute(script: &str, output: &mut Vec<u8>) -> io::Result<ExitStatus> {
         .stdin(Stdio::null());
     shell.stdout(writer.try_clone()?).stderr(writer);
     die_with_parent(&mut shell);
-    let mut child = tokio::process::Command::from(shell).spawn()?;
-    let _group = child
-        .id()
-        .and_then(|id| Pid::from_raw(id.cast_signed()))
-        .map(ProcessGroup);
+    let mut shell = Shell::spawn(shell)?;
     // The shell's exit ends the check, even if a process in the background still holds the pipe.
     let status = tokio::select! {
-        status = child.wait() => status?,
+        status = shell.child.wait() => status?,
         Err(error) = keep_start(&mut reader, output) => return Err(error),
     };
     let mut rest = [0; Record::MAX_REASON_BYTES];
@@ -74,18 +78,25 @@ async fn keep_start(reader: &mut Receiver, output: &mut Vec<u8>) -> io::Result<(
     Ok(())
 }
 
-impl Drop for ProcessGroup {
+impl Shell {
+    fn spawn(command: std::process::Command) -> io::Result<Self> {
+        let mut running = RUNNING.lock().unwrap();
+        let child = tokio::process::Command::from(command).spawn()?;
+        let id = Pid::from_raw(child.id().expect("it was not awaited").cast_signed());
+        running.push(id);
+        // With `-- COMMAND`, or as process 1, this process adopts what earlier checks have left.
+        descendants::reap_all_but(&running);
+        Ok(Self { child, id })
+    }
+}
+
+impl Drop for Shell {
     fn drop(&mut self) {
-        let group = self.0;
-        if kill_process_group(group, Signal::KILL).is_ok() {
-            // With `-- COMMAND`, or as process 1, this process adopts the orphans and must reap them.
-            tokio::spawn(async move {
-                while let Ok(reaped) = waitpgid(group, WaitOptions::NOHANG) {
-                    if reaped.is_none() {
-                        sleep(REAP_PAUSE).await;
-                    }
-                }
-            });
+        // Programs such as `su` and `timeout` move their children to groups of their own.
+        if self.child.id().is_some() {
+            descendants::kill_tree(self.id);
         }
+        let _ = killpg(self.id, Signal::SIGKILL);
+        RUNNING.lock().unwrap().retain(|id| *id != self.id);
     }
 }

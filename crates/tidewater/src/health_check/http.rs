@@ -1,6 +1,6 @@
 //! A check that sends a GET on a new connection, and passes on a status from 200 to 299.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, pin::pin, sync::Arc};
 
 use anyhow::{Context, ensure};
 use http_body_util::BodyExt;
@@ -97,18 +97,17 @@ impl HttpCheck {
 
     async fn get(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> anyhow::Result<StatusCode> {
         let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        let exchange = async {
+        let mut exchange = pin!(async {
             let mut response = sender.send_request((*self.request).clone()).await?;
             // Closing with the body unread would reset the connection, which servers log as an error.
-            while let Some(frame) = response.frame().await {
-                frame?;
-            }
+            while let Some(Ok(_)) = response.frame().await {}
             anyhow::Ok(response.status())
-        };
+        });
         tokio::select! {
             biased;
-            status = exchange => status,
-            Err(error) = connection => Err(error.into()),
+            status = &mut exchange => status,
+            // The status may have come before the connection broke.
+            Err(error) = connection => exchange.await.map_err(|_| error.into()),
         }
     }
 }
@@ -131,4 +130,48 @@ fn connector(ca_file: Option<&Path>) -> anyhow::Result<TlsConnector> {
         .with_custom_certificate_verifier(Arc::new(roots))
         .with_no_client_auth();
     Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io,
+        pin::Pin,
+        task::{Context, Poll},
+    };
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadBuf, duplex, join, split};
+
+    use super::*;
+
+    struct Reset;
+
+    impl AsyncRead for Reset {
+        fn poll_read(
+            self: Pin<&mut Self>,
+            _: &mut Context,
+            _: &mut ReadBuf,
+        ) -> Poll<io::Result<()>> {
+            Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()))
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_status_counts_if_the_connection_then_breaks() {
+        let check = HttpCheck::new("http://a/", None).unwrap();
+        for (answer, passes) in [
+            ("HTTP/1.0 200 OK\r\n\r\nbody", true),
+            ("HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\nbody", true),
+            ("HTTP/1.0 200 O", false),
+        ] {
+            let (ours, mut theirs) = duplex(4096);
+            tokio::spawn(async move {
+                theirs.read_u8().await.unwrap();
+                theirs.write_all(answer.as_bytes()).await.unwrap();
+            });
+            let (reader, writer) = split(ours);
+            let status = check.get(join(reader.chain(Reset), writer)).await;
+            assert_eq!(status.is_ok(), passes, "{answer:?}: {status:?}");
+        }
+    }
 }

@@ -11,6 +11,7 @@ use nix::{
     sys::{
         prctl::set_child_subreaper,
         signal::{Signal, kill, killpg},
+        wait::{WaitPidFlag, waitpid},
     },
     unistd::{Pid, getpgid, getpid},
 };
@@ -37,6 +38,13 @@ pub fn reap(mut ended: impl FnMut(Pid, WaitStatus)) -> bool {
             Err(rustix::io::Errno::CHILD) => return false,
             Ok(None) | Err(_) => return true,
         }
+    }
+}
+
+/// Collects the children that have ended, but for those whose status someone else awaits.
+pub fn reap_all_but(awaited: &[Pid]) {
+    for id in children_of(getpid()).filter(|id| !awaited.contains(id)) {
+        let _ = waitpid(id, Some(WaitPidFlag::WNOHANG));
     }
 }
 
@@ -83,6 +91,20 @@ pub fn kill_below(root: Pid, spared: &[Pid]) -> bool {
     found
 }
 
+/// Kills `root` and its descendants. All are stopped first, since a death would hide its orphans.
+pub fn kill_tree(root: Pid) {
+    let mut tree = Vec::new();
+    let mut stop = |id| {
+        let _ = kill(id, Signal::SIGSTOP);
+        tree.push(id);
+    };
+    stop(root);
+    walk(root, &[], stop);
+    for id in tree {
+        let _ = kill(id, Signal::SIGKILL);
+    }
+}
+
 pub fn list() -> Vec<Descendant> {
     let mut found = Vec::new();
     walk(getpid(), &[], |id| {
@@ -96,14 +118,18 @@ pub fn list() -> Vec<Descendant> {
 fn walk(root: Pid, spared: &[Pid], mut visit: impl FnMut(Pid)) {
     let mut parents = VecDeque::from([root]);
     while let Some(parent) = parents.pop_front() {
-        let threads = fs::read_dir(format!("/proc/{parent}/task"));
-        for thread in threads.into_iter().flatten().flatten() {
-            let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-            let ids = children.split_whitespace().flat_map(str::parse);
-            for id in ids.map(Pid::from_raw).filter(|id| !spared.contains(id)) {
-                visit(id);
-                parents.push_back(id);
-            }
+        for id in children_of(parent).filter(|id| !spared.contains(id)) {
+            visit(id);
+            parents.push_back(id);
         }
     }
+}
+
+fn children_of(parent: Pid) -> impl Iterator<Item = Pid> {
+    let threads = fs::read_dir(format!("/proc/{parent}/task"));
+    threads.into_iter().flatten().flatten().flat_map(|thread| {
+        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        let ids = children.split_whitespace().flat_map(str::parse);
+        ids.map(Pid::from_raw).collect::<Vec<_>>()
+    })
 }

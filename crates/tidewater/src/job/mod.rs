@@ -16,7 +16,7 @@
 //! Out of reach are processes that we may not signal, such as those under `sudo`, and work that the
 //! job asks a daemon to do.
 
-mod descendants;
+pub mod descendants;
 pub mod held;
 pub mod supervisor;
 mod tether;
@@ -112,6 +112,7 @@ pub struct Deadline {
 enum Order {
     Deadline(Deadline),
     Forward(Interrupt),
+    ForwardToFirst(Interrupt),
 }
 
 impl Job {
@@ -178,6 +179,11 @@ impl Job {
 
     pub async fn forward(&mut self, interrupt: Interrupt) {
         self.channel.send(&Order::Forward(interrupt)).await;
+    }
+
+    /// Signals only the command's first process, as for a server that directs its own workers.
+    pub async fn forward_to_first(&mut self, interrupt: Interrupt) {
+        self.channel.send(&Order::ForwardToFirst(interrupt)).await;
     }
 
     /// Waits until the supervisor reports or dies. Cancelling the wait loses nothing.

@@ -14,8 +14,8 @@ use std::{
 
 use anyhow::Context;
 use nix::{
-    sys::signal::Signal,
-    unistd::{Pid, getpgrp, setsid},
+    sys::signal::{Signal, kill},
+    unistd::{Pid, getpgid, getpgrp, setsid},
 };
 use rustix::{
     io::{FdFlags, fcntl_setfd},
@@ -140,6 +140,12 @@ async fn supervise(
                     descendants::signal(interrupt.signal(), |one| {
                         !(interrupt.from_terminal && one.group == callers_group)
                     });
+                }
+                Some(Order::ForwardToFirst(interrupt)) => {
+                    is_interrupted = true;
+                    if outcome.is_none() && !(interrupt.from_terminal && getpgid(Some(first)) == Ok(callers_group)) {
+                        let _ = kill(first, interrupt.signal());
+                    }
                 }
                 // No lease stands between a step and its next run.
                 None if args.step => deadline = Deadline::PAST,

@@ -1,5 +1,7 @@
 //! Instance records, health checks and drains.
 
+mod services;
+
 use std::{
     fs,
     path::Path,

@@ -6,7 +6,11 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tidewater_client::{
     LeaseId, Operation, Txn,
-    wire::{Method, pb},
+    wire::{
+        Method,
+        operatorpb::{SessionsRequest, SessionsResponse},
+        pb,
+    },
 };
 
 use crate::{
@@ -158,6 +162,85 @@ async fn every_node_is_asked_and_each_way_to_be_missing_has_its_name() {
     drop(killed);
     stopped.signal(Signal::SIGTERM);
     shows(&cluster, 3, "0 of 4 back; 1 unlisted; 2 silent; 1 stopped").await;
+}
+
+#[tokio::test]
+async fn a_command_that_crashes_is_lost_and_one_that_ends_well_has_stopped() {
+    let cluster = TestCluster::start(1).await;
+    let mut attempt = 0;
+    for (flag, code, state) in [
+        ("--ttl=600", 1, "lost"),
+        ("--drainable", 1, "lost"),
+        ("--ttl=600", 0, "stopped"),
+    ] {
+        // On a busy machine `register` may run out of time to record the crash.
+        eventually(async || {
+            attempt += 1;
+            let (name, end) = (
+                format!("s{attempt}"),
+                cluster.dir().join(format!("{attempt}")),
+            );
+            let script = format!("until [ -e {end:?} ]; do sleep 0.02; done; exit {code}");
+            cluster.run(&["put", &format!("/services/{name}/other"), "b:1"]);
+            let crasher = Background::start(
+                cluster.tidewater(&["register", &name, "a:1", flag, "--", "sh", "-c", &script]),
+            );
+            eventually(async || cluster.run(&["discover", &name]).contains("a:1")).await;
+            fs::write(end, "").unwrap();
+            assert_eq!(crasher.finish(), Some(code));
+            let output = cluster.tidewater(&["fleet", "--json"]).output().unwrap();
+            let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+            let mut services = report["services"].as_array().unwrap().iter();
+            services.any(|it| it["name"] == name && it[state] == 1)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_its_node_has_sent_elsewhere_has_not_hung_up() {
+    let cluster = TestCluster::start(2).await;
+    let client = cluster.client_of(&[0]);
+    let mut holders = Vec::new();
+    for _ in 0..60 {
+        let request = pb::LeaseGrantRequest { ttl: 600, id: 0 };
+        let granted = client.write_repeatably(Method::LeaseGrant, &request).await;
+        let pb::LeaseGrantResponse { id, .. } = granted.unwrap();
+        let connection = cluster.connection(0).await;
+        let stream = connection.stream(Method::LeaseKeepAlive, &Default::default());
+        holders.push((id, stream.unwrap(), connection));
+    }
+    let mut moved = None;
+    eventually(async || {
+        for (id, stream, connection) in &mut holders {
+            stream.0.send(&pb::LeaseKeepAliveRequest { id: *id });
+            let Err(status) = stream.1.next::<pb::LeaseKeepAliveResponse>().await else {
+                continue;
+            };
+            if status.message.contains("its share") {
+                moved = Some(*id);
+                break;
+            }
+            if let Ok(next) = connection.stream(Method::LeaseKeepAlive, &Default::default()) {
+                *stream = next;
+            }
+        }
+        moved.is_some()
+    })
+    .await;
+    drop(holders);
+    let mut sessions = Vec::new();
+    eventually(async || {
+        let reply = client.read(Method::Sessions, &SessionsRequest {}).await;
+        SessionsResponse { sessions, .. } = reply.unwrap();
+        sessions.iter().filter(|it| it.has_hung_up).count() >= 30
+    })
+    .await;
+    assert!(
+        sessions
+            .iter()
+            .any(|it| Some(it.lease) == moved && !it.has_hung_up)
+    );
 }
 
 #[tokio::test]

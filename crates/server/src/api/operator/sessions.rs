@@ -59,6 +59,8 @@ fn session(lease: LeaseId, ttl: i64, Holder { client, seen }: &Holder) -> Sessio
         lease: lease.0,
         ttl,
         idle_ms: seen.elapsed().as_millis() as u64,
-        has_hung_up: !client.is_connected.get() && !client.uses_gateway.get(),
+        has_hung_up: !(client.is_connected.get()
+            || client.uses_gateway.get()
+            || client.was_moved.get()),
     }
 }

@@ -28,6 +28,7 @@ impl Usage {
                 address,
                 users: RefCell::default(),
                 is_connected: Cell::new(true),
+                was_moved: Cell::new(false),
                 uses_gateway: Cell::new(false),
             }),
             traffic: RefCell::default(),

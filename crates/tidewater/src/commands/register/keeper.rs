@@ -1,19 +1,16 @@
 //! The task that checks one instance and keeps it registered.
-//!
-//! It runs on the runtime's worker thread and leaves printing to the main thread. So a reader that
-//! stalls the output cannot stop the checks while the session goes on being renewed.
 
 use std::{convert::Infallible, future::pending, time::Duration};
 
 use bytes::Bytes;
 use tidewater_client::{
-    Client, Error, LeaseId, Registration, RegistrationState,
+    Client, Condition, Error, LeaseId, Operation, Registration, RegistrationState, Txn,
     discovery::{Record, RecordRegistration, State},
 };
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinHandle,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::definition::{Definition, Instance};
@@ -24,6 +21,8 @@ use crate::{
 
 /// How often a registration that the cluster rejects is asked whether it has recovered.
 const REJECTED_POLL: Duration = Duration::from_secs(1);
+/// Recording a crash delays the deregistration no longer than this.
+const MARK_LIMIT: Duration = Duration::from_secs(1);
 
 /// What all keepers share.
 #[derive(Clone)]
@@ -52,7 +51,8 @@ pub enum Report {
 
 pub struct Keeper {
     pub definition: Definition,
-    stop: oneshot::Sender<()>,
+    /// It takes the reason if the instance has crashed, and is otherwise dropped.
+    stop: oneshot::Sender<String>,
     task: JoinHandle<Result<(), Error>>,
 }
 
@@ -64,7 +64,7 @@ struct Task {
 impl Keeper {
     /// The keeper of an earlier definition stays until this one has registered, which leaves no gap.
     pub fn start(instance: Instance, context: Context, mut predecessor: Option<Self>) -> Self {
-        let (stop, stopped) = oneshot::channel();
+        let (stop, stopped) = oneshot::channel::<String>();
         let definition = instance.definition.clone();
         let task = tokio::spawn(async move {
             let task = Task { context, instance };
@@ -82,9 +82,13 @@ impl Keeper {
                 let Err(error) = keep.await;
                 task.report(Report::Fatal(error)).await;
             };
-            tokio::select! {
-                () = keep_and_report => {}
-                _ = stopped => {}
+            let crash = tokio::select! {
+                () = keep_and_report => None,
+                crash = stopped => crash.ok(),
+            };
+            if let Some(reason) = crash {
+                let marked = task.mark_as_failing(bare.as_ref(), recorded.as_ref(), &reason);
+                let _ = timeout(MARK_LIMIT, marked).await;
             }
             // A keeper that is dropped deregisters in the background.
             let predecessor = predecessor.map(|keeper| keeper.task);
@@ -106,13 +110,43 @@ impl Keeper {
     }
 
     /// Deregisters the instance. That goes on in the background if the wait is cancelled.
-    pub async fn stop(self) -> anyhow::Result<()> {
-        drop(self.stop);
+    pub async fn stop(self, crash: Option<&str>) -> anyhow::Result<()> {
+        match crash {
+            Some(reason) => drop(self.stop.send(reason.into())),
+            None => drop(self.stop),
+        }
         Ok(self.task.await??)
     }
 }
 
 impl Task {
+    /// Leaves the reason in the history. A bare address gets a record for that, if its user may write one.
+    async fn mark_as_failing(
+        &self,
+        bare: Option<&Registration>,
+        recorded: Option<&RecordRegistration>,
+        reason: &str,
+    ) -> anyhow::Result<()> {
+        if let Some(registration) = recorded {
+            registration.set_state(State::Failing, reason);
+            let mut status = registration.status().await?;
+            while status.record.reason != reason && status.record.state != State::Drained {
+                status = registration.changed_from(&status).await?;
+            }
+        }
+        if let Some(registration) = bare {
+            let (key, lease) = (&self.instance.keys.record, registration.session()?.id());
+            let mut record = Record::at(&self.instance.definition.address.to_string_lossy())?;
+            record.set_state(State::Failing, reason);
+            let txn = Txn::new()
+                .when(Condition::leased_to(&self.instance.keys.listing, lease))
+                .when(Condition::absent(key))
+                .then(Operation::put_leased(key, record.to_json(), lease));
+            self.context.client.txn(txn).await?;
+        }
+        Ok(())
+    }
+
     async fn keep_bare(&self, slot: &mut Option<Registration>) -> Result<Infallible, Error> {
         let (
             Context {

@@ -16,9 +16,13 @@ use std::{
 
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
-use futures_util::future::join_all;
-use nix::sys::signal::Signal;
+use futures_util::{FutureExt, future::join_all};
+use nix::{
+    libc::{SIGINT, SIGTERM},
+    sys::signal::Signal,
+};
 use serde_json::json;
+use tidewater_fleet::CRASHED;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
@@ -38,7 +42,7 @@ use crate::{
     output::{Format, escape, with_bytes},
 };
 
-/// When this many reports wait to be printed, keepers skip states. They go on checking.
+/// When this many reports wait to be taken, keepers skip states. They go on checking.
 const REPORT_QUEUE: usize = 64;
 /// An outage of the store delays the stopping of a command no longer than this.
 const DEREGISTER_LIMIT: Duration = Duration::from_secs(2);
@@ -80,6 +84,8 @@ struct Registrar {
     warning: Option<String>,
     has_command: bool,
     has_registered: bool,
+    /// How the command has crashed, if it has.
+    crash: Option<String>,
 }
 
 pub async fn run(args: RegisterArgs) -> anyhow::Result<ExitCode> {
@@ -119,6 +125,7 @@ pub async fn run(args: RegisterArgs) -> anyhow::Result<ExitCode> {
         warning,
         has_command,
         has_registered: false,
+        crash: None,
     };
     let mut interrupts = Interrupts::catch()?;
     if !has_command {
@@ -145,6 +152,20 @@ fn print_definitions(instances: &[Instance], format: Format) -> anyhow::Result<E
         format.print(|| format!("{}\t{record}", escape(key)), || object)?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// `None` if the command succeeded, or ended as one that was asked to stop.
+fn crash_reason(outcome: &Outcome) -> Option<String> {
+    let is_request = |number| [SIGINT, SIGTERM].contains(&number);
+    match *outcome {
+        Outcome::Exited(code) if code != 0 && !is_request(i32::from(code) - 128) => {
+            Some(format!("{CRASHED}exit code {code}"))
+        }
+        Outcome::Signalled(number) if !is_request(number) => {
+            Some(format!("{CRASHED}signal {number}"))
+        }
+        _ => None,
+    }
 }
 
 impl Registrar {
@@ -210,10 +231,15 @@ impl Registrar {
                             _ = interrupts.next() => {}
                         }
                     }
-                    job.forward(interrupt).await;
+                    job.forward_to_first(interrupt).await;
                 }
             }
         };
+        let is_ordered = stopped_by.is_some() || interrupts.next().now_or_never().is_some();
+        self.crash = outcome
+            .as_ref()
+            .filter(|_| !is_ordered)
+            .and_then(crash_reason);
         self.deregister_quickly().await;
         Ok(match (outcome, stopped_by) {
             (Some(Outcome::Exited(code)), _) => code.into(),
@@ -244,7 +270,7 @@ impl Registrar {
     async fn deregister(&mut self) -> anyhow::Result<()> {
         let stops = std::mem::take(&mut self.keepers)
             .into_values()
-            .map(Keeper::stop);
+            .map(|keeper| keeper.stop(self.crash.as_deref()));
         join_all(stops).await.into_iter().collect()
     }
 
