@@ -466,3 +466,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A few clients on a slow path kept others from listing](bug-slow-path-starved-lists.md)
 - [A small node with many cores aborted within its quota](bug-arenas-outgrew-a-small-node.md)
 - [A slow backup could run a full node out of memory](bug-backup-kept-replaced-values.md)
+- [Health checks misjudged services or left processes, and a reload killed workers](bug-checks-and-commands-misjudged.md)
