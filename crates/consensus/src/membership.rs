@@ -35,8 +35,8 @@ pub struct Membership {
     pub least_voters: usize,
     /// Where the cluster came from, if a restore of format 4 or later made it. It never changes.
     pub ancestry: Option<Ancestry>,
-    /// What the members tell those of the cluster that this one replaced. Only the node reads it. Empty
-    /// unless the cluster was founded in format 6 or later, and it never changes.
+    /// What the members tell those of the cluster that this one replaced. Only the node reads it. It is
+    /// set once: at the founding, or after the move to format 6.
     pub notice: Bytes,
     /// By incarnation.
     pub members: BTreeMap<NodeId, Member>,
@@ -81,6 +81,8 @@ pub enum MemberChange {
     Promote {
         id: NodeId,
     },
+    /// Sets the [notice](Membership::notice), if there is none. Propose it only from format 6 on.
+    Notice(Bytes),
 }
 
 /// Why the leader refused a change.
@@ -234,6 +236,12 @@ impl Membership {
                     return Err(Refusal::LearnerBehind);
                 }
                 next.give_vote(incarnation);
+            }
+            MemberChange::Notice(notice) => {
+                if self.format < 6 || self.ancestry.is_none() || !self.notice.is_empty() {
+                    return Err(Refusal::Outdated);
+                }
+                next.notice = notice;
             }
         }
         match next.is_quorate(condition) {

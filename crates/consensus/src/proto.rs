@@ -157,6 +157,7 @@ pub enum ChangeKind {
     Add = 1,
     Remove = 2,
     Promote = 3,
+    Notice = 4,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -167,6 +168,8 @@ pub struct Change {
     pub member: Member,
     #[prost(uint64, optional, tag = "3")]
     pub checked: Option<u64>,
+    #[prost(bytes = "bytes", tag = "4")]
+    pub notice: Bytes,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -816,7 +819,8 @@ impl From<Membership> for crate::Membership {
 
 impl From<crate::MemberChange> for Change {
     fn from(change: crate::MemberChange) -> Self {
-        use crate::MemberChange::{Add, Promote, Remove, Update};
+        use crate::MemberChange::{Add, Notice, Promote, Remove, Update};
+        let mut notice = Bytes::new();
         let checked = match change {
             Remove { checked, .. } | Update { checked, .. } => checked,
             _ => None,
@@ -830,10 +834,15 @@ impl From<crate::MemberChange> for Change {
             Remove { id, .. } => (ChangeKind::Remove, id, Vec::new(), false),
             Update { id, peer_urls, .. } => (ChangeKind::Update, id, peer_urls, false),
             Promote { id } => (ChangeKind::Promote, id, Vec::new(), false),
+            Notice(text) => {
+                notice = text;
+                (ChangeKind::Notice, NodeId(0), Vec::new(), false)
+            }
         };
         Self {
             kind: kind.into(),
             checked,
+            notice,
             member: Member {
                 id: id.0,
                 peer_urls,
@@ -870,6 +879,7 @@ impl From<Change> for crate::MemberChange {
                 checked: change.checked,
             },
             ChangeKind::Promote => Self::Promote { id },
+            ChangeKind::Notice => Self::Notice(change.notice),
         }
     }
 }

@@ -153,6 +153,7 @@ fn read(source: &Source, founding: &Founding, progress: Progress) -> Result<Buil
     replay_keys(keys, compacted, &mut builder, founding, meter)?;
     let leases = messages::<Lease>(&database, "lease")?.into_iter();
     builder.set_leases(leases.map(|lease| (LeaseId(lease.id), lease.ttl)));
+    builder.note_possible_locks();
     copy_auth(&database, &mut builder)?;
     Ok(builder)
 }

@@ -43,7 +43,7 @@ pub struct RestoreOptions {
     pub ignore_backup_date: bool,
     /// Whether the old cluster is to be left alone.
     pub is_rehearsal: bool,
-    /// If the backup is of a rehearsal, the cluster which that copied cannot start again.
+    /// The operator has seen to the original cluster, where the restore cannot stop it.
     pub is_original_stopped: bool,
 }
 

@@ -13,6 +13,7 @@
 //! only for a restored cluster, so that a build of format 3 reads the backups of any that it can run.
 
 use std::{
+    collections::BTreeSet,
     io::{self, BufReader, Read},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -112,11 +113,14 @@ impl Backup {
     }
 
     pub fn new(Image { point, mut state }: Image, taken_at: SystemTime) -> Self {
-        state.set_lost_urls(
+        let seats = point.membership.members.values();
+        let mut urls = BTreeSet::from_iter(seats.flat_map(|it| it.peer_urls.clone()));
+        urls.extend(
             Plan::notice_in(&point.membership)
-                .unwrap_or_default()
-                .lost_urls,
+                .into_iter()
+                .flat_map(|it| it.lost_urls),
         );
+        state.set_peer_urls(urls.into_iter().collect());
         let first = Generation::of(point.cluster, None);
         let header = BackupHeader {
             cluster: point.cluster,

@@ -19,7 +19,7 @@ use std::{
 
 use tidewater_state::{Change, State};
 use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
-use tidewater_wire::{Ancestry, ClusterId, Revision};
+use tidewater_wire::{Ancestry, ClusterId, NodeId, Revision, pb};
 
 use crate::{
     BackupHeader, NodeConfig, StartError,
@@ -35,6 +35,9 @@ const HARMLESS: &str = "lost+found";
 const OF_A_REHEARSAL: &str = "this backup is of a rehearsal, so no restore of it can stop the cluster \
     that was copied. Restore a backup of that cluster. Or make sure that its nodes cannot start, and \
     add --original-stopped";
+const OUT_OF_REACH: &str = "an earlier release made this backup without peer URLs, and the new cluster \
+    has no founder's address, so nothing may stop the old one. Make sure that its nodes cannot start, \
+    or that one of their peer URLs is in the new cluster, and add --original-stopped";
 
 /// A data folder in the making. Dropping it unfinished removes all that it wrote.
 pub struct Founding {
@@ -82,8 +85,8 @@ impl Founding {
     /// is the time of the restore since 1970, and must be the same on every member.
     ///
     /// A rehearsal supersedes nothing. Any other restore calls the members that it leaves behind, and
-    /// those that they were to call. If they are a rehearsal's, only `is_original_stopped` rules out that
-    /// the cluster which they copied serves.
+    /// those that they were to call. Where that cannot stop the original cluster, it takes the
+    /// operator's word that `is_original_stopped`.
     pub fn succeeding(
         mut self,
         backup: &BackupHeader,
@@ -96,27 +99,31 @@ impl Founding {
             predecessor: backup.cluster,
             generation: backup.generation.successor(epoch.as_micros() as u64),
         };
-        let is_of_rehearsal = backup.generation.is_rehearsed_by(backup.cluster);
         if is_rehearsal {
             ancestry.generation = ancestry.generation.rehearsed_by(self.cluster());
-        } else if is_of_rehearsal && !is_original_stopped {
-            return Err(StartError::Config(OF_A_REHEARSAL.into()));
         } else {
-            let lost_urls = self.lost_urls(state);
+            // Members that have joined since an archive's full backup have published theirs.
+            let published = state.members().iter().flat_map(|it| &it.peer_ur_ls);
+            let mut urls = BTreeSet::from_iter(published.chain(state.peer_urls()));
+            let seats = &self.identity.membership;
+            // A founder's id follows from its peer URLs, and there the old members find the new cluster.
+            let is_elsewhere = |old: &pb::Member| !seats.has_member(NodeId(old.id));
+            let is_out_of_reach = urls.is_empty()
+                && !state.members().is_empty()
+                && state.members().iter().all(is_elsewhere);
+            if !is_original_stopped && backup.generation.is_rehearsed_by(backup.cluster) {
+                return Err(StartError::Config(OF_A_REHEARSAL.into()));
+            }
+            if !is_original_stopped && is_out_of_reach {
+                return Err(StartError::Config(OUT_OF_REACH.into()));
+            }
+            urls.retain(|url| !seats.members.values().any(|it| it.peer_urls.contains(url)));
+            let lost_urls = urls.into_iter().cloned().collect();
             self.identity.membership.notice =
                 Plan::notice_of_restore(self.cluster(), ancestry, lost_urls);
         }
         self.identity.membership.ancestry = Some(ancestry);
         Ok(self)
-    }
-
-    /// The old peer URLs at which the new cluster has no member. A backup from before format 6 has none.
-    fn lost_urls(&self, old: &State) -> Vec<String> {
-        let mut urls = BTreeSet::from_iter(old.lost_urls());
-        urls.extend(old.members().iter().flat_map(|it| &it.peer_ur_ls));
-        let seats = &self.identity.membership.members;
-        urls.retain(|url| !seats.values().any(|seat| seat.peer_urls.contains(url)));
-        urls.into_iter().cloned().collect()
     }
 
     pub fn cluster(&self) -> ClusterId {

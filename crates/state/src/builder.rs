@@ -8,6 +8,8 @@ use crate::{
     Auth, Change, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
     lease::millis_up,
+    queues::parse_lease,
+    quota::SESSION_TTL,
     tenants::{Grantees, Owners},
 };
 
@@ -118,6 +120,24 @@ impl Builder {
     /// Replaces all leases with these ids and TTLs in seconds.
     pub fn set_leases(&mut self, leases: impl IntoIterator<Item = (LeaseId, i64)>) {
         self.ttls = leases.into_iter().filter(|(id, _)| id.0 != 0).collect();
+    }
+
+    /// For etcd's keys and leases, which do not say what was taken as a lock. Any lease of a session's
+    /// length may have been, and so may a longer one that a key is named after.
+    pub fn note_possible_locks(&mut self) {
+        let names_its_lease = |record: &&Record| {
+            let name = record.key().rsplit(|byte| *byte == b'/').next();
+            name.and_then(|it| parse_lease(str::from_utf8(it).ok()?)) == Some(record.lease())
+        };
+        let records = self.state.keys.tree.iter();
+        let named = records
+            .filter(names_its_lease)
+            .filter_map(|it| self.ttls.get(&it.lease()));
+        let short = self.ttls.values().filter(|ttl| **ttl <= SESSION_TTL);
+        self.state.longest_lock_ttl = short
+            .chain(named)
+            .max()
+            .map_or(0, |ttl| SESSION_TTL.min(*ttl));
     }
 
     /// The lease `id` belongs to the user who had the lease `former`.

@@ -55,9 +55,8 @@ pub struct State {
     pub(crate) inherited_ttl_ms: u64,
     /// Sorted by id.
     pub(crate) members: Arc<Vec<pb::Member>>,
-    /// Only in a backup: the peer URLs of earlier clusters' members, which its cluster was to stop. It is
-    /// saved but not hashed.
-    pub(crate) lost_urls: Vec<String>,
+    /// Only in a backup: see [`State::peer_urls`]. It is saved but not hashed.
+    pub(crate) peer_urls: Vec<String>,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
     pub(crate) withdrawals: crate::queue::Withdrawals,
@@ -97,7 +96,7 @@ impl Default for State {
             grants_from_ms: 0,
             inherited_ttl_ms: 0,
             members: Arc::default(),
-            lost_urls: Vec::new(),
+            peer_urls: Vec::new(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),
             withdrawals: Arc::default(),
@@ -195,13 +194,14 @@ impl State {
         &self.members
     }
 
-    /// In a backup, the peer URLs that an earlier restore or takeover left behind.
-    pub fn lost_urls(&self) -> &[String] {
-        &self.lost_urls
+    /// In a backup, where a restore must stop nodes: at its cluster's members, and at those that an
+    /// earlier restore or takeover left behind.
+    pub fn peer_urls(&self) -> &[String] {
+        &self.peer_urls
     }
 
-    pub fn set_lost_urls(&mut self, urls: Vec<String>) {
-        self.lost_urls = urls;
+    pub fn set_peer_urls(&mut self, urls: Vec<String>) {
+        self.peer_urls = urls;
     }
 
     pub fn member(&self, id: NodeId) -> Option<&pb::Member> {

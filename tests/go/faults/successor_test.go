@@ -126,11 +126,7 @@ func TestRestoreGoesOnCallingTheSiteThatWasLostBefore(t *testing.T) {
 	restoreAgain := func(s *site, node *cluster.Node) {
 		backup := filepath.Join(s.t.TempDir(), "backup")
 		tidewater(s.t, "backup", backup, "--endpoints="+node.ClientURL)
-		// Without an epoch the command reads the clock, which has passed the takeover's.
-		s.wipe(node)
-		node.Flags = slices.DeleteFunc(node.Flags, func(flag string) bool { return strings.HasPrefix(flag, "--replica-of") })
-		node.SetFlag("--initial-cluster", node.Name+"="+node.PeerURL)
-		tidewater(s.t, append([]string{"restore", backup, "--no-rehearsal"}, node.Flags...)...)
+		s.restoreAlone(backup, node)
 		s.start(node, s.nodes[0])
 		s.awaitSuperseded(s.clusterID(node), s.nodes[0])
 	}
@@ -155,6 +151,48 @@ func TestRestoreGoesOnCallingTheSiteThatWasLostBefore(t *testing.T) {
 		s.serve(elsewhere)
 		restoreAgain(s, elsewhere)
 	})
+}
+
+func TestBackupOfAFolderWithADamagedIdentityKnowsItsClustersOrigin(t *testing.T) {
+	stopsTheOthers := func(s *site, survivor *cluster.Node, lost ...*cluster.Node) {
+		s.serve(survivor)
+		cluster.Kill(s.Nodes()...)
+		identity, backup := filepath.Join(survivor.DataDir, "identity"), filepath.Join(s.t.TempDir(), "backup")
+		contents, err := os.ReadFile(identity)
+		s.must(err)
+		contents[20] ^= 1
+		s.must(os.WriteFile(identity, contents, 0o600))
+		tidewater(s.t, "backup", backup, "--from-data-dir="+survivor.DataDir)
+		s.restoreAlone(backup, survivor)
+		s.start(survivor)
+		successor := s.clusterID(survivor)
+		s.start(lost...)
+		s.awaitSuperseded(successor, lost...)
+	}
+	t.Run("a restore", func(t *testing.T) {
+		s := openSite(t, 3)
+		s.restore(s.backUp(), time.Now(), s.nodes...)
+		s.start(s.nodes...)
+		s.serve(s.nodes...)
+		stopsTheOthers(s, s.nodes[0], s.nodes[1:]...)
+	})
+	t.Run("a takeover", func(t *testing.T) {
+		s := openSite(t, 1)
+		survivor := s.addReplica()
+		s.nodes[0].Kill()
+		_, err := s.takeOver([]*cluster.Node{survivor})
+		s.must(err)
+		stopsTheOthers(s, survivor, s.nodes...)
+	})
+}
+
+// restoreAlone makes the node a cluster of one, at the present time, which is later than any earlier epoch.
+func (s *site) restoreAlone(backup string, node *cluster.Node) {
+	s.t.Helper()
+	s.wipe(node)
+	node.Flags = slices.DeleteFunc(node.Flags, func(flag string) bool { return strings.HasPrefix(flag, "--replica-of") })
+	node.SetFlag("--initial-cluster", node.Name+"="+node.PeerURL)
+	tidewater(s.t, append([]string{"restore", backup, "--no-rehearsal"}, node.Flags...)...)
 }
 
 // awaitPublished waits until a backup from the node would know its members' peer URLs.
@@ -340,18 +378,14 @@ func TestAddingAMachineThatStillRunsATrialRestoreStopsNothing(t *testing.T) {
 		add(s, s.startTrial("--rehearsal"))
 	})
 	t.Run("by the last release, which asked for no purpose", func(t *testing.T) {
-		released := lastRelease.server(t)
-		s := openSite(t, 1, func(node *cluster.Node) { node.Install(released) })
+		s, released := openReleasedSite(t, 1)
 		trial, err := s.NewMember(nil)
 		s.must(err)
 		trial.SetFlag("--initial-cluster", trial.Name+"="+trial.PeerURL)
-		output, err := exec.Command(released, restoreArguments(trial, s.backUp(), time.Now())...).CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		s.run(released, restoreArguments(trial, s.backUp(), time.Now())...)
 		s.start(trial)
 		s.serve(trial)
-		s.nodes[0].Install(os.Getenv(cluster.BinaryEnv))
-		s.must(s.nodes[0].Restart())
-		s.serve(s.nodes...)
+		s.upgrade(s.nodes...)
 		add(s, trial)
 	})
 }

@@ -73,6 +73,12 @@ struct Hello {
     members: Option<u64>,
 }
 
+impl Hello {
+    fn is_looking(&self) -> bool {
+        self.cluster == 0 && self.lane == i32::from(Lane::Calls)
+    }
+}
+
 /// Who the sender is. A node of 0.1.0 leaves this out.
 #[derive(Clone, Copy, prost::Message)]
 struct LogOwner {
@@ -236,7 +242,7 @@ impl Credentials {
                 ));
             }
             self.check_user(&stream)?;
-            self.check_format(welcome.names).map_err(refused)?;
+            self.check_format(&hello, welcome.names).map_err(refused)?;
             Ok(self.connection(stream, welcome.id, welcome.names, lane))
         })
         .await?
@@ -326,8 +332,14 @@ impl Credentials {
         }
     }
 
-    fn check_format(&self, names: Option<LogOwner>) -> Result<(), String> {
-        compatibility::check_peer(newest_format(names), self.format.load(Relaxed))
+    /// A running node that asks a stranger what it is need not know the stranger's format, nor the other
+    /// way round: one of the two may be the other's successor.
+    fn check_format(&self, hello: &Hello, peer: Option<LogOwner>) -> Result<(), String> {
+        let format = match hello.is_looking() && hello.from != 0 {
+            true => 0,
+            false => self.format.load(Relaxed),
+        };
+        compatibility::check_peer(newest_format(peer), format)
     }
 
     async fn hear(&self, socket: TcpStream, secure: bool) -> io::Result<(Stream, Hello)> {
@@ -375,7 +387,7 @@ impl Credentials {
             ));
         }
         let lane = Lane::try_from(hello.lane).map_err(|error| error.to_string())?;
-        let looking = hello.cluster == 0 && lane == Lane::Calls;
+        let looking = hello.is_looking();
         if hello.cluster != self.cluster.0 && !looking {
             return Err(format!(
                 "cluster ID mismatch: the caller belongs to cluster {}, the listener to cluster {}; \
@@ -384,7 +396,7 @@ impl Credentials {
                 self.cluster
             ));
         }
-        self.check_format(hello.names)?;
+        self.check_format(hello, hello.names)?;
         if self.is_other_lineage(hello) {
             return Err(
                 "the two ends have the data of different clusters that were founded with \

@@ -26,6 +26,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a member of a takeover before format 6 looks whether its notice has been shared.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a pledged node that is waiting says so.
 const REMINDER: Duration = Duration::from_secs(10);
 
@@ -107,6 +109,10 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
             return Ok(());
         }
     }
+    let awaits_notice = || shared.store.may_get_a_notice() && shared.pause(NOTICE_INTERVAL);
+    if Fence::load(&shared.store)?.is_none() {
+        while awaits_notice() {}
+    }
     let Some(fence) = Fence::load(&shared.store)? else {
         return Ok(());
     };
@@ -120,6 +126,11 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
     std::thread::scope(|scope| {
         for url in fence.lost_urls() {
             scope.spawn(|| keep_calling(url));
+        }
+        while awaits_notice() {
+            if let Some(change) = fence.sharing(&shared.store) {
+                shared.send(Input::Change(change, oneshot::channel().0));
+            }
         }
     });
     Ok(())

@@ -122,7 +122,7 @@ struct Head {
     #[prost(uint64, tag = "43")]
     inherited_ttl_ms: u64,
     #[prost(string, repeated, tag = "44")]
-    lost_urls: Vec<String>,
+    peer_urls: Vec<String>,
 }
 
 #[derive(Message)]
@@ -353,7 +353,7 @@ impl State {
             grants_from_ms: self.grants_from_ms,
             inherited_ttl_ms: self.inherited_ttl_ms,
             members: self.members.to_vec(),
-            lost_urls: self.lost_urls.clone(),
+            peer_urls: self.peer_urls.clone(),
             alarms: self.alarms.to_vec(),
             chronicle: self.chronicle.save(),
             auth: self.auth.settings.clone(),
@@ -378,7 +378,7 @@ impl State {
             grants_from_ms: head.grants_from_ms,
             inherited_ttl_ms: head.inherited_ttl_ms,
             members: Arc::new(head.members),
-            lost_urls: head.lost_urls,
+            peer_urls: head.peer_urls,
             alarms: Arc::new(head.alarms),
             chronicle: head.chronicle.into(),
             ..Self::default()

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use proptest::{prelude::*, sample::Index};
-use tidewater_state::{Builder, Op, RevisionClock, State, Unsettled};
-use tidewater_wire::{LeaseId, Revision};
+use tidewater_state::{Builder, Op, Record, RevisionClock, State, Unsettled};
+use tidewater_wire::{LeaseId, Revision, pb};
 
 use crate::store::{Store, put, reload};
 
@@ -166,5 +166,23 @@ proptest! {
             last_token: Revision(0),
         };
         steps.into_iter().for_each(|step| chain.take(step));
+    }
+}
+
+#[test]
+fn an_imported_lock_counts_towards_later_holds_after_it_is_released() {
+    for (key, ttl, expected) in [("job", 300, 300), ("job/2a", 900, 600), ("data", 900, 60)] {
+        let (mut builder, lease, at) = (Builder::default(), LeaseId(0x2a), Revision(2));
+        builder.replay(Record::new(key.as_bytes(), b"", at, at, 1, lease));
+        builder.set_leases([(lease, ttl)]);
+        builder.note_possible_locks();
+        let mut store = Store {
+            state: builder.finish(),
+            ..Store::default()
+        };
+        let revoke = pb::LeaseRevokeRequest { id: lease.0 };
+        store.apply(Op::LeaseRevoke(revoke)).unwrap();
+        let hold = reload(&store.state).inheritance().default_hold().unwrap();
+        assert_eq!(hold, Duration::from_secs(expected), "{key}");
     }
 }

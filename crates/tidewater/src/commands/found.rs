@@ -105,7 +105,7 @@ pub struct RestoreArgs {
     /// Stop the old cluster's nodes as soon as they can be reached. The same on every member
     #[arg(long, conflicts_with = "rehearsal")]
     no_rehearsal: bool,
-    /// For a backup of a rehearsal: the nodes of the cluster that it copied cannot start again
+    /// The original cluster cannot start again. Needed where the restore could not stop it
     #[arg(long, conflicts_with = "rehearsal")]
     original_stopped: bool,
     #[command(flatten)]

@@ -84,14 +84,21 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let covered = point.as_ref().map(position).unwrap_or_default();
     let format = point.as_ref().map_or(0, |point| point.membership.format);
     let identity = match Identity::load(&disks.data) {
-        // The state needs only the cluster's id, and the lineage that lease ids are drawn from.
+        // The state needs only the cluster's id, and the lineage that lease ids are drawn from. A restore
+        // must also know where the cluster came from.
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
             let names = LogOwner::in_state(log.hard_state());
             let logged = names.map(|names| names.cluster);
+            let known = point
+                .as_ref()
+                .map(|it| it.membership.clone())
+                .unwrap_or_default();
             Identity {
                 cluster: point.map(|point| point.cluster).or(logged).ok_or(damage)?,
                 membership: Membership {
                     lineage: names.unwrap_or_default().lineage,
+                    ancestry: known.ancestry,
+                    notice: known.notice,
                     ..Membership::default()
                 },
                 ..Identity::default()

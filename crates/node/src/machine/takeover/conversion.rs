@@ -22,7 +22,7 @@ use tidewater_wire::{KeyRange, LeaseId, LogIndex, Revision, Term};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    folders::{STAGING_FOLDER, remove_files},
+    folders::{STAGING_FOLDER, descent, remove_files},
     record::{self, Plan},
 };
 use crate::{
@@ -110,10 +110,11 @@ pub(super) fn stage_successor(
     let (after, through) = (through, state.revision());
     history.insert(Gap { after, through }, &changes)?;
 
-    // With no lineage, the checkpoint takes its membership from the identity.
+    // With no lineage, the checkpoint takes its membership from the identity. A backup may lack that.
     let point = Point {
         cluster: plan.successor(),
         position: FIRST_ENTRY,
+        membership: descent(plan),
         ..Point::default()
     };
     let staging = (disks.data.folder(CHECKPOINT_FOLDER)?).folder(STAGING_FOLDER)?;

@@ -9,6 +9,8 @@
 
 use std::time::Duration;
 
+use prost::Message;
+use tidewater_consensus::MemberChange;
 use tidewater_wire::planted::Bug;
 
 use super::record::{Action, Plan, Record, send};
@@ -45,6 +47,14 @@ impl Fence {
             && !seats.any(|(id, seat)| id != seat.id && seat.peer_urls.contains(url))
     }
 
+    /// The change that puts the notice of a takeover before format 6 in the membership, if it can be
+    /// proposed now.
+    pub fn sharing(&self, store: &Store) -> Option<MemberChange> {
+        let is_led = store.view.status().is_some_and(|it| it.leader.is_some());
+        (is_led && store.membership().format >= 6 && store.may_get_a_notice())
+            .then(|| MemberChange::Notice(self.0.encode_to_vec().into()))
+    }
+
     /// Has the callee stop if its cluster is superseded. Any other node declines.
     pub fn announce(&self, store: &Store, call: &mut dyn Call) {
         let Ok(report) = send(call, Some(Action::Supersede(self.0.clone()))) else {
@@ -66,6 +76,14 @@ impl Fence {
 }
 
 impl Store {
+    /// Whether the cluster may be of a takeover before format 6, whose notice only the survivors have.
+    pub fn may_get_a_notice(&self) -> bool {
+        let identity = self.identity();
+        identity.membership.ancestry.is_some()
+            && identity.membership.notice.is_empty()
+            && !(identity.replica || identity.is_rehearsal())
+    }
+
     /// The [notice](Plan::notice) that this cluster was founded with, unless it is a rehearsal.
     pub(super) fn notice(&self) -> Result<Option<Plan>, Fatal> {
         let identity = self.identity();

@@ -80,16 +80,8 @@ pub(super) fn install_staged(
         membership: Membership {
             lineage: entropy().max(1),
             format: FORMAT,
-            ancestry: Some(Ancestry {
-                predecessor: ClusterId(plan.predecessor),
-                generation: plan.generation(),
-            }),
-            notice: plan
-                .notice()
-                .map_or_else(Vec::new, |it| it.encode_to_vec())
-                .into(),
             members: seats.collect(),
-            ..Membership::default()
+            ..descent(plan)
         },
         ..Identity::default()
     };
@@ -107,6 +99,18 @@ pub(super) fn install_staged(
     });
     log.sync()?;
     Ok(identity.save(&disks.data)?)
+}
+
+/// A membership that says only where the successor came from.
+pub(super) fn descent(plan: &Plan) -> Membership {
+    Membership {
+        ancestry: Some(Ancestry {
+            predecessor: ClusterId(plan.predecessor),
+            generation: plan.generation(),
+        }),
+        notice: (plan.notice()).map_or_else(Default::default, |it| it.encode_to_vec().into()),
+        ..Membership::default()
+    }
 }
 
 /// Moves a survivor's files into `superseded-ID`, which `backup --from-data-dir` can read. A log in a
