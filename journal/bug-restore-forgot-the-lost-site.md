@@ -12,6 +12,6 @@ The restore now also calls every old URL that it does not reuse. Before, it pass
 
 **Cost.** Each restore calls those URLs for another 30 days.
 
-**Left.** 0.4.0 kept a takeover's URLs only on its survivors, so backups of such a cluster lack them. That is part of `0.4/M4`.
+**Left.** 0.4.0 kept a takeover's URLs only on its survivors, so backups lack them [until the cluster is in format 6](bug-old-site-across-releases.md).
 
 **Test.** `TestRestoreGoesOnCallingTheSiteThatWasLostBefore`. Both of its cases fail without the fix.

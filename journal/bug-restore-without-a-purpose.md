@@ -18,7 +18,7 @@ One more guess went with it (`0.4/core4-1`). A restore on only some of a rehears
 
 **Left.** Both are what 0.4.0 did not record.
 
-- Its backups have no peer URLs, so a restore has nobody to call. Keeping one old address lets the old members find it.
+- Its backups have no peer URLs, so a restore has nobody to call. Keeping one old address lets the old members find it, and [any other restore is refused](bug-old-site-across-releases.md).
 - Its trials have the same bytes as its real restores. They are taken for real, except at a learner's placeholder with the very same URL.
 
 **Tests.** `TestRestoreWithoutAPurposeIsRefusedAtAnyAddress` and `TestRehearsalsBackupIsRefusedForARealRestore`.

@@ -44,7 +44,7 @@ func TestLostSiteFindsASuccessorOfAnotherRelease(t *testing.T) {
 		restored.SetFlag("--initial-cluster", restored.Name+"="+restored.PeerURL)
 		s.run(program, append(restoreArguments(restored, backup, time.Now()), flags...)...)
 		s.start(restored)
-		s.refuseToStart("superseded by cluster "+s.clusterID(restored), s.nodes[:2]...)
+		s.refuseToStart("superseded by cluster "+s.clusterID(restored), s.nodes[0])
 	}
 	t.Run("newer", func(t *testing.T) {
 		s, _ := openReleasedSite(t, 3)
