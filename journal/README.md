@@ -467,3 +467,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A small node with many cores aborted within its quota](bug-arenas-outgrew-a-small-node.md)
 - [A slow backup could run a full node out of memory](bug-backup-kept-replaced-values.md)
 - [Health checks misjudged services or left processes, and a reload killed workers](bug-checks-and-commands-misjudged.md)
+- [Four ways in which a successor did not stop the old site](bug-old-site-across-releases.md)
+- [An import did not note the TTLs of its locks](bug-import-forgot-lock-ttls.md)
