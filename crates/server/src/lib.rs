@@ -43,6 +43,7 @@ mod watches;
 mod web;
 
 pub use config::{ServeArgs, memory::available as available_memory};
+pub use logging::Outlet;
 pub use run::serve;
 pub use tls::peer_tls_for;
 

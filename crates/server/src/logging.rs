@@ -17,7 +17,8 @@ use tracing_subscriber::{
     Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt,
 };
 
-use self::{file::LogFile, outlet::Outlet};
+use self::file::LogFile;
+pub use self::outlet::Outlet;
 pub(crate) use self::{file::reopen_files, outlet::dropped_lines};
 use crate::config::LogConfig;
 

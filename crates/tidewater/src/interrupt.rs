@@ -53,6 +53,7 @@ impl Interrupt {
     /// Ends this process by the signal. A shell stops its script only if the command died of Ctrl-C,
     /// and not if it merely exited with 130.
     pub fn resume(self) -> ExitCode {
+        crate::output::drain();
         let _ = emulate_default_handler(self.number);
         exit::signalled(self.number)
     }

@@ -5,7 +5,8 @@
 macro_rules! eprintln {
     ($($message:tt)*) => {{
         use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($message)*);
+        let line = format!($($message)*) + "\n";
+        let _ = $crate::output::Stream::Error.write_all(line.as_bytes());
     }};
 }
 
@@ -117,7 +118,9 @@ fn main() -> ExitCode {
     libc_arenas::fit_address_space();
     static_names::use_only_built_in_sources();
     tidewater_node::RETURN_FREED_MEMORY.get_or_init(|| freed_memory::return_to_system);
-    run(Command::parse()).unwrap_or_else(|error| exit::report(&error))
+    let code = run(Command::parse()).unwrap_or_else(|error| exit::report(&error));
+    output::drain();
+    code
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

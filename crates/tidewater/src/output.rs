@@ -4,11 +4,15 @@
 //! neither forge a line nor drive the terminal. In JSON, bytes that are not UTF-8 go in base64
 //! under another name (`value_base64` for `value`), so that nothing is lost or ambiguous.
 
+mod detached;
+
 use std::io::{self, BufWriter, Stdout, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use tidewater_client::{KeyValue, LeaseId};
+
+pub use self::detached::{Stream, detach, drain};
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Format {
@@ -41,7 +45,7 @@ impl Format {
         text: impl FnOnce() -> String,
         json: impl FnOnce() -> Value,
     ) -> io::Result<()> {
-        let mut printer = self.printer();
+        let mut printer = self.printer_to(Stream::Out);
         printer.record(text, json)?;
         printer.flush()
     }

@@ -25,7 +25,7 @@ pub(crate) fn dropped_lines() -> u64 {
 }
 
 #[derive(Default)]
-pub(super) struct Outlet {
+pub struct Outlet {
     queue: Mutex<Queue>,
     changed: Condvar,
 }

@@ -130,6 +130,7 @@ impl UploadArgs {
         };
         log_to_stderr("tidewater_backup")?;
         if self.follow {
+            crate::output::detach()?;
             let mut interrupts = Interrupts::catch()?;
             return tokio::select! {
                 Err(error) = uploader.follow() => Err(error),

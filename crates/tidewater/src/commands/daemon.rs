@@ -1,6 +1,6 @@
 //! What the client commands that run as services share: TLS for their listeners, and a log.
 
-use std::{io, path::PathBuf};
+use std::path::PathBuf;
 
 use tidewater_resolver::TlsFiles;
 use tracing_subscriber::{
@@ -8,6 +8,8 @@ use tracing_subscriber::{
     fmt,
     prelude::*,
 };
+
+use crate::output::Stream;
 
 #[derive(clap::Args)]
 pub struct ListenTls {
@@ -35,7 +37,7 @@ impl ListenTls {
 /// Prints the log of the crates whose names start with `crates`.
 pub fn log_to_stderr(crates: &str) -> anyhow::Result<()> {
     let log = fmt::layer()
-        .with_writer(io::stderr)
+        .with_writer(|| Stream::Error)
         .with_target(false)
         .with_ansi(false);
     tracing_subscriber::registry()

@@ -23,7 +23,7 @@ use crate::{
     connect::{ConnectArgs, parse_duration},
     exit,
     interrupt::Interrupts,
-    output::{Format, escape, table},
+    output::{self, Format, escape, table},
 };
 
 /// The most rows in a table without `--all`, and the most names in a line.
@@ -82,6 +82,7 @@ pub async fn run(args: FleetArgs) -> anyhow::Result<ExitCode> {
     let mut interrupts = Interrupts::catch()?;
     let site = Arc::new(Site::default());
     if let Some(address) = args.http {
+        output::detach()?;
         log_to_stderr("tidewater_resolver")?;
         let tls = args.tls.files();
         let address = web::serve(address, tls.as_ref(), Arc::clone(&site))?;

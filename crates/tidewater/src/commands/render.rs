@@ -21,7 +21,7 @@ use super::daemon::log_to_stderr;
 use crate::{
     connect::{ConnectArgs, parse_duration},
     interrupt::Interrupts,
-    output::{Format, escape, with_bytes},
+    output::{self, Format, escape, with_bytes},
 };
 
 /// After a failure the pause before the next try doubles, from the first of these to the second.
@@ -83,6 +83,9 @@ pub async fn run(args: RenderArgs) -> anyhow::Result<ExitCode> {
         !needs_files || args.targets.iter().all(|target| target.output.is_some()),
         "--watch, --check and --reload need a file for each template, as TEMPLATE:OUTPUT"
     );
+    if args.watch {
+        output::detach()?;
+    }
     log_to_stderr(if args.watch {
         "tidewater"
     } else {

@@ -15,7 +15,7 @@ use super::daemon::{ListenTls, log_to_stderr};
 use crate::{
     connect::{ConnectArgs, parse_duration},
     interrupt::Interrupts,
-    output::Format,
+    output::{self, Format},
 };
 
 pub const DEFAULT_DNS: &str = "127.0.0.1:8653";
@@ -76,6 +76,7 @@ struct Settings {
 
 pub async fn run(args: ResolverArgs) -> anyhow::Result<ExitCode> {
     let mut interrupts = Interrupts::catch()?;
+    output::detach()?;
     tidewater_host::raise_descriptor_limit()?;
     let owner = Owner {
         endpoints: args

@@ -39,7 +39,7 @@ use crate::{
     exit,
     interrupt::{Interrupt, Interrupts},
     job::{Job, Outcome},
-    output::{Format, escape, with_bytes},
+    output::{self, Format, escape, with_bytes},
 };
 
 /// When this many reports wait to be taken, keepers skip states. They go on checking.
@@ -107,6 +107,7 @@ pub async fn run(args: RegisterArgs) -> anyhow::Result<ExitCode> {
     if args.dry_run {
         return print_definitions(&instances, args.format);
     }
+    output::detach()?;
     let (sender, reports) = mpsc::channel(REPORT_QUEUE);
     let has_command = !args.command.is_empty();
     let mut registrar = Registrar {
@@ -335,8 +336,8 @@ impl Registrar {
                         line
                     }
                 );
-            } else if let Err(error) = self.format.print(|| line, || object) {
-                return error.into();
+            } else {
+                self.format.confirm(|| line, || object);
             }
         }
     }

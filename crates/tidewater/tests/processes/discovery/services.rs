@@ -1,11 +1,38 @@
 //! `register` and the other commands that run as services: their children, signals and output.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    io::{self, PipeReader, PipeWriter, Write},
+    path::Path,
+    process::{Child, Command, Stdio},
+};
 
 use nix::sys::signal::Signal;
+use rustix::io::ioctl_fionbio;
 
-use super::{QUICK, register, until_shown};
+use super::{QUICK, register, until_shown, words};
 use crate::support::*;
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn start_into(mut command: Command, output: impl Fn() -> Stdio) -> Running {
+    Running(command.stdout(output()).stderr(output()).spawn().unwrap())
+}
+
+fn full_pipe() -> (PipeReader, PipeWriter) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(b".").is_ok() {}
+    ioctl_fionbio(&writer, false).unwrap();
+    (reader, writer)
+}
 
 /// Waits until a script has written a process id to `file`, and that process has been collected.
 async fn until_gone(file: &Path) {
@@ -14,6 +41,50 @@ async fn until_gone(file: &Path) {
         id.ends_with('\n') && !Path::new("/proc").join(id.trim()).exists()
     })
     .await;
+}
+
+#[tokio::test]
+async fn services_go_on_while_their_output_is_full_or_unread() {
+    let (_unread, pipe) = full_pipe();
+    let stalled = || Stdio::from(pipe.try_clone().unwrap());
+    let full = || Stdio::from(File::create("/dev/full").unwrap());
+    for output in [&stalled as &dyn Fn() -> Stdio, &full] {
+        let cluster = TestCluster::start(1).await;
+        let start = |line: &str, more: &[&str]| {
+            let mut command = cluster.tidewater(&words(line));
+            command.args(more).current_dir(cluster.dir());
+            start_into(command, output)
+        };
+        let file = |name: &str| cluster.dir().join(name);
+        let shown = async |ids: &str| {
+            eventually(async || {
+                let saved = fs::read(file("saved")).unwrap_or_default();
+                let saved = String::from_utf8_lossy(&saved);
+                fs::read_to_string(file("out")).is_ok_and(|text| text == ids)
+                    && saved.contains("alone")
+                    && saved.contains("beside") == ids.contains("beside")
+            })
+            .await;
+        };
+        fs::write(
+            file("in"),
+            "{{ service('api') | join(' ', attribute='id') }}",
+        )
+        .unwrap();
+        let job = ["sh", "-c", "until [ -e end ]; do sleep 0.05; done"];
+        let _services = [
+            start(
+                "resolver --dns=127.0.0.1:0 --http=127.0.0.1:0 --state-file=saved",
+                &[],
+            ),
+            start("render in:out --watch --settle=10ms", &[]),
+            start("register api alone --ttl=120", &[]),
+            start("register api beside --ttl=600 --", &job),
+        ];
+        shown("alone beside").await;
+        fs::write(file("end"), "").unwrap();
+        shown("alone").await;
+    }
 }
 
 #[tokio::test]
