@@ -469,3 +469,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Health checks misjudged services or left processes, and a reload killed workers](bug-checks-and-commands-misjudged.md)
 - [Four ways in which a successor did not stop the old site](bug-old-site-across-releases.md)
 - [An import did not note the TTLs of its locks](bug-import-forgot-lock-ttls.md)
+- [A full or stalled log ended or froze the commands that run as services](bug-services-waited-for-their-output.md)
