@@ -3,6 +3,11 @@
 package beliefs
 
 import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,9 +28,10 @@ func TestRuleOfCertificates(t *testing.T) {
 		return folder{"ca.pem": {ca}, "cert.pem": parts, "key.pem": parts}
 	}
 	// The member starts with the first folder, gets the changes, and must then lead.
-	run := func(name string, plan func(good, stranger cluster.Credentials) (first, changes folder), settings ...string) {
+	type plan func(good, stranger cluster.Credentials) (first, changes folder)
+	runWith := func(key crypto.Signer, name string, plan plan, settings ...string) {
 		scenario(t, name, func(t *testing.T, member client) {
-			s := &memberSite{rig: newRig(t, cluster.Config{Size: 1}, 4*patience), client: member}
+			s := &memberSite{rig: newRig(t, cluster.Config{Size: 1, Key: key}, 4*patience), client: member}
 			dir := t.TempDir()
 			install := func(files folder) {
 				for name, parts := range files {
@@ -51,6 +57,14 @@ func TestRuleOfCertificates(t *testing.T) {
 			s.untilLeading(true)
 		})
 	}
+	_, edwards, err := ed25519.GenerateKey(rand.Reader)
+	require.NoError(t, err)
+	p521, err := ecdsa.GenerateKey(elliptic.P521(), rand.Reader)
+	require.NoError(t, err)
+	for kind, key := range map[string]crypto.Signer{"Ed25519": edwards, "P-521": p521} {
+		runWith(key, "certificates with "+kind, func(good, _ cluster.Credentials) (folder, folder) { return plain(good), nil })
+	}
+	run := func(name string, plan plan, settings ...string) { runWith(nil, name, plan, settings...) }
 	run("certificates renewed in place", func(good, stranger cluster.Credentials) (folder, folder) {
 		return plain(stranger), plain(good)
 	})

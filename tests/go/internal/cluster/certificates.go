@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -24,9 +25,16 @@ var presented sync.Map
 
 // Certify writes a new authority into dir, and a certificate from it for the hosts.
 func Certify(dir string, hosts ...net.IP) (Credentials, error) {
-	files := Credentials{filepath.Join(dir, "ca.pem"), filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem")}
+	return certify(dir, nil, hosts)
+}
+
+// certify makes a P-256 key if it is given none.
+func certify(dir string, key crypto.Signer, hosts []net.IP) (files Credentials, err error) {
+	files = Credentials{filepath.Join(dir, "ca.pem"), filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem")}
 	caKey, caErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if key == nil {
+		key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	}
 	if err = errors.Join(caErr, err); err != nil {
 		return files, err
 	}
@@ -60,7 +68,7 @@ func (c *Cluster) RequireCertificates() (Credentials, error) {
 		host, _, _ := net.SplitHostPort(Address(node.ClientURL))
 		hosts = append(hosts, net.ParseIP(host))
 	}
-	files, err := Certify(c.config.Dir, hosts...)
+	files, err := certify(c.config.Dir, c.config.Key, hosts)
 	if err != nil {
 		return files, err
 	}

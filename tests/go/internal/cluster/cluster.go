@@ -15,6 +15,7 @@ package cluster
 
 import (
 	"context"
+	"crypto"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -64,6 +65,8 @@ type Config struct {
 	Direct bool
 	// TLS encrypts client and peer traffic, with certificates that the nodes make themselves.
 	TLS bool
+	// Key, if set, is the key that RequireCertificates certifies.
+	Key crypto.Signer
 	// Cores, if not zero, pins each node to that many cores of its own, from FirstCore up.
 	Cores, FirstCore int
 }

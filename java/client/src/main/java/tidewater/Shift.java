@@ -70,14 +70,24 @@ final class Shift<E extends Exception> {
       serving.end();
       return CompletableFuture.completedFuture(null);
     }
-    return CompletableFuture.runAsync(() -> {
-      perform(partition);
+    Runnable finish = () -> {
       partition.grant().tenure.end();
       if (quit.isDone()) {
         serving.execute(serving::end);
       }
       running.arriveAndDeregister();
-    }, Loop.CALLBACKS);
+    };
+    try {
+      return CompletableFuture.runAsync(() -> {
+        perform(partition);
+        finish.run();
+      }, Loop.CALLBACKS);
+    } catch (OutOfMemoryError noThread) {
+      // Other workers can have the partitions only once this one has left.
+      quit.complete(noThread);
+      finish.run();
+      return CompletableFuture.completedFuture(null);
+    }
   }
 
   private void perform(Partition partition) {

@@ -10,6 +10,7 @@ import static tidewater.DevCluster.until;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -17,9 +18,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import tidewater.TidewaterException.Kind;
+import tidewater.internal.Loop;
 
 class SharingTest extends OneNode {
   /** One run of a partition's work, which throws the outcome unless that is null. */
@@ -48,6 +51,31 @@ class SharingTest extends OneNode {
         throw stint.outcome.join();
       }
     }
+  }
+
+  @Test
+  void aWorkerThatRunsOutOfThreadsLeaves() throws Exception {
+    var pool = (ThreadPoolExecutor) Loop.CALLBACKS;
+    var usual = pool.getThreadFactory();
+    var instance = client.join(new Plan(LONG));
+    var orders = new Assignment("orders", pool.getPoolSize() + 8).gather(Duration.ZERO);
+    pool.setThreadFactory(work -> {
+      if (Arrays.toString(new Throwable().getStackTrace()).contains("Shift.start")) {
+        throw new OutOfMemoryError("unable to create native thread");
+      }
+      return usual.newThread(work);
+    });
+    try {
+      var ended = threads.submit(() -> {
+        instance.assign(orders, partition -> until(partition::shouldStop));
+        return null;
+      });
+      var thrown = assertThrows(ExecutionException.class, ended::get).getCause();
+      assertEquals(OutOfMemoryError.class, thrown.getClass());
+    } finally {
+      pool.setThreadFactory(usual);
+    }
+    until(() -> other.list(Range.prefix("orders")).isEmpty());
   }
 
   @Test

@@ -2,22 +2,32 @@ package tidewater.internal;
 
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** TLS settings from PEM files, which may be renewed in place. */
 public final class Tls {
+  private static final Pattern KEY_BLOCK =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)-----END PRIVATE KEY-----");
+
   private final Path ca;
   private final Path certificate;
   private final Path key;
@@ -55,7 +65,7 @@ public final class Tls {
         context = Pem.parse(found[0], found[1], found[2]);
         contents = found;
       }
-    } catch (IOException | GeneralSecurityException bad) {
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException bad) {
       var files = Stream.of(ca, certificate, key).filter(Objects::nonNull).toList();
       throw new IllegalArgumentException("cannot load " + files + ": " + bad, bad);
     }
@@ -72,13 +82,14 @@ public final class Tls {
   private abstract static class Pem extends SslContext {
     static SslContext parse(byte[] ca, byte[] certificate, byte[] key)
         throws IOException, GeneralSecurityException {
-      var builder = GrpcSslContexts.forClient();
+      // Netty's own provider knows neither Ed25519 nor P-521.
+      var builder = GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK);
       if (ca != null) {
         builder.trustManager(toX509Certificates(new ByteArrayInputStream(ca)));
       }
       if (certificate != null) {
         var chain = toX509Certificates(new ByteArrayInputStream(certificate));
-        var secret = toPrivateKey(new ByteArrayInputStream(key), null);
+        var secret = privateKey(key, chain[0].getPublicKey().getAlgorithm());
         if (!isPair(secret, chain[0].getPublicKey())) {
           throw new KeyException("the key is not the certificate's");
         }
@@ -87,14 +98,26 @@ public final class Tls {
       return builder.build();
     }
 
+    private static PrivateKey privateKey(byte[] pem, String kind) throws GeneralSecurityException {
+      var block = KEY_BLOCK.matcher(new String(pem, StandardCharsets.US_ASCII));
+      if (!block.find()) {
+        throw new KeyException("there is no private key in PKCS #8");
+      }
+      var encoded = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1)));
+      return KeyFactory.getInstance(kind).generatePrivate(encoded);
+    }
+
     private static boolean isPair(PrivateKey secret, PublicKey known)
         throws GeneralSecurityException {
       var kind = known.getAlgorithm();
       var schemes = Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
       var signature = Signature.getInstance(schemes.getOrDefault(kind, kind));
       signature.initSign(secret);
+      // Java 17 takes no Ed25519 signature of an empty message.
+      signature.update((byte) 0);
       var signed = signature.sign();
       signature.initVerify(known);
+      signature.update((byte) 0);
       return signature.verify(signed);
     }
   }

@@ -1,36 +1,61 @@
 package tidewater.spring;
 
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.springframework.boot.context.event.ApplicationReadyEvent;
+import org.springframework.context.ApplicationListener;
 import org.springframework.context.SmartLifecycle;
 import tidewater.Client;
 import tidewater.Instance;
 import tidewater.Plan;
 
-/** In the last phase, so the service is listed after its web server starts, and until it drains. */
-final class ServiceLifecycle implements SmartLifecycle {
+/**
+ * Lists the service once its runners have finished, and unlists it before its web server drains.
+ */
+final class ServiceLifecycle implements SmartLifecycle, ApplicationListener<ApplicationReadyEvent> {
   private final Client client;
   private final Plan plan;
-  private volatile Instance instance;
+  private volatile boolean isRunning;
+  private final AtomicBoolean isReady = new AtomicBoolean();
+  private final AtomicReference<Instance> instance = new AtomicReference<>();
 
   ServiceLifecycle(Client client, Plan plan) {
     this.client = client;
     this.plan = plan;
   }
 
+  /** A context that is stopped and started again is not called ready a second time. */
   @Override
   public void start() {
-    instance = Blocking.unchecked(() -> client.join(plan));
-  }
-
-  @Override
-  public void stop() {
-    if (isRunning()) {
-      instance.close();
-      instance = null;
+    isRunning = true;
+    if (isReady.get()) {
+      join();
     }
   }
 
   @Override
+  public void onApplicationEvent(ApplicationReadyEvent ready) {
+    if (!isReady.getAndSet(true) && isRunning) {
+      join();
+    }
+  }
+
+  @Override
+  public void stop() {
+    isRunning = false;
+    Optional.ofNullable(instance.getAndSet(null)).ifPresent(Instance::close);
+  }
+
+  @Override
   public boolean isRunning() {
-    return instance != null;
+    return isRunning;
+  }
+
+  private void join() {
+    instance.set(Blocking.unchecked(() -> client.join(plan)));
+    if (!isRunning) {
+      stop();
+    }
   }
 }

@@ -5,12 +5,15 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.cloud.client.CommonsClientAutoConfiguration;
+import org.springframework.cloud.client.ReactiveCommonsClientAutoConfiguration;
+import org.springframework.cloud.client.discovery.ReactiveDiscoveryClient;
 import org.springframework.context.annotation.Bean;
 import org.springframework.integration.support.locks.LockRegistry;
 import tidewater.Client;
 
 /** The starter's beans. Only a registration makes the application's start wait for the store. */
-@AutoConfiguration(before = CommonsClientAutoConfiguration.class)
+@AutoConfiguration(
+    before = {CommonsClientAutoConfiguration.class, ReactiveCommonsClientAutoConfiguration.class})
 @ConditionalOnProperty(name = "tidewater.enabled", matchIfMissing = true)
 @EnableConfigurationProperties(TidewaterProperties.class)
 public class TidewaterAutoConfiguration {
@@ -25,6 +28,14 @@ public class TidewaterAutoConfiguration {
   @ConditionalOnMissingBean
   TidewaterDiscoveryClient tidewaterDiscoveryClient(Client client) {
     return new TidewaterDiscoveryClient(client);
+  }
+
+  @Bean
+  @ConditionalOnProperty(
+      name = {"spring.cloud.discovery.enabled", "spring.cloud.discovery.reactive.enabled"},
+      matchIfMissing = true)
+  ReactiveDiscoveryClient tidewaterReactiveDiscoveryClient(TidewaterDiscoveryClient blocking) {
+    return new TidewaterReactiveDiscoveryClient(blocking);
   }
 
   @Bean

@@ -4,8 +4,12 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.springframework.boot.json.BasicJsonParser;
+import org.springframework.boot.json.JsonParseException;
 import org.springframework.cloud.client.DefaultServiceInstance;
 import org.springframework.cloud.client.ServiceInstance;
 import org.springframework.cloud.client.discovery.DiscoveryClient;
@@ -18,6 +22,10 @@ import tidewater.View;
  * Follows each service from its first look-up, so later ones make no call and outlast an outage.
  */
 public final class TidewaterDiscoveryClient implements DiscoveryClient, AutoCloseable {
+  /** URI finds no host in a name with an underscore. */
+  private static final Pattern AUTHORITY =
+      Pattern.compile("(?:.*@)?(\\[.+]|[\\w.-]+)(?::([0-9]{1,5}))?");
+
   private final Client client;
   private final Map<String, View> views = new ConcurrentHashMap<>();
 
@@ -56,16 +64,24 @@ public final class TidewaterDiscoveryClient implements DiscoveryClient, AutoClos
     return views.get(service);
   }
 
-  /** Empty unless the value is a host, perhaps with a port, or a URL. */
+  /** Empty unless the value is a host, perhaps with a port, or a URL, or has one in etcd's form. */
   private static Stream<ServiceInstance> instance(String service, Entry entry) {
     try {
-      var uri = new URI(entry.value().contains("://") ? entry.value() : "http://" + entry.value());
+      var address = entry.value();
+      if (address.startsWith("{")) {
+        address = Objects.toString(new BasicJsonParser().parseMap(address).get("Addr"), "");
+      }
+      var uri = new URI(address.contains("://") ? address : "http://" + address);
+      var authority = AUTHORITY.matcher(Objects.toString(uri.getRawAuthority(), ""));
+      if (!authority.matches()) {
+        return Stream.empty();
+      }
       boolean isSecure = "https".equals(uri.getScheme());
-      int port = uri.getPort() >= 0 ? uri.getPort() : isSecure ? 443 : 80;
+      var port = Objects.toString(authority.group(2), isSecure ? "443" : "80");
       var id = entry.key().split("/", 4)[3];
-      return Stream.ofNullable(uri.getHost())
-          .map(host -> new DefaultServiceInstance(id, service, host, port, isSecure));
-    } catch (URISyntaxException noAddress) {
+      return Stream.of(new DefaultServiceInstance(
+          id, service, authority.group(1), Integer.parseInt(port), isSecure));
+    } catch (URISyntaxException | JsonParseException noAddress) {
       return Stream.empty();
     }
   }

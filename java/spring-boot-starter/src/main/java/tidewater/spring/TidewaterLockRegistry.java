@@ -104,22 +104,23 @@ public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable 
 
     @Override
     public void lock() {
-      Blocking.uninterruptibly(() -> acquire(Long.MAX_VALUE));
+      Blocking.uninterruptibly(() -> acquire(() -> queue(Long.MAX_VALUE)));
     }
 
     @Override
     public void lockInterruptibly() throws InterruptedException {
-      acquire(Long.MAX_VALUE);
+      acquire(() -> queue(Long.MAX_VALUE));
     }
 
     @Override
     public boolean tryLock() {
-      return Blocking.uninterruptibly(() -> acquire(0));
+      return Blocking.uninterruptibly(() -> acquire(() -> queue(0)));
     }
 
     @Override
     public boolean tryLock(long time, TimeUnit unit) throws InterruptedException {
-      return acquire(Math.max(unit.toNanos(time), 0));
+      long wait = Math.max(unit.toNanos(time), 0);
+      return acquire(() -> TimedTry.run(wait, () -> queue(wait)));
     }
 
     /** The last unlock fails as FENCED if the grant had ended, since the work was not protected. */
@@ -148,7 +149,7 @@ public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable 
       throw new UnsupportedOperationException("Tidewater's locks have no conditions");
     }
 
-    private boolean acquire(long waitNanos) throws InterruptedException {
+    private boolean acquire(Blocking<Optional<Grant>> attempt) throws InterruptedException {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
@@ -158,7 +159,7 @@ public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable 
         holds.get().put(name, new Hold(hold.grant, hold.count + 1));
         return true;
       }
-      var granted = queue(waitNanos);
+      var granted = attempt.call();
       if (granted.isPresent() && !holders.add(granted.get())) {
         granted.get().close();
         throw closed();
@@ -173,10 +174,11 @@ public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable 
         try {
           return session().tryLock(name, Duration.ofNanos(waitNanos - (System.nanoTime() - began)));
         } catch (TidewaterException failure) {
-          boolean mayWait =
-              failure.kind() == Kind.UNAVAILABLE && System.nanoTime() - began < waitNanos;
-          if (!mayWait && failure.kind() != Kind.SESSION_LOST) {
+          if (failure.kind() != Kind.UNAVAILABLE && failure.kind() != Kind.SESSION_LOST) {
             throw failure;
+          }
+          if (failure.kind() == Kind.UNAVAILABLE && System.nanoTime() - began >= waitNanos) {
+            return Optional.empty();
           }
         }
       }

@@ -14,9 +14,11 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.springframework.boot.ApplicationRunner;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.cloud.client.discovery.DiscoveryClient;
+import org.springframework.cloud.client.discovery.ReactiveDiscoveryClient;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.core.NestedExceptionUtils;
 import org.springframework.integration.leader.Context;
@@ -62,6 +64,52 @@ class StarterTest {
       until(() -> urls(discovery).equals(List.of("https://api.test:443")));
       cluster.close();
       assertEquals(1, urls(discovery).size());
+    }
+  }
+
+  @Test
+  void everyFormOfAddressIsDiscoveredAlsoReactively() throws Exception {
+    try (var caller = start()) {
+      var client = caller.getBean(Client.class);
+      client.put("/services/api/a", "shop_api_1:8080");
+      client.put("/services/api/b", "{\"Op\":0,\"Addr\":\"[::1]:81\",\"Metadata\":null}");
+      client.put("/services/api/c", "{\"Addr");
+      var found = caller.getBean(ReactiveDiscoveryClient.class).getInstances("api");
+      assertEquals(List.of("http://shop_api_1:8080", "http://[::1]:81"),
+          found.map(one -> one.getUri().toString()).collectList().block());
+    }
+  }
+
+  @Test
+  void applicationIsListedOnlyOnceItsRunnersHaveFinished() throws Exception {
+    try (var observer = start()) {
+      var client = observer.getBean(Client.class);
+      ApplicationRunner warmUp = arguments -> assertEquals(List.of(), client.services());
+      try (var api = builder("tidewater.service=api", "tidewater.address=10.0.0.7:8080")
+               .initializers(context -> context.getBeanFactory().registerSingleton("warm", warmUp))
+               .run()) {
+        assertEquals(List.of("api"), client.services());
+        api.stop();
+        until(() -> client.services().isEmpty());
+        api.start();
+        assertEquals(List.of("api"), client.services());
+      }
+    }
+  }
+
+  @Test
+  void timedTryInAnOutageIsFalseWhateverTheClientsTimeout() throws Exception {
+    try (var relay = new Relay(cluster.endpoints.get(0));
+        var client = new Client(new Config(relay.endpoint()).timeout(Duration.ofHours(1)));
+        var registry = new TidewaterLockRegistry(client, Duration.ofHours(1))) {
+      registry.obtain("warm").lock();
+      registry.obtain("warm").unlock();
+      var lock = registry.obtain("job");
+      relay.cut();
+      assertFalse(lock.tryLock(100, TimeUnit.MILLISECONDS));
+      relay.heal();
+      assertTrue(lock.tryLock(1, TimeUnit.HOURS));
+      lock.unlock();
     }
   }
 
@@ -183,10 +231,13 @@ class StarterTest {
   }
 
   private ConfigurableApplicationContext start(String... properties) {
+    return builder(properties).run();
+  }
+
+  private SpringApplicationBuilder builder(String... properties) {
     return new SpringApplicationBuilder(Application.class)
         .properties("tidewater.endpoints=" + cluster.endpoints.get(0))
-        .properties(properties)
-        .run();
+        .properties(properties);
   }
 
   private static int contenders(ConfigurableApplicationContext observer, String key)
