@@ -13,6 +13,6 @@
 
 **Cost.** Leaving takes one more read, so in an outage it waits even if the session is lost. An instance that first meets a restored cluster as it leaves can delete a newer one's key with the same value, which that one puts again.
 
-**Left.** On a narrow link Java repeats its first write behind copies of a slow list (0.4/clients2-4), and then still yields. So 0.4/clients2-6 stays open there.
+**Left.** On a narrow link Java repeated its first write behind copies of a slow list (0.4/clients2-4), and then still yielded. That was [fixed with it](bug-downloads-began-again.md).
 
 **Tests.** `TestRuleOfRegistrations` in all four languages; `restored_clients.rs`; and a test in Rust and in Go that a replaced instance leaves the listing to whoever has the record.

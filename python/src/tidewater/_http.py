@@ -3,6 +3,7 @@
 import asyncio
 import os
 import ssl
+from collections.abc import Callable
 from typing import Self
 
 import h11
@@ -55,18 +56,19 @@ class Connection:
             name.decode(): value.decode("latin-1") for name, value in reply.headers
         }
 
-    async def read_body(self) -> bytes:
+    async def read_body(self, on_data: Callable[[], None]) -> bytes:
         while await self._read_more():
-            pass
+            on_data()
         return self._take(len(self._unread))
 
-    async def read_line(self) -> bytes:
+    async def read_line(self, on_data: Callable[[], None]) -> bytes:
         """Returns no bytes at the end of the body."""
         searched = 0
         while (end := self._unread.find(b"\n", searched)) < 0:
             searched = len(self._unread)
             if not await self._read_more():
                 return self._take(searched)
+            on_data()
         return self._take(end + 1)
 
     def is_reusable(self) -> bool:

@@ -177,6 +177,7 @@ class Nodes:
 
     async def _leave_if_silent(self, node: Node) -> None:
         knock = self._tasks.start(node.answers_knock())
+        answered: list[Node] = []
 
         async def answers_within(seconds: float) -> bool:
             await asyncio.wait([knock], timeout=seconds)
@@ -186,6 +187,7 @@ class Nodes:
             began = now()
             if not await other.answers_knock():
                 return
+            answered.append(other)
             is_silent = not await answers_within(KNOCK_WAIT + 2 * (now() - began))
             if is_silent and node is self._order[0]:
                 log.warning("%s is silent, so the client moves to %s", node, other)
@@ -193,8 +195,13 @@ class Nodes:
                 self._order.sort(key=lambda each: each is not other)
                 node.until_silent.interrupt()
 
-        if not await answers_within(KNOCK_WAIT):
-            await asyncio.gather(*map(offer, self._order[1:3]))
+        # The next nodes may have gone silent with this one, so each wave is twice the last.
+        others, wave, wait = self._order[1:], 2, KNOCK_WAIT
+        offers: list[asyncio.Task[None]] = []
+        while others and not await answers_within(wait) and not answered:
+            offers += [self._tasks.start(offer(other)) for other in others[:wave]]
+            others, wave, wait = others[wave:], 2 * wave, SUSPECT_AFTER
+        await asyncio.gather(*offers)
 
     async def _resolve(self) -> None:
         self._resolved_at = now()

@@ -21,7 +21,7 @@ Exchange = Callable[[], Awaitable[Answer]]
 
 # The header in which a restored cluster names its generation, as text that sorts by age.
 GENERATION = "tidewater-generation"
-# Seconds that an attempt gets at first, and at most after several have timed out.
+# Seconds of silence that end an attempt at first, and at most after several have timed out.
 USUAL_TIMEOUT, LONGEST_TIMEOUT = 5.0, 30.0
 # A transaction may have 128 operations, of which some are left for those that are nested.
 MOST_OPERATIONS = 120
@@ -132,7 +132,13 @@ class Store:
         self._last_problem = ""
         return answer
 
-    async def watch(self, watches: list[Json], cluster: str, take: Callable[[Json], None]) -> None:
+    async def watch(
+        self,
+        watches: list[Json],
+        cluster: str,
+        take: Callable[[Json], None],
+        on_data: Callable[[], None],
+    ) -> None:
         """Passes on the responses of one stream until it raises Failure. It may also fall silent.
 
         The watches get ids from 1. A response with the id -1 says that all have reached the
@@ -146,7 +152,7 @@ class Store:
                 connection = await node.connect()
                 status, headers = await self._post(node, connection, "watch", body, token)
                 while True:
-                    response = parse_reply(status, headers, await connection.read_line())
+                    response = parse_reply(status, headers, await connection.read_line(on_data))
                     if response.get("canceled"):
                         raise Rejected(0, response.get("cancel_reason", "history is compacted"))
                     if response["header"].get("cluster_id") != cluster:
@@ -233,17 +239,23 @@ class Store:
             call.late_node = node
             self._nodes.suspect(node)
 
-        call.late_node = None
-        suspicion = asyncio.get_running_loop().call_later(call.wait + SUSPECT_AFTER, suspect)
+        def allow_more_time() -> None:
+            if not deadline.expired():
+                deadline.reschedule(loop.time() + call.wait + timeout)
+
+        call.late_node, loop = None, asyncio.get_running_loop()
+        suspicion = loop.call_later(call.wait + SUSPECT_AFTER, suspect)
         try:
-            async with asyncio.timeout(call.wait + timeout):
+            async with asyncio.timeout(call.wait + timeout) as deadline:
                 connection = await node.connect()
                 sent = now()
                 call.unanswered += 1
                 # The answer to a write that cannot be repeated is worth the whole wait.
                 async with node.until_silent.block() if call.is_repeatable else nullcontext():
                     status, headers = await self._post(node, connection, path, body, token)
-                    reply = parse_reply(status, headers, await connection.read_body())
+                    reply = parse_reply(
+                        status, headers, await connection.read_body(allow_more_time)
+                    )
         except BROKEN as error:
             raise Failure(str(error) or "no answer") from None
         except (Failure, Rejected) as error:

@@ -133,7 +133,7 @@ class Views:
         self._period = stale_after / 3
         # The latest read of the store's revision. Views that reach it were current when it was sent.
         self._goal = Origin("", 0, 0)
-        self._goal_set_at = 0.0
+        self._goal_set_at = self._heard_at = 0.0
         self._is_goal_reached = self._must_list = False
         self._stream: asyncio.Task[None] | None = None
         self._backoff = Backoff()
@@ -176,6 +176,8 @@ class Views:
             if not self._stream or self._stream.done():
                 self._stream = self._tasks.start(self._watch())
             await asyncio.wait([self._stream], timeout=self._period * random.uniform(0.8, 1))
+            if self._stream and not self._stream.done() and self._is_catching_up():
+                return
         is_overdue = not self._is_goal_reached and now() > self._goal_set_at + self._period * 0.8
         if self._must_list or is_overdue:
             return await self._list()
@@ -189,6 +191,14 @@ class Views:
             # Only a new stream can ask for progress: proxies pass on a request once it is whole.
             self._end_stream()
 
+    def _is_catching_up(self) -> bool:
+        """Tells whether the stream is bringing changes from before the goal, as on a narrow link."""
+        is_behind = all(view._revision < self._goal.revision for view in self._views.values())
+        return is_behind and now() < self._heard_at + self._period / 2
+
+    def _note_data(self) -> None:
+        self._heard_at = now()
+
     async def _watch(self) -> None:
         watches = [
             range_of(name) | {"start_revision": view._revision + 1}
@@ -196,7 +206,7 @@ class Views:
         ]
         with suppress(Failure):
             try:
-                await self._store.watch(watches, self._goal.cluster, self._take)
+                await self._store.watch(watches, self._goal.cluster, self._take, self._note_data)
             except WatchCancelled:
                 self._must_list = True
         await self._backoff.pause()

@@ -71,6 +71,20 @@ class RecoveryTest(NodeTest):
             await client.get("k", timeout=2)
         self.assertIsNot(await nodes.current(), slow)
 
+    async def test_one_search_passes_over_many_silent_nodes(self) -> None:
+        silent = [self.enterContext(socket.create_server(("127.0.0.1", 0))) for _ in range(8)]
+        ports = [each.getsockname()[1] for each in silent]
+        client = self.connect([*(f"127.0.0.1:{port}" for port in ports), *self.cluster.endpoints])
+        nodes = client._store._nodes
+        await nodes.current()
+        nodes._order.sort(key=lambda node: node.endpoint.port not in ports)
+        first = await nodes.current()
+        # A busy node may miss a knock.
+        async with asyncio.timeout(PATIENCE):
+            while await nodes.current() is first:
+                await nodes._leave_if_silent(first)
+        self.assertNotIn((await nodes.current()).endpoint.port, ports)
+
     async def test_a_leader_stands_again_after_a_group_of_fenced_writes(self) -> None:
         tokens = []
 

@@ -221,3 +221,32 @@ func (f *firstMessage) Write(more []byte) (int, error) {
 }
 
 func (f *firstMessage) Unwrap() http.ResponseWriter { return f.ResponseWriter }
+
+// trickle passes an answer on at 80 kB a second, and tells once if it is a long one.
+type trickle struct {
+	http.ResponseWriter
+	written int
+	onLong  func()
+}
+
+func trickled(onLong func()) fault {
+	return func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+		forward.ServeHTTP(&trickle{ResponseWriter: w, onLong: sync.OnceFunc(onLong)}, r)
+	}
+}
+
+func (t *trickle) Unwrap() http.ResponseWriter { return t.ResponseWriter }
+
+func (t *trickle) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, 4000) {
+		if t.written += len(part); t.written > 10_000 {
+			t.onLong()
+			time.Sleep(time.Duration(len(part)) * time.Second / 80_000)
+			_ = http.NewResponseController(t).Flush()
+		}
+		if _, err := t.ResponseWriter.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}

@@ -9,7 +9,8 @@ import tidewater.TidewaterException;
  * A request that is sent until it is answered, it is rejected, or its scope ends.
  *
  * <p>An attempt that is late is not repeated on its own link, since that would multiply the load.
- * The client moves, repeats it there, and takes the first answer from either.
+ * The client moves, repeats it there, and takes the first answer from either. One whose long
+ * reply is arriving is not late.
  */
 public final class Call<Q, R> {
   /** A reply, and when and where its request was sent. */
@@ -75,6 +76,7 @@ public final class Call<Q, R> {
     private final Link link;
     /** Lasts while this is the newest attempt. */
     private final Scope turn = scope.child();
+    private final Download download = new Download();
     private String token = "";
     private boolean isInFlight;
 
@@ -83,16 +85,16 @@ public final class Call<Q, R> {
     }
 
     void begin() {
-      turn.onOutliving(link.use, () -> {
+      turn.onOutliving(link.use, () -> download.whenIdle(turn, () -> {
         if (mayRepeat || !isInFlight) {
           turn.end();
           scope.after(0, Call.this::attempt);
         }
-      });
-      turn.after(owedAfter + patience.getAsLong(), () -> {
+      }));
+      turn.after(owedAfter + patience.getAsLong(), () -> download.whenIdle(turn, () -> {
         lateAttempts++;
         router.seekOther(link, "a call is unanswered", () -> !turn.hasEnded());
-      });
+      }));
       link.login.withToken(turn, this::send, this::failed);
     }
 
@@ -106,7 +108,7 @@ public final class Call<Q, R> {
         scope.end();
         onAnswer.accept(new Answer<>(reply, sentAt, link));
       };
-      link.send(scope, method, request, token, owedAfter, answered, this::failed);
+      link.send(scope, method, request, token, owedAfter, download, answered, this::failed);
     }
 
     private void failed(Failure failure) {

@@ -44,9 +44,11 @@ public final class Feed {
   }
 
   private final Router router;
+  private final Download download = new Download();
   private final Map<Long, Watch> watches = new LinkedHashMap<>();
   private final Queue<Watch> creations = new ArrayDeque<>();
   private long lastId;
+  private long lastEventRevision;
   private Backoff backoff;
   /** Null until the first watch, and after a break that left none. */
   private Scope streaming;
@@ -90,6 +92,11 @@ public final class Feed {
     return watch;
   }
 
+  /** Whether the stream is busy bringing changes from before a revision. */
+  boolean isCatchingUpWith(long revision) {
+    return download.isActive() && lastEventRevision < revision;
+  }
+
   public void askForProgress() {
     asksAgain = stream == null || awaitingProgress != null;
     if (!asksAgain) {
@@ -119,7 +126,7 @@ public final class Feed {
 
   private void open(Link link, String token) {
     onBreak = cause -> failed(cause, link, token);
-    stream = link.open(streaming, Methods.WATCH, token, this::receive, onBreak);
+    stream = link.open(streaming, Methods.WATCH, token, download, this::receive, onBreak);
     creations.clear();
     watches.values().forEach(this::create);
     if (asksAgain) {
@@ -181,7 +188,7 @@ public final class Feed {
     if (response.getCanceled() || response.getHeader().getClusterId() != watch.cluster) {
       watch.giveUp();
     } else if (!events.isEmpty()) {
-      watch.through = events.get(events.size() - 1).getKv().getModRevision();
+      lastEventRevision = watch.through = events.get(events.size() - 1).getKv().getModRevision();
       watch.onEvents.accept(events);
     } else if (!response.getCreated()) {
       watch.through = Math.max(watch.through, response.getHeader().getRevision());

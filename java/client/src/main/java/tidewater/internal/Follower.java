@@ -108,10 +108,18 @@ public final class Follower {
         return;
       }
       goal = read;
-      deadline = lasting.after(checkEvery, this::abandonStream);
+      deadline = lasting.after(checkEvery, this::checkDeadline);
       settle();
       if (deadline != null) {
         feed.askForProgress();
+      }
+    }
+
+    private void checkDeadline() {
+      if (feed.isCatchingUpWith(goal.revision())) {
+        deadline = lasting.after(checkEvery, this::checkDeadline);
+      } else {
+        abandonStream();
       }
     }
 

@@ -18,6 +18,9 @@ public final class Link {
   /** How long a link that has been left stays open for late answers. */
   private static final long LINGER = 30 * Time.SECOND;
 
+  /** It grows to fit the path. With more in flight, renewals would wait behind a long reply. */
+  private static final int FIRST_WINDOW = 64 << 10;
+
   /** Ends when the client leaves this link. */
   final Scope use;
 
@@ -27,19 +30,28 @@ public final class Link {
   private final Router router;
   private final ManagedChannel channel;
   private volatile long heardAt = Time.now();
-  private final CallOptions options =
-      CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
-        @Override
-        public ClientStreamTracer newClientStreamTracer(
-            ClientStreamTracer.StreamInfo info, Metadata headers) {
-          return new Ear();
-        }
-      });
+  /** Counts all streams. */
+  private final Download traffic = new Download();
   private int owedAnswers;
   private Scope suspicion;
 
   /** Hears the parts of a long reply, so that a slow path is not taken for a silent one. */
   private final class Ear extends ClientStreamTracer {
+    private final Download download;
+
+    Ear(Download download) {
+      this.download = download;
+    }
+
+    CallOptions options() {
+      return CallOptions.DEFAULT.withStreamTracerFactory(new Factory() {
+        @Override
+        public ClientStreamTracer newClientStreamTracer(StreamInfo info, Metadata headers) {
+          return Ear.this;
+        }
+      });
+    }
+
     @Override
     public void inboundHeaders() {
       heardAt = Time.now();
@@ -48,6 +60,8 @@ public final class Link {
     @Override
     public void inboundWireSize(long bytes) {
       heardAt = Time.now();
+      download.count(bytes);
+      traffic.count(bytes);
     }
 
     @Override
@@ -63,6 +77,7 @@ public final class Link {
                       .overrideAuthority(node.endpoint().getAuthority())
                       .executor(router.loop)
                       .disableRetry()
+                      .initialFlowControlWindow(FIRST_WINDOW)
                       .maxInboundMessageSize(Integer.MAX_VALUE);
     var tls = router.settings.tls();
     channel = (tls == null ? builder.usePlaintext() : builder.sslContext(tls.context())).build();
@@ -71,7 +86,7 @@ public final class Link {
     use = open.child();
     use.onEnd(() -> {
       channel.shutdown();
-      open.after(LINGER, open::end);
+      open.after(LINGER, () -> traffic.whenIdle(open, open::end));
     });
     login = new Login(this, router);
   }
@@ -95,8 +110,8 @@ public final class Link {
 
   /** Starts a stream that ends with the scope. A stream that the node ends counts as failed. */
   <Q, R> ClientCall<Q, R> open(Scope scope, MethodDescriptor<Q, R> method, String token,
-      Consumer<R> onReply, Consumer<Failure> onEnd) {
-    var call = channel.newCall(method, options);
+      Download download, Consumer<R> onReply, Consumer<Failure> onEnd) {
+    var call = channel.newCall(method, new Ear(download).options());
     var stream = scope.child();
     call.start(new ClientCall.Listener<>() {
       @Override
@@ -131,7 +146,7 @@ public final class Link {
 
   /** Makes one attempt at a call, whose answer the node may put off for a time. */
   <Q, R> void send(Scope scope, MethodDescriptor<Q, R> method, Q request, String token,
-      long owedAfter, Consumer<R> onReply, Consumer<Failure> onFailure) {
+      long owedAfter, Download download, Consumer<R> onReply, Consumer<Failure> onFailure) {
     if (scope.hasEnded()) {
       return;
     }
@@ -143,7 +158,7 @@ public final class Link {
     }
     // The reply is held until the stream has ended, since acting on it would reset the stream.
     var replies = new ArrayList<R>(1);
-    var call = open(attempt, method, token, replies::add, failure -> {
+    var call = open(attempt, method, token, download, replies::add, failure -> {
       attempt.end();
       if (replies.isEmpty()) {
         onFailure.accept(failure);
@@ -186,7 +201,7 @@ public final class Link {
   }
 
   private void probe(Scope scope, Consumer<String> onOutcome) {
-    send(scope, Methods.PROBE, Empty.getDefaultInstance(), "", 0,
+    send(scope, Methods.PROBE, Empty.getDefaultInstance(), "", 0, new Download(),
         reply
         -> onOutcome.accept("a dial failed"),
         failure -> onOutcome.accept(failure.toString()));

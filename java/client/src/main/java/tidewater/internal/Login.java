@@ -55,8 +55,8 @@ final class Login {
 
   private void send(AuthenticateRequest request, Throwable noPassword) {
     if (noPassword == null) {
-      link.send(
-          link.use, Methods.LOG_IN, request, "", 0, reply -> finish(reply.getToken()), this::fail);
+      link.send(link.use, Methods.LOG_IN, request, "", 0, new Download(),
+          reply -> finish(reply.getToken()), this::fail);
     } else {
       var status = Status.UNAUTHENTICATED.withDescription("cannot get the password");
       fail(Failure.of(status.withCause(noPassword), new Metadata(), false));
