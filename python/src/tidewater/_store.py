@@ -137,7 +137,7 @@ class Store:
         watches: list[Json],
         cluster: str,
         take: Callable[[Json], None],
-        on_data: Callable[[], None],
+        on_data: Callable[[], None] = lambda: None,
     ) -> None:
         """Passes on the responses of one stream until it raises Failure. It may also fall silent.
 
