@@ -11,6 +11,6 @@
 | 0.4/java-7 | A worker without threads kept partitions | The error ended only a step of the client's loop | `assign` ends with it, and the worker leaves | `SharingTest` |
 | 0.4/java-8 | Ed25519 and P-521 keys did not work | Netty's key reader and TLS provider lack them | The JDK's are used | `TestRuleOfCertificates` |
 
-**What failed.** A client's Ed25519 key was then refused as not the certificate's. That check signed an empty message, which Java 17 does not verify.
+**What failed.** A client's Ed25519 key was then refused as not the certificate's. That check signed an empty message, which Java 17 does not verify. On busy cores the first try of a starting JVM took over 2 s, and was false for a free lock. So tries before the first session keep the client's time-out.
 
 **Cost.** An application whose runner never returns is never listed. A timed try takes a thread, and is false for a free lock if the store needs over 2 s. The speed of the JDK's TLS was not measured.

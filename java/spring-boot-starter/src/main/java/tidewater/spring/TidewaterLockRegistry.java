@@ -120,7 +120,9 @@ public final class TidewaterLockRegistry implements LockRegistry, AutoCloseable 
     @Override
     public boolean tryLock(long time, TimeUnit unit) throws InterruptedException {
       long wait = Math.max(unit.toNanos(time), 0);
-      return acquire(() -> TimedTry.run(wait, () -> queue(wait)));
+      // The first call of a JVM that is starting is slow, and must not pass for an outage.
+      boolean isFirst = session.get() == null;
+      return acquire(() -> isFirst ? queue(wait) : TimedTry.run(wait, () -> queue(wait)));
     }
 
     /** The last unlock fails as FENCED if the grant had ended, since the work was not protected. */
