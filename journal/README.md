@@ -470,3 +470,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Four ways in which a successor did not stop the old site](bug-old-site-across-releases.md)
 - [An import did not note the TTLs of its locks](bug-import-forgot-lock-ttls.md)
 - [A full or stalled log ended or froze the commands that run as services](bug-services-waited-for-their-output.md)
+- [Java and its Spring starter failed in documented use](bug-java-and-spring-in-plain-use.md)
+- [Java and Python gave up data that was still arriving](bug-downloads-began-again.md)

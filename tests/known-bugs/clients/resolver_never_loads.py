@@ -3,6 +3,8 @@
 `control` gives them `--timeout 60s`, on the same links.
 """
 
+import json
+
 from kit import *
 
 links = [Far(0.07, bytes_a_second=500e3) for _ in "ab"]
