@@ -4,6 +4,7 @@
 //! after a power cut each 512-byte sector of an unsynced write is either old or new, in any mix.
 
 mod budget;
+mod learned_size;
 #[cfg(feature = "sim")]
 mod memory;
 mod overlay;

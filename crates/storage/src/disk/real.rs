@@ -20,6 +20,7 @@ use rustix::{
 use super::{
     Birthmark, Disk, DiskFile, FolderLock, Io,
     budget::{Budget, Work},
+    learned_size::LearnedSize,
 };
 use crate::error::{Result, StorageError};
 
@@ -56,6 +57,7 @@ pub struct RealDisk {
     /// How files are opened: for reading and writing, or only for reading.
     access: OFlags,
     pacer: Arc<Pacer>,
+    size: Arc<LearnedSize>,
 }
 
 /// Keeps a folder, and all that is in it, to one [`Budget`].
@@ -138,6 +140,7 @@ impl RealDisk {
         let folder = at(&path, File::open(&path))?;
         Ok(Arc::new(Self {
             pacer: Arc::new(Pacer::new()),
+            size: Arc::new(LearnedSize::new(path.clone())),
             path,
             folder,
             access,
@@ -157,6 +160,7 @@ impl RealDisk {
             path,
             file,
             pacer: self.pacer.clone(),
+            size: self.size.clone(),
             stop_read_ahead: Once::new(),
         }))
     }
@@ -175,6 +179,7 @@ impl Disk for RealDisk {
         let folder = self.open_at(name, OFlags::DIRECTORY)?;
         Ok(Arc::new(Self {
             pacer: self.pacer.clone(),
+            size: self.size.clone(),
             path,
             folder,
             access,
@@ -242,12 +247,14 @@ impl Disk for RealDisk {
 
     fn available_bytes(&self) -> Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.folder);
-        at(&self.path, stats).map(|stats| bytes_in(stats.f_bavail, &stats))
+        let learned = self.size.available(Instant::now());
+        at(&self.path, stats).map(|stats| learned.unwrap_or(bytes_in(stats.f_bavail, &stats)))
     }
 
     fn capacity_bytes(&self) -> Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.folder);
-        at(&self.path, stats).map(|stats| bytes_in(stats.f_blocks, &stats))
+        let learned = self.size.capacity(Instant::now());
+        at(&self.path, stats).map(|stats| learned.unwrap_or(bytes_in(stats.f_blocks, &stats)))
     }
 
     fn birthmark(&self) -> Result<Birthmark> {
@@ -268,6 +275,7 @@ struct RealFile {
     path: String,
     file: File,
     pacer: Arc<Pacer>,
+    size: Arc<LearnedSize>,
     stop_read_ahead: Once,
 }
 
@@ -303,10 +311,14 @@ impl DiskFile for RealFile {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let write = || self.file.write_all_at(bytes, offset);
-        at(
-            &self.path,
-            self.pacer.perform(Work::Write(bytes.len() as u64), write),
-        )
+        let written = self.pacer.perform(Work::Write(bytes.len() as u64), write);
+        let written = at(&self.path, written);
+        if matches!(written, Err(StorageError::Full(_)))
+            && rustix::fs::fstatvfs(&self.file).is_ok_and(|stats| stats.f_blocks == 0)
+        {
+            self.size.note_full(Instant::now());
+        }
+        written
     }
 
     fn truncate(&self, size: u64) -> Result<()> {

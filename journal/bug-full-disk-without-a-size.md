@@ -1,0 +1,17 @@
+# A full disk went unnoticed on a file system that reports no size
+
+**Found by** a tester's script, with a FUSE driver over 300 MiB (0.4/disks-4). Puts timed out and were never refused, and a deletion
+usually failed for 40 s.
+
+**Cause.** Such a disk counted as having 1 PiB free even after a write had failed, so nothing made room.
+
+**Fix.** When a write finds no room there, what the node's files then take counts as the disk's size, for a minute
+(`disk/learned_size.rs`). Every rule for a full disk then applies unchanged. In 5 runs of 5, puts were refused and the deletion went
+through. So they were in two runs in which puts kept coming for 200 s. After room was added, puts resumed in 15 s.
+
+**Not built.** A trial write, which would take the room of the checkpoint that it was meant to help. A checkpoint that is retried does that job.
+
+**What is left.** The node learns the size only with no byte free, as when another program fills a disk. If its next checkpoint then
+needs more than history and the ballast, room must be added. A user's disk quota is not handled, since the file system does report a size.
+
+**Test.** `after_a_failed_write_only_what_is_deleted_is_free_for_a_while` covers the rule. Only the script ran it on a real disk, since that needs FUSE.
