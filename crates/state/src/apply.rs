@@ -110,7 +110,10 @@ impl State {
     #[inline]
     fn carry_out(&mut self, command: Command, terms: Terms, out: Output) -> Result<Reply, Status> {
         let Command { caller, op } = command;
-        if !matches!(op, Op::Alarm(_) | Op::Auth(_) | Op::PublishMember(_)) {
+        if !matches!(
+            op,
+            Op::Alarm(_) | Op::Auth(_) | Op::PublishMember(_) | Op::ShowCertificate(_)
+        ) {
             require(!self.alarmed(AlarmType::Corrupt), errors::CORRUPT)?;
         }
         let mut body = Body::default();
@@ -184,6 +187,7 @@ impl State {
                 self.count_usage();
             }
             Op::PublishMember(member) => self.set_member(member),
+            Op::ShowCertificate(shown) => self.certificates.note(shown),
         }
         Ok(Reply::ready(self.revision, body))
     }

@@ -124,6 +124,9 @@ pub enum Op {
     /// Build with [`crate::Place::claim`]. A node of an older format than 5 cannot read it.
     #[prost(message, tag = "30")]
     Claim(crate::KeyClaim),
+    /// Build with [`crate::Certificates::due`]. A node of an older format than 6 cannot read it.
+    #[prost(message, tag = "40")]
+    ShowCertificate(crate::ShownCertificate),
 }
 
 impl Op {
@@ -243,6 +246,7 @@ const RULES_OF_FORMAT_4: u32 = 20;
 const JOIN: u32 = 21;
 const WITHDRAW: u32 = 22;
 const CLAIM: u32 = 30;
+const SHOW_CERTIFICATE: u32 = 40;
 const RULES_OF_FORMAT_5: u32 = 23;
 const RULES_OF_FORMAT_6: u32 = 24;
 
@@ -311,7 +315,7 @@ impl Proposal {
             let (field, kind) = encoding::decode_key(input)?;
             let context = DecodeContext::default();
             match field {
-                1..=LAST_OP | CHOSEN_GRANT | JOIN | WITHDRAW | CLAIM => {
+                1..=LAST_OP | CHOSEN_GRANT | JOIN | WITHDRAW | CLAIM | SHOW_CERTIFICATE => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;
                     match op {

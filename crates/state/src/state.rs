@@ -57,6 +57,7 @@ pub struct State {
     pub(crate) members: Arc<Vec<pb::Member>>,
     /// Only in a backup: see [`State::peer_urls`]. It is saved but not hashed.
     pub(crate) peer_urls: Vec<String>,
+    pub(crate) certificates: crate::Certificates,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
     pub(crate) withdrawals: crate::queue::Withdrawals,
@@ -97,6 +98,7 @@ impl Default for State {
             inherited_ttl_ms: 0,
             members: Arc::default(),
             peer_urls: Vec::new(),
+            certificates: Default::default(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),
             withdrawals: Arc::default(),
@@ -410,6 +412,9 @@ impl State {
         }
         for member in self.members() {
             hasher.update(&member.encode_length_delimited_to_vec());
+        }
+        for shown in self.certificates.0.iter() {
+            hasher.update(&shown.encode_length_delimited_to_vec());
         }
         for alarm in self.alarms() {
             hasher.update(&alarm.encode_length_delimited_to_vec());

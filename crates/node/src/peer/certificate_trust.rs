@@ -1,31 +1,44 @@
 //! Whether the certificate that opened a connection is still trusted.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use rustls::pki_types::CertificateDer;
 
-use crate::config::{PeerTls, TrustCheck};
+use super::{Credentials, Lane, certificate_bar::CertificateBar};
+use crate::config::PeerTls;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The other end's certificates and their judge. A connection without any is always trusted.
-pub struct CertificateTrust(Option<(Vec<CertificateDer<'static>>, Arc<TrustCheck>)>);
+/// The other end's certificates and their judges. A connection without any is always trusted.
+pub struct CertificateTrust(Option<Judged>);
+
+struct Judged {
+    chain: Vec<CertificateDer<'static>>,
+    tls: PeerTls,
+    bar: CertificateBar,
+    lane: Lane,
+}
 
 impl CertificateTrust {
     /// `chain` is what the other end presented at the TLS handshake.
-    pub fn new(chain: Option<&[CertificateDer<'static>]>, tls: Option<&PeerTls>) -> Self {
-        let judge = tls.map(|tls| tls.still_trusts.clone());
-        Self(chain.map(<[_]>::to_vec).zip(judge))
+    pub fn new(chain: Option<&[CertificateDer<'static>]>, own: &Credentials, lane: Lane) -> Self {
+        Self(chain.zip(own.tls.as_ref()).map(|(chain, tls)| Judged {
+            chain: chain.to_vec(),
+            tls: tls.clone(),
+            bar: own.bar.clone(),
+            lane,
+        }))
     }
 
     pub fn check(&self) -> io::Result<()> {
-        match &self.0 {
-            Some((chain, still_trusts)) if !still_trusts(chain) => Err(io::Error::new(
-                io::ErrorKind::PermissionDenied,
-                "its certificate has been revoked, or its authority withdrawn",
-            )),
-            _ => Ok(()),
-        }
+        let verdict = match &self.0 {
+            None => Ok(()),
+            Some(it) if (it.tls.still_trusts)(&it.chain) => {
+                it.bar.check(&it.chain, it.lane, &it.tls)
+            }
+            Some(_) => Err("its certificate has been revoked, or its authority withdrawn"),
+        };
+        verdict.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))
     }
 
     /// Waits until the certificate is refused.

@@ -23,6 +23,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::{
+    certificate_bar::CertificateBar,
     certificate_trust::CertificateTrust,
     compatibility::{self, Format1Filter},
     frame, same_user,
@@ -141,6 +142,7 @@ pub struct Credentials {
     pub members: Arc<AtomicU64>,
     pub url: String,
     pub tls: Option<PeerTls>,
+    pub bar: CertificateBar,
     pub same_user_only: bool,
     /// Of the last node of another cluster that expected one of its members to listen here.
     pub claimant: Arc<Mutex<Option<Url>>>,
@@ -242,6 +244,7 @@ impl Credentials {
                 ));
             }
             self.check_user(&stream)?;
+            self.check_bar(&stream, lane).map_err(refused)?;
             self.check_format(&hello, welcome.names).map_err(refused)?;
             Ok(self.connection(stream, welcome.id, welcome.names, lane))
         })
@@ -294,7 +297,7 @@ impl Credentials {
     }
 
     async fn welcome(&self, mut stream: Stream, hello: Hello) -> io::Result<Connection> {
-        let verdict = self.judge(&hello);
+        let verdict = (self.judge(&hello)).and_then(|lane| self.check_bar(&stream, lane));
         let welcome = Welcome {
             id: self.id.0,
             refusal: verdict.clone().err(),
@@ -321,7 +324,7 @@ impl Credentials {
         lane: Lane,
     ) -> Connection {
         Connection {
-            trust: CertificateTrust::new(stream.peer_certificates(), self.tls.as_ref()),
+            trust: CertificateTrust::new(stream.peer_certificates(), self, lane),
             stream,
             peer: NodeId(peer),
             member: NodeId(names.unwrap_or_default().member),
@@ -352,6 +355,13 @@ impl Credentials {
         let hello = stream.receive().await?;
         self.check_user(&stream)?;
         Ok((stream, hello))
+    }
+
+    fn check_bar(&self, stream: &Stream, lane: Lane) -> Result<Lane, String> {
+        if let Some((chain, tls)) = stream.peer_certificates().zip(self.tls.as_ref()) {
+            self.bar.check(chain, lane, tls)?;
+        }
+        Ok(lane)
     }
 
     fn check_user(&self, stream: &Stream) -> io::Result<()> {

@@ -155,6 +155,7 @@ impl Mesh {
     pub fn set_members(&mut self, membership: &Membership) {
         let credentials = &self.tasks.credentials;
         credentials.format.store(membership.format, Relaxed);
+        credentials.bar.set_members(membership);
         if self.sources.is_empty() {
             credentials.members.store(membership.version, Relaxed);
         }

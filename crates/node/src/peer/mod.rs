@@ -6,6 +6,7 @@
 
 mod call;
 mod callback;
+mod certificate_bar;
 mod certificate_trust;
 mod compatibility;
 mod directory;

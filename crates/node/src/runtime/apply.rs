@@ -147,6 +147,7 @@ pub fn run(shared: &Shared, applier: Applier, queue: &ApplyQueue) -> Result<(), 
 }
 
 fn apply_until_stopped(shared: &Shared, applier: Applier, queue: &ApplyQueue) -> Result<(), Fatal> {
+    shared.peers.credentials.bar.follow(&shared.store.state());
     let pool = ApplyPool::around_this_thread(ApplyPool::usual_threads());
     let writer = Box::new(StateWriter {
         applier: applier.with_workers(ParallelWriter::new(pool, BatchSizes::default())),
@@ -227,6 +228,7 @@ impl StateWriter {
         let state = shared.store.state();
         let (auth, keys, live_bytes) = (state.auth(), state.key_count(), state.live_bytes());
         let (revision, rules) = (state.revision(), (auth.revision(), auth.enabled()));
+        shared.peers.credentials.bar.follow(&state);
         drop(state);
         shared.admission.handle_applied(keys, live_bytes);
 

@@ -16,7 +16,7 @@ use tidewater_wire::errors;
 use crate::support::*;
 
 /// A new node with the flags that `etcdctl member add` prints.
-fn joiner(cluster: &Cluster, name: &str) -> Member {
+pub fn joiner(cluster: &Cluster, name: &str) -> Member {
     let mut member = Member::new(name);
     let all = cluster.members.iter().chain([&member]);
     member.config.initial_cluster = all

@@ -1,25 +1,49 @@
 //! Peers over mutual TLS.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use rcgen::CertifiedKey;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig, pki_types::PrivateKeyDer,
     server::WebPkiClientVerifier,
 };
-use tidewater_node::{NodeConfig, PeerTls};
+use tidewater_node::{Fatal, NodeConfig, PeerTls};
 use tidewater_storage::MemDisk;
+use tidewater_wire::NodeId;
+use tokio::time::sleep;
 
-use crate::support::*;
+use crate::{membership::joiner, support::*};
 
 /// One certificate for every node of this process, which is its own authority.
 fn shared_certificate() -> PeerTls {
+    let [only] = certificates();
+    only
+}
+
+/// Self-signed certificates for this process's address, of which each trusts all.
+fn certificates<const N: usize>() -> [PeerTls; N] {
     let url = fresh_url();
     let host = url.split(['/', ':']).nth(3).unwrap();
-    let made = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+    let all = std::array::from_fn(|number| {
+        let mut params = rcgen::CertificateParams::new([host.to_owned()]).unwrap();
+        (params.distinguished_name).push(rcgen::DnType::CommonName, number.to_string());
+        let signing_key = rcgen::KeyPair::generate().unwrap();
+        let cert = params.self_signed(&signing_key).unwrap();
+        CertifiedKey { cert, signing_key }
+    });
+    let mut roots = RootCertStore::empty();
+    for made in &all {
+        roots.add(made.cert.der().clone()).unwrap();
+    }
+    all.map(|made| peer_tls(made, roots.clone()))
+}
+
+fn peer_tls(made: CertifiedKey<rcgen::KeyPair>, roots: RootCertStore) -> PeerTls {
     let chain = vec![made.cert.der().clone()];
     let key = PrivateKeyDer::try_from(made.signing_key.serialize_der()).unwrap();
-    let mut roots = RootCertStore::empty();
-    roots.add(chain[0].clone()).unwrap();
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone());
@@ -93,6 +117,74 @@ async fn a_certificate_that_is_not_a_peers_gets_no_data() {
     })
     .await;
     assert!(replica.node().state().get(b"later").is_none());
+}
+
+#[tokio::test]
+async fn a_removed_members_certificate_gets_no_data_until_it_is_a_members_again() {
+    let [common, own] = certificates();
+    let adjust = |it: &mut NodeConfig| secure(it, if it.name == "n2" { &own } else { &common });
+    let mut cluster = Cluster::start_with(3, adjust).await;
+    let is_at_n2 = |it: &tidewater_wire::pb::Member| it.peer_ur_ls == cluster.members[2].urls();
+    let id = NodeId(
+        cluster
+            .node(0)
+            .members()
+            .into_iter()
+            .find(is_at_n2)
+            .unwrap()
+            .id,
+    );
+    let leaf = own
+        .client
+        .client_auth_cert_resolver
+        .resolve(&[], &[])
+        .unwrap();
+    let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &leaf.cert[0]);
+    let others = cluster
+        .node(0)
+        .members()
+        .into_iter()
+        .map(|it| NodeId(it.id));
+    let others = others.filter(|it| *it != id).collect();
+    eventually("every certificate is recorded", || {
+        (cluster.node(0).state().certificates()).bars(digest.as_ref(), &others)
+    })
+    .await;
+    let mut removed = cluster.members.remove(2);
+    removed.stop().await;
+    let started = Instant::now();
+    while cluster.node(0).members().len() > 2 {
+        assert!(started.elapsed() < PATIENCE, "it cannot be removed");
+        _ = cluster.node(0).remove_member(id).await;
+        sleep(Duration::from_millis(20)).await;
+    }
+
+    // The peer port may learn of the removal a moment later than this test.
+    loop {
+        assert!(started.elapsed() < PATIENCE, "replicas still get in");
+        let mut replica = Member::new("replica");
+        replica.config.replica_of = cluster.members[0].urls();
+        secure(&mut replica.config, &own);
+        let starting = replica.begin();
+        sleep(Duration::from_secs(1)).await;
+        if !starting.is_finished() {
+            break;
+        }
+    }
+    removed.start();
+    assert!(matches!(*removed.failure().await, Fatal::Removed(_)));
+
+    let mut newcomer = joiner(&cluster, "newcomer");
+    secure(&mut newcomer.config, &own);
+    put(cluster.node(0), "key").await;
+    while cluster.node(0).members().len() < 3 {
+        assert!(started.elapsed() < 2 * PATIENCE, "it cannot be added");
+        _ = cluster.node(0).add_member(newcomer.urls(), true).await;
+        sleep(Duration::from_millis(20)).await;
+    }
+    newcomer.start();
+    let has_key = || newcomer.node().state().get(b"key").is_some();
+    eventually("the newcomer has the key", has_key).await;
 }
 
 #[tokio::test]

@@ -34,6 +34,7 @@ impl Auth {
             | Op::Compact(_)
             | Op::Auth(_)
             | Op::PublishMember(_)
+            | Op::ShowCertificate(_)
             | Op::Claim(_)
             | Op::Withdraw(_) => self.require_root(caller),
         }

@@ -123,6 +123,8 @@ struct Head {
     inherited_ttl_ms: u64,
     #[prost(string, repeated, tag = "44")]
     peer_urls: Vec<String>,
+    #[prost(message, repeated, tag = "50")]
+    certificates: Vec<crate::ShownCertificate>,
 }
 
 #[derive(Message)]
@@ -354,6 +356,7 @@ impl State {
             inherited_ttl_ms: self.inherited_ttl_ms,
             members: self.members.to_vec(),
             peer_urls: self.peer_urls.clone(),
+            certificates: self.certificates.0.to_vec(),
             alarms: self.alarms.to_vec(),
             chronicle: self.chronicle.save(),
             auth: self.auth.settings.clone(),
@@ -379,6 +382,7 @@ impl State {
             inherited_ttl_ms: head.inherited_ttl_ms,
             members: Arc::new(head.members),
             peer_urls: head.peer_urls,
+            certificates: crate::Certificates(Arc::new(head.certificates)),
             alarms: Arc::new(head.alarms),
             chronicle: head.chronicle.into(),
             ..Self::default()

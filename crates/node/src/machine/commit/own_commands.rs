@@ -6,7 +6,7 @@ use tidewater_storage::StorageError;
 use tidewater_wire::pb;
 
 use crate::{
-    NodeConfig,
+    NodeConfig, PeerTls,
     machine::{
         history::compaction::{Compaction, compaction_due},
         store::Store,
@@ -15,7 +15,7 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct OwnCommands {
-    /// The node's name and client URLs, the withdrawals that it has inherited, and the leader's compaction.
+    /// The node's name, client URLs and peer certificate, the withdrawals that it has inherited, and the leader's compaction.
     pub ops: Vec<Op>,
     /// The compaction that is among `ops`, if any.
     pub compaction: Option<Compaction>,
@@ -40,6 +40,16 @@ impl OwnCommands {
         let mut due = Self::default();
         if role != Role::Replica && store.state().member(store.member) != Some(&own) {
             due.ops.push(Op::PublishMember(own));
+        }
+        if store.view.with_membership(|members| members.format >= 6)
+            && let Some(digest) = config.peer_tls.as_ref().and_then(PeerTls::own_digest)
+        {
+            let members = store.membership().by_member().into_keys().collect();
+            let note = store
+                .state()
+                .certificates()
+                .due(digest, store.member, &members);
+            due.ops.extend(note);
         }
         due.ops.extend(store.due_withdrawals());
         if role == Role::Leader {
