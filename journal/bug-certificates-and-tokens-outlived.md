@@ -51,11 +51,4 @@ it has been extended.
 
 ## A removed member's certificate attaches a replica
 
-**This is open (K38).** A replica is in no list, and its certificate is its whole claim. An operator who turns a
-removed member's machine into a replica, or whose nodes share one certificate, sends the very bytes that an intruder with that
-machine's files would. Barring the certificate that a member last showed would lock out all that share it, among them replicas that
-were down at the time and so cannot be known to. Only the operator knows which is meant, and says so with the revocation list or
-the allowed names. Revocation also cuts open links.
-
-A bar that root can lift would still be the safer default, and was not built. It needs each member's certificate in the log, a rule for
-certificates that nodes share, a check at the handshake and on open links, and a command that lifts it.
+See [its own entry](bug-removed-member-read-everything.md).

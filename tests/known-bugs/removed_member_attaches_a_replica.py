@@ -1,6 +1,6 @@
 """A replica starts with a removed member's peer certificate, and should get no data.
 
-Control: its certificate is from another authority.
+A learner has been added meanwhile, and has not started. Control: none has.
 """
 
 from certificates import authority, issue
@@ -17,7 +17,6 @@ def secure(node, certificate):
 
 
 authority("ca")
-authority("other")
 nodes = n1, _, n3 = planned(3)
 for node in nodes:
     issue(node.name, node.host)
@@ -26,11 +25,13 @@ boot(nodes)
 assert until(lambda: n1.tool("member", "remove", n3.name, check=False).returncode == 0)
 n3.stop()
 assert n1.commits()
+if not CONTROL:
+    learner = {"peerURLs": [Node(5).peer_url.replace("http:", "https:")], "isLearner": True}
+    assert until(lambda: n1.call("cluster/member/add", learner))
 n1.put("secret")
 replica = Node(4)
 replica.source, replica.peer_url = n1, n3.peer_url
-issue("stranger", n3.host, by="other")
-secure(replica, "stranger" if CONTROL else n3.name)
+secure(replica, n3.name)
 copied = replica.start().serves(15) and replica.has("secret")
 verdict(
     copied, f"the replica {'copied' if copied else 'did not get'} a value written after the removal"
