@@ -5,10 +5,7 @@
 use std::time::Duration;
 
 use tidewater_client::{Client, Error, EventType, Result};
-use tidewater_resolver::{
-    history::{History, Step, find_time, head_of, list_at, start_of},
-    succession::Moment,
-};
+use tidewater_resolver::history::{History, Step, find_time, head_of, list_at, start_of};
 use tokio::time::Instant;
 
 use crate::ledger::{Change, Ledger};
@@ -49,15 +46,14 @@ impl Follower {
         }
         let apply = |step: Step| apply(&mut self.ledger, &step);
         (self.history.catch_up(head_of(&present), patience, apply)).await?;
+        self.ledger.note_lease_lag(present.lease_lag);
         Ok(present.now)
     }
 }
 
 fn apply(ledger: &mut Ledger, step: &Step) {
-    ledger.advance_to(Moment {
-        seconds: step.time,
-        revision: step.revision.0,
-    });
+    ledger.advance_to(step.time, step.revision.0);
+    ledger.note_lease_lag(step.lease_lag);
     for event in step.events {
         let change = match event.r#type() {
             EventType::Put => Change::Put,

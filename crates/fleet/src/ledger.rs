@@ -31,12 +31,14 @@ pub struct Ledger {
     elections: BTreeMap<Vec<u8>, Election>,
     /// When the change that is being applied was committed. It is zero for the first listing.
     moment: Moment,
+    /// The store's latest `lease_lag`, once it is known.
+    lease_lag: Option<i64>,
 }
 
 #[derive(Default)]
 struct Service {
     registered: BTreeMap<Vec<u8>, Instance>,
-    /// Oldest departure first. Each takes 80 bytes until [`Ledger::forget_before`] drops it.
+    /// Oldest departure first. Each takes 96 bytes until [`Ledger::forget_before`] drops it.
     departed: VecDeque<Lifetime>,
     last_emptied: Moment,
 }
@@ -68,11 +70,19 @@ pub enum Change {
 
 impl Ledger {
     /// Dates the changes that follow. Time never goes back here, although a leader's clock may.
-    pub fn advance_to(&mut self, moment: Moment) {
-        self.moment = Moment {
-            seconds: moment.seconds.max(self.moment.seconds),
-            ..moment
-        };
+    pub fn advance_to(&mut self, seconds: u64, revision: i64) {
+        self.moment.seconds = self.moment.seconds.max(seconds);
+        self.moment.revision = revision;
+    }
+
+    /// Takes the store's `lease_lag` for the changes that follow.
+    pub fn note_lease_lag(&mut self, lag: i64) {
+        if lag != 0
+            && let Some(former) = self.lease_lag.replace(lag)
+        {
+            let growth = lag.saturating_sub(former).max(0).cast_unsigned();
+            self.moment.standstill = self.moment.standstill.saturating_add(growth);
+        }
     }
 
     /// Takes a change to a listing, to a record, or to a key of an election.
@@ -172,6 +182,7 @@ impl Ledger {
             let longest_ttl = heard.map(|heard| heard.ttl_seconds).max();
             let timing = Timing {
                 now,
+                standstill: self.moment.standstill,
                 ttl: longest_ttl.unwrap_or(DEFAULT_TTL_SECONDS),
                 expiry_delay: EXPIRY_DELAY_SECONDS + (registered / EXPIRIES_PER_SECOND) as u64,
             };

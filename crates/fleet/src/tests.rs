@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use tidewater_client::{KeyValue, wire::operatorpb::Session};
-use tidewater_resolver::succession::Moment;
 
 use crate::{
     ElectionState, Report,
@@ -18,17 +17,17 @@ use crate::{
 #[derive(Default)]
 struct Story {
     ledger: Ledger,
-    moment: Moment,
+    seconds: u64,
+    revision: i64,
 }
 
 impl Story {
     fn change(&mut self, seconds: u64, change: Change, key: &str, lease: i64) {
-        let revision = self.moment.revision + 1;
-        self.moment = Moment { seconds, revision };
-        self.ledger.advance_to(self.moment);
+        (self.seconds, self.revision) = (seconds, self.revision + 1);
+        self.ledger.advance_to(seconds, self.revision);
         let entry = KeyValue {
             key: key.to_owned().into(),
-            create_revision: revision,
+            create_revision: self.revision,
             lease,
             ..KeyValue::default()
         };
@@ -45,7 +44,7 @@ impl Story {
     fn report(&mut self, alive: Range<i64>) -> Report {
         let mut liveness = Liveness::default();
         alive.for_each(|lease| liveness.add(&session(lease, 0, false)));
-        self.ledger.report(&liveness, self.moment.seconds)
+        self.ledger.report(&liveness, self.seconds)
     }
 
     #[track_caller]
@@ -309,4 +308,20 @@ fn a_failure_ranks_before_a_larger_scale_down() {
     let mut story = Story::default();
     story.at(100, Put, 1..11).at(500, Expired, 1..2);
     assert!(story.report(2..11).instances.rank() < scaled_down.rank());
+}
+
+#[test]
+fn an_outage_of_the_store_parts_no_instance_from_its_replacement() {
+    for (outage, while_silent, later) in [
+        (60, "10 back of 10", "10 back of 10"),
+        (0, "10 back, 10 silent of 20", "10 back, 10 lost of 20"),
+    ] {
+        let mut story = Story::default();
+        story.ledger.note_lease_lag(1000);
+        story.at(100, Put, 1..11).at(500, Put, 11..21);
+        story.ledger.note_lease_lag(1000 + outage);
+        story.change(564, Put, "other", 0);
+        story.reads(11..21, while_silent);
+        story.at(568, Expired, 1..11).reads(11..21, later);
+    }
 }

@@ -34,6 +34,8 @@ pub struct Step<'a> {
     pub events: &'a [Event],
     /// Unix time, or zero if it is unknown.
     pub time: u64,
+    /// It grows by the seconds for which leases do not age. It is zero if it is unknown.
+    pub lease_lag: i64,
     /// Whether a client deleted the deleted keys or revoked their lease. Otherwise they expired, or
     /// the store does not know.
     pub is_deliberate: bool,
@@ -82,6 +84,7 @@ impl Backlog {
                     revision: revision_of(&events[0]),
                     events,
                     time: date.time,
+                    lease_lag: date.lease_lag,
                     is_deliberate: matches!(date.cause(), Cause::Deleted | Cause::Revoked),
                 });
             }

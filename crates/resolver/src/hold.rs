@@ -197,6 +197,7 @@ impl ServiceState {
         let moment = |(at, revision): Stamp| Moment {
             seconds: PRESENT_SECONDS - now.duration_since(at).as_secs(),
             revision,
+            standstill: 0,
         };
         let lifetime = |id: &str, instance: &Registered, fate| Lifetime {
             identity: Identity::of(id.as_bytes()),
@@ -222,6 +223,7 @@ impl ServiceState {
         lifetimes.extend(self.up().map(|(id, it)| lifetime(id, it, Fate::Back)));
         let timing = Timing {
             now: PRESENT_SECONDS,
+            standstill: 0,
             ttl: ASSUMED_TTL_SECONDS,
             expiry_delay: WINDOW.as_secs() - ASSUMED_TTL_SECONDS,
         };

@@ -31,6 +31,8 @@ const TOGETHER_SECONDS: u64 = 2;
 pub struct Moment {
     pub seconds: u64,
     pub revision: i64,
+    /// For how many seconds leases had not aged by then, counted from any fixed time.
+    pub standstill: u64,
 }
 
 /// The hash of an instance's id.
@@ -62,6 +64,8 @@ pub enum Fate {
 #[derive(Clone, Copy)]
 pub struct Timing {
     pub now: u64,
+    /// As in [`Moment`], for the present.
+    pub standstill: u64,
     /// The service's longest TTL, which is assumed where an instance's own is unknown.
     pub ttl: u64,
     /// How much longer than its TTL a dead instance's lease may last.
@@ -70,8 +74,11 @@ pub struct Timing {
 
 impl Moment {
     fn end_of(seconds: u64) -> Self {
-        let revision = i64::MAX;
-        Self { seconds, revision }
+        Self {
+            seconds,
+            revision: i64::MAX,
+            standstill: 0,
+        }
     }
 }
 
@@ -102,7 +109,14 @@ impl Lifetime {
     /// The store forgets an expired lease's TTL, so this instance is taken to have had its successor's.
     fn can_be_replaced_by(&self, successor: &Self, timing: Timing) -> bool {
         let departed = self.departed(timing.now).expect("it has departed");
-        let lease_lasted = successor.ttl.unwrap_or(timing.ttl) + timing.expiry_delay;
+        let standstill = match self.fate {
+            Fate::Silent => timing.standstill,
+            Fate::Lost(_) => departed.standstill,
+            _ => 0,
+        };
+        let lease_lasted = successor.ttl.unwrap_or(timing.ttl)
+            + timing.expiry_delay
+            + standstill.saturating_sub(successor.arrived.standstill);
         let last_alive = match (self.fate, self.renewed) {
             (Fate::Silent, Some(renewed)) => renewed,
             (_, renewed) => {
@@ -293,6 +307,7 @@ mod tests {
             let (lifetimes, mut latest, now) = random_story(seed, keeps_ids);
             let timing = Timing {
                 now,
+                standstill: 0,
                 ttl: 8,
                 expiry_delay: 6,
             };

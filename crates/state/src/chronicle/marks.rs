@@ -64,6 +64,10 @@ impl Marks {
         }
     }
 
+    pub fn latest(&self) -> Option<i64> {
+        self.newest.map(|newest| newest.value)
+    }
+
     /// `None` before the oldest mark.
     pub fn at(&self, revision: Revision) -> Option<i64> {
         let marks = self.starting_near(revision);

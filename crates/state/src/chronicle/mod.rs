@@ -16,11 +16,14 @@ use bytes::Bytes;
 use tidewater_wire::Revision;
 
 use self::marks::{Mark, Marks};
+use crate::State;
 
 /// Times outlive compaction by this much, to date a lock that has been held for long. That is a day
 /// of writes in every second.
 const OLD_TIMES_BYTES: usize = 256 << 10;
 const UNDATED: i64 = 0;
+/// Both clocks are read in whole seconds, so a smaller change of their difference may be rounding.
+const LEAST_LAG_STEP: u64 = 2;
 
 /// Times are since 1970, in whole seconds, by the clock of the leader that logged the change. They
 /// go back when that clock does.
@@ -28,6 +31,7 @@ const UNDATED: i64 = 0;
 pub struct Chronicle {
     times: Marks,
     causes: Marks,
+    lags: Marks,
 }
 
 /// Why keys were deleted.
@@ -52,6 +56,20 @@ pub(crate) struct Saved {
     times: Vec<Bytes>,
     #[prost(bytes = "bytes", repeated, tag = "2")]
     causes: Vec<Bytes>,
+    /// From format 6 on.
+    #[prost(bytes = "bytes", repeated, tag = "3")]
+    lags: Vec<Bytes>,
+}
+
+impl State {
+    /// Notes how far the lease clock is behind `time`, for the revisions that follow.
+    pub fn note_lease_lag(&mut self, time: Duration) {
+        let lag = (time.as_secs().wrapping_sub(self.lease_clock().as_secs())).cast_signed();
+        let lags = &mut self.chronicle.lags;
+        if (lags.latest()).is_none_or(|former| former.abs_diff(lag) >= LEAST_LAG_STEP) {
+            lags.note(self.revision.next(), lag);
+        }
+    }
 }
 
 impl Chronicle {
@@ -66,6 +84,11 @@ impl Chronicle {
         let value = self.causes.at(revision)?;
         let mut causes = [Cause::Deleted, Cause::Revoked, Cause::Expired].into_iter();
         causes.find(|cause| *cause as i64 == value)
+    }
+
+    /// The date less the lease clock, in seconds. It grows by the time for which leases do not age.
+    pub fn lease_lag_at(&self, revision: Revision) -> Option<i64> {
+        self.lags.at(revision).filter(|lag| *lag != UNDATED)
     }
 
     /// Where the store stood when the second of `time` began, going by the revisions from `first`
@@ -108,17 +131,22 @@ impl Chronicle {
     pub(crate) fn note_ignorance(&mut self, next: Revision) {
         self.note_time(next, None);
         self.causes.note(next, 0);
+        if self.lags.latest().is_some() {
+            self.lags.note(next, UNDATED);
+        }
     }
 
     pub(crate) fn compact(&mut self, oldest: Revision) {
         self.times.forget_before(oldest.previous(), OLD_TIMES_BYTES);
         self.causes.forget_before(oldest, 0);
+        self.lags.forget_before(oldest, 0);
     }
 
     pub(crate) fn save(&self) -> Saved {
         Saved {
             times: self.times.encode(),
             causes: self.causes.encode(),
+            lags: self.lags.encode(),
         }
     }
 }
@@ -128,6 +156,7 @@ impl From<Saved> for Chronicle {
         Self {
             times: Marks::decode(&saved.times),
             causes: Marks::decode(&saved.causes),
+            lags: Marks::decode(&saved.lags),
         }
     }
 }

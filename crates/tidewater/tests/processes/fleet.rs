@@ -1,14 +1,16 @@
 //! `tidewater fleet`, against real instances that are killed, paused and restarted.
 
-use std::{fs, net::SocketAddr};
+use std::{fs, net::SocketAddr, time::Duration};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tidewater_client::{
-    LeaseId, Operation, Txn,
+    LeaseId, Operation, Revision, Txn,
     wire::{
         Method,
-        operatorpb::{SessionsRequest, SessionsResponse},
+        operatorpb::{
+            DateRevisionsRequest, DateRevisionsResponse, SessionsRequest, SessionsResponse,
+        },
         pb,
     },
 };
@@ -241,6 +243,35 @@ async fn a_client_that_its_node_has_sent_elsewhere_has_not_hung_up() {
             .iter()
             .any(|it| Some(it.lease) == moved && !it.has_hung_up)
     );
+}
+
+#[tokio::test]
+async fn the_history_says_for_how_long_an_outage_kept_leases_from_ageing() {
+    let mut cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let lag_at = async |revision: Revision| {
+        let revisions = vec![revision.0];
+        let reply = client
+            .read(Method::DateRevisions, &DateRevisionsRequest { revisions })
+            .await;
+        let DateRevisionsResponse { dates, .. } = reply.unwrap();
+        dates[0].lease_lag
+    };
+    let change = async || {
+        eventually(async || client.put("key", "").await.is_ok()).await;
+        client
+            .list(crate::support::prefix("key"))
+            .await
+            .unwrap()
+            .revision
+    };
+    eventually(async || lag_at(change().await).await != 0).await;
+    let before = change().await;
+    cluster.terminate(0).unwrap();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    cluster.start_all().await;
+    let growth = lag_at(change().await).await - lag_at(before).await;
+    assert!(growth >= 2, "{growth}");
 }
 
 #[tokio::test]

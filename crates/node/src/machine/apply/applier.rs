@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
-use tidewater_state::{Change, Op, ParallelWriter, Proposal, Record, Reply, State, Sweep};
+use tidewater_state::{Change, Op, ParallelWriter, Proposal, Record, Reply, Rules, State, Sweep};
 use tidewater_storage::{Loading, Pace, StorageError};
 use tidewater_wire::{Code, LogIndex, NodeId, Revision, Status, errors};
 
@@ -179,6 +179,11 @@ impl Applier {
         point.term_nonces.note_next(entry.position, entry.nonce);
         writer.state.advance_clock(entry.advance);
         writer.state.set_date(entry.date);
+        if let Some(date) = entry.date
+            && Rules::of_format(point.membership.format) >= Rules::Format6
+        {
+            writer.state.note_lease_lag(date);
+        }
         let renewals = proposals.iter().flat_map(|proposal| &proposal.renewals);
         writer.state.look_ahead_to_renewals(renewals.copied());
         for Batch {

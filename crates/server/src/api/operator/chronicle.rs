@@ -42,6 +42,7 @@ pub(super) async fn find_time(call: &Call, request: FindTimeRequest) -> Result<A
             oldest_time: seconds(state.chronicle().time_of(oldest)),
             time,
             now,
+            lease_lag: state.chronicle().lease_lag_at(head.next()).unwrap_or(0),
         };
         Ok((head, response))
     });
@@ -71,6 +72,7 @@ pub(super) async fn date_revisions(
                 Some(Cause::Revoked) => pb::Cause::Revoked,
                 Some(Cause::Expired) => pb::Cause::Expired,
             } as i32,
+            lease_lag: chronicle.lease_lag_at(revision).unwrap_or(0),
         };
         let revisions = request.revisions.into_iter().map(Revision);
         Ok((head, revisions.map(date).collect()))
