@@ -474,3 +474,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Java and Python gave up data that was still arriving](bug-downloads-began-again.md)
 - [A full disk went unnoticed on a file system that reports no size](bug-full-disk-without-a-size.md)
 - [A removed member's certificate attached a replica, and read everything](bug-removed-member-read-everything.md)
+- [An outage of the store just after a restart doubled `fleet`'s baseline](bug-baseline-doubled-by-an-outage.md)
