@@ -51,7 +51,10 @@ func (c *Client) Watch(ctx context.Context, keys Range, after int64) iter.Seq2[C
 			}
 		}
 		// Confirmations show up a silent node, and keep a quiet watch ahead of compaction.
-		group := &feed.Group{From: feed.Origin{Revision: after, Sent: clock.Now()}, Watches: []*feed.Watch{watch}, Confirm: func(clock.Moment) {}}
+		group := &feed.Group{
+			From: feed.Origin{Revision: after, Sent: clock.Now()}, Watches: []*feed.Watch{watch},
+			Confirm: func(clock.Moment) {}, OutlastsTakeovers: true,
+		}
 		go func() { ended <- c.newFeed(ctx, conn.Optional).Follow(ctx, group) }()
 		for {
 			select {

@@ -13,3 +13,7 @@
 **Left.** In all four libraries, a start whose first write does go unanswered still yields to a key that was put meanwhile, since that may be a newer instance's.
 
 **Tests.** `list on a narrow link` and `changes on a narrow link`, in all four languages.
+
+## Rust's pages outlasted the time-out (0.4/clients2-3)
+
+A resolver and `render --watch` never started with 40,000 instances at 4 Mbit/s. After its first page a scan asked for 32 MiB, which cannot come within one call's 10 s. A page is now as much as would come in a quarter of the time-out at the last page's pace, from 1 to 32 MiB. Both then started in 19 s. A slow list takes more calls, and a link under about 1 Mbit/s still needs a longer `--timeout`. The test is in `kv/keys.rs`, and covers only the choice of size.

@@ -1,7 +1,10 @@
 package conn
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"strings"
 	"sync"
 
 	"google.golang.org/grpc/metadata"
@@ -32,4 +35,20 @@ func (g *newestGeneration) addTo(ctx context.Context) context.Context {
 		return ctx
 	}
 	return metadata.AppendToOutgoingContext(ctx, generationHeader, g.text)
+}
+
+// Generation is that of a cluster which has just answered, and so is not superseded.
+func (r *Router) Generation(cluster uint64) Generation {
+	r.generation.mu.Lock()
+	defer r.generation.mu.Unlock()
+	return Generation(cmp.Or(r.generation.text, fmt.Sprintf("%016x-%016x", 0, cluster)))
+}
+
+// Generation is a cluster's epoch, a dash, and the id of the first cluster of its line.
+type Generation string
+
+// Supersedes reports whether restores or takeovers have led from the former to this one.
+func (g Generation) Supersedes(former Generation) bool {
+	_, line, _ := strings.Cut(string(g), "-")
+	return g > former && strings.HasSuffix(string(former), "-"+line)
 }

@@ -78,9 +78,13 @@ type Group struct {
 	// MuteLimit, if set, ends the group once stream after stream has been mute for this long. A mute
 	// stream accepts its watches, and then answers nothing.
 	MuteLimit time.Duration
+	// OutlastsTakeovers lets it resume in a successor that has kept its history.
+	OutlastsTakeovers bool
 
 	ctx context.Context
 	end context.CancelCauseFunc
+	// generation is that of the cluster in which it last resumed.
+	generation conn.Generation
 	// isUnopened means that it has been on no stream yet.
 	isUnopened bool
 	// muteSince is when the first mute stream was given up, or zero if the group has advanced since.

@@ -34,7 +34,9 @@ func (s *stream) resume(g *Group) {
 			read, same, err = s.lookFor(nil, g.Watches[0].Key)
 		}
 		return func() {
-			same = same && read.Revision >= reached && (g.From.Cluster == 0 || g.From.Cluster == read.Cluster)
+			generation := s.feed.router.Generation(read.Cluster)
+			isSuccessor := g.OutlastsTakeovers && generation.Supersedes(g.generation)
+			same = same && read.Revision >= reached && (g.From.Cluster == 0 || g.From.Cluster == read.Cluster || isSuccessor)
 			switch {
 			case g.hasEnded():
 			case errors.Is(err, rpctypes.ErrFutureRev) || err == nil && !same:
@@ -42,7 +44,7 @@ func (s *stream) resume(g *Group) {
 			case err != nil:
 				g.end(err)
 			default:
-				g.From.Cluster = read.Cluster
+				g.From.Cluster, g.generation = read.Cluster, generation
 				s.create(g)
 				if len(s.enrolled) == 1 && !s.isReading {
 					s.await(read, g)

@@ -36,7 +36,7 @@ const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 pub struct Client {
     pub(crate) router: Arc<Router>,
     pub(crate) strays: Arc<StraysByLease>,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     pub(crate) stale_after: Duration,
     pub(crate) renewals_per_ttl: u32,
     /// Set if its watches share a stream, which only the library's own tasks may do.

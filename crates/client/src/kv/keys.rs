@@ -1,6 +1,6 @@
 //! Reading and writing keys.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use prost::Message;
 use tidewater_wire::{
@@ -20,6 +20,8 @@ use crate::{
 const FIRST_PAGE_KEYS: usize = 500;
 /// Later pages aim at this size. Each costs the server a count of what is left, so fewer is faster.
 const PAGE_BYTES: usize = 32 << 20;
+/// A slow page may only have waited at a busy node, which many small ones would burden more.
+const LEAST_PAGE_BYTES: usize = 1 << 20;
 
 const MISCOUNTED: Status = Status::constant(Code::Internal, "a transaction's reply lacks a read");
 
@@ -62,16 +64,17 @@ impl Client {
         let read =
             |range: &KeyRange| Operation(Request::RequestRange(first_page(range.clone(), None)));
         let mut batches = Batches::new(self, ranges.iter().map(read));
+        let began = Instant::now();
         let (revision, mut pages) = batches.next().await?.unwrap_or_default();
         batches.read_at(revision);
         pages.extend(batches.finish().await?.into_iter().map(|(_, page)| page));
-        let mut listings = Vec::new();
+        let (mut listings, took) = (Vec::new(), began.elapsed());
         for (place, range) in ranges.iter().enumerate() {
             let Some(Response::ResponseRange(page)) = pages.get_mut(place) else {
                 return Err(Error::Rejected(MISCOUNTED));
             };
             let mut scan = self.scan(range.clone(), Some(revision));
-            scan.pass(page);
+            scan.pass(page, took);
             let entries = scan.finish(std::mem::take(&mut page.kvs)).await?.entries;
             listings.push(Listing { entries, revision });
         }
@@ -159,6 +162,12 @@ fn first_page(range: KeyRange, at: Option<Revision>) -> pb::RangeRequest {
     }
 }
 
+/// As much as would come in a quarter of the time-out, at the pace of the last page.
+fn next_page_bytes(last: usize, took: Duration, timeout: Duration) -> usize {
+    let in_time = last as f64 * (timeout / 4).div_duration_f64(took);
+    (in_time as usize).clamp(LEAST_PAGE_BYTES, PAGE_BYTES)
+}
+
 async fn read_page(
     client: &Client,
     source: Option<&Source>,
@@ -200,6 +209,7 @@ impl Scan {
             return Ok(None);
         };
         let (client, source) = (&self.client, self.source.as_ref());
+        let began = Instant::now();
         let reply = match read_page(client, source, request).await {
             // The limit was worked out from earlier keys, and these are far larger.
             Err(Error::Rejected(status))
@@ -218,21 +228,36 @@ impl Scan {
         if self.cluster == 0 {
             self.cluster = reply.header.unwrap_or_default().cluster_id;
         }
-        self.pass(&reply);
+        self.pass(&reply, began.elapsed());
         Ok(Some(Listing {
             entries: reply.kvs,
             revision,
         }))
     }
 
-    fn pass(&mut self, page: &pb::RangeResponse) {
+    fn pass(&mut self, page: &pb::RangeResponse, took: Duration) {
         match (&mut self.request, page.kvs.last()) {
             (Some(request), Some(last)) if page.more => {
                 request.key = [&last.key[..], &[0]].concat().into();
                 let bytes_per_key = page.encoded_len() / page.kvs.len();
-                request.limit = PAGE_BYTES.div_ceil(bytes_per_key) as i64;
+                let bytes = next_page_bytes(page.encoded_len(), took, self.client.timeout);
+                request.limit = bytes.div_ceil(bytes_per_key) as i64;
             }
             _ => self.request = None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_fits_the_time_out_on_a_narrow_link_and_is_whole_on_a_wide_one() {
+        let after = |took| next_page_bytes(1 << 20, took, Duration::from_secs(10));
+        assert_eq!(after(Duration::from_millis(1250)), 2 << 20);
+        assert_eq!(after(Duration::from_secs(9)), LEAST_PAGE_BYTES);
+        assert_eq!(after(Duration::from_millis(10)), PAGE_BYTES);
+        assert_eq!(after(Duration::ZERO), PAGE_BYTES);
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Mutex;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
-use tidewater_wire::Generation;
+use tidewater_wire::{ClusterId, Generation};
 
 const GENERATION: HeaderName = HeaderName::from_static(Generation::HEADER);
 
@@ -22,6 +22,15 @@ impl NewestGeneration {
                 *newest = Some(named.clone());
             }
         }
+    }
+
+    /// The generation of a cluster that has just answered, and so is not superseded.
+    pub(crate) fn of(&self, cluster: u64) -> Generation {
+        let newest = self.0.lock().unwrap();
+        let named = newest
+            .as_ref()
+            .and_then(|text| Generation::parse(text.as_bytes()));
+        named.unwrap_or(Generation::of(ClusterId(cluster), None))
     }
 
     pub(super) fn add_to(&self, request: &mut HeaderMap) {

@@ -8,14 +8,14 @@ use std::{cmp::Reverse, time::Duration};
 
 use bytes::Bytes;
 use tidewater_wire::{
-    Method, Status, errors, frame,
+    Generation, Method, Status, errors, frame,
     pb::{self, request_op::Request, response_op::Response},
 };
 
 use crate::{
     Event, EventType, KeyRange, KeyValue, Revision,
     routing::route::Route,
-    transport::decode,
+    transport::{NewestGeneration, decode},
     txn::{Operation, Txn, range_request},
 };
 
@@ -27,6 +27,7 @@ const MOST_CHECKED: usize = 8;
 pub(crate) struct Landmark {
     /// 0 until a node has named it.
     cluster: u64,
+    generation: Option<Generation>,
     revision: Revision,
     /// The key that changed last, and what it then held.
     last_change: Option<(Bytes, Option<KeyValue>)>,
@@ -47,6 +48,7 @@ impl Landmark {
         let newest = entries.iter().max_by_key(|entry| entry.mod_revision);
         Self {
             cluster: 0,
+            generation: None,
             revision,
             last_change: newest.map(detached).map(|kv| (kv.key.clone(), Some(kv))),
             count: Some(entries.len() as i64),
@@ -71,8 +73,8 @@ impl Landmark {
         }
     }
 
-    pub fn set_cluster(&mut self, cluster: u64) {
-        self.cluster = cluster;
+    pub fn set_cluster(&mut self, cluster: u64, newest: &NewestGeneration) {
+        (self.cluster, self.generation) = (cluster, Some(newest.of(cluster)));
     }
 
     pub fn cluster(&self) -> u64 {
@@ -84,6 +86,7 @@ impl Landmark {
     pub async fn look_for(
         mut marks: Vec<(&Self, &KeyRange)>,
         route: &Route,
+        newest: &NewestGeneration,
         patience: Duration,
     ) -> Result<Sighting, Status> {
         marks.sort_by_key(|(mark, _)| Reverse(mark.changed_at()));
@@ -109,7 +112,7 @@ impl Landmark {
         Ok(
             match marks
                 .iter()
-                .all(|(mark, _)| mark.is_shown_by(cluster, &mut found))
+                .all(|(mark, _)| mark.may_be_in(cluster, newest) && mark.is_shown_by(&mut found))
             {
                 true => Sighting::Same,
                 false => Sighting::Different,
@@ -140,15 +143,18 @@ impl Landmark {
         reads
     }
 
-    /// Takes the replies to [`Self::reads`] from `found`.
-    fn is_shown_by(
-        &self,
-        cluster: u64,
-        found: &mut impl Iterator<Item = pb::RangeResponse>,
-    ) -> bool {
-        let count = found.next().map(|counted| counted.count);
+    /// A takeover keeps the history under another id. A listing is made afresh even so, since its
+    /// keys have moved to other leases.
+    fn may_be_in(&self, cluster: u64, newest: &NewestGeneration) -> bool {
+        let is_successor = |former| newest.of(cluster).supersedes(former);
         [0, cluster].contains(&self.cluster)
-            && (self.count.is_none() || self.count == count)
+            || self.count.is_none() && self.generation.is_some_and(is_successor)
+    }
+
+    /// Takes the replies to [`Self::reads`] from `found`.
+    fn is_shown_by(&self, found: &mut impl Iterator<Item = pb::RangeResponse>) -> bool {
+        let count = found.next().map(|counted| counted.count);
+        (self.count.is_none() || self.count == count)
             && self.last_change.as_ref().is_none_or(|(_, expected)| {
                 found.next().and_then(|mut read| read.kvs.pop()) == *expected
             })

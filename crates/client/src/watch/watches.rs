@@ -25,7 +25,7 @@ use crate::{
         vigil::{Limits, Twin, hedged},
     },
     task::Task,
-    transport::SILENT_STREAM,
+    transport::{NewestGeneration, SILENT_STREAM},
     watch::landmark::{Landmark, Sighting},
 };
 
@@ -186,7 +186,7 @@ impl Watch {
         self.0.through(0)
     }
 
-    /// The id of the cluster whose revisions these are. Save it with a position.
+    /// The id of the cluster whose revisions these are, which a takeover changes. Save it with a position.
     pub fn cluster(&self) -> u64 {
         self.0.cluster()
     }
@@ -319,12 +319,12 @@ impl Position {
 
     /// etcd ignores a request for progress while any watch on the stream starts in the future, as
     /// the next revision is on an idle store. So one that shares a stream starts a revision early.
-    fn creation(&self, is_shared: bool) -> pb::WatchCreateRequest {
+    fn creation(&self, starts_early: bool) -> pb::WatchCreateRequest {
         let (key, range_end) = self.range.clone().into_wire();
         pb::WatchCreateRequest {
             key,
             range_end,
-            start_revision: self.next.0 - i64::from(is_shared && self.next.0 > 1),
+            start_revision: self.next.0 - i64::from(starts_early && self.next.0 > 1),
             prev_kv: self.previous_values,
             unlimited: self.is_unlimited,
             // Keeps the position of a quiet watch ahead of compaction.
@@ -333,12 +333,12 @@ impl Position {
         }
     }
 
-    fn created(&mut self, header: pb::ResponseHeader) {
+    fn created(&mut self, header: pb::ResponseHeader, newest: &NewestGeneration) {
         let reached = Revision(header.revision);
         if self.next.0 == 0 {
             self.next = reached.next();
         }
-        self.landmark.set_cluster(header.cluster_id);
+        self.landmark.set_cluster(header.cluster_id, newest);
         self.landmark
             .advance(&[], reached.min(self.next.previous()));
     }
@@ -372,18 +372,30 @@ impl Group {
             let (limits, needs_spare) = (backoff.limits(&route), backoff.needs_spare(&route));
             let look = |_| {
                 let marks = self.positions.iter().map(|at| (&at.landmark, &at.range));
-                Landmark::look_for(marks.collect(), &route, limits.patience)
+                Landmark::look_for(
+                    marks.collect(),
+                    &route,
+                    &client.router.dialler.generation,
+                    limits.patience,
+                )
             };
-            let create = |twin| self.clone().create(client, &route, limits, twin);
             let attempt = async {
-                // After a compaction, the node's answer to the watch names the oldest revision.
-                if !is_familiar(route.id())
-                    && checked != Some(route.id())
-                    && hedged(needs_spare, look).await? == Sighting::Different
-                {
+                let sighting = match checked {
+                    _ if is_familiar(route.id()) => Sighting::Same,
+                    Some((link, sighting)) if link == route.id() => sighting,
+                    _ => hedged(needs_spare, look).await?,
+                };
+                if sighting == Sighting::Different {
                     return Ok(None);
                 }
-                checked = Some(route.id());
+                checked = Some((route.id(), sighting));
+                // After a compaction, the node's answer to the watch names the oldest revision. An
+                // early start would hide from it that the last revision seen was lost in a takeover.
+                let starts_early = client.trunks.is_some() && sighting == Sighting::Same;
+                let create = |twin| {
+                    self.clone()
+                        .create(client, &route, limits, twin, starts_early)
+                };
                 route
                     .unless_left(route.probing(hedged(needs_spare, create)))
                     .await
@@ -407,12 +419,13 @@ impl Group {
         route: &Arc<Route>,
         limits: Limits,
         twin: Twin,
+        starts_early: bool,
     ) -> std::result::Result<(Stream, Self), Status> {
         let trunks = client.trunks.as_deref();
         let creations = self
             .positions
             .iter()
-            .map(|at| at.creation(trunks.is_some()))
+            .map(|at| at.creation(starts_early))
             .collect();
         let mut line = Line::open(
             route,
@@ -428,7 +441,8 @@ impl Group {
                 line.expect_answer();
                 match next_reply(&mut line).await? {
                     (_, reply) if reply.created => {
-                        break position.created(reply.header.unwrap_or_default());
+                        let newest = &client.router.dialler.generation;
+                        break position.created(reply.header.unwrap_or_default(), newest);
                     }
                     other => early.push_back(other),
                 }

@@ -57,14 +57,13 @@ pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
     };
     let open = async || client.watch(args.keys.range(), options).await;
     let mut watch = when_available(args.wait.give_up(&args.connect), open).await?;
-    let cluster = watch.cluster();
-    saved.map_or(Ok(()), |saved| saved.check_cluster(cluster))?;
+    saved.map_or(Ok(()), |saved| saved.check_cluster(watch.cluster()))?;
     // With a position to keep, stop only between batches, so that none is printed twice.
     let stops_gently = args.position_file.is_some() || !args.command.is_empty();
     let mut interrupts = stops_gently.then(Interrupts::catch).transpose()?;
     let mut printer = args.format.printer();
     loop {
-        args.save_position(watch.through(), cluster)?;
+        args.save_position(watch.through(), watch.cluster())?;
         let changes = tokio::select! {
             biased;
             Some(_) = async { Some(interrupts.as_mut()?.next().await) } => {
@@ -86,7 +85,7 @@ pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
             if let Some(code) = args.handle(events, interrupts).await? {
                 return Ok(code);
             }
-            args.save_position(revision_of(&events[0]), cluster)?;
+            args.save_position(revision_of(&events[0]), watch.cluster())?;
         }
     }
 }
