@@ -19,6 +19,8 @@ import (
 //
 // If ctx ends first, the renewals stop. The session is then revoked when the last work has returned,
 // unless it has expired. Later calls wait for the first, and return [ErrClosed].
+//
+// Work that wants to leave must call it on another goroutine, or it would wait for itself.
 func (i *Instance) Leave(ctx context.Context, drain func(context.Context) error) error {
 	err := ErrClosed
 	i.leaving.Do(func() { err = i.leave(ctx, drain) })
