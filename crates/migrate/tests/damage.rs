@@ -308,8 +308,30 @@ fn revisions_rise_after_a_cluster_that_was_ahead_of_the_clock() {
         let complaint = restored(flooded, None).unwrap_err().to_string();
         assert!(complaint.contains("--min-revision"), "{complaint}");
         let a_minute_at_a_million_a_second = 60_000_000;
-        let first = restored(flooded, Some(flooded + 1)).or_else(|_| restored(flooded, advised));
+        let mut first = restored(flooded, Some(flooded + 1));
+        if flooded < by_clock {
+            assert!(first.unwrap_err().to_string().contains("has passed"));
+            first = restored(flooded, advised);
+        }
         assert!(first.unwrap() > flooded + a_minute_at_a_million_a_second);
+    }
+}
+
+#[test]
+fn a_floor_that_was_ahead_only_of_a_slow_clock_is_never_ignored() {
+    const START_OF_2024: u64 = 1_704_067_200;
+    let restored = |floor, now| {
+        let options = RestoreOptions {
+            min_revision: Some(Revision(floor)),
+            ignore_backup_date: true,
+            ..Default::default()
+        };
+        Attempt::new(&backup(10)).restore(options, now)
+    };
+    for floor in [1_000_000, 2_000_000_000_000, 9_000_000_000_000] {
+        let slow = START_OF_2024 + floor as u64 / 100_000 - 5;
+        let outcomes = [slow, NOW].map(|now| restored(floor, now).is_ok());
+        assert_eq!(outcomes, [floor > 1_000_000, floor == 1_000_000], "{floor}");
     }
 }
 
@@ -401,15 +423,16 @@ fn after_min_revision_each_later_restore_goes_further_whichever_backup_it_takes(
 
 #[test]
 fn min_revision_overrules_a_clock_that_is_behind_the_backup() {
+    const REACHED: i64 = 2_000_000_000_000;
     let restored = |min_revision| {
         let options = RestoreOptions {
             min_revision: Some(Revision(min_revision)),
             ..Default::default()
         };
-        Attempt::new(&backup_at(Revision(500), 10)).restore(options, 5)
+        Attempt::new(&backup_at(Revision(REACHED), 10)).restore(options, 5)
     };
-    assert!(restored(1000).unwrap().contents.revision > Revision(1000));
-    assert!(restored(500).is_err());
+    assert!(restored(REACHED + 500).unwrap().contents.revision > Revision(REACHED + 500));
+    assert!(restored(REACHED).is_err());
 }
 
 #[test]

@@ -18,8 +18,8 @@ use crate::{RevisionClock, State};
 const LEAST_HOLD: Duration = Duration::from_secs(60);
 /// Leases longer than this are more likely to time data out than to hold locks.
 const LONGEST_UNASKED_HOLD: Duration = Duration::from_mins(10);
-/// The start of 2027. No build before then gave a lead for a floor.
-const FIRST_LEAD: Duration = Duration::from_secs(1_798_761_600);
+/// The count in April 2024. No jump is this low, so no floor up to it can have given a lead.
+const LEAST_JUMP: Revision = Revision(1_000_000_000_000);
 /// How long a floor that a refusal names stays ahead of the count.
 const ADVICE_LASTS: Duration = Duration::from_hours(1);
 
@@ -103,14 +103,14 @@ impl Inheritance {
         hold_grants: Option<Duration>,
     ) -> Result<Beginning, Unsettled> {
         let (count, floor) = (self.count_at(epoch), min_revision.unwrap_or_default());
-        if count.max(floor) <= self.reached {
-            return Err(Unsettled::ClockBehind(self.reached));
+        let least = self.reached.max(LEAST_JUMP);
+        if count.max(floor) <= least {
+            return Err(Unsettled::ClockBehind(least));
         }
         // Such a floor may have given a lead while it was ahead, which ignoring it would lose. Or it is
         // new, and a lead would be lost at the next restore without it.
-        let was_never_ahead = floor <= RevisionClock::Short.revision_at(FIRST_LEAD);
         let from_floor = RevisionClock::counted_from(floor, epoch);
-        if floor <= count && count < from_floor && !was_never_ahead {
+        if LEAST_JUMP < floor && floor <= count && count < from_floor {
             return Err(Unsettled::FloorPassed(self.count_at(epoch + ADVICE_LASTS)));
         }
         Ok(Beginning {
