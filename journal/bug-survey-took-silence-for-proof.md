@@ -32,7 +32,7 @@ Four whole, rebooted voters of five pass as soon as before.
 
 **Left.** Two rollbacks of which nothing shows either, and a sole voter's silent one. An image from before a log's first sync looks like one that 0.3.0 left, so a note proves nothing against it. Until format 6, M8's old log can still answer too early. A disk with no free inode gets no `log-in-use`.
 
-A later test on real processes found two waits that remain. Originals that are put back after their copies have waited need `vouch --despite-later-run`, since a peer has recorded the copies' runs (0.4/sites3-6). And copies beside an empty voter wait before the survey, as they always did, where neither `vouch` nor `takeover` is answered (0.4/sites3-5).
+A later test on real processes found two more waits, [since mended](bug-copies-had-no-way-out.md). Originals that are put back after their copies have waited need `vouch --despite-later-run`, since a peer has recorded the copies' runs (0.4/sites3-6). And copies beside an empty voter wait before the survey, as they always did, where neither `vouch` nor `takeover` is answered (0.4/sites3-5).
 
 **Tests.** `stories/old_disks.rs` runs the real core with one to five voters. It commits a write on each set of nodes at each step of a promotion, a removal and a replacement. It then starts each node absent, restarted, rebooted, silently old, or old by each kind of evidence. The usual run samples the larger clusters' changes, and an ignored test takes everything. On the old rule it fails for each size: for example in 837 of the 6,255 starts around a promotion among two voters, and in 57 of 231 among three with no change.
 

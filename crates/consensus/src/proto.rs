@@ -563,6 +563,9 @@ pub struct Survey {
     /// The asker's [`RunId`](crate::RunId), which it has synced. Absent before format 4.
     #[prost(fixed64, tag = "30")]
     pub run: u64,
+    /// The asker will not act on the answers, so its run is not to be recorded. From format 6 on.
+    #[prost(bool, tag = "31")]
+    pub is_tentative: bool,
 }
 
 /// How far a node's log can be trusted to hold all that it ever acknowledged.
@@ -628,6 +631,9 @@ pub struct Answer {
     /// The sender's log is known to have lost entries, and has not caught up. A copy may have lost none.
     #[prost(bool, tag = "35")]
     pub lacks_entries: bool,
+    /// The survey was [tentative](Survey::is_tentative).
+    #[prost(bool, tag = "36")]
+    pub is_tentative: bool,
 }
 
 /// The sender has led this term since it started, and no longer does.

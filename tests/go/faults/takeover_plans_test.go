@@ -128,15 +128,32 @@ func TestTakeoverLeavesTheOperatorsFilesInTheLogsFolder(t *testing.T) {
 	}
 }
 
-func TestTakeoverSaysWhyAMemberOnACopiedFolderCannotTakePart(t *testing.T) {
-	s := openSite(t, 3)
-	copied := s.nodes[2]
-	cluster.Kill(s.nodes...)
-	s.must(os.Rename(copied.DataDir, copied.DataDir+".original"))
-	s.must(os.CopyFS(copied.DataDir, os.DirFS(copied.DataDir+".original")))
-	s.start(copied)
-	_, err := s.takeOver(s.nodes[2:], "--rehearsal")
-	require.ErrorContains(t, err, "file-by-file copy")
+// The copies are a majority, and wait for a voter that is gone or has an empty disk.
+func TestTakeoverRunsOnCopiesOfMembersFolders(t *testing.T) {
+	for _, purpose := range []string{"--rehearsal", "--no-rehearsal"} {
+		t.Run(purpose, func(t *testing.T) {
+			s := openSite(t, 3)
+			copies := s.nodes[1:]
+			s.write(s.nodes[0], "before", 10)
+			s.serve(s.nodes...)
+			s.wipe(s.nodes[0])
+			cluster.Kill(copies...)
+			for _, node := range copies {
+				s.must(os.Rename(node.DataDir, node.DataDir+".original"))
+				s.must(os.CopyFS(node.DataDir, os.DirFS(node.DataDir+".original")))
+			}
+			s.start(copies...)
+			if purpose == "--no-rehearsal" {
+				s.start(s.nodes[0])
+			}
+			_, err := s.takeOver(copies)
+			require.ErrorContains(t, err, mayBeClone)
+			_, err = s.takeOver(copies, purpose)
+			s.must(err)
+			s.write(copies[0], "after", 10)
+			s.serve(copies...)
+		})
+	}
 }
 
 func TestSurvivorThatIsStoppedAsItLeavesForATakeoverDoesNotRestart(t *testing.T) {

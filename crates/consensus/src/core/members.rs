@@ -288,7 +288,7 @@ impl Core {
         {
             self.members.next_farewell = self.now + self.config.heartbeat;
             self.ask_for_members();
-            self.send_surveys(Term(0));
+            self.send_surveys(Term(0), false);
         }
     }
 

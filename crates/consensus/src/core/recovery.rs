@@ -25,6 +25,9 @@ pub struct Recovery {
     passed_at: Option<Duration>,
     fetch: LogFetch,
     copied: bool,
+    /// Whether a copy has found that it could pass. Until then peers do not record its run, which would
+    /// displace the original's though the copy only waited.
+    could_pass: bool,
     meets_note: bool,
     /// The gravest doubt that the operator has overruled, if they have vouched for the disk.
     vouched_despite: Option<LogDoubt>,
@@ -37,6 +40,7 @@ impl Recovery {
         Self {
             gate: Gate::default(),
             copied,
+            could_pass: false,
             meets_note,
             vouched_despite: None,
             floor: None,
@@ -142,6 +146,10 @@ impl Core {
         }
     }
 
+    fn is_tentative(&self, recovery: &Recovery) -> bool {
+        recovery.copied && !recovery.could_pass && self.members.current.format >= 6
+    }
+
     fn survey(&mut self, recovery: &mut Recovery) {
         // A run that peers had recorded, and a crash then undid here, would displace the next one.
         if self.durability.synced_survey_state.own_run != self.survey_state.own_run {
@@ -154,6 +162,12 @@ impl Core {
         let mut pass = admitted
             .then(|| recovery.gate.judge(&asker, self.now))
             .flatten();
+        if pass.is_some() && self.is_tentative(recovery) {
+            (pass, recovery.could_pass) = (None, true);
+            (recovery.gate, recovery.next_survey) = (Gate::default(), self.now);
+        }
+        // It has passed in an older format, and must stay in earnest when that rises.
+        recovery.could_pass |= pass.is_some();
         if Bug::RolledBackVote.is_planted() && admitted {
             pass = Some(Pass {
                 term: self.term(),
@@ -178,7 +192,8 @@ impl Core {
             let heartbeat = self.config.heartbeat;
             recovery.next_survey = self.now + (self.now / 2).clamp(heartbeat / 16, heartbeat);
             self.deadline = self.deadline.min(recovery.next_survey);
-            self.send_surveys(recovery.gate.fence().unwrap_or_default());
+            let fence = recovery.gate.fence().unwrap_or_default();
+            self.send_surveys(fence, self.is_tentative(recovery));
         }
         if !admitted && self.now >= recovery.next_reminder {
             recovery.next_reminder = self.now + REMINDER;
@@ -217,8 +232,9 @@ impl Core {
         }
     }
 
-    pub(super) fn send_surveys(&mut self, fence: Term) {
+    pub(super) fn send_surveys(&mut self, fence: Term, is_tentative: bool) {
         let survey = Survey {
+            is_tentative,
             boot: self.config.boot,
             fence: fence.0,
             // A removed node names its run too, since a survey without one ends the sender's run.
@@ -253,7 +269,8 @@ impl Core {
     }
 
     pub(super) fn handle_survey(&mut self, from: NodeId, survey: Survey) {
-        if self.config.replica || !self.accept_run(from, RunId(survey.run)) {
+        if self.config.replica || !(survey.is_tentative || self.accept_run(from, RunId(survey.run)))
+        {
             return;
         }
         if RunId(survey.run) == RunId::default() {
@@ -295,13 +312,15 @@ impl Core {
             });
         let is_old = (self.role.recovery()).is_some_and(|it| self.asker(it).is_old());
         let mut runs = self.known_runs();
-        if self.members.current.format >= 6 {
+        let is_tentative = (self.role.recovery()).is_some_and(|it| self.is_tentative(it));
+        if self.members.current.format >= 6 && !is_tentative {
             // The asker may know that this run has been displaced, before this node does.
             let own_run = self.durability.synced_survey_state.own_run;
             runs.latest.insert(self.config.id.0, own_run.0);
         }
         let answer = Answer {
             runs: Some(runs),
+            is_tentative: survey.is_tentative,
             settled_version: self.survey_state.settled_version,
             logged_version: Some(self.members.logged_version()),
             is_rolled_back: is_old,
@@ -343,9 +362,11 @@ impl Core {
         let runs = answer.runs.clone().unwrap_or_default();
         self.handle_runs(&runs);
         let answered_run = runs.latest.get(&self.config.id.0).copied().map(RunId);
-        if !self.role.is_recovering()
-            || answered_run.is_some_and(|run| run != self.survey_state.own_run)
-        {
+        let is_for_this_run = match answer.is_tentative {
+            true => (self.role.recovery()).is_some_and(|it| self.is_tentative(it)),
+            false => answered_run.is_none_or(|run| run == self.survey_state.own_run),
+        };
+        if !(self.role.is_recovering() && is_for_this_run) {
             return;
         }
         self.note_settled(answer.settled_version);

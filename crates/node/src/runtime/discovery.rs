@@ -12,7 +12,7 @@ use tidewater_wire::Url;
 use super::shared::Shared;
 use crate::{
     Fatal, NodeConfig, StartError,
-    machine::{self, Description, Enrolled, Enrolment, Heard, Step},
+    machine::{self, Description, Enrolled, Enrolment, Heard, Step, takeover::WaitingCopy},
     peer::{CONNECT_TIMEOUT, Caller, Credentials, Listener, Lobby, SLOWEST_REDIAL},
 };
 
@@ -30,6 +30,7 @@ const STRANGERS_INTERVAL: Duration = Duration::from_millis(100);
 /// Asks the peers, and answers them, until this node knows who it is.
 pub fn discover(
     mut enrolment: Enrolment,
+    copy: &Arc<WaitingCopy>,
     config: &NodeConfig,
     credentials: Credentials,
 ) -> Result<Enrolled, StartError> {
@@ -45,8 +46,11 @@ pub fn discover(
     let shown = Arc::new(Mutex::new(own));
     let listeners = listen(config, &credentials)?;
     let lobby = Lobby::open(listeners, credentials.clone(), lineage, {
-        let shown = shown.clone();
-        move |request| shown.lock().answer(request)
+        let (shown, copy) = (shown.clone(), copy.clone());
+        move |request| {
+            let description = shown.lock().clone();
+            copy.answer(&description, request)
+        }
     })?;
     let (caller, started) = (Caller::new(credentials.clone()), Instant::now());
     let listening = listening_time(&enrolment, config);
@@ -80,9 +84,10 @@ pub fn discover(
         };
         if let Some(enrolment) = enrolment.reopened(rand::random())? {
             drop(lobby);
-            return discover(enrolment, config, credentials);
+            return discover(enrolment, copy, config, credentials);
         }
         let step = enrolment.step(&heard, rand::random())?;
+        copy.check_unpledged(matches!(step, Step::Ready(_)))?;
         *shown.lock() = enrolment.description();
         let waited = started.elapsed();
         let reason = match (step, mute) {

@@ -67,6 +67,20 @@ pub fn start(
     tuning: Tuning,
 ) -> Result<(Arc<Shared>, Threads), StartError> {
     let locks = Arc::new([disks.data.lock()?, disks.log.lock()?]);
+    loop {
+        match start_on_locked(config.clone(), disks.clone(), tuning.clone(), &locks) {
+            Err(StartError::Fatal(Fatal::PledgedToTakeover(_))) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+fn start_on_locked(
+    config: NodeConfig,
+    disks: Disks,
+    tuning: Tuning,
+    locks: &Arc<[FolderLock; 2]>,
+) -> Result<(Arc<Shared>, Threads), StartError> {
     let data = disks.data.clone();
     let credentials = stranger_credentials(&config);
     outside_runtime(|| takeover::finish_pledge(&disks, &config, &tuning, credentials))?;
@@ -111,7 +125,8 @@ fn recover(
     loop {
         match startup.next_step(rand::random)? {
             StartStep::Enrol(enrolment) => {
-                startup.handle_enrolled(discover(*enrolment, config, credentials.clone())?)
+                let copy = Arc::new(startup.waiting_copy());
+                startup.handle_enrolled(discover(*enrolment, &copy, config, credentials.clone())?)
             }
             StartStep::RepairLog(repair) => repair_log(repair.into(), config, credentials.clone())?,
             StartStep::Run(recovery, unloaded) => return Ok((*recovery, unloaded)),

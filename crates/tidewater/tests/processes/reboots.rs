@@ -220,6 +220,29 @@ async fn voters_that_all_start_on_copies_wait_until_the_operator_accepts_a_loss(
 }
 
 #[tokio::test]
+async fn originals_that_are_put_back_after_their_copies_have_waited_need_no_operator() {
+    let mut cluster = start_ready(3).await;
+    cluster.client().put("key", "value").await.unwrap();
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    let folders = [0, 1].map(|node| cluster.data_dir(node));
+    for folder in &folders {
+        fs::rename(folder, folder.with_extension("original")).unwrap();
+        copy_in_place(&folder.with_extension("original"), folder);
+    }
+    start(&mut cluster, &[0, 1, 2]);
+    for node in [0, 1] {
+        says(&cluster, node, "--accept-loss").await;
+    }
+    cluster.kill_together(&[0, 1]).unwrap();
+    for folder in &folders {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(folder.with_extension("original"), folder).unwrap();
+    }
+    start(&mut cluster, &[0, 1]);
+    assert_has_the_write(&cluster, 0).await;
+}
+
+#[tokio::test]
 async fn voters_whose_files_were_overwritten_by_old_copies_wait_after_a_reboot() {
     for voters in [1, 3] {
         let mut cluster = start_ready(voters).await;

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Fatal, NodeConfig, StartError,
-    machine::{disk::folders::Disks, tuning::Tuning},
+    machine::{disk::folders::Disks, takeover::WaitingCopy, tuning::Tuning},
 };
 
 pub struct Startup {
@@ -69,6 +69,11 @@ impl Startup {
     /// Has the checkpoint read before consensus runs, even on an ordinary restart.
     pub fn load_checkpoint_first(&mut self) {
         self.is_log_first = false;
+    }
+
+    /// Answers peers during an [enrolment](StartStep::Enrol).
+    pub fn waiting_copy(&self) -> WaitingCopy {
+        WaitingCopy::new(self.disks.clone(), self.config.clone(), self.tuning.clone())
     }
 
     pub fn handle_enrolled(&mut self, enrolled: Enrolled) {

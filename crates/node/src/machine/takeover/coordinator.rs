@@ -82,12 +82,6 @@ pub enum TakeoverRefusal {
     #[error("takeover {0} has founded its cluster, so it cannot be abandoned: run it again")]
     AlreadyFounded(ClusterId),
     #[error(
-        "the member at {0} is on a file-by-file copy of its folders, and does not start without the \
-         other voters. Use the original or a block-level clone. Or stop it, save the copy with \
-         `tidewater backup --from-data-dir`, and restore that"
-    )]
-    CopiedFolder(String),
-    #[error(
         "no survivor has both a log and its checkpoint. If a data folder has a folder superseded-ID, \
          save that with `tidewater backup --from-data-dir`. Then restore the newest backup"
     )]
@@ -240,13 +234,6 @@ impl Coordinator {
         for (url, call) in urls.iter().zip(dial(urls)) {
             match Contact::inspect(url, call) {
                 Ok(contact) => contacts.push(contact),
-                Err(_)
-                    if dial(std::slice::from_ref(url))
-                        .into_iter()
-                        .any(waits_on_a_copy) =>
-                {
-                    return Err(TakeoverRefusal::CopiedFolder(url.clone()));
-                }
                 Err(error) => silence = Some(format!("{url}: {error}")),
             }
         }
@@ -486,12 +473,6 @@ fn leave_out_the_silent(dial: Dial, member: &mut Contact) -> String {
     }
 }
 
-/// Whether a member's start is held up by a log that was copied file by file.
-fn waits_on_a_copy(call: io::Result<Box<dyn Call>>) -> bool {
-    (call.and_then(|mut it| describe(&mut *it)))
-        .is_ok_and(|it| it.copied && it.run != 0 && it.is_founded() && !it.identity.replica)
-}
-
 fn is_committed(contacts: &[Contact], plan: ClusterId) -> bool {
     (contacts.iter().filter_map(|it| it.phase_in(plan))).any(|phase| phase != Phase::Pledged)
 }
@@ -571,7 +552,8 @@ fn check_majority_is_gone(
     let pledges = (contacts.iter().filter(|it| it.is_pledged())).flat_map(|it| &it.record);
     let planned = pledges.flat_map(|it| it.plan.peer_urls());
     let urls = unlisted(contacts, old, planned);
-    let running = contacts.iter().filter(|it| !it.is_pledged());
+    // A copy gives no vote until it has caught up.
+    let running = (contacts.iter()).filter(|it| !it.is_pledged() && !it.description.copied);
     let mut answering = BTreeSet::from_iter(running.map(|it| it.description.incarnation));
     let mut left_out = None;
     for (url, call) in urls.iter().zip(dial(&urls)) {

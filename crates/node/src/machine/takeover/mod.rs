@@ -17,6 +17,7 @@
 //! | `record` | The plan, and the file that holds a survivor's part in it |
 //! | `coordinator` | The operator's side |
 //! | `survivor` | A running node's answers, and a pledged node's steps |
+//! | `waiting_copy` | The answers of a member that waits to start on copied folders |
 //! | `conversion` | Builds the successor's first checkpoint from the founder's log |
 //! | `folders` | Exchanges the old cluster's files for the successor's |
 //! | `sighting` | Tells a lost member from one that runs |
@@ -32,6 +33,7 @@ mod predecessor;
 mod record;
 mod sighting;
 mod survivor;
+mod waiting_copy;
 
 pub use coordinator::{Coordinator, TakeoverOptions, TakeoverProgress, TakeoverRefusal};
 pub use fencing::Fence;
@@ -39,3 +41,4 @@ pub(crate) use record::TakeoverCall;
 pub use record::{Plan, Survivor};
 pub use sighting::Sighting;
 pub use survivor::{Duty, PledgedNode, config_after_takeover};
+pub use waiting_copy::WaitingCopy;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
 use tidewater_consensus::{FORMAT, MemberChange};
-use tidewater_wire::{LogIndex, NodeId};
+use tidewater_wire::{ClusterId, LogIndex, NodeId};
 
 use super::{
     conversion, folders,
@@ -42,11 +42,10 @@ impl Store {
             return None;
         };
         let (mut survivor, description) = (self.as_survivor(config), self.description());
-        if matches!(call.action, None | Some(Action::Pledge(_))) {
-            match conversion::longest_ttl_after(&self.log, LogIndex(survivor.applied_index)) {
-                Ok(ttl) => survivor.longest_ttl_seconds = survivor.longest_ttl_seconds.max(ttl),
-                Err(error) => return Some((Err(error.to_string()).into(), None)),
-            }
+        if matches!(call.action, None | Some(Action::Pledge(_)))
+            && let Err(error) = self.allow_for_logged_leases(&mut survivor)
+        {
+            return Some((Err(error.to_string()).into(), None));
         }
         let is_rehearsal = matches!(
             &call.action,
@@ -54,9 +53,12 @@ impl Store {
         );
         let outcome = match call.action.clone() {
             None => Ok(None),
-            Some(Action::Pledge(pledge)) => self
-                .pledge(pledge.plan, &survivor, &description)
-                .map(|it| Some(Duty::Stop(it))),
+            Some(Action::Pledge(it)) => {
+                // This lock makes two coordinators take turns.
+                let _identity = self.saved_identity.lock();
+                pledge(&self.disks, it.plan, &survivor, &description)
+                    .map(|successor| Some(Duty::Stop(Fatal::PledgedToTakeover(successor))))
+            }
             Some(Action::Commit(_)) => Err("it has yet to leave the old cluster".into()),
             Some(Action::Supersede(_)) if is_rehearsal => Ok(None),
             Some(Action::Supersede(plan)) => self
@@ -66,12 +68,8 @@ impl Store {
         };
         let report = || {
             let report = Report {
-                record: Record::load(&self.disks.data).map_err(|it| it.to_string())?,
-                description: description.encode(),
-                survivor,
                 is_rehearsal,
-                is_converting: false,
-                newest_format: FORMAT.into(),
+                ..Report::of(&self.disks, survivor, &description)?
             };
             Ok(report.encode_to_vec().into())
         };
@@ -88,7 +86,13 @@ impl Store {
             .then_some(MemberChange::Remove { id, checked })
     }
 
-    fn as_survivor(&self, config: &NodeConfig) -> Survivor {
+    pub(super) fn allow_for_logged_leases(&self, own: &mut Survivor) -> Result<(), Fatal> {
+        let ttl = conversion::longest_ttl_after(&self.log, LogIndex(own.applied_index))?;
+        own.longest_ttl_seconds = own.longest_ttl_seconds.max(ttl);
+        Ok(())
+    }
+
+    pub(super) fn as_survivor(&self, config: &NodeConfig) -> Survivor {
         let (identity, image) = (self.identity(), self.capture());
         let (applied, state, last) = (image.point.position, image.state, self.log.last());
         // A snapshot is in place before the log is reset, so the log may not follow from the state.
@@ -125,35 +129,53 @@ impl Store {
                 .collect(),
         }
     }
+}
 
-    fn pledge(
-        &self,
-        plan: Plan,
-        own: &Survivor,
+impl Report {
+    /// Of a node that is still in the old cluster.
+    pub(super) fn of(
+        disks: &Disks,
+        survivor: Survivor,
         description: &Description,
-    ) -> Result<Fatal, String> {
-        if plan.predecessor != self.cluster.0 || plan.survivors.iter().all(|it| it.id != own.id) {
-            return Err("the plan is for other nodes".into());
-        }
-        if description.stage == Stage::Led {
-            return Err("it still has a leader".into());
-        }
-        // This lock makes two coordinators take turns.
-        let _identity = self.saved_identity.lock();
-        let earlier = Record::load(&self.disks.data).map_err(|it| it.to_string())?;
-        if let Some(earlier) = earlier.filter(|it| it.phase() != Phase::Done) {
-            return Err(pledged_to(&earlier));
-        }
-        let record = Record {
-            plan,
-            phase: Phase::Pledged.into(),
-            own: own.clone(),
+    ) -> Result<Self, String> {
+        Ok(Self {
+            record: Record::load(&disks.data).map_err(|it| it.to_string())?,
             description: description.encode(),
-            ..Record::default()
-        };
-        (record.save(&self.disks.data)).map_err(|it| it.to_string())?;
-        Ok(Fatal::PledgedToTakeover(record.plan.successor()))
+            survivor,
+            newest_format: FORMAT.into(),
+            ..Self::default()
+        })
     }
+}
+
+/// Records that the node leaves the old cluster, and returns the successor. One call may run at a time.
+pub(super) fn pledge(
+    disks: &Disks,
+    plan: Plan,
+    own: &Survivor,
+    description: &Description,
+) -> Result<ClusterId, String> {
+    if plan.predecessor != description.identity.cluster.0
+        || plan.survivors.iter().all(|it| it.id != own.id)
+    {
+        return Err("the plan is for other nodes".into());
+    }
+    if description.stage == Stage::Led {
+        return Err("it still has a leader".into());
+    }
+    let earlier = Record::load(&disks.data).map_err(|it| it.to_string())?;
+    if let Some(earlier) = earlier.filter(|it| it.phase() != Phase::Done) {
+        return Err(pledged_to(&earlier));
+    }
+    let record = Record {
+        plan,
+        phase: Phase::Pledged.into(),
+        own: own.clone(),
+        description: description.encode(),
+        ..Record::default()
+    };
+    (record.save(&disks.data)).map_err(|it| it.to_string())?;
+    Ok(record.plan.successor())
 }
 
 fn pledged_to(record: &Record) -> String {
