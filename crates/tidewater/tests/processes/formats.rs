@@ -134,7 +134,10 @@ async fn a_base_and_its_delta_become_an_index_and_a_run() {
 async fn a_backup_in_each_format_restores() {
     for backup in BACKUPS {
         let mut cluster = TestCluster::stopped(spec(1));
-        let report = found(&cluster, &["restore", "--rehearsal", backup]);
+        let report = found(
+            &cluster,
+            &["restore", "--no-rehearsal", "--original-stopped", backup],
+        );
         cluster.start_all().await;
         holds_the_recorded_keys(&cluster, report["revision"].as_i64().unwrap() - 1).await;
     }
@@ -151,7 +154,11 @@ async fn an_archive_of_format_5_restores_and_goes_on() {
         let mut restored = TestCluster::stopped(spec(1));
         found(
             &restored,
-            &[&["restore", "--rehearsal", archive], flags].concat(),
+            &[
+                &["restore", "--no-rehearsal", "--original-stopped", archive],
+                flags,
+            ]
+            .concat(),
         );
         restored.start_all().await;
         restored

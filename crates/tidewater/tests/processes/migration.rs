@@ -561,7 +561,14 @@ async fn clusters_made_from_one_file_share_no_lease_id_or_login_token() {
     };
     let (import, restore) = (
         ["import", &snapshot, &epoch, "--hold-grants=0s"],
-        ["restore", "--rehearsal", backup, &epoch, "--hold-grants=0s"],
+        [
+            "restore",
+            "--no-rehearsal",
+            "--original-stopped",
+            backup,
+            &epoch,
+            "--hold-grants=0s",
+        ],
     );
     tokio::join!(share_nothing(&import), share_nothing(&restore));
 }
@@ -602,7 +609,13 @@ async fn clusters_made_from_one_file_with_the_same_flags_share_no_revision() {
     };
     let (import, restore) = (
         ["import", &snapshot, &epoch, "--hold-grants=1m"],
-        ["restore", "--rehearsal", backup, &epoch],
+        [
+            "restore",
+            "--no-rehearsal",
+            "--original-stopped",
+            backup,
+            &epoch,
+        ],
     );
     tokio::join!(twice(&import), twice(&restore));
 }

@@ -68,7 +68,7 @@ impl Archive {
         for node in nodes {
             cluster.wipe(node).unwrap();
             let mut restore = self.command(
-                &["restore", "--rehearsal", &epoch, "--hold-grants=0"],
+                &["restore", "--no-rehearsal", &epoch, "--hold-grants=0"],
                 flags,
             );
             succeed(restore.args(cluster.command(node).get_args().skip(1)));

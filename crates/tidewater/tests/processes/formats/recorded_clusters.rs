@@ -150,6 +150,7 @@ impl Recording {
             &cluster,
             &[
                 "restore",
+                // Or it would stop the recorded cluster, which another test runs.
                 "--rehearsal",
                 backup.to_str().unwrap(),
                 "--hold-grants=1s",
