@@ -476,3 +476,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A removed member's certificate attached a replica, and read everything](bug-removed-member-read-everything.md)
 - [An outage of the store just after a restart doubled `fleet`'s baseline](bug-baseline-doubled-by-an-outage.md)
 - [Tidewater's own watches ended at a takeover](bug-own-watches-ended-at-a-takeover.md)
+- [Members on copied folders could not take over, and displaced their originals](bug-copies-had-no-way-out.md)
+- [A pipeline that was longer than the receive buffer landed late](bug-long-pipeline-landed-late.md)
