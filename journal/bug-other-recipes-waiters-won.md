@@ -11,6 +11,8 @@ Both recipes win by a read that finds nobody ahead. The guards on that read knew
 
 The decimal name alone, which the find proposed, changed nothing. Only plain reads are guarded, so no format is needed. The first script ran with `--no-rehearsal` added to its restore.
 
+At first `locks` listed such keys too, and so showed go-zero's registrations as a lock (`0.4/fix7-9`). Only the guard now reads them, and npm's elections stay unlisted.
+
 **Cost.** The lapsed npm campaign reports a second error, so a program that stands again on each has two keys in the line.
 
 **Left.** An `RWMutex` waiter whose lease merely ends still wins, as on etcd. Its key is named by the time, so nothing tells it from any other leased key.

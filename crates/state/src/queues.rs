@@ -1,10 +1,9 @@
 //! Finding the locks and elections among the keys.
 //!
 //! Nothing marks a key as a contender's. But etcd's recipes and the Lock and Election calls all put
-//! `<name>/<lease in hex>` under that lease, and npm's `etcd3` the same in decimal. The Lock call adds
-//! `.<token>` and our clients add `-<number>`, and then `+<kind>` if they [share](crate::sharing) the
-//! name. So a name is taken to be a queue if it has such a key. Its holder is the oldest key under it, of
-//! whatever shape.
+//! `<name>/<lease in hex>` under that lease. The Lock call adds `.<token>` and our clients add
+//! `-<number>`, and then `+<kind>` if they [share](crate::sharing) the name. So a name is taken to be a
+//! queue if it has such a key. Its holder is the oldest key under it, of whatever shape.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -111,8 +110,13 @@ impl State {
     }
 }
 
-/// The name that `record` contends for, with the slash after it.
+/// The name that `record` contends for, with the slash after it, if a waiter's read has shown that there is
+/// a queue. npm's `etcd3` names its keys in decimal. So do some registries, so that alone shows none.
 pub(crate) fn queue_of(record: &Record) -> Option<&[u8]> {
+    if is_named_in_decimal(record) {
+        let slash = record.key().iter().rposition(|&byte| byte == b'/')?;
+        return Some(&record.key()[..=slash]);
+    }
     split_name(record).and_then(|(under, id)| (id == record.lease()).then_some(under))
 }
 
@@ -123,9 +127,6 @@ fn split_name(record: &Record) -> Option<(&[u8], LeaseId)> {
         return None;
     }
     let (under, last) = key.split_at(key.iter().rposition(|&byte| byte == b'/')? + 1);
-    if is_named_in_decimal(record) {
-        return Some((under, record.lease()));
-    }
     let last = str::from_utf8(last).ok()?;
     let last = last.split_once('+').map_or(last, |(claim, _kind)| claim);
     let id = match last.rsplit_once(['-', '.']) {

@@ -279,7 +279,8 @@ fn a_key_that_names_its_lease_in_decimal_is_a_candidates() {
         assert_eq!(state.creates_candidate(&change, name), is_candidate);
         assert_eq!(state.may_be_queue(name), is_candidate);
     }
-    assert_eq!(store.state.queues(&"".into(), 9, 9).0.len(), 2);
+    // go-zero names its registrations so too.
+    assert_eq!(store.state.queues(&"".into(), 9, 9).0, []);
 
     let token = store.state.get(b"a/1234").unwrap().create_revision();
     let revoke = Op::LeaseRevoke(pb::LeaseRevokeRequest { id: 1234 });
