@@ -19,6 +19,31 @@ const EXTREMES: [&[u8]; 6] = [
     &[0x80, 0],
 ];
 
+/// The same in text: numbers, durations and escapes.
+const TEXT_EXTREMES: [&str; 8] = [
+    "18446744073709551615",
+    "9223372036854775807",
+    "18446744073709551615s1000000000ns",
+    "18446744073709551615s999999999ns1ns",
+    "-9223372036854775808",
+    "1e400",
+    "1e-2147483648",
+    "\\ud800",
+];
+
+/// Each run of letters and digits in a sample of text, replaced by each of [`TEXT_EXTREMES`].
+fn with_extreme_words(sample: &[u8]) -> Vec<Vec<u8>> {
+    let (mut inputs, mut end) = (Vec::new(), 0);
+    for word in sample.chunk_by(|a, b| a.is_ascii_alphanumeric() == b.is_ascii_alphanumeric()) {
+        end += word.len();
+        if sample.is_ascii() && word[0].is_ascii_alphanumeric() {
+            let (before, after) = (&sample[..end - word.len()], &sample[end..]);
+            inputs.extend(TEXT_EXTREMES.map(|it| [before, it.as_bytes(), after].concat()));
+        }
+    }
+    inputs
+}
+
 fn mutate(input: &mut Vec<u8>, random: &mut SmallRng) {
     let start = random.random_range(0..=input.len());
     let end = input.len().min(start + random.random_range(1..40));
@@ -44,6 +69,10 @@ fn exercise(target: &Target, rounds: usize) {
         samples.iter().all(|sample| (target.run)(sample)),
         "a sample is refused"
     );
+    for input in samples.iter().flat_map(|sample| with_extreme_words(sample)) {
+        let outcome = catch_unwind(|| (target.run)(&input));
+        assert!(outcome.is_ok(), "{}", input.escape_ascii());
+    }
     let inputs = rounds * (ROUND_BYTES / samples[0].len()).clamp(INPUTS.0, INPUTS.1);
     let mut refused = 0;
     for seed in 0..inputs {

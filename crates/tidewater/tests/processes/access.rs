@@ -1,5 +1,6 @@
 //! Who may make each call, and what becomes of tokens and watches when the rules change.
 
+mod odd_requests;
 mod withdrawal;
 
 use std::{collections::BTreeSet, fs};

@@ -158,7 +158,7 @@ pub fn under(name: &str) -> Value {
     json!({"key": base64(format!("/{name}/")), "range_end": base64(format!("/{name}0"))})
 }
 
-fn describe(method: Method) -> MethodDescriptor {
+pub fn describe(method: Method) -> MethodDescriptor {
     let service = API.get_service_by_name(method.service()).unwrap();
     service
         .methods()
