@@ -14,6 +14,7 @@
 | One name made Envoy reject all clusters | It parses names that begin with `xdstp:` | They are left out |
 | Envoy lost a list that the resolver might no longer read | The name left the set of clusters | It stays for a client that may have it. A new client would wait 15 s for it |
 | Unbound found no SRV records of host names, or of a name with a dot | A CNAME hid them. The parent name was NXDOMAIN | `_NAME._tcp` has no CNAME, and a parent has no records |
+| Prometheus could not scrape an IPv6 instance with no port | Its target had no brackets | It has them |
 | Another account's state file, or one damaged in its first line, stopped the start | Both passed for a file of something else | The owner is looked at if opening fails, and the start of the JSON also identifies the file |
 
 **Not changed.** A resolver whose user is deleted keeps its lists, as stale (0.4/discovery-18). The store gives one error for a deleted user and a wrong password, so dropping them would stop all traffic at each change of password. The page promised otherwise, and now says to take the roles away first, which drops the lists at once.
@@ -22,4 +23,4 @@
 
 **Left.** The age of a saved list still relies on the machine's clock, which is all that a machine has after a reboot without the store. `NAME.service` of host names is still an alias, which can hide its SRV records. `selectattr` and `rejectattr` take a mistyped attribute for a missing one, which is how they test for a port.
 
-**Tests.** `xds::tests`, `dns::tests` and `state_file::tests`; `resolver.rs` and `render.rs` among the tests of processes; `TestADrainEndsTheHoldOfAnInstanceThatHasNoRecordLeft`. HAProxy's `hold` lines have none, since only time tells them apart.
+**Tests.** `xds::tests`, `dns::tests`, `http::api::tests` and `state_file::tests`; `resolver.rs` and `render.rs` among the tests of processes; `TestADrainEndsTheHoldOfAnInstanceThatHasNoRecordLeft`. HAProxy's `hold` lines have none, since only time tells them apart.

@@ -15,8 +15,8 @@
 
 **What failed.** The first version gave the mirror of three ranges a client with a stream for each watch, and panicked at its start.
 
-**Cost.** A batch with a deletion takes one more read, and a change waits for a notice of progress on the quiet prefixes. A service that a UPS shuts down cleanly is no longer held, nor an etcd client that revokes its lease in order to register again. The hold does not know TTLs, so an instance that was added within a minute before others vanish takes the place of one of them.
+**Cost.** A batch with a deletion takes one more read, and a change waits for a notice of progress on the quiet prefixes. In one run each of `bench-resolver.py … blip`, with everything on two cores of a busy machine, the lag at p99 was 383 ms against 134 ms before, in 84 MiB against 71. A service that a UPS shuts down cleanly is no longer held, nor an etcd client that revokes its lease in order to register again. The hold does not know TTLs, so an instance that was added within a minute before others vanish takes the place of one of them.
 
 **Left.** A `fleet` that starts after the event still takes an instance that was added just before a crash for a replacement (0.4/page-4): the history has no renewals, so it is the same as that of a restart.
 
-**Tests.** The property test in `succession.rs`; the stories in `hold.rs` and `fleet/src/tests.rs`; `resolver::outages`, which also takes `fleet` and a filtered list through a rolling restart and two blips; and `render::a_start_holds_the_servers_that_vanished_and_not_those_that_were_retired`. Three older tests deleted keys to imitate a power cut, and now let them expire.
+**Tests.** The property test in `succession.rs`; the stories in `hold.rs` and `fleet/src/tests.rs`; `resolver::outages`, which also takes `fleet` and a filtered list through a rolling restart and two blips; and `render::a_start_holds_the_servers_that_vanished_and_not_those_that_were_retired`. Three older tests deleted keys to imitate a power cut, and now let them expire. The checker that had tested discovery under faults ran again for 200 s, with 17 faults of nodes and resolvers and 50,309 answers, and found nothing.

@@ -131,7 +131,11 @@ impl Selection {
                 .iter()
                 .filter(|instance| filter.admits(&instance.record));
             groups.extend(admitted.map(|Instance { id, record, held }| Group {
-                targets: [record.endpoint()],
+                targets: [match record.port {
+                    // Prometheus puts the target in a URL as it is.
+                    None if record.address.contains(':') => format!("[{}]", record.address),
+                    _ => record.endpoint(),
+                }],
                 labels: Labels {
                     __meta_tidewater_service: service,
                     __meta_tidewater_id: id,
@@ -184,4 +188,21 @@ fn status(directory: &Directory, now: Instant) -> Reply {
 
 fn seconds(duration: Duration) -> f64 {
     duration.as_millis() as f64 / 1000.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decoders::directory_with;
+
+    #[test]
+    fn an_ipv6_target_has_brackets_with_or_without_a_port() {
+        let now = Instant::now();
+        let directory = directory_with("api", ["::1", "[::2]:80", "10.0.0.1"], now);
+        let request = Request::parse("/v1/prometheus", "").ok().unwrap();
+        let body = respond(&directory, &request, now).body;
+        let groups: Vec<serde_json::Value> = serde_json::from_slice(&body).unwrap();
+        let targets: Vec<_> = groups.iter().map(|group| &group["targets"][0]).collect();
+        assert_eq!(targets, ["[::1]", "[::2]:80", "10.0.0.1"]);
+    }
 }
