@@ -58,6 +58,7 @@ impl Core {
         }
         if let Some(follower) = self.follower_if_leading(from) {
             follower.readiness.volunteers = probe.volunteers;
+            follower.has_given_way = probe.has_given_way;
         }
         self.send(from, Body::Echo(probe));
     }

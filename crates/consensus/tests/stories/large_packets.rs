@@ -107,6 +107,21 @@ fn two_voters_under_which_nothing_commits_do_not_trade_the_lead() {
     }
 }
 
+/// Each new leader commits what the other had logged, so neither finds that it has failed.
+#[test]
+fn two_voters_that_commit_only_each_others_entries_do_not_trade_the_lead() {
+    let mut cluster = two_two_one("ab");
+    let mut pipes = losing(|from, to| {
+        matches!(
+            (from, to),
+            (1, 3..=5) | (5, 2..=4) | (3 | 4, 1) | (2..=4, 5)
+        )
+    });
+    longest_outage(&mut cluster, &mut pipes, &[], 8 * SECOND);
+    let outage = longest_outage(&mut cluster, &mut pipes, &[2, 3, 4], 10 * SECOND);
+    assert!(outage <= WRITE_GAP, "{outage:?}");
+}
+
 #[test]
 fn a_leader_that_loses_entries_to_some_followers_and_the_writes_of_the_rest_gives_way() {
     for voters in [3, 5] {

@@ -109,7 +109,15 @@ impl Core {
             )
         };
         // A follower that large packets still reach looks fittest, but may share this leader's uplink.
-        let beyond_the_fault = |id: &NodeId| (self.blocked_voters_could_elect(*id), fitness(id));
+        // So does the last leader, whose log is long and whose links have just failed.
+        let beyond_the_fault = |id: &NodeId| {
+            let has_given_way = self.heard_follower(*id).is_some_and(|it| it.has_given_way);
+            (
+                !has_given_way,
+                self.blocked_voters_could_elect(*id),
+                fitness(id),
+            )
+        };
         let heard = self.heard_voters().map(|(id, _)| id);
         match kind {
             Successor::Any => heard.max_by_key(fitness),

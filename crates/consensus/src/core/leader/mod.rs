@@ -79,6 +79,8 @@ pub struct Follower {
     /// Its batches have lately not got through. Each new connection carries a few bytes.
     writes_blocked_until: Duration,
     pub readiness: Readiness,
+    /// Its last probe said that it has lately stopped leading because of its links.
+    pub has_given_way: bool,
     /// The rest are as it last reported.
     pub headway: Option<Headway>,
     pub applied: LogIndex,
