@@ -7,9 +7,11 @@
 //! The bucket's lower half is a reserve for clients that have had few records lately. So one who
 //! floods a kind does not hide what others do meanwhile. Half of the reserve is only for users that
 //! have had few records on all their hosts together, so a whole fleet cannot hide them either.
+//! Half of the rest is only for hosts that were quiet before the last tally. Those that begin to flood
+//! seem so at first, so only half of what that part holds is given out until the next tally.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
@@ -30,6 +32,10 @@ pub(super) struct Allowance {
     bytes: f64,
     filled_at: Instant,
     clients: BTreeMap<Client, Counts>,
+    /// The clients that came to the reserve more often than they may before the last tally.
+    loud: BTreeSet<Client>,
+    /// The level down to which other clients may draw until the next tally.
+    quiet_floor: f64,
     dropped_of_others: u64,
     /// How often each user has come to the reserve since the last tally.
     users: BTreeMap<Option<Arc<str>>, u32>,
@@ -39,7 +45,8 @@ pub(super) struct Allowance {
 
 #[derive(Default)]
 struct Counts {
-    reserved: u32,
+    /// How often it has come to the reserve.
+    asked: u32,
     dropped: u64,
 }
 
@@ -51,10 +58,21 @@ impl Allowance {
             bytes: capacity,
             filled_at: now,
             clients: BTreeMap::new(),
+            loud: BTreeSet::new(),
+            quiet_floor: Self::quiet_floor(capacity, capacity),
             dropped_of_others: 0,
             users: BTreeMap::new(),
             users_before: BTreeMap::new(),
         }
+    }
+
+    fn loud_floor(capacity: f64) -> f64 {
+        capacity * 3.0 / 8.0
+    }
+
+    fn quiet_floor(capacity: f64, bytes: f64) -> f64 {
+        let lowest = capacity / 4.0;
+        lowest.midpoint(bytes.clamp(lowest, Self::loud_floor(capacity)))
     }
 
     /// Takes `bytes`, if `client` may have them.
@@ -66,13 +84,16 @@ impl Allowance {
         if left < self.capacity / 2.0 {
             let client = client();
             let is_for_user = self.count_if_quiet(&client.0) && left >= 0.0;
-            let is_for_host = left >= self.capacity / 4.0;
-            match self.counts(client) {
-                Some(counts) if is_for_host && counts.reserved < RESERVED_RECORDS => {
-                    counts.reserved += 1;
-                }
-                _ if is_for_user => {}
-                _ => return false,
+            let floor = match self.loud.contains(&client) {
+                true => Self::loud_floor(self.capacity),
+                false => self.quiet_floor,
+            };
+            let is_for_host = self.counts(client).is_some_and(|counts| {
+                counts.asked = counts.asked.saturating_add(1);
+                counts.asked <= RESERVED_RECORDS && left >= floor
+            });
+            if !is_for_host && !is_for_user {
+                return false;
             }
         }
         self.bytes = left;
@@ -93,6 +114,12 @@ impl Allowance {
     /// The clients that lost the most since the last tally, then all others together.
     pub fn tally(&mut self) -> Vec<(Option<Client>, u64)> {
         self.users_before = std::mem::take(&mut self.users);
+        let loud = self
+            .clients
+            .iter()
+            .filter(|(_, its)| its.asked > RESERVED_RECORDS);
+        self.loud = loud.map(|(client, _)| client.clone()).collect();
+        self.quiet_floor = Self::quiet_floor(self.capacity, self.bytes);
         let clients = std::mem::take(&mut self.clients).into_iter();
         let mut losses: Vec<_> = clients.map(|(it, its)| (Some(it), its.dropped)).collect();
         losses.sort_by_key(|&(_, dropped)| std::cmp::Reverse(dropped));
@@ -166,6 +193,21 @@ mod tests {
                 allowance.admits(RECORD_BYTES, || user("fleet", host), now);
             }
             assert!(allowance.admits(RECORD_BYTES, || user("quiet", 0), now));
+            allowance.tally();
+        }
+    }
+
+    #[test]
+    fn an_hour_of_flood_from_many_hosts_hides_no_quiet_host_of_the_same_user() {
+        let start = Instant::now();
+        let mut allowance = Allowance::new(1 << 20, start);
+        for tally in 0..720 {
+            let now = start + Duration::from_secs(5 * tally);
+            for host in (0..2 * RESERVED_RECORDS).flat_map(|_| 1..=100) {
+                allowance.admits(RECORD_BYTES, || client(host), now);
+            }
+            // Until the first tally, every host may be one that floods.
+            assert!(allowance.admits(RECORD_BYTES, || client(0), now) || tally == 0);
             allowance.tally();
         }
     }
