@@ -13,6 +13,8 @@
 
 **What failed.** Counting failures only among a round's untried addresses left 25 of 80 sessions in doubt. Counting all left 1, and lost none.
 
+**A regression (0.4/fix7-4),** found by a test of these fixes. With each address as a node, the two that a search knocked on could both be IPv6 addresses that refuse, and reads timed out. The waves of knocks mend that too.
+
 **Cost.** While no node answers, a Python search knocks on all of them. Python has a thread for each host name, and follows a changed address only once a call fails. A Go client that leaves two local nodes in 10 s for any cause goes remote for about 30 s.
 
 **Tests.** `go/internal/conn/sites_test.go` and `test_recovery.py`.

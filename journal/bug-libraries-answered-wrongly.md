@@ -12,3 +12,5 @@
 | 0.4/clients2-7 | Python called a refused write's outcome unknown | A starting node's text was not among the refusals | It is | `test_recovery.py` |
 
 `Client::ask` still sends no generation, since its caller names the node. By reading, a plain Rust `Watch` stays with a former cluster for as long as a proxy keeps its stream there; it makes no claim to be fresh. The fixes have no known cost.
+
+**A regression (0.4/fix7-5),** found by a test of these fixes. Python's exit cut off a running callback, since nobody joined the new daemon thread. The exit now waits for a callback that has begun. The test is in `test_recovery.py`.

@@ -15,4 +15,12 @@
 
 **Left.** On a narrow link Java repeated its first write behind copies of a slow list (0.4/clients2-4), and then still yielded. That was [fixed with it](bug-downloads-began-again.md).
 
-**Tests.** `TestRuleOfRegistrations` in all four languages; `restored_clients.rs`; and a test in Rust and in Go that a replaced instance leaves the listing to whoever has the record.
+## What a test of these fixes found
+
+**0.4/fix7-8.** An instance that began to fail between the backup and the restore was listed for 60 s. It deleted only a listing that it had at its last look. Whoever has the record now counts the listing as its own, and the script gives 0 s. The test is `an_instance_that_has_failed_since_the_backup_is_unlisted`.
+
+**0.4/fix7-7 is open.** An instance that sleeps through a restore still takes a newer one's key with the same value. Two ways to tell a restored key were weighed, and neither was built. Its version is 1, but so is that of a newer key that came after it had expired. Its revision is compacted after a restore, but not after a takeover. The node would have to say which leases it has inherited.
+
+## Tests
+
+`TestRuleOfRegistrations` in all four languages; `restored_clients.rs`; and a test in Rust and in Go that a replaced instance leaves the listing to whoever has the record.

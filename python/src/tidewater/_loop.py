@@ -19,7 +19,7 @@ STOP_POLL = 0.05
 class Loop:
     def __init__(self) -> None:
         # Callbacks have a thread of their own, so that a slow one delays no renewal.
-        self.callbacks = Errands("tidewater-callbacks")
+        self.callbacks = Errands("tidewater-callbacks", delays_exit=True)
         self._loop, self._process = asyncio.new_event_loop(), os.getpid()
         self._mutex, self.is_closed = threading.RLock(), False
         self._thread = threading.Thread(target=self._serve, name="tidewater", daemon=True)

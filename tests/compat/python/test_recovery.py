@@ -153,6 +153,24 @@ def work():
     print(heard.wait({PATIENCE}))
 threading.Thread(target=work).start()
 """
+        await self.assert_prints_true(script)
+
+    async def test_the_exit_waits_for_a_callback_that_has_begun(self) -> None:
+        await self.assert_prints_true(f"""
+import threading, time, tidewater
+begun = threading.Event()
+def hear(_):
+    if not begun.is_set():
+        begun.set()
+        threading.main_thread().join()
+        time.sleep(0.5)
+        print(True)
+with tidewater.Client({self.cluster.endpoints}) as client:
+    client.follow(["k"])["k"].on_change(hear)
+    begun.wait()
+""")
+
+    async def assert_prints_true(self, script: str) -> None:
         program = await asyncio.create_subprocess_exec(
             sys.executable, "-c", script, stdout=asyncio.subprocess.PIPE
         )

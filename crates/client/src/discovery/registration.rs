@@ -6,6 +6,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tidewater_wire::Method;
 use tokio::{sync::watch, time::sleep};
 
@@ -72,7 +73,7 @@ struct Reconciler {
     outcome: watch::Sender<Option<Result<Published>>>,
     /// The lease under which the keys were last as they should be, if they ever were.
     settled_under: Option<LeaseId>,
-    /// Those that were then the instance's own.
+    /// Both keys, if the record was then the instance's own.
     owned: watch::Sender<Vec<Owned>>,
 }
 
@@ -237,7 +238,7 @@ impl Reconciler {
             if published.is_replaced && !self.owned.borrow().is_empty() {
                 rule_out_restore(&self.client, &self.keys.record, session.lease()).await?;
             }
-            self.note_settled(session, &stored);
+            self.note_settled(session, &stored, &record);
             self.outcome.send_replace(Some(Ok(published)));
             tokio::select! {
                 Ok(()) = wanted.changed() => continue,
@@ -252,15 +253,19 @@ impl Reconciler {
         }
     }
 
-    fn note_settled(&mut self, session: &Session, stored: &Stored) {
-        let entries = stored.listing.iter().chain(&stored.record);
-        let owned = entries
-            .filter(|entry| entry.lease == session.id().0)
-            .map(|entry| Owned {
-                key: entry.key.clone(),
-                value: entry.value.clone(),
-                cluster: session.lease().cluster,
-            });
+    fn note_settled(&mut self, session: &Session, stored: &Stored, record: &Record) {
+        let own = |key: &Bytes, value| Owned {
+            key: key.clone(),
+            value,
+            cluster: session.lease().cluster,
+        };
+        let entry = stored
+            .record
+            .iter()
+            .filter(|entry| entry.lease == session.id().0);
+        // A backup may have the listing of an instance that has since failed.
+        let listing = || own(&self.keys.listing, record.endpoint().into());
+        let owned = entry.flat_map(|entry| [listing(), own(&entry.key, entry.value.clone())]);
         self.owned.send_replace(owned.collect());
         self.settled_under = Some(session.id());
     }

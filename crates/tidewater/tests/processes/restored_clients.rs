@@ -10,10 +10,11 @@ use tidewater_client::{
 
 use crate::support::*;
 
-/// Kills the old cluster, and restores its backup.
-fn restore(old: &mut TestCluster, successor: &TestCluster) {
+/// Takes a backup, kills the old cluster once `meanwhile` is done, and restores the backup.
+async fn restore(old: &mut TestCluster, successor: &TestCluster, meanwhile: impl Future) {
     let backup = old.dir().join("backup");
     old.run(&["backup", backup.to_str().unwrap()]);
+    meanwhile.await;
     old.kill(0).unwrap();
     let mut restore = tidewater(["restore", "--no-rehearsal", "--hold-grants=10m"]);
     succeed(
@@ -50,7 +51,7 @@ async fn an_instance_that_fails_or_stops_in_a_hold_is_unlisted() {
     let (mut old, mut successor) = (TestCluster::start(1).await, TestCluster::stopped(spec(1)));
     let client = client_at([old.client_url(0), successor.client_url(0)].map(|url| url.to_string()));
     let registration = register(&client).await;
-    restore(&mut old, &successor);
+    restore(&mut old, &successor, async {}).await;
     successor.start_all().await;
     let count = async || client.list(prefix("/")).await.unwrap().entries.len();
     assert_eq!(count().await, 2);
@@ -61,10 +62,26 @@ async fn an_instance_that_fails_or_stops_in_a_hold_is_unlisted() {
 }
 
 #[tokio::test]
+async fn an_instance_that_has_failed_since_the_backup_is_unlisted() {
+    let (mut old, mut successor) = (TestCluster::start(1).await, TestCluster::stopped(spec(1)));
+    let client = client_at([old.client_url(0), successor.client_url(0)].map(|url| url.to_string()));
+    let registration = register(&client).await;
+    let is_unlisted = async || client.get("/services/api/a").await.unwrap().is_none();
+    let fail = async {
+        registration.set_state(State::Failing, "");
+        eventually(async || registration.status().await.unwrap().record.state == State::Failing)
+            .await;
+    };
+    restore(&mut old, &successor, fail).await;
+    successor.start_all().await;
+    eventually(is_unlisted).await;
+}
+
+#[tokio::test]
 async fn a_serializable_read_never_goes_back_from_a_successor() {
     let (mut old, mut successor) = (TestCluster::start(1).await, TestCluster::stopped(spec(1)));
     let client = client_at([old.client_url(0), successor.client_url(0)].map(|url| url.to_string()));
-    restore(&mut old, &successor);
+    restore(&mut old, &successor, async {}).await;
     successor.start_all().await;
     client.put("key", "in the successor").await.unwrap();
     successor.kill(0).unwrap();
