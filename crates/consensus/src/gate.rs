@@ -314,9 +314,11 @@ impl Gate {
             voters,
             answering: tally.heard,
             missing,
-            absent_urls: urls_of(&|id, member| {
+            absent_urls: urls_of(&|_, member| {
                 let is_needed = member.is_entitled() || (tally.heard == voters && !tally.everyone);
-                is_needed && id != asker.config.id && !self.has_heard(id)
+                // Another of its incarnations may answer at the same URL.
+                let mut seats = membership.incarnations(member.id);
+                is_needed && !seats.any(|(id, _)| id == asker.config.id || self.has_heard(id))
             }),
             old_urls: urls_of(&|id, _| tally.logs.get(&id) == Some(&Trust::Old)),
             doubt: asker.state.doubt,

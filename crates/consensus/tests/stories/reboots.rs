@@ -33,6 +33,21 @@ fn assert_waits_until_vouched_for(cluster: &mut Cluster, whole: &[u64]) {
 }
 
 #[test]
+fn a_member_that_answers_is_not_absent_for_a_dead_incarnation_of_its_own() {
+    let mut cluster = Cluster::stopped(5);
+    let seats = &mut cluster.membership.members;
+    let mut dead = seats[&NodeId(3)].clone();
+    (dead.learner, dead.awaits_vote) = (true, true);
+    seats.insert(NodeId(33), dead);
+    power_cut(&mut cluster, &[3, 4, 5]);
+    assert_waits(&mut cluster);
+    for id in [3, 4] {
+        let wait = cluster.core(id).survey_wait().unwrap();
+        assert_eq!(wait.absent_urls, [urls(1), urls(2)].concat());
+    }
+}
+
+#[test]
 fn a_rolled_back_disk_waits_for_the_machines_that_boot_late() {
     let mut cluster = Cluster::new(5);
     let old = write_on_a_bare_majority(&mut cluster);
