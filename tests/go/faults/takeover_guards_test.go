@@ -18,10 +18,12 @@ const mayBeClone = "so it may be a clone"
 func (s *site) cloneDisk(original, clone *cluster.Node) {
 	s.must(original.Stop(s.ctx))
 	s.must(os.CopyFS(clone.DataDir, os.DirFS(original.DataDir)))
-	// A clone of the disk keeps this file's inode, by which a node would notice a copy.
-	birthmark := filepath.Join(clone.DataDir, "log", "birthmark")
-	s.must(os.Remove(birthmark))
-	s.must(os.Link(filepath.Join(original.DataDir, "log", "birthmark"), birthmark))
+	// A clone of the disk keeps these files' inodes, by which a node would notice a copy.
+	for _, file := range []string{"log/birthmark", "log-reach"} {
+		if os.Remove(filepath.Join(clone.DataDir, file)) == nil {
+			s.must(os.Link(filepath.Join(original.DataDir, file), filepath.Join(clone.DataDir, file)))
+		}
+	}
 }
 
 func TestTakeoverOnACloneOfAReplicaNeedsTheOperatorsWord(t *testing.T) {

@@ -184,8 +184,10 @@ async fn a_block_level_clone_makes_no_majority_with_one_other_voter() {
     cluster.kill_together(&[0, 1]).unwrap();
     fs::rename(&clone, &original).unwrap();
     copy_in_place(&original, &clone);
-    fs::remove_file(clone.join("log/birthmark")).unwrap();
-    fs::hard_link(original.join("log/birthmark"), clone.join("log/birthmark")).unwrap();
+    for file in ["log/birthmark", "log-reach"] {
+        fs::remove_file(clone.join(file)).unwrap();
+        fs::hard_link(original.join(file), clone.join(file)).unwrap();
+    }
     start(&mut cluster, &[1]);
     says(
         &cluster,
@@ -279,16 +281,27 @@ async fn voters_whose_files_were_overwritten_by_old_copies_wait_after_a_reboot()
 }
 
 #[tokio::test]
-async fn a_sole_voter_whose_data_folder_was_moved_away_from_its_log_needs_no_operator() {
+async fn a_new_copy_of_the_data_folder_beside_an_overwritten_log_waits_too() {
     let mut cluster = TestCluster::stopped(spec(1));
     let (folder, log) = (cluster.data_dir(0), cluster.dir().join("log"));
-    (cluster.extra_flags_mut()).extend(["--wal-dir".into(), log.into()]);
+    (cluster.extra_flags_mut()).extend(["--wal-dir".into(), log.clone().into()]);
     cluster.start_all().await;
     cluster.client().put("key", "value").await.unwrap();
     assert!(cluster.terminate(0).unwrap().success());
+    for path in [&folder, &log] {
+        copy_in_place(path, &path.with_extension("copy"));
+    }
+    cluster.start_all().await;
+    cluster.client().put("later", "value").await.unwrap();
+    cluster.cut_power(&[0]).unwrap();
     fs::rename(&folder, folder.with_extension("original")).unwrap();
-    copy_in_place(&folder.with_extension("original"), &folder);
+    delete_files_not_in(&log.with_extension("copy"), &log);
+    for path in [&folder, &log] {
+        copy_in_place(&path.with_extension("copy"), path);
+    }
     start(&mut cluster, &[0]);
+    says(&cluster, 0, "--accept-loss").await;
+    succeed(vouch(&folder).args(["--timeout=60s", "--accept-loss"]));
     assert_has_the_write(&cluster, 0).await;
 }
 

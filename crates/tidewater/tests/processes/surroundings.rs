@@ -484,8 +484,11 @@ async fn assert_clone_waits_for_its_original(name_hides_original: bool, has_move
     cluster.kill(2).unwrap();
     let (source, folder) = (cluster.data_dir(2), cluster.dir().join("clone"));
     succeed(Command::new("cp").arg("-a").args([&source, &folder]));
-    fs::remove_file(folder.join("log/birthmark")).unwrap();
-    fs::hard_link(source.join("log/birthmark"), folder.join("log/birthmark")).unwrap();
+    for file in ["log/birthmark", "log-reach"] {
+        if fs::remove_file(folder.join(file)).is_ok() {
+            fs::hard_link(source.join(file), folder.join(file)).unwrap();
+        }
+    }
     let [restart, mut clone] = [2, 2].map(|node| command(&cluster, node));
     cluster.restart_as(2, restart).unwrap();
     assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());

@@ -18,7 +18,7 @@ use crate::{
             identity::Identity,
             log_identity::LogOwner,
             log_in_use,
-            log_reach::{LogReach, is_overwritten},
+            log_reach::{LogReach, is_note_copied},
         },
         store::Store,
         tuning::Tuning,
@@ -108,8 +108,8 @@ pub(super) fn weigh_folders(
         recovered.copied = true;
         LogReach::BEYOND_ANY.save(data, store.id)?;
     }
-    if !identity.replica && !recovered.copied && is_overwritten(&store.disks, store.id)? {
-        tracing::warn!("a copy has been written over the data folder, so the log may be old");
+    if !identity.replica && !recovered.copied && is_note_copied(data, store.id)? {
+        tracing::warn!("the data folder is a copy, so the log may be an old one too");
         recovered.copied = true;
     }
     let is_marked = recovered.copied

@@ -8,8 +8,6 @@ use tidewater_storage::{
 };
 use tidewater_wire::{LogIndex, NodeId, Term};
 
-use super::folders::Disks;
-
 pub(crate) const FILE: &str = "log-reach";
 
 /// What a log never goes back on.
@@ -59,18 +57,8 @@ impl LogReach {
         incarnation: NodeId,
     ) -> Result<(), StorageError> {
         let (term, committed, tip) = (self.term.0, self.committed.0, self.tip.0);
-        let folder = data.birthmark()?;
         write_birthmarked_file(data, FILE, |Birthmark { inode, born }| {
-            let fields = [
-                incarnation.0,
-                term,
-                committed,
-                tip,
-                inode,
-                born,
-                folder.inode,
-                folder.born,
-            ];
+            let fields = [incarnation.0, term, committed, tip, inode, born];
             fields.map(u64::to_le_bytes).concat()
         })
     }
@@ -82,34 +70,30 @@ impl LogReach {
     }
 }
 
-/// The incarnation, its [`LogReach`], and the birthmarks of the file itself and of its folder. Zeroes for
-/// what is missing.
-fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 8], StorageError> {
+/// The incarnation, its [`LogReach`], and the birthmark of the file itself. Zeroes for what is missing.
+fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 6], StorageError> {
     let bytes = match read_small_file(data, FILE) {
         Err(StorageError::Damaged { .. }) => Vec::new(),
         read => read?.unwrap_or_default(),
     };
     let mut fields = &bytes[..];
-    Ok([(); 8].map(|()| fields.try_get_u64_le().unwrap_or(0)))
+    Ok([(); 6].map(|()| fields.try_get_u64_le().unwrap_or(0)))
 }
 
 /// A copy of the note can show that a log is old, but not that it is current.
 pub(crate) fn is_note_original(data: &Arc<dyn Disk>) -> Result<bool, StorageError> {
-    let [.., inode, born, _, _] = read_note(data)?;
+    let [.., inode, born] = read_note(data)?;
     let written = Birthmark { inode, born };
     Ok(written != Birthmark::default() && data.open(FILE)?.birthmark()?.matches(written))
 }
 
-/// Whether a copy has been written over this incarnation's folders, as by `cp -a` or `rsync`. The log's
-/// birthmark survives that. But each note is a new file, so an earlier one now lies in the wrong file.
-pub(crate) fn is_overwritten(disks: &Disks, incarnation: NodeId) -> Result<bool, StorageError> {
-    let [id, .., note_inode, _, inode, born] = read_note(&disks.data)?;
-    if NodeId(id) != incarnation || note_inode == 0 || is_note_original(&disks.data)? {
-        return Ok(false);
-    }
-    // Or else the data folder has only been moved away from its log. Earlier releases did not name it.
-    match inode {
-        0 => disks.is_log_inside(),
-        _ => Ok(disks.data.birthmark()?.matches(Birthmark { inode, born })),
-    }
+/// Whether this incarnation's note has been copied. Each note is a new file, so that shows even if the
+/// copy was written over the present files, as by `cp -a` or `rsync`. The log's birthmark survives such a
+/// copy, so nothing then shows that the log was not put back too.
+pub(crate) fn is_note_copied(
+    data: &Arc<dyn Disk>,
+    incarnation: NodeId,
+) -> Result<bool, StorageError> {
+    let [id, .., inode, _] = read_note(data)?;
+    Ok(NodeId(id) == incarnation && inode != 0 && !is_note_original(data)?)
 }
