@@ -479,3 +479,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Members on copied folders could not take over, and displaced their originals](bug-copies-had-no-way-out.md)
 - [A pipeline that was longer than the receive buffer landed late](bug-long-pipeline-landed-late.md)
 - [Leases that seemed to expire past the bound had the most slack](late-expiries-were-slack.md)
+- [A waiting node listed a running member as absent](bug-running-member-listed-as-absent.md)
