@@ -3,6 +3,7 @@
 use std::{
     env, fmt,
     fs::{DirBuilder, File},
+    io::ErrorKind,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     time::Duration,
@@ -78,7 +79,11 @@ impl Location {
         DirBuilder::new().recursive(true).mode(0o700).create(&log)?;
         // The library syncs no folder above the archive's own.
         for parent in log.ancestors().skip(1).take(missing) {
-            File::open(parent)?.sync_all()?;
+            match File::open(parent) {
+                // A folder that may be written but not listed cannot be synced.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                folder => folder?.sync_all()?,
+            }
         }
         Ok(())
     }

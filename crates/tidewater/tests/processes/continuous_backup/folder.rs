@@ -44,6 +44,28 @@ async fn an_archive_is_begun_in_what_may_be_a_bare_mount_point_only_when_asked()
 }
 
 #[tokio::test]
+async fn an_archive_is_begun_under_a_folder_that_cannot_be_listed() {
+    let cluster = TestCluster::start(1).await;
+    let (mut archive, parent) = (Archive::in_folder_of(&cluster), cluster.dir().join("drop"));
+    archive.location = parent.join("prod").display().to_string();
+    fs::create_dir(&parent).unwrap();
+    fs::set_permissions(&parent, fs::Permissions::from_mode(0o333)).unwrap();
+    let mut command = Command::new("setpriv");
+    // Root lists it all the same.
+    if parent.read_dir().is_ok() {
+        command.arg("--bounding-set=-dac_override,-dac_read_search");
+    }
+    let uploader = archive.back_up(&cluster, &["--endpoints", &cluster.client_url(0)]);
+    succeed(
+        command
+            .arg(uploader.get_program())
+            .args(uploader.get_args()),
+    );
+    fs::set_permissions(&parent, fs::Permissions::from_mode(0o700)).unwrap();
+    archive.verify(&[]);
+}
+
+#[tokio::test]
 async fn damaged_segments_do_not_hide_that_an_archive_is_encrypted() {
     let cluster = TestCluster::start(1).await;
     let archive = Archive::in_folder_of(&cluster);
