@@ -155,10 +155,11 @@ impl Node {
         self.shared.date()
     }
 
-    /// By member id, what the other voters' wall clocks show, since 1970.
+    /// By member id, what the other voters' wall clocks show, since 1970. A replica that has heard
+    /// no voter gives a neighbour's.
     pub fn voters_clocks(&self) -> Vec<(NodeId, Duration)> {
-        let membership = self.shared.store.membership();
-        (self.shared.metrics.wall_clocks.lock()).of_voters(Now::read(), &membership)
+        let (own, membership) = (self.shared.store.id, self.shared.store.membership());
+        (self.shared.metrics.wall_clocks.lock()).of_others(Now::read(), own, &membership)
     }
 
     /// For how long this process's wall clock has kept pace with its monotonic one, and whether

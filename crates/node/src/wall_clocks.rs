@@ -32,6 +32,8 @@ pub struct WallClocks {
     steady_since: Option<Now>,
     has_stepped: bool,
     peers: BTreeMap<NodeId, PeerClock>,
+    /// Of the last peer to be heard that is no voter. It has no say in this node's date.
+    last_non_voter: Option<PeerClock>,
 }
 
 struct PeerClock {
@@ -69,7 +71,10 @@ impl WallClocks {
     /// The time since 1970: this node's, unless most voters' clocks are ahead of it, or most behind.
     pub fn date(&mut self, now: Now, membership: &Membership) -> Duration {
         self.steady_for(now);
-        self.peers.retain(|peer, _| membership.is_voter(*peer));
+        let non_voters = (self.peers).extract_if(.., |peer, _| !membership.is_voter(*peer));
+        if let Some((_, clock)) = non_voters.last() {
+            self.last_non_voter = Some(clock);
+        }
         let own = now.origin_ms();
         let peers = self.peers.values().map(|it| it.origin_ms);
         if peers.clone().all(|it| it.abs_diff(own) <= SLACK_MS as u64) {
@@ -81,10 +86,23 @@ impl WallClocks {
         now.date_by(own.clamp(low.saturating_sub(SLACK_MS), high.saturating_add(SLACK_MS)))
     }
 
-    /// By member id, what the other voters' clocks show, since 1970.
-    pub fn of_voters(&self, now: Now, membership: &Membership) -> Vec<(NodeId, Duration)> {
-        let voters = membership.voters().filter_map(|id| self.peers.get(&id));
-        Vec::from_iter(voters.map(|it| (it.member, now.date_by(it.origin_ms))))
+    /// By member id, what the other voters' clocks show, since 1970. If the node `own` is no voter
+    /// and has heard none, as behind another replica, it gives a neighbour's clock.
+    pub fn of_others(
+        &self,
+        now: Now,
+        own: NodeId,
+        membership: &Membership,
+    ) -> Vec<(NodeId, Duration)> {
+        let mut clocks = Vec::from_iter(membership.voters().filter_map(|id| self.peers.get(&id)));
+        if clocks.is_empty() && !membership.is_voter(own) {
+            clocks.extend(&self.last_non_voter);
+        }
+        Vec::from_iter(
+            clocks
+                .iter()
+                .map(|it| (it.member, now.date_by(it.origin_ms))),
+        )
     }
 
     /// For how long this node's clock has been seen to keep pace with its uptime, and whether a step
@@ -153,6 +171,24 @@ mod tests {
             }
             let date = clocks.date(at(60, own), &membership);
             assert_eq!(date.as_millis(), expected_ms, "{own} among {peers:?}");
+        }
+    }
+
+    #[test]
+    fn a_replica_that_hears_no_voter_tells_of_a_neighbours_clock() {
+        let mut membership = Membership::default();
+        (membership.members).extend((1..=3).map(|id| (NodeId(id), Default::default())));
+        for (own, heard, told) in [(9, &[8][..], &[8][..]), (9, &[2, 8], &[2]), (1, &[8], &[])] {
+            let mut clocks = WallClocks::default();
+            for &id in heard {
+                clocks.note(at(0, 0), [NodeId(id); 2], 100_000, Duration::ZERO);
+            }
+            clocks.date(at(5, 5), &membership);
+            let told = told
+                .iter()
+                .map(|&id| (NodeId(id), Duration::from_secs(106)));
+            let others = clocks.of_others(at(6, 6), NodeId(own), &membership);
+            assert_eq!(others, Vec::from_iter(told));
         }
     }
 
