@@ -100,6 +100,27 @@ async fn delete_and_compact(node: &Node) {
     assert!(outcome.is_ok() || node.state().compact_revision() == node.revision());
 }
 
+#[tokio::test]
+async fn an_archive_holds_at_most_half_of_the_logs_room() {
+    let cluster = start(1, Some(900 * MIB)).await;
+    let node = cluster.node(0);
+    put(node, "first").await;
+    let start = node.export_log(None, &node.export_end(), 0).unwrap();
+    let archived = start.last.unwrap();
+    node.hold_log_for(1, archived);
+    // Less than the 512 MiB that a roomy disk would keep.
+    for number in 0..460 {
+        put_large(node, 0).await;
+        if number % 20 == 0 {
+            delete_and_compact(node).await;
+        }
+    }
+    eventually("the archive is given up", || {
+        node.status().trimmed.0 > archived.index
+    })
+    .await;
+}
+
 async fn assert_all_have_room(cluster: &Cluster) {
     for node in cluster.running() {
         eventually("it has room", || !node.status().disk_full).await;

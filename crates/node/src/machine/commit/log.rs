@@ -200,8 +200,9 @@ impl Trimmer {
         let (base, last) = (log.base().index, log.last().index);
         let keeping = |bytes| last_where(base, last, |index| log.bytes_after(index) >= bytes);
         let mut through = keeping(tuning.log_bytes.max(state_bytes / 8));
-        // A start reads all of the log, so an archive gets less than a peer.
-        let least = keeping(8 * tuning.log_bytes).min(through);
+        // A start reads all of the log, so an archive gets less than a peer. Nor may it fill the disk.
+        let for_archives = (8 * tuning.log_bytes).min(store.space.log_room_bytes() / 2);
+        let least = keeping(for_archives).min(through);
         if let Some(archived) = store.log_holds.archived_through(least) {
             through = through.min(archived);
         }

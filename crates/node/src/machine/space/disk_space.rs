@@ -15,6 +15,8 @@ pub(crate) struct DiskSpace {
     /// The sum of every [`KeptRoom`](super::needs::KeptRoom).
     pub(super) kept_bytes: Arc<AtomicU64>,
     pub(super) usage: Mutex<Usage>,
+    /// How large the log may grow before puts are refused, once that has been measured.
+    pub(super) log_room_bytes: Mutex<Option<u64>>,
 }
 
 #[derive(Default)]
@@ -40,6 +42,10 @@ pub(super) struct Usage {
 impl DiskSpace {
     pub fn is_short(&self) -> bool {
         self.is_short.load(Relaxed)
+    }
+
+    pub fn log_room_bytes(&self) -> u64 {
+        self.log_room_bytes.lock().unwrap_or(u64::MAX)
     }
 
     /// Says how much room the last checkpoint would have needed, or zero if it was written.

@@ -20,9 +20,17 @@ impl Store {
     /// Call a few times a second.
     pub fn measure_space(&self) -> Result<(), StorageError> {
         let for_data = self.disks.data.available_bytes()?;
-        let free = for_data.min(self.disks.log.available_bytes()?);
+        let for_log = self.disks.log.available_bytes()?;
+        let free = for_data.min(for_log);
         self.space.usage.lock().free_bytes = Some(for_data);
-        let short = for_data < self.claim_room()? || free < self.tuning.reserve_bytes;
+        let claimed = self.claim_room()?;
+        let short = for_data < claimed || free < self.tuning.reserve_bytes;
+        let kept_from_log = match self.has_one_disk()? {
+            true => claimed,
+            false => self.tuning.reserve_bytes,
+        };
+        let log_room = for_log.saturating_add(self.log.bytes_after(self.log.base().index));
+        *self.space.log_room_bytes.lock() = Some(log_room.saturating_sub(kept_from_log));
         match (self.space.is_short.swap(short, Relaxed), short) {
             (false, true) => tracing::error!(
                 free,
