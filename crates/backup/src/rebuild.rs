@@ -95,7 +95,7 @@ async fn check_end(archive: &Archive, rebuilt: &Rebuilt, newest: FullBackup) -> 
         .duration_since(UNIX_EPOCH)?;
     ensure!(
         !archive.has_lost_its_end().await?,
-        "the backup's newest objects are missing, and what is left ends at {}. Give an earlier --at, or restore {} as a file. If it is a copy, copy it again",
+        "the backup's newest objects are missing, and what is left ends at {}. Give an earlier --at, or restore {} as a file. If it is a copy, copy it again, with the object `end` first. If it was copied while an uploader ran, removing `end` from the copy accepts that time",
         format_time(end.as_secs()),
         newest.path()
     );
