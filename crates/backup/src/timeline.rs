@@ -75,9 +75,7 @@ impl Timeline {
 
     fn place(&mut self, segment: &Segment) -> Option<Vec<u64>> {
         let read = segment.ended_seconds()?;
-        let steady_from = read.saturating_sub(segment.log.steady_seconds());
-        let has_stepped =
-            segment.log.has_stepped && steady_from >= self.open_seconds.saturating_sub(1);
+        let has_stepped = segment.log.entries.iter().any(|it| it.date_has_stepped);
         if self.sound_from_seconds == u64::MAX || self.is_past(read) || has_stepped {
             return None;
         }

@@ -23,6 +23,9 @@ pub struct EntryBody {
     /// The leader's wall clock. Entries of format 1 have none.
     #[prost(uint64, tag = "6")]
     pub date_s: u64,
+    /// Whether the leader has just seen that clock step. From format 6 on.
+    #[prost(bool, tag = "7")]
+    pub date_has_stepped: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -46,6 +46,7 @@ fn sample_segment() -> Segment {
         term: 1,
         advance_ms: 100,
         date_seconds: Some(101),
+        date_has_stepped: false,
         founded_micros: Some(1),
         steps: vec![LogStep {
             proposal: sample_proposal().encode(),
@@ -60,7 +61,6 @@ fn sample_segment() -> Segment {
             taken_over_from: None,
             earlier_predecessors: Vec::new(),
             steady_seconds: None,
-            has_stepped: false,
             other_voters: Vec::new(),
             last: Some(LogPosition { index: 1, ..after }),
             entries: vec![entry],

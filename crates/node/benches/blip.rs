@@ -319,6 +319,7 @@ impl<'a> Log<'a> {
             nonce: 0,
             seed: None,
             date: None,
+            date_has_stepped: false,
         };
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let (before, began) = (cpu(), Instant::now());

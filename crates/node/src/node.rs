@@ -162,9 +162,8 @@ impl Node {
         (self.shared.metrics.wall_clocks.lock()).of_others(Now::read(), own, &membership)
     }
 
-    /// For how long this process's wall clock has kept pace with its monotonic one, and whether
-    /// a step came before that.
-    pub fn clock_steady_for(&self) -> (Duration, bool) {
+    /// For how long this process's wall clock has kept pace with its monotonic one.
+    pub fn clock_steady_for(&self) -> Duration {
         self.shared
             .metrics
             .wall_clocks

@@ -30,7 +30,8 @@ pub struct Now {
 pub struct WallClocks {
     /// The first reading since this node's clock was last seen to step.
     steady_since: Option<Now>,
-    has_stepped: bool,
+    /// The same of the date for entries, which the voters may have overruled.
+    dating_since: Option<Now>,
     peers: BTreeMap<NodeId, PeerClock>,
     /// Of the last peer to be heard that is no voter. It has no say in this node's date.
     last_non_voter: Option<PeerClock>,
@@ -51,6 +52,17 @@ impl Now {
 
     fn origin_ms(self) -> i64 {
         self.date_ms - self.uptime_ms
+    }
+
+    /// Makes this the reading `since` which a clock has been steady, if it is the first or follows a
+    /// step. Returns whether it follows one.
+    fn follows_step(self, since: &mut Option<Self>) -> bool {
+        let former = since.get_or_insert(self);
+        let has_stepped = former.origin_ms().abs_diff(self.origin_ms()) >= LEAST_STEP_MS;
+        if has_stepped {
+            *former = self;
+        }
+        has_stepped
     }
 
     fn date_by(self, origin_ms: i64) -> Duration {
@@ -105,15 +117,21 @@ impl WallClocks {
         )
     }
 
-    /// For how long this node's clock has been seen to keep pace with its uptime, and whether a step
-    /// came before that.
-    pub fn steady_for(&mut self, now: Now) -> (Duration, bool) {
-        let has_stepped =
-            |since: &mut Now| since.origin_ms().abs_diff(now.origin_ms()) >= LEAST_STEP_MS;
-        self.has_stepped |= self.steady_since.take_if(has_stepped).is_some();
-        let since = self.steady_since.get_or_insert(now);
-        let steady_ms = (now.uptime_ms - since.uptime_ms).max(0);
-        (Duration::from_millis(steady_ms as u64), self.has_stepped)
+    /// The [`date`](Self::date), and whether it has stepped since the last call of this.
+    fn date_for_entries(&mut self, now: Now, membership: &Membership) -> (Duration, bool) {
+        let date = self.date(now, membership);
+        let date_ms = date.as_millis() as i64;
+        (
+            date,
+            Now { date_ms, ..now }.follows_step(&mut self.dating_since),
+        )
+    }
+
+    /// For how long this node's clock has been seen to keep pace with its uptime.
+    pub fn steady_for(&mut self, now: Now) -> Duration {
+        now.follows_step(&mut self.steady_since);
+        let since = self.steady_since.unwrap_or(now);
+        Duration::from_millis((now.uptime_ms - since.uptime_ms).max(0) as u64)
     }
 }
 
@@ -122,6 +140,12 @@ impl Shared {
     pub fn date(&self) -> Duration {
         let (now, clocks) = (Now::read(), &self.metrics.wall_clocks);
         (self.store.view).with_membership(|membership| clocks.lock().date(now, membership))
+    }
+
+    /// See [`WallClocks::date_for_entries`]. Only the consensus thread may call it.
+    pub fn date_for_entries(&self) -> (Duration, bool) {
+        let (now, clocks) = (Now::read(), &self.metrics.wall_clocks);
+        (self.store.view).with_membership(|it| clocks.lock().date_for_entries(now, it))
     }
 }
 
@@ -141,7 +165,7 @@ mod tests {
         let mut clocks = WallClocks::default();
         for (uptime, date, steady) in [(0, 0, 0), (9, 10, 9), (20, 90, 0), (25, 95, 5), (30, 30, 0)]
         {
-            let expected = (Duration::from_secs(steady), uptime >= 20);
+            let expected = Duration::from_secs(steady);
             assert_eq!(clocks.steady_for(at(uptime, date)), expected);
         }
     }
@@ -171,6 +195,22 @@ mod tests {
             }
             let date = clocks.date(at(60, own), &membership);
             assert_eq!(date.as_millis(), expected_ms, "{own} among {peers:?}");
+        }
+    }
+
+    #[test]
+    fn the_date_for_entries_steps_only_where_it_is_not_overruled() {
+        let mut membership = Membership::default();
+        (membership.members).extend((1..=3).map(|id| (NodeId(id), Default::default())));
+        for (heard, is_overruled) in [(&[][..], false), (&[2], false), (&[2, 3], true)] {
+            let mut clocks = WallClocks::default();
+            for &id in heard {
+                clocks.note(at(0, 0), [NodeId(id); 2], 100_000, Duration::ZERO);
+            }
+            let readings = [(0, 100), (10, 104), (11, 105), (12, 112), (13, 113)];
+            let steps = readings
+                .map(|(uptime, date)| clocks.date_for_entries(at(uptime, date), &membership).1);
+            assert_eq!(steps, [false, !is_overruled, false, !is_overruled, false]);
         }
     }
 

@@ -174,15 +174,17 @@ impl Source for Node {
         if after < index && !time.is_zero() {
             (timeout(self.2, sleep(time)).await).map_err(|_| Error::Unavailable(LOG_BEHIND))?;
         }
+        let (is_new, leader) = (!self.0.is_old.get(), self.0.leader.get());
+        let stepped_at = self.0.now() - self.0.steady_seconds(leader);
         let entry = |index: u64| {
             let (from, to, error) = self.0.misdated.get();
             let error = error * i64::from(from < index && index <= to);
             LogEntry {
                 date_seconds: Some((START_SECONDS + index).saturating_add_signed(error)),
+                date_has_stepped: is_new && self.0.voters.get() < 3 && index == stepped_at,
                 ..LogEntry::default()
             }
         };
-        let is_new = !self.0.is_old.get();
         let others = (0..self.0.voters.get()).filter(|&node| is_new && node != self.1);
         let other_voters = others.map(|node| VoterClock {
             member: node as u64,
@@ -201,7 +203,6 @@ impl Source for Node {
             earlier_predecessors: Vec::new(),
             other_voters: other_voters.collect(),
             steady_seconds: is_new.then(|| self.0.steady_seconds(self.1) + 1),
-            has_stepped: is_new && self.0.voters.get() < 3 && self.0.steady[self.1].get().1 > 0,
         })
     }
 

@@ -71,6 +71,8 @@ pub struct Core {
     callers_now: Duration,
     /// See [`set_date`](Self::set_date).
     date: Duration,
+    /// The term in which this node led while that clock stepped, until an entry says so.
+    date_stepped_in: Option<Term>,
     /// The earliest time that this poll has asked to be woken at.
     deadline: Duration,
     rng: Xoshiro256PlusPlus,
@@ -159,6 +161,7 @@ impl Core {
             now: Duration::ZERO,
             callers_now: now,
             date: Duration::ZERO,
+            date_stepped_in: None,
             deadline: Duration::ZERO,
             rng,
             raft,

@@ -205,7 +205,11 @@ impl Consensus {
             self.driver.core.report_network_queue(queue);
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
-        self.driver.core.set_date(self.shared.date());
+        let (date, has_stepped) = self.shared.date_for_entries();
+        self.driver.core.set_date(date);
+        if has_stepped {
+            self.driver.core.note_step_of_date();
+        }
         let mut effects = std::mem::take(&mut self.effects);
         self.suspends
             .note(tidewater_host::uptime(), self.shared.now());

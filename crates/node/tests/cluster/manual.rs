@@ -162,6 +162,7 @@ impl Manual {
                 content: Content::Payload(proposal(ops).encode()),
             }],
             advance: Duration::ZERO,
+            date_has_stepped: false,
             nonce: 0,
             seed: None,
             date: None,

@@ -20,6 +20,13 @@ impl Core {
         self.date = date;
     }
 
+    /// Call when that clock has stepped. A leader logs it at once, for whoever reads its dates later.
+    pub fn note_step_of_date(&mut self) {
+        if self.role.is_leader() && self.members.current.format >= 6 {
+            self.date_stepped_in = Some(self.term());
+        }
+    }
+
     pub(super) fn append_entries(&mut self, health: Report) {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
@@ -38,7 +45,7 @@ impl Core {
                 .pacer
                 .next_round(unfinished && !leading.pacer.allows_a_pair(now))
                 .max(leading.pacer.next_round_for_apply(apply_lag, is_paced))
-        } else if self.needs_entry_to_settle() {
+        } else if self.needs_entry_to_settle() || self.date_stepped_in == Some(self.term()) {
             now
         } else if self.delivery.needs_ticks && !stalled {
             self.next_tick(health)
@@ -70,6 +77,7 @@ impl Core {
             }
             body.advance_ms = self.lead().lease_clock.stamp(now, hold);
             body.date_s = self.date.as_secs();
+            body.date_has_stepped = self.date_stepped_in.take() == Some(self.term());
             let data = body.encode_to_vec();
             let (index, bytes) = (self.last_index().next(), weight(&data));
             self.raft.propose(data.into());

@@ -49,7 +49,7 @@ pub(super) async fn read(call: &Call, request: ReadLogRequest) -> Result<Answer,
     if let Some(after) = request.after {
         node.hold_log_for(request.archive, after);
     }
-    let (clocks, (steady, has_stepped)) = (node.voters_clocks(), node.clock_steady_for());
+    let (clocks, steady) = (node.voters_clocks(), node.clock_steady_for());
     let other_voters = clocks.iter().map(|(member, date)| VoterClock {
         member: member.0,
         seconds: date.as_secs(),
@@ -60,7 +60,6 @@ pub(super) async fn read(call: &Call, request: ReadLogRequest) -> Result<Answer,
         // Rounded up, as the difference of two dates in whole seconds may be.
         steady_seconds: Some(steady.as_secs() + 1),
         other_voters: other_voters.filter(|_| request.after.is_none()).collect(),
-        has_stepped: has_stepped && clocks.len() < 2,
         ..log
     };
     Ok(response.into())

@@ -1,6 +1,6 @@
 //! Uploaders and nodes that die, pause or have a wrong clock.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use nix::sys::signal::Signal;
 use tidewater_backup::{Identities, Location, rebuild};
@@ -8,10 +8,11 @@ use tidewater_client::{
     Client, Revision,
     wire::{
         Method,
-        operatorpb::{ReadLogRequest, ReadLogResponse},
+        operatorpb::{LogPosition, ReadLogRequest, ReadLogResponse},
         pb,
     },
 };
+use tidewater_cluster::Spec;
 
 use super::{
     Key,
@@ -189,26 +190,80 @@ async fn an_uploader_goes_on_in_the_same_archive_after_a_takeover() {
     succeed(&mut archive.back_up(&cluster, &[]));
 }
 
-#[tokio::test]
-async fn a_leader_whose_clock_is_behind_dates_by_the_other_voters_and_tells_of_theirs() {
-    let mut cluster = TestCluster::start(3).await;
-    let mut behind = cluster.command(0);
-    behind.envs([
+async fn read_log(client: &Client, after: Option<LogPosition>) -> ReadLogResponse {
+    let request = ReadLogRequest {
+        after,
+        ..Default::default()
+    };
+    client.read(Method::ReadLog, &request).await.unwrap()
+}
+
+/// Sets how many seconds ahead the clock of a node from [`restart_with_own_clock`] is.
+fn set_clock(cluster: &TestCluster, offset: i64) {
+    let draft = cluster.dir().join("next-offset");
+    fs::write(&draft, format!("{offset:+}\n")).unwrap();
+    fs::rename(draft, cluster.dir().join("offset")).unwrap();
+}
+
+async fn restart_with_own_clock(cluster: &mut TestCluster, node: usize, offset: i64) {
+    set_clock(cluster, offset);
+    let mut command = cluster.command(node);
+    command.env("FAKETIME_TIMESTAMP_FILE", cluster.dir().join("offset"));
+    command.envs([
         ("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1"),
-        ("FAKETIME", "-1h"),
+        ("FAKETIME_CACHE_DURATION", "1"),
         ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
         ("NO_FAKE_STAT", "1"),
     ]);
-    cluster.restart_as(0, behind).unwrap();
-    cluster.wait_for(0).await;
+    cluster.restart_as(node, command).unwrap();
+    cluster.wait_for(node).await;
+}
+
+#[tokio::test]
+async fn a_step_between_two_runs_puts_them_in_doubt_only_if_the_leaders_clock_made_it() {
+    for (stepping, is_in_doubt) in [(0, true), (1, false)] {
+        let mut cluster = TestCluster::stopped(Spec {
+            replicas: 1,
+            ..spec(1)
+        });
+        cluster.start_all().await;
+        restart_with_own_clock(&mut cluster, stepping, 0).await;
+        let (archive, client) = (
+            Archive::in_folder_of(&cluster),
+            cluster.client_of(&[stepping]),
+        );
+        let url = cluster.client_url(1);
+        let flags = ["--endpoints", &url];
+        cluster.client().put("first", "").await.unwrap();
+        succeed(&mut archive.back_up(&cluster, &flags));
+        // The first run may have reached the present second.
+        end_second().await;
+        let second = end_second().await;
+        for offset in [3600, 0] {
+            let before = read_log(&client, None).await.last;
+            set_clock(&cluster, offset);
+            eventually(async || {
+                let log = read_log(&client, before).await;
+                (log.began_seconds > now_seconds() + 1800) == (offset > 0)
+                    && log.entries.iter().any(|it| it.date_has_stepped) == is_in_doubt
+            })
+            .await;
+        }
+        succeed(&mut archive.back_up(&cluster, &flags));
+        let mut verify = archive.command(&["backup", "verify"], &[&at(second)]);
+        match is_in_doubt {
+            true => assert!(fail(&mut verify, 1).contains("in doubt")),
+            false => drop(succeed(&mut verify)),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_leader_whose_clock_is_behind_dates_by_the_other_voters_and_tells_of_theirs() {
+    let mut cluster = TestCluster::start(3).await;
+    restart_with_own_clock(&mut cluster, 0, -3600).await;
     let clients = [0, 1, 2].map(|node| cluster.client_of(&[node]));
-    let read_log = async |after| -> ReadLogResponse {
-        let request = ReadLogRequest {
-            after,
-            ..Default::default()
-        };
-        clients[0].read(Method::ReadLog, &request).await.unwrap()
-    };
+    let read_log = async |after| read_log(&clients[0], after).await;
     let is_right = |seconds: u64| seconds.abs_diff(now_seconds()) < 1800;
     let target_id = member_id(&clients[0]).await;
     eventually(async || {
