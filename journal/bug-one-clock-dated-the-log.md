@@ -14,7 +14,7 @@ Nodes now know each other's clocks (`wall_clocks.rs`). A pong to a peer that kno
 
 - A leader dates entries by its own clock, held to within half a second of the voters' median. `history` gains from that too.
 - `ReadLog` gives the other voters' clocks, and an uploader counts them for those that it cannot reach. Its own clock counts only beside a sole voter again.
-- With fewer than three voters nobody can overrule a step. The node reports it, and the span since the last segment is in doubt.
+- With fewer than three voters nobody can overrule a step. The leader [logs it](bug-wrong-node-reported-a-step.md), and the span since the last segment is in doubt.
 
 ## Tried
 
