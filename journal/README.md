@@ -480,3 +480,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A pipeline that was longer than the receive buffer landed late](bug-long-pipeline-landed-late.md)
 - [Leases that seemed to expire past the bound had the most slack](late-expiries-were-slack.md)
 - [A waiting node listed a running member as absent](bug-running-member-listed-as-absent.md)
+- [The node that was read reported its clock's steps, and not the one that dated the log](bug-wrong-node-reported-a-step.md)
+- [The archive's new guards got in the way of plain use](bug-archive-guards-in-plain-use.md)

@@ -7,7 +7,7 @@ Found by the checks of the fixes that added them.
 | `0.4/fix7-10` | The first run failed under a parent of mode 0733 | The parent was opened to be synced | One that may not be read is passed over. A power cut just then can lose the new folder |
 | `0.4/fix8-5` | After one run of `backup --to`, a disk of 400 MiB refused some puts | Up to 512 MiB of log was held until the disk was short, which is when puts are refused | An archive holds at most half of the room that the log has before that. On a small disk a gap comes sooner |
 
-The tests are `an_archive_is_begun_under_a_folder_that_cannot_be_listed` and `an_archive_holds_at_most_half_of_the_logs_room`.
+The tests are `an_archive_is_begun_under_a_folder_that_cannot_be_listed` and `an_archive_holds_at_most_half_of_the_logs_room`. The control of `0.4/fix7-10` needed a file in the parent, since an empty one is now refused.
 
 ## What is left
 
