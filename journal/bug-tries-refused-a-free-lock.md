@@ -16,6 +16,8 @@
 
 **Fix.** A try now gives up by a transaction that deletes its key only if the keys that it waits for are still there. Otherwise it looks again, so a key that comes first always wins. For a permit or a read lock the node does that, when Turn has `gives_up`, which all four libraries set. Java does it itself for a plain lock. Both scripts now count no wrong refusal.
 
+At first the transaction named the newest keys ahead. Those are leaving too, so tries for a full semaphore failed each other's deletions, and took 5 to 9 times as long (`0.4/fix8-3`). It now names the oldest (`tries_that_give_up_together_do_not_fail_each_other`), and Java's asks whether any key is older.
+
 Reading the queue before the put was rejected: it needs the rules of sharing in each library, and does nothing for a try that waits. A pause before the refusal was too: it is right only while deletions are quick.
 
 **Cost.** A refused try takes one more commit. A transaction names at most 127 keys ahead, so above that limit a release in the very same moment can still be missed. A node of 0.4.0 ignores the field.

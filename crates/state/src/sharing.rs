@@ -121,17 +121,17 @@ impl Claim {
     /// claim that was refused, and deleted only later, could meanwhile seem to hold.
     pub fn give_up(&self, state: &State, limits: &Limits) -> Op {
         let mut ahead = self.ahead(state);
-        // Any one key of another kind is enough. Of its own kind, the newest are the last to go.
-        ahead.sort_by_key(|it| (self.kind_of(it) != Some(self.kind), it.create_revision()));
-        let needed = match (self.kind, ahead.last().map(|it| self.kind_of(it))) {
-            (Kind::Limit(limit), Some(last)) if last == Some(self.kind) => limit as usize,
+        // Any one key of another kind is enough. It names the oldest, since newer ones may be leaving too.
+        ahead.sort_by_key(|it| (self.kind_of(it) == Some(self.kind), it.create_revision()));
+        let needed = match (self.kind, ahead.first().map(|it| self.kind_of(it))) {
+            (Kind::Limit(limit), Some(first)) if first == Some(self.kind) => limit as usize,
             _ => 1,
         };
         let is_there = |key: &[u8], token: Revision| {
             let created = TargetUnion::CreateRevision(token.0);
             has(Bytes::copy_from_slice(key), created)
         };
-        let blockers = (ahead.iter().rev())
+        let blockers = (ahead.iter())
             .take(needed.min(limits.max_txn_ops.saturating_sub(1)))
             .map(|it| is_there(it.key(), it.create_revision()));
         let delete = Request::RequestDeleteRange(pb::DeleteRangeRequest {

@@ -171,6 +171,18 @@ fn a_claim_is_given_up_only_while_it_still_waits() {
 }
 
 #[test]
+fn tries_that_give_up_together_do_not_fail_each_other() {
+    let mut name = Name::default();
+    let claims = [(); 6].map(|()| name.claim("limit=2"));
+    let give_up = |it: &Claim| it.give_up(&name.store.state, &Limits::default());
+    for deletion in Vec::from_iter(claims[2..].iter().map(give_up)) {
+        name.apply(deletion);
+    }
+    let expected = [Holding, Holding, Gone, Gone, Gone, Gone];
+    assert_eq!(name.standings(claims.each_ref()), expected);
+}
+
+#[test]
 fn only_the_caller_that_disagrees_is_refused() {
     let mut name = Name::default();
     let [_, wrong, right] = ["limit=5", "limit=9", "limit=5"].map(|kind| name.claim(kind));

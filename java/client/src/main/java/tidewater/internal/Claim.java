@@ -296,21 +296,25 @@ public final class Claim {
             behind.end();
             look();
           });
-      whenPatienceEnds(behind, () -> leaveIfBehind(next));
+      whenPatienceEnds(behind, this::leaveIfBehind);
     }
 
     /** A key that had given up, and was first until its deletion, would pass for a holder's. */
-    private void leaveIfBehind(KeyValue next) {
+    private void leaveIfBehind() {
       if (token == 0) {
         giveUp();
         return;
       }
-      var isAhead = Ops.createdAt(next.getKey(), next.getCreateRevision());
-      lease.transact(scope, List.of(Ops.when(isAhead, List.of(Ops.delete(key)))), results -> {
+      var isFirst = Ops.noneIn(queue.getKey(), queue.getRangeEnd())
+                        .toBuilder()
+                        .setResult(Compare.CompareResult.GREATER)
+                        .setCreateRevision(token - 1)
+                        .build();
+      lease.transact(scope, List.of(Ops.when(isFirst, List.of(), Ops.delete(key))), results -> {
         if (results.get(0).succeeded()) {
-          giveUp();
-        } else {
           look();
+        } else {
+          giveUp();
         }
       }, this::fail);
     }
