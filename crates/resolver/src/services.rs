@@ -33,6 +33,8 @@ pub struct ServiceLists {
     revision: Revision,
     /// Whose revision that is, once the store has been read.
     cluster: Option<u64>,
+    /// Without records, the deletion of a listing may as well be a restart as a clean stop.
+    sees_records: bool,
     states: BTreeMap<String, ServiceState>,
     /// The services whose lists are behind their states.
     unsettled: BTreeSet<String>,
@@ -79,7 +81,7 @@ impl ServiceLists {
         let mut changed = Vec::new();
         for event in step.events {
             let occasion = match event.r#type() {
-                EventType::Delete if step.is_deliberate => Occasion::Removal,
+                EventType::Delete if step.is_deliberate && self.sees_records => Occasion::Removal,
                 _ => Occasion::Change,
             };
             changed.extend(mirror::apply(&mut self.entries, event).map(|key| (key, occasion)));

@@ -5,7 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Client, Error, Result, Revision, discovery::InstanceKeys};
+use tidewater_client::{
+    Client, Error, Result, Revision,
+    discovery::{InstanceKeys, RECORDS},
+};
 
 use super::{Occasion, ServiceLists};
 use crate::{
@@ -61,7 +64,7 @@ impl ServiceLists {
                 let first = history::time_after(client, start, listing.revision).await?;
                 at = first.map_or(now, instant_of);
             }
-            (self.cluster, self.revision) = (Some(listing.cluster), start);
+            self.move_to(listing, start);
             self.replace_entries(entries, occasion, at);
         }
         let mut history = History::after(client, &listing.prefixes, self.revision).await?;
@@ -90,7 +93,12 @@ impl ServiceLists {
 
     /// Takes in a listing. Instances that have gone for no known cause count as vanishing `now`.
     pub fn take_listing(&mut self, listing: Listing, now: Instant) {
-        (self.cluster, self.revision) = (Some(listing.cluster), listing.revision);
+        self.move_to(&listing, listing.revision);
         self.replace_entries(listing.entries, Occasion::Change, now);
+    }
+
+    fn move_to(&mut self, source: &Listing, revision: Revision) {
+        (self.cluster, self.revision) = (Some(source.cluster), revision);
+        self.sees_records = source.prefixes.iter().any(|it| it.starts_with(RECORDS));
     }
 }

@@ -144,3 +144,39 @@ async fn a_wait_that_overflows_is_refused() {
     }
     assert_eq!(at.get("services/api?wait=50s500ms").0, 200);
 }
+
+#[tokio::test]
+async fn a_resolver_that_may_not_read_records_holds_an_instance_that_restarts() {
+    let cluster = TestCluster::start(1).await;
+    let password = cluster.dir().join("password");
+    fs::write(&password, "secret").unwrap();
+    let new_password = format!("--new-password-file={}", password.display());
+    for user in ["root", "web"] {
+        cluster.run(&["user", "add", user, &new_password]);
+        cluster.run(&["role", "add", user]);
+        cluster.run(&["user", "grant-role", user, user]);
+    }
+    cluster.run(&[
+        "role",
+        "grant-permission",
+        "web",
+        "read",
+        "/services/",
+        "--prefix",
+    ]);
+    cluster.run(&["auth", "enable"]);
+    let register = |check: &str| {
+        let mut command = cluster.tidewater(&["register", "api", "127.0.0.2:80", "--id=1"]);
+        command.args(["--ttl=120", "--user=root:secret", "--check-command", check]);
+        crate::support::Background::start(command)
+    };
+    let instance = register("true");
+    let (_resolver, at) = start(&cluster, &["--user=web:secret"]);
+    let first = || at.get("services/api").1["instances"][0].clone();
+    eventually(async || first()["held"] == false).await;
+
+    drop(instance);
+    let _restarted = register("false");
+    eventually(async || first()["held"] != false).await;
+    assert_eq!(first()["held"], true);
+}
