@@ -10,7 +10,7 @@ use std::{
 };
 
 use tidewater_client::{
-    Result,
+    Result, Revision,
     discovery::{DRAINS, LISTINGS, RECORDS},
 };
 use tidewater_resolver::{Entries, Listing, Lists, ServiceLists};
@@ -66,7 +66,7 @@ impl Services {
             .map_or_else(String::new, |name| format!("{name}/"));
         let prefixes = [LISTINGS, RECORDS, DRAINS].map(|root| format!("{root}{suffix}"));
         let tracked = self.tracked.entry(suffix).or_insert_with(|| Tracked {
-            lists: ServiceLists::new(&Lists::new(), self.hold, Instant::now()),
+            lists: ServiceLists::new(&Lists::new(), Revision(0), self.hold, Instant::now()),
             is_current: false,
             has_to_look_back: self.looks_back,
         });

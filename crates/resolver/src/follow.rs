@@ -37,9 +37,9 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
         .nth(index)
         .expect("the index is a scope's");
     let now = Instant::now();
-    let lists = (Arc::unwrap_or_clone(saved).ok())
+    let (lists, revision) = (Arc::unwrap_or_clone(saved).ok())
         .filter(|saved| directory.freshness(saved, now).is_ok())
-        .map(|saved| saved.lists)
+        .map(|saved| (saved.lists, saved.revision))
         .unwrap_or_default();
     let mut follower = Follower {
         client: &client,
@@ -47,7 +47,7 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
         index,
         scope,
         backlog: Backlog::default(),
-        services: ServiceLists::new(&lists, hold, now),
+        services: ServiceLists::new(&lists, revision, hold, now),
         candidates: Entries::new(),
         lists,
         bad_records: BadRecords::new(),

@@ -115,26 +115,36 @@ impl ServiceState {
     /// Takes up a saved list. The time of its hold starts again.
     pub fn from_saved(list: &List, hold: Duration, now: Instant) -> Self {
         let mut state = Self::default();
-        for Instance { id, record, held } in list.instances.iter().cloned() {
-            let was = Registered {
-                record,
-                since: None,
-            };
-            if held {
-                let departure = Departure {
-                    was,
-                    // Before any history that is read, so that whoever came since may replace it.
-                    at: (now - hold - WINDOW * 2, 0),
-                    has_vanished: true,
-                    may_be_held: true,
-                    held_since: Some(now),
-                };
-                state.departed.insert(id, vec![departure]);
-            } else {
-                state.registered.insert(id, was);
-            }
-        }
+        // Before any history that is read, so that whoever came since may replace a held instance.
+        state.add_saved(list, now - hold - WINDOW * 2, now);
         state
+    }
+
+    /// Adds what this state lacks of a list that was saved at `saved`, and holds its held instances
+    /// from `now`. Only later arrivals replace those that are added, as the list allows for the rest.
+    pub fn add_saved(&mut self, list: &List, saved: Instant, now: Instant) {
+        self.changes += 1;
+        let at = (saved, self.changes);
+        for Instance { id, record, held } in list.instances.iter().cloned() {
+            let since = held.then_some(at);
+            let was = Registered { record, since };
+            if !held {
+                self.registered.entry(id).or_insert(was);
+                continue;
+            }
+            let unknown = Departure {
+                was,
+                at,
+                has_vanished: true,
+                may_be_held: true,
+                held_since: None,
+            };
+            let all = self.departed.entry(id).or_insert_with(|| vec![unknown]);
+            let last = all
+                .last_mut()
+                .expect("an id is forgotten with its last departure");
+            (last.may_be_held, last.held_since) = (true, Some(now));
+        }
     }
 
     /// Starts, continues or ends the hold, and returns the list to answer with.

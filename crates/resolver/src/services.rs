@@ -57,11 +57,13 @@ enum Occasion {
 }
 
 impl ServiceLists {
-    /// Starts from saved lists, so that the first read of the store is compared with them.
-    pub fn new(saved: &Lists, hold: Duration, now: Instant) -> Self {
+    /// Starts from lists that were saved at `revision`, so that the first read of the store is
+    /// compared with them.
+    pub fn new(saved: &Lists, revision: Revision, hold: Duration, now: Instant) -> Self {
         let state = |list| ServiceState::from_saved(list, hold, now);
         Self {
             lists: saved.clone(),
+            revision,
             states: (saved.iter())
                 .map(|(name, list)| (name.clone(), state(list)))
                 .collect(),

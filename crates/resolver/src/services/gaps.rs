@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 use tidewater_client::{
     Client, Error, Result, Revision,
     discovery::{InstanceKeys, RECORDS},
+    wire::operatorpb::FindTimeResponse,
 };
 
 use super::{Occasion, ServiceLists};
 use crate::{
     history::{self, History, Step},
     hold::{Times, WINDOW},
-    list::Entries,
+    list::{Entries, Lists},
 };
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -27,6 +28,32 @@ pub struct Listing {
     pub entries: Entries,
     pub cluster: u64,
     pub revision: Revision,
+}
+
+/// Turns the store's dates into instants.
+struct Clock {
+    now: Instant,
+    /// The store's Unix time at `now`.
+    store_now: u64,
+    /// How far the replay has come.
+    at: Instant,
+}
+
+impl Clock {
+    fn starting_at(found: &FindTimeResponse) -> Self {
+        let now = Instant::now();
+        let mut clock = Self {
+            now,
+            store_now: found.now,
+            at: now,
+        };
+        clock.at = clock.instant_of(found.time);
+        clock
+    }
+
+    fn instant_of(&self, time: u64) -> Instant {
+        self.now - Duration::from_secs(self.store_now.saturating_sub(time))
+    }
 }
 
 impl ServiceLists {
@@ -47,47 +74,68 @@ impl ServiceLists {
             Err(error) if history::is_undated(&error) => return Ok(()),
             found => found?,
         };
-        let now = Instant::now();
-        let instant_of = |time| now - Duration::from_secs(found.now.saturating_sub(time));
-        let (start, mut at) = (
-            history::start_of(&found).min(listing.revision),
-            instant_of(found.time),
-        );
-        if self.cluster != Some(listing.cluster)
-            || !(start..=listing.revision).contains(&self.revision)
-        {
+        let mut clock = Clock::starting_at(&found);
+        let start = history::start_of(&found).min(listing.revision);
+        let is_covered = (start..=listing.revision).contains(&self.revision);
+        let mut before_saved = None;
+        if self.cluster != Some(listing.cluster) || !is_covered {
             let entries = history::list_at(client, &listing.prefixes, start).await?;
             // Whoever is missing already left too long ago to be held, unless the history is short.
             let mut occasion = Occasion::Removal;
             if found.earliest < found.oldest || found.earliest == EMPTY_STORE {
                 occasion = Occasion::Change;
                 let first = history::time_after(client, start, listing.revision).await?;
-                at = first.map_or(now, instant_of);
+                clock.at = first.map_or(clock.now, |time| clock.instant_of(time));
             }
-            self.move_to(listing, start);
-            self.replace_entries(entries, occasion, at);
+            // Saved lists that are newer than `start` must not be taken back to it: their instances
+            // would seem to leave there, and to return when they first came.
+            let lists = match self.cluster.is_none() && is_covered {
+                true => before_saved.insert(Self::new(&Lists::new(), start, self.hold, clock.now)),
+                false => &mut *self,
+            };
+            lists.move_to(listing, start);
+            lists.replace_entries(entries, occasion, clock.at);
         }
-        let mut history = History::after(client, &listing.prefixes, self.revision).await?;
+        let from = before_saved.as_ref().unwrap_or(self).revision;
+        let mut history = History::after(client, &listing.prefixes, from).await?;
         if history.cluster() != listing.cluster {
             return Err(Error::Replaced);
         }
+        if let Some(mut past) = before_saved {
+            past.replay(&mut history, self.revision, &mut clock).await?;
+            for (service, list) in &self.lists {
+                let state = past.states.entry(service.clone()).or_default();
+                state.add_saved(list, clock.at, clock.now);
+                past.unsettled.insert(service.clone());
+            }
+            *self = past;
+        }
+        self.replay(&mut history, listing.revision, &mut clock)
+            .await
+    }
+
+    async fn replay(
+        &mut self,
+        history: &mut History,
+        to: Revision,
+        clock: &mut Clock,
+    ) -> Result<()> {
         let times = |now| Times {
             now,
             confirmed: now,
         };
         let apply = |step: Step| {
-            let next = if step.time == 0 {
-                now
-            } else {
-                instant_of(step.time)
+            let next = match step.time {
+                0 => clock.now,
+                time => clock.instant_of(time),
             };
-            if next > at {
-                self.settle_quietly(times(std::mem::replace(&mut at, next)));
+            if next > clock.at {
+                self.settle_quietly(times(std::mem::replace(&mut clock.at, next)));
             }
-            self.apply(&step, at);
+            self.apply(&step, clock.at);
         };
-        let outcome = history.catch_up(listing.revision, PATIENCE, apply).await;
-        self.settle_quietly(times(at));
+        let outcome = history.catch_up(to, PATIENCE, apply).await;
+        self.settle_quietly(times(clock.at));
         outcome
     }
 

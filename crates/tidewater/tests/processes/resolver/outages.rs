@@ -270,3 +270,54 @@ async fn fleet_and_a_filtered_list_stay_right_through_a_rolling_restart_and_two_
     drop(stop);
     consumer.join().unwrap();
 }
+
+/// Writes the listings in one revision, each with an address of its own.
+async fn list_together(cluster: &TestCluster, ids: &[&str]) {
+    let put = |id| Operation::put(format!("/services/api/{id}"), format!("{id}:80"));
+    let txn = ids.iter().map(put).fold(Txn::new(), Txn::then);
+    cluster.client().txn(txn).await.unwrap();
+}
+
+/// Restarts the resolver once it has saved `expected`, and checks that it still answers so.
+async fn restart_keeps(cluster: &TestCluster, resolver: Background, expected: (usize, usize)) {
+    let saved = |held| {
+        saved_state(cluster)
+            .matches(&format!("\"held\":{held}"))
+            .count()
+    };
+    eventually(async || (saved(false), saved(true)) == expected).await;
+    drop(resolver);
+    let (_resolver, at) = start(cluster, &[]);
+    eventually(async || at.get("services/api").1["stale"] == false).await;
+    assert_eq!(live_and_held(&at), expected);
+}
+
+#[tokio::test]
+async fn a_hold_that_follows_a_deployment_outlasts_a_restart_of_the_resolver() {
+    let cluster = TestCluster::start(1).await;
+    list_together(&cluster, &["doomed1", "doomed2", "old"]).await;
+    let (resolver, at) = start(&cluster, &[]);
+    eventually(async || live_and_held(&at) == (3, 0)).await;
+    // Dates are whole seconds, and instances that start together cannot replace each other.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let deployment = Txn::new()
+        .then(Operation::delete(prefix("/services/api/old")))
+        .then(Operation::put("/services/api/renewed", "renewed:80"));
+    cluster.client().txn(deployment).await.unwrap();
+    cluster.expire("/services/api/doomed").await;
+    restart_keeps(&cluster, resolver, (1, 2)).await;
+}
+
+#[tokio::test]
+async fn a_hold_that_is_older_than_the_history_outlasts_a_restart_of_the_resolver() {
+    let cluster = TestCluster::start(1).await;
+    list_together(&cluster, &["a", "b", "c"]).await;
+    let (resolver, at) = start(&cluster, &[]);
+    eventually(async || live_and_held(&at) == (3, 0)).await;
+    cluster.expire("/services/").await;
+    eventually(async || live_and_held(&at) == (0, 3)).await;
+    let head = cluster.client().list(prefix("/")).await.unwrap().revision;
+    cluster.run(&["compact", &head.0.to_string()]);
+    list_together(&cluster, &["new"]).await;
+    restart_keeps(&cluster, resolver, (1, 2)).await;
+}
