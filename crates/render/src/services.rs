@@ -86,14 +86,12 @@ impl Tracked {
             cluster: snapshot.cluster,
             revision: snapshot.revision.expect("a read sets it"),
         };
-        if self.has_to_look_back || self.lists.needs_history(&listing) {
-            // A read that fails part-way must be finished by the next rendering.
-            self.has_to_look_back = true;
+        if self.has_to_look_back {
+            // There is no earlier list to fall back on, so a failure here must leave the file alone.
             self.lists.read_history(&snapshot.client, &listing).await?;
         }
-        let now = Instant::now();
-        self.lists.take_listing(listing, now);
-        self.lists.settle(now, Duration::ZERO);
+        self.lists.catch_up(&snapshot.client, listing).await;
+        self.lists.settle(Instant::now(), Duration::ZERO);
         (self.is_current, self.has_to_look_back) = (true, false);
         Ok(())
     }

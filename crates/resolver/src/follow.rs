@@ -11,7 +11,7 @@ use tidewater_client::{
     mirror::{self, Mirror, Update},
     wire::{Code, Method, errors, pb},
 };
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout_at};
 
 use crate::{
     directory::{Directory, Snapshot, Unanswerable},
@@ -24,8 +24,6 @@ use crate::{
 
 /// Changes are gathered for this long, so that a storm builds each list at most 50 times a second.
 const BATCH_TIME: Duration = Duration::from_millis(20);
-/// Fresh lists wait no longer than this for the history that says why instances have gone.
-const HISTORY_TIME: Duration = Duration::from_secs(10);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
 /// Each try with a wrong password costs a node a password hash.
 const RETRY_AFTER_REJECTION: Duration = Duration::from_secs(3);
@@ -149,7 +147,8 @@ impl Follower<'_> {
                     cluster: mirror.cluster(),
                     revision: mirror.revision(0),
                 };
-                self.take_listing(listing).await;
+                self.backlog.0.clear();
+                self.services.catch_up(self.client, listing).await;
             }
             (Update::Apply(_, events), Kind::Leader) => {
                 let keys = (events.iter()).filter_map(|it| mirror::apply(&mut self.candidates, it));
@@ -161,21 +160,6 @@ impl Follower<'_> {
                 self.update_leaders(ChangedKeys::Any);
             }
         }
-    }
-
-    async fn take_listing(&mut self, listing: Listing) {
-        self.backlog.0.clear();
-        if self.services.needs_history(&listing) {
-            let read = self.services.read_history(self.client, &listing);
-            let outcome = timeout(HISTORY_TIME, read).await;
-            if !matches!(outcome, Ok(Ok(()))) {
-                tracing::warn!(
-                    ?outcome,
-                    "cannot read why instances have gone; they count as vanished"
-                );
-            }
-        }
-        self.services.take_listing(listing, Instant::now());
     }
 
     fn update_leaders(&mut self, changed: ChangedKeys) {

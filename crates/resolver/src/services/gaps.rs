@@ -10,6 +10,7 @@ use tidewater_client::{
     discovery::{InstanceKeys, RECORDS},
     wire::operatorpb::FindTimeResponse,
 };
+use tokio::time::timeout;
 
 use super::{Occasion, ServiceLists};
 use crate::{
@@ -18,6 +19,8 @@ use crate::{
     list::{Entries, Lists},
 };
 
+/// Fresh lists wait no longer than this for the history that says why instances have gone.
+const HISTORY_TIME: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The revision of a store that has never been written to.
 const EMPTY_STORE: i64 = 1;
@@ -57,8 +60,24 @@ impl Clock {
 }
 
 impl ServiceLists {
+    /// Takes in a listing. Lists that cannot read the history still move on, since a limit on watches
+    /// or a compaction may keep it from them for good.
+    pub async fn catch_up(&mut self, client: &Client, listing: Listing) {
+        if self.needs_history(&listing) {
+            let outcome = timeout(HISTORY_TIME, self.read_history(client, &listing)).await;
+            if !matches!(outcome, Ok(Ok(()))) {
+                tracing::warn!(
+                    ?outcome,
+                    "cannot read why instances have gone; they count as vanished"
+                );
+            }
+        }
+        self.move_to(&listing, listing.revision);
+        self.replace_entries(listing.entries, Occasion::Change, Instant::now());
+    }
+
     /// Whether an instance that gets traffic is missing from `listing`, and might be held.
-    pub fn needs_history(&self, listing: &Listing) -> bool {
+    fn needs_history(&self, listing: &Listing) -> bool {
         !self.hold.is_zero()
             && self.lists.iter().any(|(service, list)| {
                 list.serving().any(|instance| {
@@ -137,12 +156,6 @@ impl ServiceLists {
         let outcome = history.catch_up(to, PATIENCE, apply).await;
         self.settle_quietly(times(clock.at));
         outcome
-    }
-
-    /// Takes in a listing. Instances that have gone for no known cause count as vanishing `now`.
-    pub fn take_listing(&mut self, listing: Listing, now: Instant) {
-        self.move_to(&listing, listing.revision);
-        self.replace_entries(listing.entries, Occasion::Change, now);
     }
 
     fn move_to(&mut self, source: &Listing, revision: Revision) {

@@ -328,6 +328,20 @@ async fn a_vanished_service_is_held_after_a_restart_although_another_has_grown()
     assert_eq!(read(&cluster, "out"), "fx=1 web=2 ");
 }
 
+#[tokio::test]
+async fn a_watcher_with_no_watch_to_spare_follows_a_departure() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run(&["limit", "set", "--prefix=/services/", "--watches=1"]);
+    write(&cluster, "in", SERVERS);
+    cluster.run(&["put", "/services/api/1", "h:1"]);
+    let _watcher = Background::start(render(&cluster, &["in:out", "--watch"]));
+    eventually(async || read(&cluster, "out") == "h:1 ").await;
+    cluster.run(&["put", "/services/api/2", "h:2"]);
+    eventually(async || read(&cluster, "out") == "h:1 h:2 ").await;
+    cluster.run(&["del", "/services/api/1"]);
+    eventually(async || read(&cluster, "out") == "h:2 ").await;
+}
+
 #[test]
 fn a_killed_runs_hidden_file_is_deleted_and_a_running_ones_is_not() {
     let cluster = TestCluster::stopped(spec(1));
