@@ -5,7 +5,7 @@ use std::{fs, process::Command};
 use super::{curl, dig, fetch, saved_state, start};
 use crate::{
     certificates::Authority,
-    support::{TestCluster, eventually, succeed},
+    support::{Background, TestCluster, eventually, succeed},
 };
 
 #[tokio::test]
@@ -168,7 +168,7 @@ async fn a_resolver_that_may_not_read_records_holds_an_instance_that_restarts() 
     let register = |check: &str| {
         let mut command = cluster.tidewater(&["register", "api", "127.0.0.2:80", "--id=1"]);
         command.args(["--ttl=120", "--user=root:secret", "--check-command", check]);
-        crate::support::Background::start(command)
+        Background::start(command)
     };
     let instance = register("true");
     let (_resolver, at) = start(&cluster, &["--user=web:secret"]);

@@ -11,7 +11,10 @@ use serde_json::Value;
 use tidewater_client::{Operation, Txn};
 
 use super::{Listeners, dig, saved_state, start, start_at};
-use crate::support::{Background, TestCluster, eventually, prefix, spec};
+use crate::{
+    shortcuts::compact,
+    support::{Background, TestCluster, eventually, prefix, spec},
+};
 
 fn register(cluster: &TestCluster, id: u8, ttl: &str) -> Background {
     Background::start(cluster.tidewater(&[
@@ -316,8 +319,8 @@ async fn a_hold_that_is_older_than_the_history_outlasts_a_restart_of_the_resolve
     eventually(async || live_and_held(&at) == (3, 0)).await;
     cluster.expire("/services/").await;
     eventually(async || live_and_held(&at) == (0, 3)).await;
-    let head = cluster.client().list(prefix("/")).await.unwrap().revision;
-    cluster.run(&["compact", &head.0.to_string()]);
+    let client = cluster.client();
+    compact(&client, client.list(prefix("/")).await.unwrap().revision).await;
     list_together(&cluster, &["new"]).await;
     restart_keeps(&cluster, resolver, (1, 2)).await;
 }
