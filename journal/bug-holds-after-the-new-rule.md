@@ -1,6 +1,6 @@
 # The new rule for holds emptied a list, ended a hold and froze a file
 
-**Found by** a test of [that change](bug-holds-and-baselines.md) on real processes (fix8-1, fix8-7, fix8-2). 0.4.0 has none of these.
+**Found by** a test of [that change](bug-holds-and-baselines.md) on real processes (0.4/fix8-1, 0.4/fix8-7, 0.4/fix8-2). 0.4.0 has none of these.
 
 | How it showed | Cause | Fix |
 |---|---|---|
