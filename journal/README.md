@@ -482,3 +482,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A waiting node listed a running member as absent](bug-running-member-listed-as-absent.md)
 - [The node that was read reported its clock's steps, and not the one that dated the log](bug-wrong-node-reported-a-step.md)
 - [The archive's new guards got in the way of plain use](bug-archive-guards-in-plain-use.md)
+- [The new rule for holds emptied a list, ended a hold and froze a file](bug-holds-after-the-new-rule.md)
