@@ -126,7 +126,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Serve(args) => {
-            small_node::restart_with_fewer_arenas()?;
+            small_node::restart_with_fewer_arenas();
             tidewater_server::serve(args).map(|()| ExitCode::SUCCESS)
         }
         Command::Init(args) => found::init(&args),

@@ -3,26 +3,43 @@
 //! jemalloc makes four arenas for each core, and each keeps the most that its threads have needed.
 //! Their number is fixed before `main` runs, so only a new start of the program can change it.
 
-use std::{env, os::unix::process::CommandExt, process::Command};
+use std::{
+    convert::Infallible,
+    env,
+    ffi::{CString, NulError, OsString},
+    os::unix::ffi::OsStringExt,
+};
 
-use anyhow::Context;
+use nix::unistd::execve;
 
 const OPTIONS: &str = "_RJEM_MALLOC_CONF";
 const SMALL_BYTES: u64 = 4 << 30;
 const MEMORY_PER_ARENA: u64 = 256 << 20;
 
-/// Returns if the node is not small, or its allocator has been given options.
-pub fn restart_with_fewer_arenas() -> anyhow::Result<()> {
+/// Returns if the node is not small, its allocator has been given options, or the start fails.
+pub fn restart_with_fewer_arenas() {
     let memory = tidewater_server::available_memory();
     if memory >= SMALL_BYTES || env::var_os(OPTIONS).is_some() {
-        return Ok(());
+        return;
     }
     let arenas = (memory / MEMORY_PER_ARENA).max(1);
-    let mut args = env::args_os();
-    let error = Command::new(env::current_exe()?)
-        .arg0(args.next().unwrap_or_default())
-        .args(args)
-        .env(OPTIONS, format!("narenas:{arenas}"))
-        .exec();
-    Err(error).context("cannot restart with fewer allocator arenas")
+    let options = format!("narenas:{arenas}");
+    let Err(error) = restart(&options);
+    eprintln!(
+        "warning: cannot restart with fewer allocator arenas, so set {OPTIONS}={options}: {error}"
+    );
+}
+
+/// A failed `Command::exec` would leave SIGPIPE fatal.
+fn restart(options: &str) -> anyhow::Result<Infallible> {
+    let program = CString::new(env::current_exe()?.into_os_string().into_vec())?;
+    let variables = env::vars_os()
+        .chain([(OPTIONS.into(), options.into())])
+        .map(|(name, value)| [name, value].join("=".as_ref()));
+    let (args, variables) = (c_strings(env::args_os())?, c_strings(variables)?);
+    Ok(execve(&program, &args, &variables)?)
+}
+
+fn c_strings(texts: impl Iterator<Item = OsString>) -> Result<Vec<CString>, NulError> {
+    texts.map(|text| CString::new(text.into_vec())).collect()
 }

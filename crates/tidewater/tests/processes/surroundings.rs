@@ -252,6 +252,25 @@ async fn a_small_node_has_arenas_by_its_memory_and_not_by_its_cores() {
 }
 
 #[tokio::test]
+async fn a_small_node_serves_although_it_cannot_run_itself_again() {
+    // The node runs under a name that has been deleted.
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let link = folder.path().join("tidewater");
+    let prelude = format!(
+        r#"ulimit -d {}; ln "$1" {link:?}; exec 9<{link:?}; rm {link:?}
+           shift; set -- /proc/self/fd/9 "$@""#,
+        1536 << 10
+    );
+    let mut cluster = after(&prelude, 1);
+    cluster.start_all().await;
+    assert!(has_logged(&cluster, 0, &["fewer allocator arenas"]));
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(0).unwrap())).unwrap();
+    let ignored = status.lines().find_map(|it| it.strip_prefix("SigIgn:\t"));
+    let ignored = u64::from_str_radix(ignored.unwrap(), 16).unwrap();
+    assert_ne!(ignored & (1 << (nix::libc::SIGPIPE - 1)), 0);
+}
+
+#[tokio::test]
 async fn the_default_quota_follows_a_change_of_the_memory_limit() {
     let mut cluster = after(&format!("ulimit -S -d {}", 4 << 20), 1);
     cluster.start_all().await;
