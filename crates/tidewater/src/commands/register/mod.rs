@@ -224,7 +224,11 @@ impl Registrar {
                 }
                 interrupt = interrupts.next() => {
                     // Many servers take SIGHUP as a request to reload, and keep running.
-                    if interrupt.signal() != Signal::SIGHUP && stopped_by.replace(interrupt).is_none() {
+                    if interrupt.signal() == Signal::SIGHUP {
+                        job.forward_to_first(interrupt).await;
+                        continue;
+                    }
+                    if stopped_by.replace(interrupt).is_none() {
                         self.deregister_quickly().await;
                         tokio::select! {
                             outcome = job.outcome() => break outcome,
@@ -232,7 +236,8 @@ impl Registrar {
                             _ = interrupts.next() => {}
                         }
                     }
-                    job.forward_to_first(interrupt).await;
+                    // A shell puts off its trap until the server in its foreground has ended.
+                    job.forward(interrupt).await;
                 }
             }
         };

@@ -98,6 +98,20 @@ async fn a_hangup_reaches_the_command_and_not_its_workers() {
 }
 
 #[tokio::test]
+async fn a_script_with_a_trap_is_stopped_while_its_server_runs_in_the_foreground() {
+    let cluster = TestCluster::start(1).await;
+    let script = "trap 'echo cleaned; exit' TERM INT
+        sh -c 'echo ready; exec sleep 600'
+        while true; do sleep 0.05; done";
+    for signal in [Signal::SIGTERM, Signal::SIGINT] {
+        let running = register(&cluster, "api a -- sh -c", &[script]);
+        assert_eq!(running.line(), "ready");
+        running.signal(signal);
+        assert_eq!(running.line(), "cleaned");
+    }
+}
+
+#[tokio::test]
 async fn a_check_leaves_nothing_although_its_children_leave_its_group() {
     let cluster = TestCluster::start(1).await;
     let [hung, orphan] = ["hung", "orphan"].map(|name| cluster.dir().join(name));
