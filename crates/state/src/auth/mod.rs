@@ -252,7 +252,7 @@ impl Auth {
     }
 
     /// Admits root, `owner`, and whoever may write a key that one of the owner's roles names. Those are
-    /// `last_roles` if there is no such user.
+    /// `last_roles` if there is no such user. The root role does not count.
     pub(crate) fn may_write_with(
         &self,
         caller: &Caller,
@@ -263,8 +263,10 @@ impl Auth {
             return Ok(());
         };
         let roles = [&user.roles, self.roles_of_user(owner).unwrap_or(last_roles)];
-        let [ours, theirs] =
-            roles.map(|names| (names.iter()).filter_map(|name| Some(&self.roles.get(name)?.write)));
+        let [ours, theirs] = roles.map(|names| {
+            let names = names.iter().filter(|name| *name != ROOT);
+            names.filter_map(|name| Some(&self.roles.get(name)?.write))
+        });
         require(coverage::meet(ours, theirs), errors::PERMISSION_DENIED)
     }
 

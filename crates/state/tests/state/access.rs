@@ -299,6 +299,12 @@ fn roots_lease_and_a_deleted_users_are_closed_to_other_writers() {
         store.terms.rules = rules;
         let colleague = add_user(&mut store, "colleague", Some(("b", "e")));
         let stranger = add_user(&mut store, "stranger", Some(("c", "w")));
+        let add_root = AuthOp::RoleAdd(pb::AuthRoleAddRequest {
+            name: "root".into(),
+        });
+        for op in [add_root, permit("root", Type::Readwrite, "a", "z")] {
+            store.apply_as(&Caller::Server, Op::auth(op)).unwrap();
+        }
         let root = Caller::Certificate {
             user: "root".into(),
         };
