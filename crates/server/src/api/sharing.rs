@@ -110,7 +110,11 @@ pub(super) async fn assign(
         let digest = found.digest();
         let has_news = digest != request.known_digest;
         let is_gathering = !found.has_begun && Instant::now() < gathered_at;
-        let toggle = next_toggle(call, &claim, &found, lease_clock).map(|it| it.toggle_idleness());
+        // Nobody lags while the workers gather.
+        let toggle = match is_gathering {
+            true => None,
+            false => next_toggle(call, &claim, &found, lease_clock).map(|it| it.toggle_idleness()),
+        };
         let limits = &call.server().config.limits.requests;
         let take = (!found.due.is_empty()).then(|| worker.take(&found.due, rand::random(), limits));
         // The worker hears of each batch before the next, which a tenant's limits may delay or refuse.
@@ -168,7 +172,7 @@ fn next_toggle(
     lease_clock: Duration,
 ) -> Option<Progress> {
     let mut laggards = call.server().laggards.lock();
-    let mut overdue = laggards.overdue(claim, &found.lagging, lease_clock);
+    let mut overdue = laggards.overdue(claim, found, lease_clock);
     // An older node would never end the idleness of a worker that asks it.
     let may_pass_over = call.node().rules() >= Rules::Format6;
     (found.comeback.clone()).or(overdue.pop().filter(|_| may_pass_over))

@@ -57,6 +57,8 @@ pub struct Assignment {
     pub due: Vec<u32>,
     /// Whether any of the name's partitions has an owner.
     pub has_begun: bool,
+    /// Whether this worker's claim holds and is not idle. If not, `lagging` says nothing.
+    pub is_active: bool,
     /// The other workers to whom free partitions fall.
     pub lagging: Vec<Progress>,
     /// This worker's own, if it counts as idle and should no longer.
@@ -68,6 +70,7 @@ pub struct Assignment {
 struct Share {
     quota: usize,
     due: Vec<u32>,
+    is_active: bool,
     lagging: Vec<Progress>,
     comeback: Option<Progress>,
 }
@@ -134,6 +137,7 @@ impl Worker {
             partitions: partitions.collect(),
             due: share.due,
             has_begun: !occupants.is_empty(),
+            is_active: share.is_active,
             lagging: share.lagging,
             comeback: share.comeback,
         })
@@ -158,6 +162,7 @@ impl Worker {
         let progress = |rank: usize| Progress::new(claims[rank], held[rank]);
         let mut share = Share {
             quota: quotas[own],
+            is_active: !idle[own],
             ..Share::default()
         };
         let mut undealt = &free[..];
@@ -175,8 +180,15 @@ impl Worker {
         }
         // A limit counts every worker's partitions. If all would not fit, the others would release this
         // one's share in vain.
-        let has_room =
-            || self.fitting(state, caller, &free) == free.len() && self.fits(state, caller, 1);
+        // What they would release is not counted as room, since it may be under other limits.
+        let has_room = || {
+            let mut idle = idle.clone();
+            idle[own] = false;
+            let quota = quotas_without_idle(self.count as usize, &held, &idle)[own];
+            let lack = quota.saturating_sub(held[own]).max(free.len());
+            let longest = Vec::from_iter((0..self.count).rev().take(lack));
+            self.fitting(state, caller, &longest) == lack && self.fits(state, caller, 1)
+        };
         share.comeback = (idle[own] && has_room()).then(|| progress(own));
         share
     }

@@ -12,7 +12,7 @@ use tidewater_wire::{
     pb::{self, compare::TargetUnion, request_op::Request},
 };
 
-use super::Claim;
+use super::{Assignment, Claim};
 use crate::{Op, Record, has};
 
 /// One version of a worker's claim, and how many partitions the worker had with it.
@@ -73,25 +73,31 @@ impl Laggards {
     /// A name is forgotten when nobody has asked about it here for this long.
     const MEMORY: Duration = Duration::from_secs(60);
 
-    /// Notes all the `lagging` workers under the name of `claim`, and returns those that are now to be
-    /// made idle. `now` is the lease clock, which stands while faults or overload hold every worker up.
-    pub fn overdue(&mut self, claim: &Claim, lagging: &[Progress], now: Duration) -> Vec<Progress> {
+    /// Notes the lagging workers that the worker of `claim` has `found`, and returns those that are now to
+    /// be made idle. `now` is the lease clock, which stands while faults or overload hold every worker up.
+    pub fn overdue(&mut self, claim: &Claim, found: &Assignment, now: Duration) -> Vec<Progress> {
         if now >= self.swept_at + Self::MEMORY {
             (self.by_prefix).retain(|_, it| now < it.looked_at + Self::MEMORY);
             self.swept_at = now;
         }
+        if !found.is_active {
+            return Vec::new();
+        }
         let before = self.by_prefix.remove(&claim.prefix);
-        let since = |worker| *(before.as_ref().and_then(|it| it.since.get(worker))).unwrap_or(&now);
-        if !lagging.is_empty() {
+        let mut since = before.map(|it| it.since).unwrap_or_default();
+        let began = |it: &Progress| (it.clone(), since.get(it).copied().unwrap_or(now));
+        let others: Vec<_> = found.lagging.iter().map(began).collect();
+        // A worker never lists itself, and asking in vain is no progress.
+        since.retain(|it, _| it.key == claim.key && !found.due.is_empty());
+        since.extend(others.iter().cloned());
+        if !since.is_empty() {
             let watched = Watched {
                 looked_at: now,
-                since: lagging.iter().map(|it| (it.clone(), since(it))).collect(),
+                since,
             };
             (self.by_prefix).insert(Bytes::copy_from_slice(&claim.prefix), watched);
         }
-        let overdue = lagging
-            .iter()
-            .filter(|it| now >= since(it) + Self::PATIENCE);
-        overdue.cloned().collect()
+        let overdue = |(worker, began)| (now >= began + Self::PATIENCE).then_some(worker);
+        others.into_iter().filter_map(overdue).collect()
     }
 }

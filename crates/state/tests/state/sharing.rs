@@ -6,11 +6,16 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_state::{Assignment, Caller, Claim, Laggards, Limits, Op, Turn, Worker};
 use tidewater_wire::{
-    Code, KeyRange, Status, pb,
+    Code, KeyRange, Status,
+    operatorpb::Resource,
+    pb,
     sharingpb::{self, Standing, Standing::*},
 };
 
-use crate::store::{Store, put, txn};
+use crate::{
+    store::{Store, put, txn},
+    tenants,
+};
 
 fn claim(key: &str, token: i64, lease: i64) -> Result<Claim, Status> {
     let key = key.to_owned().into();
@@ -376,11 +381,15 @@ fn a_worker_that_takes_nothing_is_passed_over_until_it_asks_again() {
     let (idle, asking) = (&workers[0], &workers[1..]);
     let (mut laggards, of_name) = (Laggards::default(), claim("job/1-0+shared", 1, 1).unwrap());
     name.settle(asking);
-    let lagging = name.assignment(&asking[0]).lagging;
+    let lagging = name.assignment(&asking[0]);
+    let caught_up = Assignment {
+        lagging: Vec::new(),
+        ..lagging.clone()
+    };
     let mut overdue = |lagging, after| laggards.overdue(&of_name, lagging, after);
     assert_eq!(overdue(&lagging, Duration::ZERO), []);
     // One that has had nothing to take meanwhile gets the whole time again.
-    assert_eq!(overdue(&[], Laggards::PATIENCE / 2), []);
+    assert_eq!(overdue(&caught_up, Laggards::PATIENCE / 2), []);
     assert_eq!(overdue(&lagging, Laggards::PATIENCE), []);
     let [found] = &overdue(&lagging, Laggards::PATIENCE * 2)[..] else {
         panic!("one worker should be overdue");
@@ -395,6 +404,40 @@ fn a_worker_that_takes_nothing_is_passed_over_until_it_asks_again() {
     assert_eq!(name.settle(&workers), 2);
     name.assert_even(&workers, 7);
     assert_eq!(name.assignment(idle).comeback, None);
+}
+
+#[test]
+fn no_call_of_a_laggard_or_a_bystander_gives_it_more_time() {
+    let mut name = Name::default();
+    let claims = [(); 4].map(|()| name.claim("partitions=6"));
+    let workers = (claims.clone()).map(|it| Worker::new(it, Bytes::new()).unwrap());
+    let (active, refused, idle, leaving) = (0, 1, 2, 3);
+    name.apply(deletion("job/4-0+partitions=6"));
+    name.apply(name.assignment(&workers[active]).lagging[1].toggle_idleness());
+    name.settle(&workers[..1]);
+    let mut laggards = Laggards::default();
+    let mut ask =
+        |at: usize, now| laggards.overdue(&claims[at], &name.assignment(&workers[at]), now);
+    for at in [active, refused, idle, leaving] {
+        assert_eq!(ask(at, Duration::ZERO), []);
+    }
+    assert_eq!(ask(active, Laggards::PATIENCE).len(), 1);
+}
+
+#[test]
+fn an_idle_worker_comes_back_only_when_its_share_fits() {
+    let mut name = Name::default();
+    let small = [name.worker(8)];
+    let large = Worker::new(name.claim("partitions=8"), vec![0; 1000].into()).unwrap();
+    name.apply(name.assignment(&small[0]).lagging[0].toggle_idleness());
+    name.settle(&small);
+    name.assert_even(&small, 8);
+    for (room, fits) in [(3000, false), (6000, true)] {
+        let bytes = name.store.state.live_bytes() + room;
+        let limit = tenants::on_prefix("job/", Resource::Bytes, bytes);
+        name.apply(tenants::set(&[limit]));
+        assert_eq!(name.assignment(&large).comeback.is_some(), fits);
+    }
 }
 
 #[test]

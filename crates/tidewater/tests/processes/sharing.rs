@@ -243,8 +243,11 @@ async fn a_worker_that_never_asks_leaves_no_partition_without_an_owner() {
     let session = client.session(LONG_TTL).await.unwrap();
     let claim = "s/idle-0+partitions=4";
     let token = session.put(claim, "").await.unwrap();
-    let mut worker = join(&session, 4, Duration::ZERO).await;
+    let began = Instant::now();
+    let mut worker = join(&session, 4, Duration::from_secs(6)).await;
     let owned = take(&mut worker, 4).await;
+    // Its 10 s count from the end of the gathering. The lease clock moves in steps.
+    assert!(began.elapsed() > Duration::from_secs(13));
 
     let request = sharingpb::AssignRequest {
         claim: Some(sharingpb::Claim {
