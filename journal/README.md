@@ -485,3 +485,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [The new rule for holds emptied a list, ended a hold and froze a file](bug-holds-after-the-new-rule.md)
 - [A node with under 4 GiB did not start without /proc](bug-small-node-needed-proc.md)
 - [`register` never stopped a script that had a trap](bug-register-never-stopped-a-script.md)
+- [A refused worker was never passed over, or came back at once](bug-refused-worker-was-not-passed-over.md)
