@@ -4,10 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidewater.DevCluster.until;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import tidewater.internal.Origin;
+import tidewater.wire.TxnRequest;
 
 class ViewTest extends OneNode {
   @Test
@@ -64,6 +67,26 @@ class ViewTest extends OneNode {
     assertEquals(List.of(), heard.take());
     client.put("k", "1");
     assertEquals(List.of("1"), heard.take());
+  }
+
+  @Test
+  void changeWhoseDeliveryFailedComesAgain() throws Exception {
+    var from = Origin.of(other.txn(TxnRequest.getDefaultInstance()).getHeader(), 0);
+    var key = ByteString.copyFromUtf8("k");
+    var failed = new CompletableFuture<Void>();
+    var heard = new LinkedBlockingQueue<String>();
+    client.loop.execute(
+        () -> client.feed.watch(client.loop.root, key, ByteString.EMPTY, from, events -> {
+          if (!events.isEmpty() && failed.complete(null)) {
+            throw new OutOfMemoryError("planted");
+          }
+          events.forEach(event -> heard.add(event.getKv().getValue().toStringUtf8()));
+        }, () -> heard.add("a gap")));
+    other.put("k", "1");
+    failed.get();
+    other.put("k", "2");
+    assertEquals("1", heard.take());
+    assertEquals("2", heard.take());
   }
 
   @Test

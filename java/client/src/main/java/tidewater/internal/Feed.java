@@ -66,7 +66,8 @@ public final class Feed {
 
   /**
    * Delivers the changes after a read, and an empty list for mere progress. The watch ends with
-   * onGap if it cannot go on, as when history is compacted or the cluster is another.
+   * onGap if it cannot go on, as when history is compacted or the cluster is another. Changes on
+   * which onEvents throws are delivered again.
    */
   public Watch watch(Scope scope, ByteString key, ByteString end, Origin from,
       Consumer<List<Event>> onEvents, Runnable onGap) {
@@ -188,8 +189,15 @@ public final class Feed {
     if (response.getCanceled() || response.getHeader().getClusterId() != watch.cluster) {
       watch.giveUp();
     } else if (!events.isEmpty()) {
+      long before = watch.through;
       lastEventRevision = watch.through = events.get(events.size() - 1).getKv().getModRevision();
-      watch.onEvents.accept(events);
+      try {
+        watch.onEvents.accept(events);
+      } catch (RuntimeException | Error failure) {
+        // Memory may be short, so this takes none. gRPC ends the stream, and the watch resumes.
+        watch.through = before;
+        throw failure;
+      }
     } else if (!response.getCreated()) {
       watch.through = Math.max(watch.through, response.getHeader().getRevision());
       watch.onEvents.accept(events);

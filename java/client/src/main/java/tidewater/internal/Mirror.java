@@ -23,6 +23,8 @@ public final class Mirror {
   private SortedEntries<Entry> entries = new SortedEntries<>();
   /** The changes that {@link #entries} lacks, with null for a deleted key. */
   private final SortedMap<String, Entry> edits = new TreeMap<>();
+  /** Changes that are only partly in {@link #edits}, as after memory ran out. */
+  private List<Event> unfinished = List.of();
   private long revision;
   private long currentAt;
   private boolean wasStale;
@@ -34,31 +36,45 @@ public final class Mirror {
   }
 
   public synchronized Snapshot snapshot() {
+    finishEdits();
     merge();
     long age = Time.since(currentAt);
     return new Snapshot(entries, revision, Duration.ofNanos(age), age >= staleAfter);
   }
 
   synchronized void replace(List<KeyValue> kvs, Origin from) {
-    entries = new SortedEntries<>();
+    var listed = new TreeMap<String, Entry>();
+    kvs.forEach(kv -> listed.put(Text.of(kv.getKey()), new Entry(kv)));
+    entries = new SortedEntries<Entry>().with(listed);
     edits.clear();
-    kvs.forEach(kv -> edits.put(Text.of(kv.getKey()), new Entry(kv)));
+    unfinished = List.of();
     revision = from.revision();
     currentAt = from.sentAt();
     announce();
   }
 
   synchronized void apply(List<Event> events) {
-    for (var event : events) {
-      boolean isDeleted = event.getType() == Event.EventType.DELETE;
-      edits.put(Text.of(event.getKv().getKey()), isDeleted ? null : new Entry(event.getKv()));
-      revision = event.getKv().getModRevision();
-    }
+    finishEdits();
+    unfinished = events;
+    finishEdits();
     // A view that nobody reads must not gather deleted keys without end.
     if (edits.size() > entries.size() / 2) {
       merge();
     }
     announce();
+  }
+
+  private void finishEdits() {
+    for (var event : unfinished) {
+      var kv = event.getKv();
+      // Older changes come again after a failure.
+      if (kv.getModRevision() >= revision) {
+        boolean isDeleted = event.getType() == Event.EventType.DELETE;
+        edits.put(Text.of(kv.getKey()), isDeleted ? null : new Entry(kv));
+        revision = kv.getModRevision();
+      }
+    }
+    unfinished = List.of();
   }
 
   private void merge() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Random;
@@ -48,6 +49,48 @@ class MirrorTest {
       assertAlike(model.tailMap(key), latest.tailMap(key));
       assertAlike(model.subMap(key, key + "5"), latest.subMap(key, key + "5"));
     }
+  }
+
+  @Test
+  void failureHalfWayLeavesOneRevisionsKeys() {
+    var mirror = new Mirror(ByteString.EMPTY, ByteString.EMPTY, Long.MAX_VALUE);
+    var events = List.of(put("a", 2), put("a", 3), put("b", 3));
+    assertThrows(OutOfMemoryError.class, () -> mirror.apply(failingOnce(events)));
+    var whole = mirror.snapshot();
+    assertEquals(List.of("a", "b"), List.copyOf(whole.entries().keySet()));
+
+    mirror.apply(events.subList(0, 1));
+    var kvs = List.of(put("c", 4).getKv(), put("d", 4).getKv());
+    assertThrows(
+        OutOfMemoryError.class, () -> mirror.replace(failingOnce(kvs), new Origin(1, 4, 0)));
+    assertEquals(whole.entries(), mirror.snapshot().entries());
+    assertEquals(3, mirror.snapshot().revision());
+  }
+
+  private static Event put(String key, long revision) {
+    var kv = KeyValue.newBuilder().setKey(Text.key(key)).setModRevision(revision);
+    return Event.newBuilder().setKv(kv).build();
+  }
+
+  /** A list whose last item cannot be had at the first try. */
+  private static <T> List<T> failingOnce(List<T> items) {
+    return new AbstractList<>() {
+      private boolean hasFailed;
+
+      @Override
+      public T get(int place) {
+        if (place == size() - 1 && !hasFailed) {
+          hasFailed = true;
+          throw new OutOfMemoryError("planted");
+        }
+        return items.get(place);
+      }
+
+      @Override
+      public int size() {
+        return items.size();
+      }
+    };
   }
 
   private String anyKey() {
