@@ -102,14 +102,15 @@ class View:
             self._revision = revision
 
     def _apply(self, events: list[Json]) -> None:
+        # Memory can run out anywhere here. The watch resumes from the revision, so that moves last.
+        changes = [(key_value(event["kv"]), event.get("type") == "DELETE") for event in events]
         with self._mutex:
-            for event in events:
-                kv = key_value(event["kv"])
-                if event.get("type") == "DELETE":
+            for kv, is_deleted in changes:
+                if is_deleted:
                     self._kvs.pop(kv.key, None)
                 else:
                     self._kvs[kv.key] = kv
-                self._copy, self._revision = None, kv.mod_revision
+            self._copy, self._revision = None, changes[-1][0].mod_revision
         self._changed.notify()
 
     def _confirm(self, current_at: float) -> None:

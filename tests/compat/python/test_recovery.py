@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 from rig import LONG_TTL, PATIENCE, NodeTest, until
 from tidewater import Client, Fenced, Grant, Stopped, TimedOut, aio
 from tidewater._failures import Failure, parse_reply
+from tidewater._wire import encode, key_value
 
 
 def found(*addresses: str) -> list[tuple[object, ...]]:
@@ -34,6 +35,17 @@ class RecoveryTest(NodeTest):
     async def test_a_key_without_a_lease_is_no_leader(self) -> None:
         await self.client.put("e/previous", "nobody")
         self.assertIsNone((await self.view("e/")).snapshot().leader)
+
+    async def test_a_view_takes_no_half_of_a_revision(self) -> None:
+        view = await self.view("v/")
+        revision = view.snapshot().revision
+        kvs = [{"key": encode(key), "mod_revision": revision + 1} for key in ("v/a", "v/b")]
+        with (
+            patch("tidewater._views.key_value", side_effect=[key_value(kvs[0]), MemoryError]),
+            self.assertRaises(MemoryError),
+        ):
+            view._apply([{"kv": kv} for kv in kvs])
+        self.assertEqual((view.snapshot().values, view.snapshot().revision), ({}, revision))
 
     async def test_a_starting_node_has_applied_nothing(self) -> None:
         with self.assertRaises(Failure) as raised:
