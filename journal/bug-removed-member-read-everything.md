@@ -4,7 +4,7 @@
 
 **Cause.** A replica is in no list, so its certificate is its whole claim, and nothing tied a certificate to a member.
 
-**Fix.** From format 6 on, each member logs the SHA-256 of the certificate that it dials with. A replica does so only if it shares a member's. A certificate that only former members have shown is refused on every lane that carries data, at the handshake and on open links. The control lane stays open, since that is how a member that was away learns of its removal.
+**Fix.** From format 6 on, each member logs the SHA-256 of the certificate that it dials with. A replica does so only if it shares a member's. A certificate that only former members have shown is refused on every lane that carries data, at the handshake and on open links. The control lane stays open, since that is how a member that was away learns of its removal. Calls are judged [one by one](bug-bar-kept-a-successor-out.md).
 
 It needs no new command. A new certificate passes, and so does the old one once a member has joined with it. To let that member join, nothing is barred while some member has shown no certificate. No node bars its own, or a cluster that was restarted with a barred one could never commit the record that lifts the bar.
 
@@ -17,6 +17,6 @@ It needs no new command. A new certificate passes, and so does the old one once 
 
 **Cost.** To make a removed member's machine a replica, issue it a new certificate. So must a replica that shared only that member's, and has not run in format 6. The state keeps the last 1,024 records.
 
-**Left.** The bar is lifted while a new member has yet to catch up, and a restore or takeover forgets the records. A certificate that others share, or that of a member removed before format 6, cannot be told from a rightful one. The control lane can still be used to disturb elections. Revocation ends all of these. The script now adds a learner that never starts.
+**Left.** The bar is lifted while a new member has yet to catch up, and a restore or takeover forgets the records. A certificate that others share, or that of a member removed before format 6, cannot be told from a rightful one. The control lane can still be used to disturb elections, and a call to announce a successor. Revocation ends all of these. The script now adds a learner that never starts.
 
 **Tests.** `a_removed_members_certificate_gets_no_data_until_it_is_a_members_again`, `only_what_nobody_present_has_shown_is_barred`.

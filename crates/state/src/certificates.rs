@@ -82,6 +82,14 @@ mod tests {
     }
 
     #[test]
+    fn the_hash_is_that_of_a_release_which_skips_the_records() {
+        let mut state = State::default();
+        show(&mut state.certificates, "own", 1, &[1]);
+        assert_eq!(state.certificates.0.len(), 1);
+        assert_eq!(state.hash(), State::default().hash());
+    }
+
+    #[test]
     fn only_what_nobody_present_has_shown_is_barred() {
         let mut all = Certificates::default();
         for (digest, member) in [("old", 1), ("old", 2), ("new", 1), ("own", 2), ("site", 3)] {

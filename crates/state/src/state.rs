@@ -57,6 +57,7 @@ pub struct State {
     pub(crate) members: Arc<Vec<pb::Member>>,
     /// Only in a backup: see [`State::peer_urls`]. It is saved but not hashed.
     pub(crate) peer_urls: Vec<String>,
+    /// Saved but not hashed, or 0.4.0, which skips them, would call a backup damaged.
     pub(crate) certificates: crate::Certificates,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
@@ -412,9 +413,6 @@ impl State {
         }
         for member in self.members() {
             hasher.update(&member.encode_length_delimited_to_vec());
-        }
-        for shown in self.certificates.0.iter() {
-            hasher.update(&shown.encode_length_delimited_to_vec());
         }
         for alarm in self.alarms() {
             hasher.update(&alarm.encode_length_delimited_to_vec());

@@ -92,7 +92,10 @@ pub fn answer_calls(
         if is_stopping() {
             return Ok(());
         }
-        stream.send(&answer(request))?;
+        stream.send(&match connection.trust.check_request(&request) {
+            Ok(()) => answer(request),
+            Err(reason) => Err(reason.to_owned()).into(),
+        })?;
     }
 }
 

@@ -29,17 +29,25 @@ impl CertificateBar {
     }
 
     /// The control lane carries no data, and is how a member that was away learns of its removal.
+    /// Calls are judged one by one.
     pub(super) fn check(
         &self,
         chain: &[CertificateDer],
         lane: Lane,
         own: &PeerTls,
     ) -> Result<(), &'static str> {
-        let Some(digest) = chain
-            .first()
-            .filter(|_| lane != Lane::Control)
-            .map(digest_of)
-        else {
+        match lane {
+            Lane::Control | Lane::Calls => Ok(()),
+            Lane::Bulk | Lane::Answers => self.check_for_data(chain, own),
+        }
+    }
+
+    pub(super) fn check_for_data(
+        &self,
+        chain: &[CertificateDer],
+        own: &PeerTls,
+    ) -> Result<(), &'static str> {
+        let Some(digest) = chain.first().map(digest_of) else {
             return Ok(());
         };
         let (certificates, members) = self.0.lock().clone();

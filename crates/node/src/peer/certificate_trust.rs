@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use rustls::pki_types::CertificateDer;
 
 use super::{Credentials, Lane, certificate_bar::CertificateBar};
-use crate::config::PeerTls;
+use crate::{config::PeerTls, machine::Request};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -39,6 +39,16 @@ impl CertificateTrust {
             Some(_) => Err("its certificate has been revoked, or its authority withdrawn"),
         };
         verdict.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))
+    }
+
+    /// Whether the other end may have an answer to `request`.
+    pub fn check_request(&self, request: &Request) -> Result<(), &'static str> {
+        match &self.0 {
+            Some(it) if !request.is_open_to_former_members() => {
+                it.bar.check_for_data(&it.chain, &it.tls)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Waits until the certificate is refused.

@@ -2,7 +2,7 @@
 
 use std::{
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use rcgen::CertifiedKey;
@@ -10,9 +10,10 @@ use rustls::{
     ClientConfig, RootCertStore, ServerConfig, pki_types::PrivateKeyDer,
     server::WebPkiClientVerifier,
 };
-use tidewater_node::{Fatal, NodeConfig, PeerTls};
+use tidewater_node::{BackupHeader, Fatal, Founding, Node, NodeConfig, PeerTls};
+use tidewater_state::State;
 use tidewater_storage::MemDisk;
-use tidewater_wire::NodeId;
+use tidewater_wire::{Generation, NodeId};
 use tokio::time::sleep;
 
 use crate::{membership::joiner, support::*};
@@ -119,8 +120,8 @@ async fn a_certificate_that_is_not_a_peers_gets_no_data() {
     assert!(replica.node().state().get(b"later").is_none());
 }
 
-#[tokio::test]
-async fn a_removed_members_certificate_gets_no_data_until_it_is_a_members_again() {
+/// Two members, a stopped third that has been removed, and the certificate that only it had.
+async fn after_a_removal() -> (Cluster, Member, PeerTls) {
     let [common, own] = certificates();
     let adjust = |it: &mut NodeConfig| secure(it, if it.name == "n2" { &own } else { &common });
     let mut cluster = Cluster::start_with(3, adjust).await;
@@ -158,27 +159,73 @@ async fn a_removed_members_certificate_gets_no_data_until_it_is_a_members_again(
         _ = cluster.node(0).remove_member(id).await;
         sleep(Duration::from_millis(20)).await;
     }
-
-    // The peer port may learn of the removal a moment later than this test.
-    loop {
-        assert!(started.elapsed() < PATIENCE, "replicas still get in");
-        let mut replica = Member::new("replica");
-        replica.config.replica_of = cluster.members[0].urls();
-        secure(&mut replica.config, &own);
-        let starting = replica.begin();
-        sleep(Duration::from_secs(1)).await;
-        if !starting.is_finished() {
-            break;
-        }
+    // A peer port learns of the removal before its node answers a later write.
+    cluster.converge().await;
+    for node in cluster.running() {
+        put(node, "secret").await;
     }
+    (cluster, removed, own)
+}
+
+#[tokio::test]
+async fn a_restore_with_a_removed_members_certificate_stops_the_old_cluster() {
+    let (old, _, own) = after_a_removal().await;
+    let mut config = Member::new("successor").config;
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    config.data_dir = folder.path().join("data");
+    config.runtime_dir = folder.path().into();
+    secure(&mut config, &own);
+    let cluster = old.node(0).cluster_id();
+    let backup = BackupHeader {
+        cluster,
+        generation: Generation::of(cluster, None),
+        taken_at: SystemTime::now(),
+        position: None,
+    };
+    let mut state = State::default();
+    state.set_peer_urls(old.members.iter().flat_map(Member::urls).collect());
+    let epoch = backup.taken_at.duration_since(UNIX_EPOCH).unwrap();
+    Founding::begin(&config, 1)
+        .and_then(|it| it.succeeding(&backup, &state, epoch, false, false))
+        .and_then(|it| it.finish(State::default(), |_| Ok(())))
+        .unwrap();
+
+    let _successor = Node::start(config).unwrap();
+    for member in &old.members {
+        assert!(matches!(*member.failure().await, Fatal::Superseded(_)));
+    }
+}
+
+#[tokio::test]
+async fn a_removed_member_is_refused_on_an_empty_folder_instead_of_waiting() {
+    let (_cluster, mut removed, _) = after_a_removal().await;
+    removed.disk = MemDisk::new();
+    let starting = removed.begin();
+    eventually("it gives up", || starting.is_finished()).await;
+    let refusal = starting.join().unwrap().err().unwrap().to_string();
+    assert!(refusal.contains("has no member with"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_removed_members_certificate_gets_no_data_until_it_is_a_members_again() {
+    let (cluster, mut removed, own) = after_a_removal().await;
+    let mut replica = Member::new("replica");
+    replica.config.replica_of = cluster.members[0].urls();
+    secure(&mut replica.config, &own);
+    replica.start();
+    sleep(Duration::from_secs(2)).await;
+    assert!(replica.node().state().get(b"secret").is_none());
+    replica.stop().await;
+
     removed.start();
     assert!(matches!(*removed.failure().await, Fatal::Removed(_)));
 
     let mut newcomer = joiner(&cluster, "newcomer");
     secure(&mut newcomer.config, &own);
     put(cluster.node(0), "key").await;
+    let started = Instant::now();
     while cluster.node(0).members().len() < 3 {
-        assert!(started.elapsed() < 2 * PATIENCE, "it cannot be added");
+        assert!(started.elapsed() < PATIENCE, "it cannot be added");
         _ = cluster.node(0).add_member(newcomer.urls(), true).await;
         sleep(Duration::from_millis(20)).await;
     }

@@ -41,6 +41,18 @@ pub struct Request {
     pub(crate) question: Option<Question>,
 }
 
+impl Request {
+    /// A former member's machine must be able to learn of its removal, and to stop this cluster once it
+    /// runs the successor. Neither answer has keys or values.
+    pub(crate) fn is_open_to_former_members(&self) -> bool {
+        match &self.question {
+            Some(Question::Describe(())) => true,
+            Some(Question::Takeover(call)) => call.announces_a_successor(),
+            _ => false,
+        }
+    }
+}
+
 #[derive(Clone, prost::Oneof)]
 pub(crate) enum Question {
     /// Answered with a [`Description`].

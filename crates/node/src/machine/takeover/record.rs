@@ -281,6 +281,12 @@ pub(crate) struct TakeoverCall {
     pub(super) action: Option<Action>,
 }
 
+impl TakeoverCall {
+    pub(crate) fn announces_a_successor(&self) -> bool {
+        matches!(self.action, Some(Action::Supersede(_)))
+    }
+}
+
 #[derive(Clone, prost::Oneof)]
 pub(super) enum Action {
     #[prost(message, tag = "1")]
