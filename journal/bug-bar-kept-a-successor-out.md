@@ -10,4 +10,4 @@
 
 **Cost.** Whoever has a barred certificate can read the membership, and stop the cluster with a false notice, until it is revoked. Nodes that differed only in these records would raise no alarm.
 
-**Tests.** `a_restore_with_a_removed_members_certificate_stops_the_old_cluster`, `a_removed_member_is_refused_on_an_empty_folder_instead_of_waiting`, `the_hash_is_that_of_a_release_which_skips_the_records`. A barred replica now starts and stays empty, so `a_removed_members_certificate_gets_no_data_until_it_is_a_members_again` looks for the key instead of a start that hangs.
+**Tests.** `a_restore_with_a_removed_members_certificate_stops_the_old_cluster`, `a_removed_member_is_refused_on_an_empty_folder_instead_of_waiting`, `a_removed_members_certificate_gets_a_description_but_no_snapshot`, `the_hash_is_that_of_a_release_which_skips_the_records`. A barred replica now starts and stays empty, so `a_removed_members_certificate_gets_no_data_until_it_is_a_members_again` looks for the key instead of a start that hangs.

@@ -1,16 +1,23 @@
 //! Peers over mutual TLS.
 
 use std::{
+    io::Write,
+    net::TcpStream,
     sync::Arc,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
+use prost::Message;
 use rcgen::CertifiedKey;
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig, pki_types::PrivateKeyDer,
-    server::WebPkiClientVerifier,
+    ClientConfig, ClientConnection, RootCertStore, ServerConfig, StreamOwned,
+    pki_types::PrivateKeyDer, server::WebPkiClientVerifier,
 };
-use tidewater_node::{BackupHeader, Fatal, Founding, Node, NodeConfig, PeerTls};
+use tidewater_node::{
+    BackupHeader, Fatal, Founding, Node, NodeConfig, PeerTls,
+    decoders::{of_message, read_message},
+    machine::Request,
+};
 use tidewater_state::State;
 use tidewater_storage::MemDisk;
 use tidewater_wire::{Generation, NodeId};
@@ -194,6 +201,52 @@ async fn a_restore_with_a_removed_members_certificate_stops_the_old_cluster() {
     for member in &old.members {
         assert!(matches!(*member.failure().await, Fatal::Superseded(_)));
     }
+}
+
+#[tokio::test]
+async fn a_removed_members_certificate_gets_a_description_but_no_snapshot() {
+    /// A running stranger's greeting, for calls.
+    #[derive(Message)]
+    struct Hello {
+        #[prost(uint32, tag = "1")]
+        version: u32,
+        #[prost(fixed64, tag = "3")]
+        from: u64,
+        #[prost(int32, tag = "5")]
+        lane: i32,
+        #[prost(bytes = "vec", tag = "7")]
+        names: Vec<u8>,
+    }
+    /// What a welcome and a response have in common.
+    #[derive(Message)]
+    struct Verdict {
+        #[prost(string, optional, tag = "2")]
+        refusal: Option<String>,
+    }
+
+    let (cluster, _, own) = after_a_removal().await;
+    let address = cluster.members[0].urls()[0].replace("https://", "");
+    let host = address.split(':').next().unwrap().to_owned();
+    let tls = ClientConnection::new(own.client, host.try_into().unwrap()).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(address).unwrap());
+    let mut refusal_of = |frame: &[u8]| {
+        stream.write_all(frame).unwrap();
+        read_message::<Verdict>(&mut stream, 1 << 20)
+            .unwrap()
+            .refusal
+    };
+    let hello = Hello {
+        version: 1,
+        from: 1,
+        lane: 2,
+        // Field 4 is the newest format that it knows.
+        names: vec![0x20, tidewater_node::FORMAT],
+    };
+    let [describe, snapshot] = [[0x0a, 0], [0x10, 0]].map(|it| Request::decode(&it[..]).unwrap());
+    assert_eq!(refusal_of(&of_message(&hello)), None);
+    assert_eq!(refusal_of(&of_message(&describe)), None);
+    let refusal = refusal_of(&of_message(&snapshot)).unwrap();
+    assert!(refusal.contains("a removed member's"), "{refusal}");
 }
 
 #[tokio::test]
