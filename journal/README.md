@@ -487,3 +487,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [`register` never stopped a script that had a trap](bug-register-never-stopped-a-script.md)
 - [A refused worker was never passed over, or came back at once](bug-refused-worker-was-not-passed-over.md)
 - [A view lacked changes after a moment of low memory](bug-view-skips-a-change-when-memory-is-short.md)
+- [The bar on a removed member's certificate kept a successor out](bug-bar-kept-a-successor-out.md)
