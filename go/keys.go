@@ -59,17 +59,25 @@ func isDeletion(event *mvccpb.Event) bool { return event.Type == mvccpb.Event_DE
 // owns is false for nil.
 func (s *Session) owns(kv *mvccpb.KeyValue) bool { return kv.GetLease() == int64(s.id) }
 
+// isSiblingOf reports whether the cluster that granted the session's lease granted the other too. It
+// numbers its leases in order, while those that it inherits get ids at random.
+func (s *Session) isSiblingOf(lease int64) bool {
+	const within = 1 << 40
+	distance := lease - int64(s.id)
+	return -within < distance && distance < within
+}
+
 // listing tells the keys that a registrar has put, and any updates of them, from those that the program
 // creates later. It is nil for a key that is never used again.
 type listing struct {
 	// seen is a revision by which the registrar's keys had been created.
 	seen int64
-	// values identify a put of the registrar's that is applied later still.
+	// values identify a put of the registrar's that is applied later still. It is nil if none can be.
 	values map[string]string
 }
 
 func (l *listing) has(key string, kv *mvccpb.KeyValue) bool {
-	return l == nil || kv.CreateRevision <= l.seen || string(kv.Value) == l.values[key]
+	return l == nil || kv.CreateRevision <= l.seen || l.values != nil && string(kv.Value) == l.values[key]
 }
 
 // deletion deletes the key if the listing has it. So a copy that lands late spares a new one.
@@ -78,8 +86,12 @@ func (l *listing) deletion(key string) clientv3.Op {
 	if l == nil {
 		return deletion
 	}
+	isSeen := clientv3.Compare(clientv3.CreateRevision(key), "<", l.seen+1)
+	if l.values == nil {
+		return when(isSeen, deletion)
+	}
 	return clientv3.OpTxn(
-		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), "<", l.seen+1)},
+		[]clientv3.Cmp{isSeen},
 		[]clientv3.Op{deletion},
 		[]clientv3.Op{when(clientv3.Compare(clientv3.Value(key), "=", l.values[key]), deletion)},
 	)

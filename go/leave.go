@@ -75,8 +75,12 @@ func (i *Instance) deregister(ctx context.Context, session *Session) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	r := i.registrar
+	listed := &listing{seen: r.seen}
+	if r.mayReturn {
+		listed.values = r.values
+	}
 	// The keys go with the session in any case.
-	leased, removal := session.remove(r.keys, &listing{r.seen, r.values}, r.mayReturn), wake.NewOutcome()
+	leased, removal := session.remove(r.keys, listed, r.mayReturn), wake.NewOutcome()
 	go func() {
 		<-leased.Done()
 		err := leased.Err()

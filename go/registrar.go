@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/conn"
 	"tidewater/internal/feed"
 	"tidewater/internal/wake"
 )
@@ -166,7 +167,7 @@ func (r *registrar) putAll() (first *reading, err error) {
 		isOlder := clientv3.Compare(clientv3.ModRevision(r.keys[i]), "<", session.grantedAt+1)
 		return clientv3.OpTxn(r.unlessDrained(r.keys[i], isOlder), []clientv3.Op{r.put(r.keys[i])}, []clientv3.Op{clientv3.OpGet(r.keys[i])})
 	})
-	if r.mayReturn = call.Unanswered; err != nil {
+	if r.mayReturn = mayHavePutUnseen(call, err); err != nil {
 		return nil, err
 	}
 	r.noteLook(answers)
@@ -190,6 +191,9 @@ func (r *registrar) putAll() (first *reading, err error) {
 	}
 	return first, nil
 }
+
+// mayHavePutUnseen is true after a failure too, since a part of the keys may have been put by then.
+func mayHavePutUnseen(call *conn.Call, err error) bool { return call.Unanswered || err != nil }
 
 func (r *registrar) noteLook(answers []answer) {
 	if len(answers) > 0 {
@@ -252,10 +256,10 @@ func (r *registrar) keep(last *reading) {
 }
 
 // wasOwn reports whether a key is left from the instance's last session. A restore leaves it under a
-// lease that nobody renews, so then only its value shows whose it is.
+// lease that nobody renews, so then it goes by the value, unless the key has been put since.
 func (r *registrar) wasOwn(kv *mvccpb.KeyValue) bool {
 	if key := string(kv.Key); r.session.cluster != r.settled.cluster {
-		return string(kv.Value) == r.values[key] && !slices.Contains(r.theirs, key)
+		return string(kv.Value) == r.values[key] && !slices.Contains(r.theirs, key) && !r.session.isSiblingOf(kv.Lease)
 	}
 	return r.settled.owns(kv)
 }
@@ -324,10 +328,11 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 			r.show(registrationStatus{state: Unlisted, session: r.session})
 		}
 		call := r.client.router.Insist()
-		_, err = r.session.transact(ctx, call, len(puts), func(i int) clientv3.Op { return puts[i] })
-		if r.mayReturn = r.mayReturn || call.Unanswered; err != nil {
+		answers, err = r.session.transact(ctx, call, len(puts), func(i int) clientv3.Op { return puts[i] })
+		if r.mayReturn = r.mayReturn || mayHavePutUnseen(call, err); err != nil {
 			return nil, err
 		}
+		r.noteLook(answers)
 		r.session.log.Info("registered again")
 	}
 }

@@ -52,12 +52,12 @@ The line in the nginx file has no test of its own.
 
 **Tests.** `only_a_few_reads_are_repeated_until_a_renewal_overtakes_them`, `TestOnlyAFewReadsAreRepeatedUntilARenewalOvertakesThem`.
 
-## Rust's `leave` takes two round trips (libs-3, open)
+## Rust's `leave` takes two round trips (libs-3)
 
 **Found by** the same test. Since `b2557f2` it reads its keys before it deletes them, within the same 2 s. With round trips of 1.2 s, 47 of 50 drains began while still listed, and none had before.
-The keys still go in the background. Taking the create revision from the registration would save the read; that was not tried.
+The keys still go in the background. [The fix](bug-leaving-and-late-puts.md) takes the revision from the registration.
 
-## Rust's sweep loses to constant updates (libs-6, open)
+## Rust's sweep loses to constant updates (libs-6)
 
 **Found by** the same test. If an outage outlasts `leave`'s 2 s, only the sweep is left, and it names the revision that it read. An instance that updates its own key in every round trip then stays listed
-until its session ends. Before `b2557f2` the sweep deleted whatever it found, which lost confirmed puts (pace-2) and was worse. Going on by the create revision, as Go does, was not tried.
+until its session ends. Before `b2557f2` the sweep deleted whatever it found, which lost confirmed puts (pace-2) and was worse. It [now goes on](bug-leaving-and-late-puts.md) by the create revision, as Go does.

@@ -19,7 +19,10 @@
 
 **0.4/fix7-8.** An instance that began to fail between the backup and the restore was listed for 60 s. It deleted only a listing that it had at its last look. Whoever has the record now counts the listing as its own, and the script gives 0 s. The test is `an_instance_that_has_failed_since_the_backup_is_unlisted`.
 
-**0.4/fix7-7 is open.** An instance that sleeps through a restore still takes a newer one's key with the same value. Two ways to tell a restored key were weighed, and neither was built. Its version is 1, but so is that of a newer key that came after it had expired. Its revision is compacted after a restore, but not after a takeover. The node would have to say which leases it has inherited.
+**0.4/fix7-7.** An instance that slept through a restore took a newer one's key with the same value. A restored key's version is 1, but so is that of a newer key that came after it had expired. Its revision is compacted after a restore, but not after a takeover.
+Its lease tells them apart. A cluster numbers the leases that it grants in order, and gives inherited ones random ids. So a key whose lease is within 2^40 of the instance's new one has been put since the restore, and is left alone. That needs nothing new of the nodes.
+One inherited lease in four million is so near, and its instance is `Replaced` until it expires. Matching the 20 bits that a renamed lease keeps was weighed: it fails for a backup from before the instance's last session. The cost is one more read in Rust after a restore.
+The tests are `newer instance after a restore` and `an_instance_that_sleeps_through_a_restore_leaves_its_id_to_a_newer_one`.
 
 ## Tests
 

@@ -3,6 +3,9 @@
 //! They are deleted whenever they turn up, for as long as their session lives, or until the program
 //! puts one on purpose. A sweep's deletion names the revision that it read, so however late it lands,
 //! it never undoes such a put. An update on the condition that the key is there is not one.
+//!
+//! A registration's key is a stray only as far as its [`Trail`] goes, so one that any client creates
+//! later is spared.
 
 use std::{
     collections::HashMap,
@@ -13,16 +16,39 @@ use bytes::Bytes;
 use tidewater_wire::pb::{self};
 use tokio::sync::watch;
 
-use crate::{LeaseId, txn::Operation};
+use crate::{KeyValue, LeaseId, Revision, txn::Operation};
 
 /// One session's. It gains one for each claim that was in flight when a connection broke.
 #[derive(Debug)]
 pub(crate) struct Strays {
     pub lease: LeaseId,
-    /// With each key, a channel for each [`PutOfStray`], which holds the receiver.
-    pub keys: watch::Sender<HashMap<Bytes, Vec<watch::Sender<()>>>>,
-    /// By key, the deletions of [`Self::delete_now`] that were sent and may yet be applied.
+    pub keys: watch::Sender<HashMap<Bytes, Stray>>,
+    /// By key, the deletions of [`Self::delete_now`] that may yet be applied.
     pub unconfirmed: Mutex<HashMap<Bytes, Operation>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Stray {
+    /// A channel for each [`PutOfStray`], which holds the receiver.
+    pub puts: Vec<watch::Sender<()>>,
+    /// `None` for a key that is never used again.
+    pub trail: Option<Arc<Mutex<Trail>>>,
+}
+
+/// What a registration's puts may have created.
+#[derive(Debug, Default)]
+pub(crate) struct Trail {
+    /// The revision of the last one that was answered.
+    pub seen: Revision,
+    /// The lease and the value of one that was not, and so may be applied at any time.
+    pub unanswered: Option<(LeaseId, Bytes)>,
+}
+
+impl Trail {
+    fn has(&self, entry: &KeyValue) -> bool {
+        Revision(entry.create_revision) <= self.seen
+            || self.unanswered == Some((LeaseId(entry.lease), entry.value.clone()))
+    }
 }
 
 /// Those of all of a client's sessions.
@@ -64,7 +90,7 @@ impl StraysByLease {
         let strays = self.of(put)?;
         let mut in_flight = None;
         strays.keys.send_if_modified(|keys| {
-            if let Some(puts) = keys.get_mut(&put.key) {
+            if let Some(Stray { puts, .. }) = keys.get_mut(&put.key) {
                 let (sender, receiver) = watch::channel(());
                 puts.retain(|put| !put.is_closed());
                 puts.push(sender);
@@ -105,6 +131,11 @@ impl Strays {
             .send_modify(|keys| _ = keys.entry(key).or_default());
     }
 
+    pub fn add_registered(&self, key: Bytes, trail: Arc<Mutex<Trail>>) {
+        self.keys
+            .send_modify(|keys| keys.entry(key).or_default().trail = Some(trail));
+    }
+
     /// Undoes [`Self::add`], for a key that is put on purpose.
     pub fn reclaim(&self, key: &[u8]) {
         self.keys
@@ -113,5 +144,11 @@ impl Strays {
 
     pub fn contains(&self, key: &[u8]) -> bool {
         self.keys.borrow().contains_key(key)
+    }
+
+    pub fn covers(&self, entry: &KeyValue) -> bool {
+        self.keys.borrow().get(&entry.key).is_some_and(|stray| {
+            (stray.trail.as_ref()).is_none_or(|trail| trail.lock().unwrap().has(entry))
+        })
     }
 }

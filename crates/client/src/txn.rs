@@ -167,6 +167,14 @@ impl Condition {
         })
     }
 
+    /// The key does not exist, or was created by `revision`.
+    pub(crate) fn not_created_since(key: impl AsRef<[u8]>, revision: Revision) -> Self {
+        Self(pb::Compare {
+            result: CompareResult::Less.into(),
+            ..Self::created_at(key, revision.next()).0
+        })
+    }
+
     /// The key exists and holds `value`.
     pub fn holds(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
         let value = TargetUnion::Value(owned(value));

@@ -7,8 +7,11 @@ from typing import Self
 from ._sharing import Waiters
 from ._store import Answer, Call, Exchange, Store
 from ._waiting import Signal, Tasks, insist, log, now
-from ._wire import Origin
+from ._wire import Json, Origin, leased_by
 from .errors import Rejected
+
+# More leases than a cluster grants while one of them lives.
+SIBLINGS_WITHIN = 1 << 40
 
 
 class Lease:
@@ -52,6 +55,16 @@ class Lease:
         """Ends the lease if a reply is from another cluster than its own, as after a restore."""
         if origin.cluster != self.granted.cluster:
             self.end()
+
+    def has_sibling(self, key: str) -> list[Json]:
+        """Conditions: the cluster that granted this lease granted the key's too.
+
+        It numbers its leases in order, while those that it inherits get ids at random.
+        """
+        return [
+            leased_by(key, self.id - SIBLINGS_WITHIN) | {"result": "GREATER"},
+            leased_by(key, min(self.id + SIBLINGS_WITHIN, 2**63 - 1)) | {"result": "LESS"},
+        ]
 
     def end(self) -> None:
         self._stop()

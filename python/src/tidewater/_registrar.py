@@ -61,6 +61,7 @@ class Registrar:
         # The keys that were the session's at the last look, each with its cluster's id.
         self._owned: dict[str, str] = {}
         self._keeping: asyncio.Task[None] | None = None
+        self._putting: asyncio.Task[list[Answer]] | None = None
         self._has_deregistered = False
         self._joining, self._putting_again = Call(), Call()
         self._tasks, self._changed = Tasks(), Signal()
@@ -125,7 +126,7 @@ class Registrar:
         return Registration.LISTED if is_certain else Registration.IN_DOUBT
 
     async def deregister(self) -> None:
-        self._has_deregistered = True
+        self._has_deregistered = self._putting_again.is_abandoned = True
         if self._keeping:
             self._keeping.cancel()
         if self.closing.done() or not self._roll:
@@ -138,10 +139,14 @@ class Registrar:
             await backoff.pause()
             await self.store.transact(deletes)
 
+        in_flight = [self._putting] if self._putting and not self._putting.done() else []
         # No condition can stop an unanswered put from being applied after the deletion.
-        if self._joining.unanswered or self._putting_again.unanswered:
+        if in_flight or self._joining.unanswered or self._putting_again.unanswered:
             lease.tasks.repeat("deregister", delete_again)
         await self.store.transact(deletes)
+        if in_flight:
+            await asyncio.wait(in_flight)
+            await self.store.transact(deletes)
         await self._delete_leftovers()
 
     def begin_closing(self) -> None:
@@ -196,8 +201,10 @@ class Registrar:
             await roll.until_outdated(self._sightings)
         # Another process's key is left alone, or two with one id would fight without end.
         puts = [self._put(lease, key, 0) for key in self._keys]
+        # A task of its own, which `deregister` hears out.
+        self._putting = lease.tasks.start(self.store.transact(puts, self._putting_again))
         try:
-            self._note(lease, await self.store.transact(puts, self._putting_again))
+            self._note(lease, await asyncio.shield(self._putting))
         except Rejected as error:
             if error.code != NOT_FOUND:
                 raise
@@ -207,12 +214,13 @@ class Registrar:
         """Puts a key unless it was written after `revision`, and reads it either way.
 
         A restore leaves the session's keys under a lease that nobody renews. So in another cluster it
-        also takes a key that has its value.
+        also takes a key that has its value, unless that has been put since.
         """
         put, otherwise = [put_op(key, self._keys[key], lease.id), get_op(key)], get_op(key)
         if self._is_restored(key, lease.granted):
             is_same = {"key": encode(key), "target": "VALUE", "value": encode(self._keys[key])}
-            otherwise = if_op([is_same], put, [otherwise])
+            if_same = if_op([is_same], put, [otherwise])
+            otherwise = if_op(lease.has_sibling(key), [otherwise], [if_same])
         return if_op([not_put_since(key, revision)], put, [otherwise])
 
     def _note(self, lease: Lease, answers: list[Answer]) -> None:

@@ -1,6 +1,8 @@
 """Joining, registration and views, with asyncio."""
 
 import asyncio
+from typing import Any
+from unittest.mock import patch
 
 from rig import LONG_TTL, NodeTest, until
 from tidewater import Registration, Snapshot, TimedOut
@@ -56,6 +58,29 @@ class SessionTest(NodeTest):
         view = await self.view("s/")
         await self.relay.deliver(self.relay.kept[0])
         await until(lambda: view.snapshot().revision > deleted_at and not view.snapshot().kvs)
+
+    async def test_deregistering_hears_out_a_put_in_flight(self) -> None:
+        session = await self.relayed.join(ttl=LONG_TTL, keys={"s/a": ""})
+        registrar, may_put = session._registrar, asyncio.Event()
+        transact, calls = registrar.store.transact, []
+
+        async def put_after_the_deletion(operations: list[Any], call: Any = None) -> Any:
+            calls.append(kind := "put" if call else "other")
+            if kind == "other":
+                answers = await transact(operations)
+                may_put.set()
+                return answers
+            await may_put.wait()
+            answers = await transact(operations)
+            calls.append("applied")
+            return answers
+
+        with patch.object(registrar.store, "transact", put_after_the_deletion):
+            await self.client.delete("s/a")
+            await until(lambda: "put" in calls)
+            await session.deregister()
+        self.assertIn("applied", calls)
+        self.assertIsNone(await self.client.get("s/a"))
 
     async def test_the_newer_of_two_instances_keeps_their_key(self) -> None:
         older = await self.client.join(ttl=LONG_TTL, keys={"/services/s/a": "old:1"})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -41,27 +42,44 @@ func (s *memberSite) restore() {
 	s.front.leadTo(successor)
 	s.Nodes()[0].Kill()
 	s.admin = s.dial(successor.ClientURL)
-	// A long hold would keep the key in the same way.
-	lease, err := s.admin.Grant(s.ctx, 600)
+	// A long hold would keep the key in the same way, under an id that the cluster has not picked.
+	const inherited = 1
+	_, err = pb.NewLeaseClient(s.admin.ActiveConnection()).LeaseGrant(s.ctx, &pb.LeaseGrantRequest{ID: inherited, TTL: 600})
 	require.NoError(s.t, err)
-	s.do(clientv3.OpPut("instance", "member", clientv3.WithLease(lease.ID)))
+	s.do(clientv3.OpPut("instance", "member", clientv3.WithLease(inherited)))
+}
+
+func (s *memberSite) putAsNewer() clientv3.LeaseID {
+	newer, err := s.admin.Grant(s.ctx, 600)
+	require.NoError(s.t, err)
+	s.do(clientv3.OpPut("instance", "member", clientv3.WithLease(newer.ID)))
+	return newer.ID
+}
+
+func (s *memberSite) requireLeftAlone(newer clientv3.LeaseID) {
+	// By the second session's end, it has done all that it would.
+	for range 2 {
+		lease := s.leaseOf("instance2")
+		// It may have expired.
+		_, _ = s.admin.Revoke(s.ctx, lease)
+		s.untilLeasedAnew("instance2", lease)
+	}
+	require.Equal(s.t, newer, s.leaseOf("instance"))
 }
 
 func TestRuleOfRegistrations(t *testing.T) {
 	t.Parallel()
 	scenario(t, "newer instance with the same value", func(t *testing.T, member client) {
 		s := registered(t, member)
-		newer, err := s.admin.Grant(s.ctx, 600)
-		require.NoError(t, err)
-		s.do(clientv3.OpPut("instance", "member", clientv3.WithLease(newer.ID)))
-		// By the second session's end, it has done all that it would.
-		for range 2 {
-			lease := s.leaseOf("instance2")
-			// It may have expired.
-			_, _ = s.admin.Revoke(s.ctx, lease)
-			s.untilLeasedAnew("instance2", lease)
-		}
-		require.Equal(t, newer.ID, s.leaseOf("instance"))
+		s.requireLeftAlone(s.putAsNewer())
+	})
+	scenario(t, "newer instance after a restore", func(t *testing.T, member client) {
+		s := registered(t, member)
+		s.restore()
+		newer := s.putAsNewer()
+		s.front.set("grant", nil)
+		s.front.CloseClientConnections()
+		s.requireLeftAlone(newer)
 	})
 	scenario(t, "older instance wakes during the start", func(t *testing.T, member client) {
 		s := member.site(t)

@@ -141,6 +141,12 @@ func TestAWriteThatArrivesLateIsUndone(t *testing.T) {
 }
 
 func TestADeletionThatArrivesLateSparesWhatTheDrainPuts(t *testing.T) {
+	for _, value := range []string{"draining", "up"} {
+		t.Run(value, func(t *testing.T) { putBeforeALateDeletion(t, value) })
+	}
+}
+
+func putBeforeALateDeletion(t *testing.T, value string) {
 	s := start(t, 1)
 	late := make(chan call, 1)
 	var deletions atomic.Int32
@@ -157,7 +163,7 @@ func TestADeletionThatArrivesLateSparesWhatTheDrainPuts(t *testing.T) {
 
 	require.NoError(t, instance.Leave(s.ctx, func(context.Context) error {
 		require.Zero(t, s.list("/peers/").Count)
-		s.insist(clientv3.OpPut("/peers/a", "draining", leased))
+		s.insist(clientv3.OpPut("/peers/a", value, leased))
 		require.NoError(t, receive(s, late).forward())
 		require.EqualValues(t, 1, s.list("/peers/").Count)
 		return nil

@@ -337,6 +337,7 @@ impl Reconciler {
         self.settled_under
             .is_none_or(|former| former.0 == theirs.lease)
             || is_restored
+                && !session.lease().is_sibling_of(LeaseId(theirs.lease))
                 && Record::parse(&theirs.value)
                     .is_ok_and(|theirs| theirs.endpoint() == wanted.endpoint())
     }

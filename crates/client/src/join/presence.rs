@@ -75,6 +75,7 @@ impl Presence {
             value: value.clone(),
             drain: plan.drains.get(key).cloned(),
             record: plan.records.get(key).cloned(),
+            trail: Arc::default(),
         };
         let announcers: Vec<_> = plan.keys.iter().map(announcer).collect();
         let claims: Vec<_> = plan
@@ -216,9 +217,8 @@ impl Presence {
         let Some(session) = self.sessions.latest() else {
             return Ok(());
         };
-        let keys = self.registrations.iter().map(Registration::key).cloned();
         let strays = &session.lease().strays;
-        keys.clone().for_each(|key| strays.add(key));
+        let keys = self.registrations.iter().map(|each| each.abandon(strays));
         strays.delete_now(client, keys.collect()).await?;
         let owned = self
             .registrations

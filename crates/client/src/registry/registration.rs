@@ -1,14 +1,18 @@
 //! Keeping an instance listed, and knowing when it is not.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tidewater_wire::{Method, pb};
 use tokio::sync::watch;
 
 use crate::{
-    KeyRange, KeyValue, Revision,
-    client::calls::{Attempts, Client, revision_of},
+    KeyRange, KeyValue, LeaseId, Revision,
+    client::calls::{Attempts, Client, Repeat, revision_of},
     error::{Error, Result},
     kv::batches::Batches,
     registry::{
@@ -24,6 +28,7 @@ use crate::{
         state::SessionState,
         tenure::Tenure,
     },
+    strays::{Strays, Trail},
     task::Task,
     txn::{Condition, Operation, Txn, entries_in, entries_read},
 };
@@ -39,6 +44,7 @@ pub struct Registration {
     /// The latest session that it was registered under, or why the cluster rejects it.
     session: watch::Receiver<Result<Session>>,
     entry: watch::Receiver<Result<Entry>>,
+    trail: Arc<Mutex<Trail>>,
     task: Task<()>,
 }
 
@@ -74,6 +80,7 @@ pub(crate) struct Announcer {
     pub drain: Option<Bytes>,
     /// The key is not put again while another process has this other key.
     pub record: Option<Bytes>,
+    pub trail: Arc<Mutex<Trail>>,
 }
 
 impl Client {
@@ -95,6 +102,7 @@ impl Client {
             value: Bytes::copy_from_slice(value.as_ref()),
             drain: None,
             record: None,
+            trail: Arc::default(),
         };
         let before = first.lease().renewal().ok_or(Error::SessionLost)?;
         let put = announcer.put(&first, first.lease().granted_at, Txn::new());
@@ -140,6 +148,9 @@ impl Announcer {
         first: Entry,
         attempts: &Attempts,
     ) -> Result<Entry> {
+        if attempts.any_unanswered {
+            self.note_unanswered(session);
+        }
         match first {
             Entry::Theirs(_, seen) if !attempts.any_unanswered => {
                 self.announce(client, session, seen, Txn::new()).await
@@ -156,16 +167,28 @@ impl Announcer {
         txn: Txn,
     ) -> Result<Entry> {
         let before = session.lease().renewal().ok_or(Error::SessionLost)?;
-        let reply: Result<pb::TxnResponse> = client
-            .write_repeatably(Method::Txn, &self.put(session, known, txn).0)
-            .await;
-        let reply = reply.map_err(Error::in_session)?;
-        Ok(self.entry(
-            session,
-            before,
-            revision_of(reply.header),
-            entries_read(reply),
-        ))
+        let (put, mut attempts) = (self.put(session, known, txn).0, Attempts::new());
+        // The call may be dropped in flight.
+        let earlier = self.note_unanswered(session);
+        let reply = client.call(Method::Txn, &put, Repeat::Freely, pending(), &mut attempts);
+        let entry = reply.await.map(|reply: pb::TxnResponse| {
+            self.entry(
+                session,
+                before,
+                revision_of(reply.header),
+                entries_read(reply),
+            )
+        });
+        if !attempts.any_unanswered {
+            self.trail.lock().unwrap().unanswered = earlier;
+        }
+        entry.map_err(|error| attempts.doubt(error).in_session())
+    }
+
+    /// Returns what was noted before.
+    fn note_unanswered(&self, session: &Session) -> Option<(LeaseId, Bytes)> {
+        let put = (session.id(), self.value.clone());
+        self.trail.lock().unwrap().unanswered.replace(put)
     }
 
     /// The outcome of a [`Self::put`] that was sent after the renewal `before`.
@@ -176,6 +199,7 @@ impl Announcer {
         seen: Revision,
         found: Vec<KeyValue>,
     ) -> Entry {
+        self.trail.lock().unwrap().seen = seen;
         let Some(ours) = found.iter().find(|entry| entry.lease == session.id().0) else {
             if let Some(drain) = found
                 .iter()
@@ -199,7 +223,7 @@ impl Announcer {
     /// Takes the key only if it is free, or two processes with one id would fight without end.
     ///
     /// A new session also takes the key from the `former` lease. A restore leaves it under yet
-    /// another, which nobody renews, so then only its value shows whose it is.
+    /// another, which nobody renews, so then it goes by the value, unless the key has been put since.
     async fn announce_again(
         &self,
         client: &Client,
@@ -217,22 +241,29 @@ impl Announcer {
             )
         };
         let is_restored = lease.cluster != former.cluster && !was_replaced;
+        let is_inherited =
+            |entry: &KeyValue| is_restored && !lease.is_sibling_of(LeaseId(entry.lease));
         if lease.id != former.id {
-            let is_own = match is_restored {
-                true => Condition::holds(&self.key, &self.value),
-                false => Condition::leased_to(&self.key, former.id),
-            };
+            let mut is_own = Condition::leased_to(&self.key, former.id);
+            if is_restored
+                && let Some(entry) = client.get(&self.key).await?
+                && entry.value == self.value
+                && is_inherited(&entry)
+            {
+                is_own = Condition::modified_at(&self.key, Revision(entry.mod_revision));
+            }
             if let ours @ Entry::Ours(_) = announce(is_own).await? {
                 return Ok(ours);
             }
         }
-        if let Some(record) = self.record.clone().filter(|_| !is_restored) {
+        if let Some(record) = self.record.clone() {
             let reply = client
                 .txn(Txn::new().then(Operation::get(KeyRange::Key(record))))
                 .await?;
             let seen = revision_of(reply.header);
             if let Some(record) = entries_read(reply).first()
                 && ![lease.id.0, former.id.0].contains(&record.lease)
+                && !is_inherited(record)
             {
                 // A session that is lost could not wait for that one to leave.
                 lease.renewal().ok_or(Error::SessionLost)?;
@@ -367,6 +398,7 @@ impl Registration {
             sessions: announcer.sessions.clone(),
             session,
             entry,
+            trail: announcer.trail.clone(),
             task: Task::spawn(async move {
                 announcer.keep(first, listed, &sessions, &entries).await;
                 show_failure(Error::SessionLost, &sessions, &entries);
@@ -383,6 +415,12 @@ impl Registration {
         if let Ok(Entry::Ours(tenure)) = &*self.entry.borrow() {
             tenure.stop();
         }
+    }
+
+    /// Has the key swept away. Returns it, with a revision by which it had been created.
+    pub(crate) fn abandon(&self, strays: &Strays) -> (Bytes, Revision) {
+        strays.add_registered(self.key.clone(), self.trail.clone());
+        (self.key.clone(), self.trail.lock().unwrap().seen)
     }
 
     pub(crate) fn last_owned(&self) -> Option<Owned> {
@@ -449,11 +487,8 @@ impl Registration {
         let lease = session.lease();
         // The revocation waits for those, and the listing must not.
         if lease.has_grants() {
-            lease.strays.add(self.key.clone());
-            let deleted = lease
-                .strays
-                .delete_now(&lease.client, vec![self.key.clone()])
-                .await;
+            let key = self.abandon(&lease.strays);
+            let deleted = lease.strays.delete_now(&lease.client, vec![key]).await;
             lease.close();
             deleted?;
         } else {
@@ -467,7 +502,7 @@ impl Drop for Registration {
     /// The program may have kept the session, which then outlives this.
     fn drop(&mut self) {
         if let Some(session) = self.sessions.latest() {
-            session.lease().strays.add(self.key.clone());
+            self.abandon(&session.lease().strays);
         }
     }
 }

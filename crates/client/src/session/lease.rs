@@ -44,6 +44,8 @@ const LATE_DIVISOR: u32 = 3;
 const SLOW_DIVISOR: u32 = 8;
 /// Doubt begins with this share of the TTL left, so that the holder has time to stop.
 const WARNING_DIVISOR: u32 = 5;
+/// More leases than a cluster grants while one of them lives.
+const SIBLINGS_WITHIN: u64 = 1 << 40;
 
 const STILL_HELD: Status = Status::constant(
     Code::Unavailable,
@@ -116,6 +118,12 @@ impl Lease {
             Standing::Renewed(renewal) => Some(renewal),
             Standing::Closing | Standing::Ended(_) => None,
         }
+    }
+
+    /// Whether the cluster that granted this lease granted `other` too. It numbers its leases in
+    /// order, while those that it inherits get ids at random.
+    pub fn is_sibling_of(&self, other: LeaseId) -> bool {
+        self.id.0.abs_diff(other.0) < SIBLINGS_WITHIN
     }
 
     pub fn changes(&self) -> watch::Receiver<Standing> {

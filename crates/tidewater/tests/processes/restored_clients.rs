@@ -7,16 +7,29 @@ use tidewater_client::{
     discovery::{Record, RecordRegistration, State},
     wire::{Method, pb},
 };
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
 
 use crate::support::*;
 
 /// Takes a backup, kills the old cluster once `meanwhile` is done, and restores the backup.
 async fn restore(old: &mut TestCluster, successor: &TestCluster, meanwhile: impl Future) {
+    restore_with("--hold-grants=10m", old, successor, meanwhile).await;
+}
+
+async fn restore_with(
+    hold: &str,
+    old: &mut TestCluster,
+    successor: &TestCluster,
+    meanwhile: impl Future,
+) {
     let backup = old.dir().join("backup");
     old.run(&["backup", backup.to_str().unwrap()]);
     meanwhile.await;
     old.kill(0).unwrap();
-    let mut restore = tidewater(["restore", "--no-rehearsal", "--hold-grants=10m"]);
+    let mut restore = tidewater(["restore", "--no-rehearsal", hold]);
     succeed(
         restore
             .arg(backup)
@@ -42,6 +55,31 @@ async fn a_replaced_record_with_the_same_address_stays_replaced_in_a_new_session
     let lost = status().await.lease;
     let request = pb::LeaseRevokeRequest { id: lost.0 };
     let _: pb::LeaseRevokeResponse = client.read(Method::LeaseRevoke, &request).await.unwrap();
+    eventually(async || status().await.lease != lost).await;
+    assert_eq!(status().await.registration, RegistrationState::Replaced);
+}
+
+#[tokio::test]
+async fn an_instance_that_sleeps_through_a_restore_leaves_its_id_to_a_newer_one() {
+    let (mut old, mut successor) = (TestCluster::start(1).await, TestCluster::stopped(spec(1)));
+    let path = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let older = register(&client_at([
+        old.client_url(0).to_string(),
+        path.local_addr().unwrap().to_string(),
+    ]))
+    .await;
+    restore_with("--hold-grants=0s", &mut old, &successor, async {}).await;
+    successor.start_all().await;
+    let _newer = register(&successor.client()).await;
+    let status = async || older.status().await.unwrap();
+    let lost = status().await.lease;
+    let node = successor.client_url(0).to_string().replace("http://", "");
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = path.accept().await {
+            let mut far = TcpStream::connect(&node).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
     eventually(async || status().await.lease != lost).await;
     assert_eq!(status().await.registration, RegistrationState::Replaced);
 }

@@ -173,3 +173,49 @@ async fn a_revocation_whose_first_reply_is_lost_succeeds() {
     assert_eq!(revoke.finish(), Some(0));
     fail(&mut cluster.tidewater(&["revoke", &lease]), 1);
 }
+
+#[tokio::test]
+async fn a_sweep_spares_a_key_that_another_client_creates_later() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let client = gate.client().with_timeout(LONG_TTL);
+    let registration = soon(client.register("api", "one", "up", LONG_TTL))
+        .await
+        .unwrap();
+    let (session, key) = (registration.session().unwrap(), registration.key().clone());
+    drop(registration);
+    eventually(async || direct.get(&key).await.unwrap().is_none()).await;
+
+    let put = Operation::put_leased(&key, "draining", session.id());
+    direct.txn(Txn::new().then(put)).await.unwrap();
+    let known = gate.calls_of(Method::LeaseTimeToLive);
+    gate.called_again(Method::LeaseTimeToLive, known + 1).await;
+    assert!(direct.get(&key).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn leave_deletes_without_a_read_and_goes_on_through_an_outage() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let plan = Plan::new(LONG_TTL).key("own", "up").only_given_endpoints();
+    let joined = soon(gate.client().join(plan)).await.unwrap();
+    // No sweep finds a key, as if updates overtook each of them.
+    gate.spoil(Method::LeaseTimeToLive, Fault::Late(errors::NO_SPACE));
+    gate.spoil(Method::Txn, Fault::Late(errors::NO_SPACE));
+    let drain = async {
+        gate.mend(Method::Txn);
+        eventually(async || direct.get("own").await.unwrap().is_none()).await;
+    };
+    joined.leave(drain).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_first_call_of_leave_deletes_the_keys() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let plan = Plan::new(LONG_TTL).key("own", "up").only_given_endpoints();
+    let joined = soon(gate.client().join(plan)).await.unwrap();
+    gate.spoil(Method::Txn, Fault::Mute);
+    let drain = eventually(async || direct.get("own").await.unwrap().is_none());
+    joined.leave(drain).await.unwrap();
+}

@@ -73,6 +73,10 @@ public final class Session implements AutoCloseable {
   /** Puts a key that is deleted when the session ends. Returns the revision of the write. */
   public long put(String key, String value) throws InterruptedException {
     var put = Ops.put(Text.key(key), Text.bytes(value), lease.id);
+    var deletion = lease.unconfirmedDeletion(Text.key(key));
+    if (deletion.isPresent()) {
+      client.txn(TxnRequest.newBuilder().addSuccess(deletion.get()).build());
+    }
     return client.txn(TxnRequest.newBuilder().addSuccess(put).build()).getHeader().getRevision();
   }
 

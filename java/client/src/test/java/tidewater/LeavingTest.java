@@ -21,6 +21,24 @@ class LeavingTest extends OneNode {
   }
 
   @Test
+  void drainMayPutTheKeyAgain() throws Exception {
+    var instance = client.join(new Plan(LONG).register("pay", "a", "a:1"));
+    var session = instance.session();
+    var key = Range.SERVICES + "pay/a";
+    instance.leave(() -> assertDoesNotThrow(() -> {
+      assertTrue(other.get(key).isEmpty());
+      session.put(key, "draining");
+      // A later change reaches the client only after its watches have brought that put.
+      var ahead = other.session(LONG).lock("later");
+      var behind = session.lockAsync("later");
+      until(() -> assertDoesNotThrow(() -> contenders("later")) == 2);
+      ahead.close();
+      behind.get().close();
+      assertEquals("draining", other.get(key).orElseThrow().value());
+    }));
+  }
+
+  @Test
   void leaderThatLeavesFromItsWorkHasLeftWhenLeadReturns() throws Exception {
     var instance = client.join(new Plan(LONG).election("e", ""));
     instance.session().put("owned", "");

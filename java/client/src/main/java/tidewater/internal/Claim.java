@@ -190,7 +190,8 @@ public final class Claim {
       entry.end();
     }
     if (isWithdrawn && (token != 0 || mayReturn)) {
-      lease.remove(key, mayReturn, () -> removed.complete(null));
+      lease.remove(
+          new Stray(key, Stray.ANY_TIME, mayReturn ? value : null), () -> removed.complete(null));
     } else if (isWithdrawn) {
       removed.complete(null);
     }

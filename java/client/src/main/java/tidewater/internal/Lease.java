@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import tidewater.TidewaterException;
 import tidewater.TidewaterException.Kind;
@@ -24,6 +27,8 @@ import tidewater.wire.RequestOp;
 public final class Lease {
   private static final long LEAST_PATIENCE = 300 * Time.MILLISECOND;
   private static final long LONGEST_POLL = 2 * Time.SECOND;
+  /** More leases than a cluster grants while one of them lives. */
+  private static final long SIBLINGS_WITHIN = 1L << 40;
 
   public final long id;
   public final long ttl;
@@ -44,6 +49,7 @@ public final class Lease {
   /** The claims under which work may be going on: from their first tenure until withdrawn. */
   private final Set<Claim> holders = new HashSet<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final Map<ByteString, RequestOp> unconfirmed = new ConcurrentHashMap<>();
   private volatile Run run;
   private long roundTrip;
 
@@ -137,6 +143,15 @@ public final class Lease {
     return kv.getLease() == id;
   }
 
+  /**
+   * Whether the cluster that granted this lease granted the key's too. It numbers its leases in
+   * order, while those that it inherits get ids at random.
+   */
+  boolean isSiblingOf(KeyValue kv) {
+    long distance = kv.getLease() - id;
+    return -SIBLINGS_WITHIN < distance && distance < SIBLINGS_WITHIN;
+  }
+
   /** For operations that are safe to repeat, and name no other lease. */
   Batch transact(Scope scope, List<RequestOp> ops, Consumer<List<Sighting>> onResults,
       Consumer<TidewaterException> onFailure) {
@@ -159,21 +174,30 @@ public final class Lease {
    * Deletes a key if it is this lease's. No condition can stop an unanswered put from being applied
    * later, so a key that may return is deleted whenever it turns up.
    */
-  void remove(ByteString key, boolean mayReturn, Runnable onGone) {
+  void remove(Stray stray, Runnable onGone) {
     var removal = tidying.child();
+    var deletion = stray.deletion(id);
+    unconfirmed.put(stray.key(), deletion);
+    removal.onEnd(() -> unconfirmed.remove(stray.key()));
     removal.onEnd(onGone);
-    delete(removal, key, mayReturn);
+    delete(removal, stray, deletion);
   }
 
-  private void delete(Scope removal, ByteString key, boolean mayReturn) {
+  /** A put of the key must wait for this, or be undone by it. May be called from any thread. */
+  public Optional<RequestOp> unconfirmedDeletion(ByteString key) {
+    return Optional.ofNullable(unconfirmed.get(key));
+  }
+
+  private void delete(Scope removal, Stray stray, RequestOp deletion) {
     Consumer<List<Sighting>> deleted = results -> {
-      if (mayReturn && !life.hasEnded()) {
-        roll.keep(life, key, results.get(0), kv -> !owns(kv), () -> remove(key, true, () -> {}));
+      if (stray.lateValue() != null && !life.hasEnded()) {
+        roll.keep(life, stray.key(), results.get(0),
+            kv -> !(owns(kv) && stray.is(kv)), () -> remove(stray, () -> {}));
       }
       removal.end();
     };
-    transact(removal, List.of(Ops.when(Ops.leasedTo(key, id), List.of(Ops.delete(key)))), deleted,
-        cause -> removal.retry("delete a key", cause, () -> delete(removal, key, mayReturn)));
+    transact(removal, List.of(deletion), deleted,
+        cause -> removal.retry("delete a key", cause, () -> delete(removal, stray, deletion)));
   }
 
   private void awaitRenewal() {

@@ -22,6 +22,11 @@ final class Listing {
   /** Null unless the key is the lease's. */
   private volatile Roll.Vigil own;
   private volatile boolean isReplaced;
+  /** The revision of the last put that was answered. */
+  private long seen;
+  private boolean isPutting = true;
+  private boolean hasLooseCopy;
+  private Batch putting;
 
   Listing(Lease lease, Scope scope, ByteString key, ByteString value, Consumer<Listing> onSettled) {
     this.lease = lease;
@@ -53,7 +58,17 @@ final class Listing {
     return cluster == lease.grantedBy ? lease.owns(kv) : !isReplaced && kv.getValue().equals(value);
   }
 
-  void begin(Sighting result, Predicate<KeyValue> mayTake) {
+  /** Whether a later lease may take the key: it is left from this listing, and not put since. */
+  boolean passesTo(Lease next, KeyValue kv) {
+    return left(kv, next.grantedBy) && (lease.owns(kv) || !next.isSiblingOf(kv));
+  }
+
+  Stray asStray() {
+    return new Stray(key, seen, isPutting || hasLooseCopy ? value : null);
+  }
+
+  void begin(Sighting result, boolean hasLooseCopy, Predicate<KeyValue> mayTake) {
+    this.hasLooseCopy = hasLooseCopy;
     var kv = Ops.keyIn(result.response());
     if (!lease.owns(kv) && mayTake.test(kv)) {
       put(kv.getModRevision());
@@ -68,13 +83,21 @@ final class Listing {
 
   private void put(long ifChangedAt) {
     own = null;
-    lease.transact(scope, List.of(putIf(Ops.changedAt(key, ifChangedAt))),
-        results
-        -> keep(results.get(0)),
-        cause -> scope.retry("register again", cause, () -> put(ifChangedAt)));
+    isPutting = true;
+    Consumer<List<Sighting>> answered = results -> {
+      hasLooseCopy |= putting.hasLooseCopy();
+      keep(results.get(0));
+    };
+    putting =
+        lease.transact(scope, List.of(putIf(Ops.changedAt(key, ifChangedAt))), answered, cause -> {
+          hasLooseCopy |= putting.hasLooseCopy();
+          scope.retry("register again", cause, () -> put(ifChangedAt));
+        });
   }
 
   private void keep(Sighting result) {
+    isPutting = false;
+    seen = result.from().revision();
     boolean isOwn = lease.owns(Ops.keyIn(result.response()));
     if (!isOwn && result.from().cluster() != lease.grantedBy) {
       // It was a restore that took the key, and so perhaps no other process.

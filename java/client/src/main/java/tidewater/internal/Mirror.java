@@ -38,6 +38,7 @@ public final class Mirror {
   public synchronized Snapshot snapshot() {
     finishEdits();
     merge();
+    Time.noteSuspends();
     long age = Time.since(currentAt);
     return new Snapshot(entries, revision, Duration.ofNanos(age), age >= staleAfter);
   }
@@ -91,6 +92,7 @@ public final class Mirror {
   }
 
   synchronized void checkAge() {
+    Time.noteSuspends();
     if (wasStale != isStale()) {
       announce();
     }

@@ -57,6 +57,14 @@ public final class Ops {
     return changedAt(key, revision + 1).toBuilder().setResult(CompareResult.LESS).build();
   }
 
+  static Compare notCreatedSince(ByteString key, long revision) {
+    return createdAt(key, revision + 1).toBuilder().setResult(CompareResult.LESS).build();
+  }
+
+  static Compare holds(ByteString key, ByteString value) {
+    return compare(key, CompareTarget.VALUE).setValue(value).build();
+  }
+
   public static Compare leasedTo(ByteString key, long lease) {
     return compare(key, CompareTarget.LEASE).setLease(lease).build();
   }

@@ -32,6 +32,8 @@ public final class Registrar {
   /** For each key, the last listing that found out whose it is. */
   private final Map<ByteString, Listing> settled = new HashMap<>();
   private Lease lease;
+  /** That lease's term. */
+  private Term latest;
   /** The last term whose keys were put, or null. */
   private volatile Term term;
 
@@ -49,7 +51,7 @@ public final class Registrar {
   public void start(CompletableFuture<Void> viewsListed) {
     Consumer<Lease> granted = next -> {
       lease = next;
-      var begun = new Term();
+      var begun = latest = new Term();
       begun.lasting.onEnd(() -> scope.after(0, () -> start(viewsListed)));
       viewsListed.thenRunAsync(begun::put, begun.lasting);
     };
@@ -91,9 +93,9 @@ public final class Registrar {
   public CompletableFuture<Void> deregister() {
     stop();
     var removals = new ArrayList<CompletableFuture<Void>>();
-    for (var key : keys.keySet()) {
+    for (var listing : latest.listings) {
       var removed = new CompletableFuture<Void>();
-      lease.remove(key, true, () -> removed.complete(null));
+      lease.remove(listing.asStray(), () -> removed.complete(null));
       removals.add(removed);
     }
     return CompletableFuture.allOf(removals.toArray(new CompletableFuture<?>[0]))
@@ -144,6 +146,7 @@ public final class Registrar {
     private final Map<ByteString, Claim> claims = new LinkedHashMap<>();
     private final boolean isStart = !announced.isDone();
     private Batch batch;
+    private boolean hasLooseCopy;
 
     Term() {
       keys.forEach(
@@ -158,16 +161,23 @@ public final class Registrar {
       var ops = new ArrayList<RequestOp>();
       listings.forEach(listing -> ops.add(listing.firstPut(isStart)));
       claims.values().forEach(claim -> ops.add(claim.creation()));
+      hasLooseCopy |= batch != null && batch.hasLooseCopy();
       batch =
           held.transact(lasting, ops, this::begin, cause -> rejected(lasting, cause, this::put));
     }
 
+    private boolean isFormerTerms(KeyValue kv) {
+      var last = settled.get(kv.getKey());
+      return last != null && last.passesTo(held, kv);
+    }
+
     private void begin(List<Sighting> results) {
       var next = results.iterator();
+      hasLooseCopy |= batch.hasLooseCopy();
       // Whoever put a key during the start came first, unless an earlier attempt was applied.
       for (var listing : listings) {
         listing.begin(
-            next.next(), kv -> isStart && !batch.hasLooseCopy() || isLeftover(kv, held.grantedBy));
+            next.next(), hasLooseCopy, kv -> isStart && !hasLooseCopy || isFormerTerms(kv));
       }
       claims.values().forEach(claim -> claim.created(next.next(), batch.hasLooseCopy()));
       entered.putAll(claims);

@@ -120,7 +120,7 @@ public final class Worker {
       lease.call(lease.life, Methods.ASSIGN, request().build()).start(answer -> {
         for (var partition : answer.reply().getPartitionsList()) {
           if (!owned.containsKey(partition.getKey())) {
-            lease.remove(partition.getKey(), false, () -> {});
+            lease.remove(new Stray(partition.getKey(), Stray.ANY_TIME, null), () -> {});
           }
         }
       }, cause -> lease.life.retry("leave the workers", cause, this::releaseUnseen));
