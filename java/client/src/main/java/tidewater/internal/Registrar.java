@@ -161,9 +161,14 @@ public final class Registrar {
       var ops = new ArrayList<RequestOp>();
       listings.forEach(listing -> ops.add(listing.firstPut(isStart)));
       claims.values().forEach(claim -> ops.add(claim.creation()));
-      hasLooseCopy |= batch != null && batch.hasLooseCopy();
+      noteLooseCopy();
       batch =
           held.transact(lasting, ops, this::begin, cause -> rejected(lasting, cause, this::put));
+    }
+
+    /** A batch without operations is answered before it is assigned. */
+    private void noteLooseCopy() {
+      hasLooseCopy |= batch != null && batch.hasLooseCopy();
     }
 
     private boolean isFormerTerms(KeyValue kv) {
@@ -173,7 +178,7 @@ public final class Registrar {
 
     private void begin(List<Sighting> results) {
       var next = results.iterator();
-      hasLooseCopy |= batch.hasLooseCopy();
+      noteLooseCopy();
       // Whoever put a key during the start came first, unless an earlier attempt was applied.
       for (var listing : listings) {
         listing.begin(
