@@ -32,6 +32,43 @@ pub(crate) struct Timeline {
     /// No entry to come had been acknowledged before this second.
     #[prost(uint64, tag = "5")]
     open_seconds: u64,
+    #[prost(message, required, tag = "6")]
+    sole_clock: SoleClock,
+}
+
+/// A sole voter's clock, which only an uploader's reading can contradict.
+#[derive(Clone, Copy, PartialEq, Message)]
+struct SoleClock {
+    /// When its machine booted by it. That changes with a reboot, or a step while the node is down.
+    #[prost(sint64, tag = "1")]
+    boot_seconds: i64,
+    /// Whether that has changed since the last reading.
+    #[prost(bool, tag = "2")]
+    is_unread: bool,
+    /// Whether it has dated an entry since that change.
+    #[prost(bool, tag = "3")]
+    has_dated: bool,
+}
+
+impl SoleClock {
+    /// Moves on by `segment`. Returns whether a clock came and went between two readings, and dated entries.
+    fn note(&mut self, segment: &Segment) -> bool {
+        let mut went_unread = false;
+        for entry in &segment.log.entries {
+            let is_new = |boot: &i64| boot.abs_diff(self.boot_seconds) > SKEW_SECONDS;
+            if let Some(boot_seconds) = entry.sole_clock.filter(is_new) {
+                went_unread |= self.is_unread && self.has_dated;
+                *self = Self {
+                    boot_seconds,
+                    is_unread: true,
+                    has_dated: false,
+                };
+            }
+            self.has_dated |= entry.date_seconds.is_some();
+        }
+        self.is_unread &= segment.log.state_hash.is_none();
+        went_unread
+    }
 }
 
 /// Whether a time that should be no earlier than `former` is.
@@ -52,7 +89,8 @@ impl Timeline {
     /// Moves on by `segment`. Returns the second of each of its entries, or `None` if all entries
     /// since `reached_seconds` are in doubt.
     pub fn note(&mut self, segment: &Segment) -> Option<Vec<u64>> {
-        let seconds = self.place(segment);
+        let went_unread = self.sole_clock.note(segment);
+        let seconds = (!went_unread).then(|| self.place(segment)).flatten();
         if seconds.is_none() {
             self.sound_from_seconds = u64::MAX;
             (self.newest_seconds, self.dated_seconds) = (0, 0);

@@ -47,6 +47,7 @@ fn sample_segment() -> Segment {
         advance_ms: 100,
         date_seconds: Some(101),
         date_has_stepped: false,
+        sole_clock: None,
         founded_micros: Some(1),
         steps: vec![LogStep {
             proposal: sample_proposal().encode(),

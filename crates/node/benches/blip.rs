@@ -320,6 +320,7 @@ impl<'a> Log<'a> {
             seed: None,
             date: None,
             date_has_stepped: false,
+            sole_clock: None,
         };
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let (before, began) = (cpu(), Instant::now());

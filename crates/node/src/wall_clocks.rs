@@ -8,7 +8,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use tidewater_consensus::Membership;
+use tidewater_consensus::{Core, Membership};
 use tidewater_wire::NodeId;
 
 use crate::runtime::Shared;
@@ -127,6 +127,14 @@ impl WallClocks {
         )
     }
 
+    /// Whether the date for entries is not that of most of the clocks that have a say. `None` until
+    /// most voters' are known.
+    fn is_disputed(&self, membership: &Membership) -> Option<bool> {
+        let (origin, known) = (self.dating_since?.origin_ms(), self.peers.len() + 1);
+        let against = (self.peers.values()).filter(|it| it.origin_ms.abs_diff(origin) >= LEAST_STEP_MS);
+        (2 * known > membership.voters().count()).then(|| 2 * against.count() >= known)
+    }
+
     /// For how long this node's clock has been seen to keep pace with its uptime.
     pub fn steady_for(&mut self, now: Now) -> Duration {
         now.follows_step(&mut self.steady_since);
@@ -142,10 +150,21 @@ impl Shared {
         (self.store.view).with_membership(|membership| clocks.lock().date(now, membership))
     }
 
-    /// See [`WallClocks::date_for_entries`]. Only the consensus thread may call it.
-    pub fn date_for_entries(&self) -> (Duration, bool) {
-        let (now, clocks) = (Now::read(), &self.metrics.wall_clocks);
-        (self.store.view).with_membership(|it| clocks.lock().date_for_entries(now, it))
+    /// Gives `core` the date for its entries, and what is known of that clock.
+    pub fn date_entries_of(&self, core: &mut Core) {
+        let now = Now::read();
+        let ((date, has_stepped), is_disputed) = self.store.view.with_membership(|it| {
+            let mut clocks = self.metrics.wall_clocks.lock();
+            (clocks.date_for_entries(now, it), clocks.is_disputed(it))
+        });
+        core.set_date(date);
+        core.set_boot_date(now.origin_ms() / 1000);
+        if has_stepped {
+            core.note_step_of_date();
+        }
+        if let Some(is_disputed) = is_disputed {
+            core.note_comparison_of_date(is_disputed);
+        }
     }
 }
 
@@ -211,6 +230,28 @@ mod tests {
             let steps = readings
                 .map(|(uptime, date)| clocks.date_for_entries(at(uptime, date), &membership).1);
             assert_eq!(steps, [false, !is_overruled, false, !is_overruled, false]);
+        }
+    }
+
+    #[test]
+    fn a_date_is_disputed_unless_most_known_clocks_share_it() {
+        for (voters, peers, expected) in [
+            (1, &[][..], Some(false)),
+            (2, &[], None),
+            (2, &[101], Some(false)),
+            (2, &[120], Some(true)),
+            (3, &[120, 120], Some(false)),
+            (3, &[120, 100], Some(false)),
+            (4, &[120, 120, 100], Some(true)),
+            (5, &[120], None),
+        ] {
+            let (mut clocks, mut membership) = (WallClocks::default(), Membership::default());
+            (membership.members).extend((1..=voters).map(|id| (NodeId(id), Default::default())));
+            for (id, date) in (2..).zip(peers) {
+                clocks.note(at(0, 0), [NodeId(id); 2], date * 1000, Duration::ZERO);
+            }
+            clocks.date_for_entries(at(0, 100), &membership);
+            assert_eq!(clocks.is_disputed(&membership), expected, "{peers:?}");
         }
     }
 

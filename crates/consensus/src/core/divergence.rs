@@ -41,6 +41,7 @@ impl Core {
             nonce: self.rng.random_range(1..=u64::MAX),
             seed: seed.map(|seed| seed.secret.to_vec()),
             seed_time_us: seed.map_or(0, |seed| seed.time.as_micros() as u64),
+            sole_clock: self.sole_clock(),
             ..EntryBody::default()
         };
         let data = bytes::Bytes::from(prost::Message::encode_to_vec(&body));

@@ -73,6 +73,10 @@ pub struct Core {
     date: Duration,
     /// The term in which this node led while that clock stepped, until an entry says so.
     date_stepped_in: Option<Term>,
+    /// The last term in which this node led, and compared that clock with most voters'.
+    date_compared_in: Option<Term>,
+    /// See [`set_boot_date`](Self::set_boot_date).
+    boot_date: Option<i64>,
     /// The earliest time that this poll has asked to be woken at.
     deadline: Duration,
     rng: Xoshiro256PlusPlus,
@@ -162,6 +166,8 @@ impl Core {
             callers_now: now,
             date: Duration::ZERO,
             date_stepped_in: None,
+            date_compared_in: None,
+            boot_date: None,
             deadline: Duration::ZERO,
             rng,
             raft,

@@ -134,6 +134,7 @@ fn export(entry: Committed) -> Result<LogEntry, Status> {
         advance_ms: entry.advance.as_millis() as u64,
         date_seconds: entry.date.map(|date| date.as_secs()),
         date_has_stepped: entry.date_has_stepped,
+        sole_clock: entry.sole_clock,
         founded_micros: entry.seed.map(|seed| seed.time.as_micros() as u64),
         steps,
     })

@@ -205,11 +205,7 @@ impl Consensus {
             self.driver.core.report_network_queue(queue);
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
-        let (date, has_stepped) = self.shared.date_for_entries();
-        self.driver.core.set_date(date);
-        if has_stepped {
-            self.driver.core.note_step_of_date();
-        }
+        self.shared.date_entries_of(&mut self.driver.core);
         let mut effects = std::mem::take(&mut self.effects);
         self.suspends
             .note(tidewater_host::uptime(), self.shared.now());

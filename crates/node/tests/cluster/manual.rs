@@ -163,6 +163,7 @@ impl Manual {
             }],
             advance: Duration::ZERO,
             date_has_stepped: false,
+            sole_clock: None,
             nonce: 0,
             seed: None,
             date: None,

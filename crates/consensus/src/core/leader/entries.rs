@@ -27,6 +27,27 @@ impl Core {
         }
     }
 
+    /// Call while most voters' clocks are known. A clock that is disputed at the start of a term
+    /// may have stepped before it. A later dispute comes of a follower's step, or is logged anyway.
+    pub fn note_comparison_of_date(&mut self, is_disputed: bool) {
+        let term = self.term();
+        if self.role.is_leader() && self.date_compared_in.replace(term) != Some(term) && is_disputed
+        {
+            self.note_step_of_date();
+        }
+    }
+
+    /// The second, since 1970, in which this machine booted by that clock.
+    pub fn set_boot_date(&mut self, seconds: i64) {
+        self.boot_date = Some(seconds);
+    }
+
+    /// See [`Committed::sole_clock`](crate::Committed::sole_clock).
+    pub(in crate::core) fn sole_clock(&self) -> Option<i64> {
+        let members = &self.members.current;
+        (self.boot_date).filter(|_| members.format >= 6 && members.voters().count() == 1)
+    }
+
     pub(super) fn append_entries(&mut self, health: Report) {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
@@ -78,6 +99,9 @@ impl Core {
             body.advance_ms = self.lead().lease_clock.stamp(now, hold);
             body.date_s = self.date.as_secs();
             body.date_has_stepped = self.date_stepped_in.take() == Some(self.term());
+            if body.date_has_stepped {
+                body.sole_clock = self.sole_clock();
+            }
             let data = body.encode_to_vec();
             let (index, bytes) = (self.last_index().next(), weight(&data));
             self.raft.propose(data.into());

@@ -259,6 +259,44 @@ async fn a_step_between_two_runs_puts_them_in_doubt_only_if_the_leaders_clock_ma
 }
 
 #[tokio::test]
+async fn a_sole_voters_clock_that_no_run_has_read_names_no_second() {
+    for (offset, is_in_doubt) in [(-5, true), (0, false)] {
+        let mut cluster = TestCluster::start(1).await;
+        let archive = Archive::in_folder_of(&cluster);
+        succeed(&mut archive.back_up(&cluster, &[]));
+        end_second().await;
+        let second = end_second().await;
+        for offset in [offset, 0] {
+            restart_with_own_clock(&mut cluster, 0, offset).await;
+            cluster.client().put("key", "").await.unwrap();
+        }
+        succeed(&mut archive.back_up(&cluster, &[]));
+        let mut verify = archive.command(&["backup", "verify"], &[&at(second)]);
+        match is_in_doubt {
+            true => assert!(fail(&mut verify, 1).contains("in doubt")),
+            false => assert_eq!(archive.verify(&[&at(second)])["keys"], 0),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_leader_whose_clock_the_only_other_voter_disputes_says_so_in_the_log() {
+    let mut cluster = TestCluster::start(2).await;
+    let start = read_log(&cluster.client(), None).await.last;
+    restart_with_own_clock(&mut cluster, 0, -3600).await;
+    let clients = [0, 1].map(|node| cluster.client_of(&[node]));
+    let target_id = member_id(&clients[0]).await;
+    eventually(async || {
+        let request = pb::MoveLeaderRequest { target_id };
+        let _: Result<(), _> = clients[1].write(Method::MoveLeader, &request).await;
+        let entries = read_log(&clients[1], start).await.entries;
+        let is_behind = |date| date < now_seconds() - 1800;
+        (entries.iter()).any(|it| it.date_has_stepped && it.date_seconds.is_some_and(is_behind))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_leader_whose_clock_is_behind_dates_by_the_other_voters_and_tells_of_theirs() {
     let mut cluster = TestCluster::start(3).await;
     restart_with_own_clock(&mut cluster, 0, -3600).await;
