@@ -19,10 +19,12 @@ use futures_util::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::{
+    Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, collect_bytes, path::Path,
+};
 use tracing::warn;
 
-use crate::{Location, messages::describe, segment::Link};
+use crate::{Location, location::lacks_hard_links, messages::describe, segment::Link};
 
 const END: &str = "end";
 pub(crate) const LOG: &str = "log";
@@ -36,6 +38,8 @@ const READ_ATTEMPTS: usize = 3;
 pub struct Archive {
     pub(crate) store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
+    /// See [`Location::place`].
+    pub(crate) place: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,29 +94,34 @@ pub(crate) async fn insist<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
 
 impl Archive {
     pub fn open(location: Location) -> Result<Self> {
-        let store = location.open()?.into();
+        let (store, place) = (location.open()?.into(), location.place()?);
         let folder = match location {
             Location::Folder(path) => Some(path),
             Location::S3 { .. } => None,
         };
-        Ok(Self { store, folder })
+        Ok(Self {
+            store,
+            folder,
+            place,
+        })
     }
 
     pub fn in_bucket(store: impl ObjectStore) -> Self {
         Self {
             store: Arc::new(store),
             folder: None,
+            place: None,
         }
     }
 
     pub(crate) async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
-        match self.store.get(path).await {
+        match self.pieces(path.clone()).await {
             Err(Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(found?.bytes().await?)),
+            found => Ok(Some(collect_bytes(found?, None).await?)),
         }
     }
 
-    /// A long object. A download that breaks goes on from there, as long as each try brings something.
+    /// A download that breaks goes on from there, as long as each try brings something.
     /// The library does that only in a request's first seconds.
     pub(crate) async fn pieces(
         &self,
@@ -178,6 +187,9 @@ impl Archive {
         let options = PutMode::Create.into();
         match self.store.put_opts(path, contents.into(), options).await {
             Err(Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) if lacks_hard_links(&error) => Err(error).context(Unusable(
+                "its file system allows no hard links: name a folder on another, or a bucket",
+            )),
             stored => Ok(stored.map(|_| true)?),
         }
     }

@@ -214,9 +214,14 @@ impl<S: Source> Uploader<S> {
         };
         let clocks = &self.clocks;
         let found = clocks.found.borrow().clone();
+        // So every node learns of the place, and not only the one whose log is read.
+        let request = ReadLogRequest {
+            place: self.archive.place,
+            ..ReadLogRequest::default()
+        };
         let read = async |node: &S| {
             let (identity, asked) = (node.identify().await.ok()?, Instant::now());
-            let log = node.read_log(ReadLogRequest::default()).await.ok()?;
+            let log = node.read_log(request).await.ok()?;
             let reading = Reading::new(asked, &(log.began_seconds..=log.ended_seconds));
             let others = log.other_voters.iter().map(|it| {
                 (

@@ -3,13 +3,15 @@
 use std::{
     env, fmt,
     fs::{DirBuilder, File},
-    io::ErrorKind,
+    io::{self, ErrorKind},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use futures_util::future::join_all;
 use object_store::{
     ClientConfigKey, ClientOptions, ObjectStore, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey::Client},
@@ -20,8 +22,12 @@ use object_store::{
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
+use rustix::io::Errno;
+use tidewater_client::Error;
+use tidewater_wire::operatorpb::ReadLogRequest;
+use tracing::warn;
 
-use crate::archive::LOG;
+use crate::{Source, archive::LOG};
 
 /// How long one S3 request is retried before its failure is reported.
 const RETRY_TIME: Duration = Duration::from_secs(15);
@@ -61,10 +67,21 @@ impl Location {
         })
     }
 
-    /// Makes a folder that is missing, for its owner alone. A bucket must exist already.
-    pub fn create(&self) -> Result<()> {
+    /// A hash of a folder's path, by which the nodes remember that an archive was there.
+    pub(crate) fn place(&self) -> Result<Option<u64>> {
         let Self::Folder(path) = self else {
-            return Ok(());
+            return Ok(None);
+        };
+        // Links are not followed, since they may lie on the volume.
+        let path = PathBuf::from_iter(std::path::absolute(path)?.components());
+        let hash = digest(&SHA256, path.as_os_str().as_encoded_bytes());
+        Ok((hash.as_ref().first_chunk()).map(|bytes| u64::from_le_bytes(*bytes)))
+    }
+
+    /// A folder's `log/`, and how many of the folders down to it are missing, if any are.
+    fn missing_folders(&self) -> Result<Option<(PathBuf, usize)>> {
+        let Self::Folder(path) = self else {
+            return Ok(None);
         };
         ensure!(path.is_dir() || !path.exists(), "it is not a folder");
         let log = std::path::absolute(path)?.join(LOG);
@@ -76,13 +93,40 @@ impl Location {
             found.display(),
             log.display()
         );
-        DirBuilder::new().recursive(true).mode(0o700).create(&log)?;
-        // The library syncs no folder above the archive's own.
-        for parent in log.ancestors().skip(1).take(missing) {
-            match File::open(parent) {
-                // A folder that may be written but not listed cannot be synced.
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
-                folder => folder?.sync_all()?,
+        Ok((missing > 0).then_some((log, missing)))
+    }
+
+    /// Makes a folder that is missing, for its owner alone, unless one of the `nodes` remembers an
+    /// archive there. A bucket must exist already. With a `pause`, it waits for a node to answer.
+    pub async fn create(&self, nodes: &[impl Source], pause: Option<Duration>) -> Result<()> {
+        while self.missing_folders()?.is_some() {
+            let ask = nodes
+                .iter()
+                .map(|it| it.read_log(ReadLogRequest::default()));
+            let (replies, errors): (Vec<_>, Vec<_>) =
+                join_all(ask).await.into_iter().partition(Result::is_ok);
+            // Another uploader may have begun the archive meanwhile.
+            let Some((log, missing)) = self.missing_folders()? else {
+                break;
+            };
+            let mut places = replies.iter().flatten().flat_map(|reply| &reply.places);
+            let place = self.place()?;
+            ensure!(
+                !places.any(|it| Some(*it) == place),
+                "the cluster had an archive there, which is gone, as when its volume is not mounted. To begin a new one, make the folder {}",
+                log.display()
+            );
+            let mut errors = errors.into_iter().filter_map(Result::err);
+            // The uploader's first call reports a refusal, with what to do about it.
+            let is_silent =
+                |error: &Error| !matches!(error, Error::Rejected(_) | Error::Invalid(_));
+            match (errors.find(is_silent).filter(|_| replies.is_empty()), pause) {
+                (None, _) => return make_folders(&log, missing),
+                (Some(error), None) => return Err(error.into()),
+                (Some(error), Some(pause)) => {
+                    warn!("the backup failed, and will be tried again: {error}");
+                    tokio::time::sleep(pause).await;
+                }
             }
         }
         Ok(())
@@ -110,6 +154,19 @@ impl Location {
     }
 }
 
+fn make_folders(log: &Path, missing: usize) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(log)?;
+    // The library syncs no folder above the archive's own.
+    for parent in log.ancestors().skip(1).take(missing) {
+        match File::open(parent) {
+            // A folder that may be written but not listed cannot be synced.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+            folder => folder?.sync_all()?,
+        }
+    }
+    Ok(())
+}
+
 /// Whether `folder` is empty, and is not itself the top of a volume.
 fn may_lack_its_volume(folder: &Path) -> Result<bool> {
     // A folder that may only be passed through cannot be listed.
@@ -117,6 +174,20 @@ fn may_lack_its_volume(folder: &Path) -> Result<bool> {
         .read_dir()
         .is_ok_and(|mut entries| entries.next().is_none());
     Ok(is_empty && folder.metadata()?.dev() == folder.join("..").metadata()?.dev())
+}
+
+/// The library links a new object into a folder, so that it replaces none.
+pub(crate) fn lacks_hard_links(error: &object_store::Error) -> bool {
+    let object_store::Error::Generic { source, .. } = error else {
+        return false;
+    };
+    let cause = source
+        .source()
+        .and_then(|it| it.downcast_ref::<io::Error>());
+    let errno = cause.and_then(Errno::from_io_error);
+    // The library names that step so, and keeps its errors' type to itself.
+    source.to_string().starts_with("Unable to rename")
+        && matches!(errno, Some(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS))
 }
 
 /// Keys come from the environment, so only a new process can have new ones.

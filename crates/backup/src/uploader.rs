@@ -306,6 +306,7 @@ impl<S: Source> Uploader<S> {
                 after,
                 saved_seconds: reached.unwrap_or(0),
                 archive,
+                place: self.archive.place,
             };
             let segment = self.read_log(request).await?;
             // That call has also set the node's metric.

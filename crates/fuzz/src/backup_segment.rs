@@ -61,6 +61,7 @@ fn sample_segment() -> Segment {
         log: ReadLogResponse {
             taken_over_from: None,
             earlier_predecessors: Vec::new(),
+            places: Vec::new(),
             steady_seconds: None,
             other_voters: Vec::new(),
             last: Some(LogPosition { index: 1, ..after }),

@@ -150,6 +150,16 @@ impl Node {
         self.shared.store.hold_log_for(archive, after);
     }
 
+    /// Remembers that an uploader has an archive at `place`, a hash of its path.
+    pub fn note_archives_place(&self, place: u64) {
+        self.shared.store.log_holds.note_place(place);
+    }
+
+    /// The last few that were [noted](Self::note_archives_place), also before a restart.
+    pub fn archives_places(&self) -> Vec<u64> {
+        self.shared.store.log_holds.archives().places
+    }
+
     /// The time, since 1970, by which a leader dates its changes: its own, unless most voters overrule it.
     pub fn date(&self) -> Duration {
         self.shared.date()

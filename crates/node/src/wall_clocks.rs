@@ -131,7 +131,8 @@ impl WallClocks {
     /// most voters' are known.
     fn is_disputed(&self, membership: &Membership) -> Option<bool> {
         let (origin, known) = (self.dating_since?.origin_ms(), self.peers.len() + 1);
-        let against = (self.peers.values()).filter(|it| it.origin_ms.abs_diff(origin) >= LEAST_STEP_MS);
+        let against =
+            (self.peers.values()).filter(|it| it.origin_ms.abs_diff(origin) >= LEAST_STEP_MS);
         (2 * known > membership.voters().count()).then(|| 2 * against.count() >= known)
     }
 

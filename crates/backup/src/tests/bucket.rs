@@ -18,7 +18,7 @@ pub struct Faults {
     /// Each put is sent twice, as when its first answer is lost.
     pub repeats_puts: bool,
     pub full_backup_time: Duration,
-    /// A download of a full backup breaks after this many bytes.
+    /// A download breaks after this many bytes.
     pub breaks_after: Option<usize>,
     pub refuses_full_backups: bool,
     /// Every object vanishes just before the next put of this one.
@@ -78,9 +78,7 @@ impl ObjectStore for Bucket {
             found.payload = GetResultPayload::Stream(Box::pin(failure));
         }
         let limit = self.faults().breaks_after;
-        if let Some(limit) = limit.filter(|&it| found.range.end - found.range.start > it as u64)
-            && at.extension() == Some("backup")
-        {
+        if let Some(limit) = limit.filter(|&it| found.range.end - found.range.start > it as u64) {
             let start = self
                 .0
                 .get_range(at, found.range.clone())

@@ -304,6 +304,31 @@ async fn a_listener_is_woken_for_each_of_its_changes_and_seldom_for_others() {
 }
 
 #[tokio::test]
+async fn the_log_is_kept_for_an_archive_across_a_restart() {
+    const KEPT_BYTES: u64 = 16 << 10;
+    let mut cluster = Cluster::start_members(1, |member| {
+        (member.tuning.log_bytes, member.tuning.checkpoint_work) = (KEPT_BYTES, 1);
+    })
+    .await;
+    let node = cluster.node(0);
+    put(node, "first").await;
+    let archived = node.export_log(None, &node.export_end(), 0).unwrap().last;
+    node.hold_log_for(1, archived.unwrap());
+    let is_saved = || cluster.members[0].disk.disk().open("archives").is_ok();
+    eventually("the hold is saved", is_saved).await;
+    cluster.members[0].stop().await;
+    cluster.members[0].start();
+
+    let node = cluster.node(0);
+    for _ in 0..2 * KEPT_BYTES / 128 {
+        put(node, "filler").await;
+    }
+    let index = archived.unwrap().index;
+    eventually("the log is trimmed", || node.status().trimmed.0 >= index).await;
+    assert_eq!(node.status().trimmed.0, index);
+}
+
+#[tokio::test]
 async fn the_log_is_kept_for_the_archive_that_lags_most_up_to_a_limit() {
     const KEPT_BYTES: u64 = 16 << 10;
     let cluster = Cluster::start_members(1, |member| {

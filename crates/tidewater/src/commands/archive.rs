@@ -101,19 +101,40 @@ impl UploadArgs {
         connect: &ConnectArgs,
         format: &Format,
     ) -> anyhow::Result<ExitCode> {
+        log_to_stderr("tidewater_backup")?;
+        if self.follow {
+            crate::output::detach()?;
+            let mut interrupts = Interrupts::catch()?;
+            return tokio::select! {
+                Err(error) = async { self.uploader(to, connect).await?.follow().await } => Err(error),
+                _ = interrupts.next() => Ok(ExitCode::SUCCESS),
+            };
+        }
+        let uploader = self.uploader(to, connect).await?;
+        let time = format_time(uploader.catch_up().await?).unwrap_or_default();
+        format.confirm(
+            || format!("{} can be restored up to {time}", to.display()),
+            || json!({ "archive": to.display().to_string(), "saved_until": time }),
+        );
+        Ok(ExitCode::SUCCESS)
+    }
+
+    async fn uploader(&self, to: &Path, connect: &ConnectArgs) -> anyhow::Result<Uploader<Client>> {
         let (recipients, client) = (Recipients::parse(&self.encrypt_to)?, connect.client()?);
         let nodes = connect
             .endpoints()
             .into_iter()
             .map(|node| connect.client_at(vec![node]));
+        let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
         let location = Location::parse(to)?;
         // The library that writes the objects takes no mode.
         umask(Mode::RWXG | Mode::RWXO);
-        location.create()?;
-        let uploader = Uploader {
+        let pause = self.follow.then_some(self.interval);
+        location.create(&nodes, pause).await?;
+        Ok(Uploader {
             id: rand::random(),
             client,
-            nodes: nodes.collect::<Result<_, _>>()?,
+            nodes,
             timeout: connect.timeout(),
             archive: Archive::open(location)?,
             recipients,
@@ -127,22 +148,7 @@ impl UploadArgs {
                 full_interval: self.full_interval,
                 keep: self.keep,
             },
-        };
-        log_to_stderr("tidewater_backup")?;
-        if self.follow {
-            crate::output::detach()?;
-            let mut interrupts = Interrupts::catch()?;
-            return tokio::select! {
-                Err(error) = uploader.follow() => Err(error),
-                _ = interrupts.next() => Ok(ExitCode::SUCCESS),
-            };
-        }
-        let time = format_time(uploader.catch_up().await?).unwrap_or_default();
-        format.confirm(
-            || format!("{} can be restored up to {time}", to.display()),
-            || json!({ "archive": to.display().to_string(), "saved_until": time }),
-        );
-        Ok(ExitCode::SUCCESS)
+        })
     }
 }
 

@@ -5,6 +5,7 @@
 //! | A new, copied or rolled-back log has caught up | Before the node answers a client, since whoever sees it ready may stop it |
 //! | The node's [`Whereabouts`] | Once it could serve there. A node at new URLs, or a replica on a new or copied log, answers no client before |
 //! | How far the log reaches | Now and then, and exactly at a clean stop |
+//! | The [`Archives`] | When one comes or goes, or has gained a sixteenth of the log that is always kept |
 //! | A data folder that was found empty is the real one | Once enough has been written beside it |
 
 use tidewater_storage::StorageError;
@@ -13,7 +14,7 @@ use tidewater_wire::LogIndex;
 use crate::{
     Fatal, NodeConfig,
     machine::{
-        disk::{log_reach::LogReach, whereabouts::Whereabouts},
+        disk::{archives::Archives, log_reach::LogReach, whereabouts::Whereabouts},
         store::Store,
     },
 };
@@ -30,6 +31,8 @@ pub struct Notary {
     is_eager: bool,
     noted: LogReach,
     checkpointed: LogIndex,
+    /// As they are on disk, once that has been read.
+    archives: Option<Archives>,
 }
 
 impl Notary {
@@ -80,7 +83,25 @@ impl Notary {
             identity.may_be_incomplete &= !is_current;
         })?;
         save_whereabouts(store)?;
-        end_hold_on_log(store)
+        end_hold_on_log(store)?;
+        self.note_archives(store)
+    }
+
+    fn note_archives(&mut self, store: &Store) -> Result<(), StorageError> {
+        let saved = (self.archives).get_or_insert_with(|| Archives::load(&store.disks.data));
+        let current = store.log_holds.archives();
+        let lacks = |index: &u64| store.log.bytes_after(LogIndex(*index));
+        let has_gained = |(then, now)| {
+            then != now && lacks(then).saturating_sub(lacks(now)) >= store.tuning.log_bytes / 16
+        };
+        if saved.places != current.places
+            || saved.reached.keys().ne(current.reached.keys())
+            || (saved.reached.values().zip(current.reached.values())).any(has_gained)
+        {
+            current.save(&store.disks.data)?;
+            *saved = current;
+        }
+        Ok(())
     }
 
     fn note_reach(&mut self, store: &Store) -> Result<(), StorageError> {

@@ -37,8 +37,9 @@ use crate::{
             image::{Image, Point},
             newest::NewestCheckpoint,
         },
-        commit::log,
+        commit::{log, log_holds::LogHolds},
         disk::{
+            archives::Archives,
             folders::{Disks, HISTORY_FOLDER},
             identity::Identity,
             log_identity::{LogIdentity, LogOwner},
@@ -225,6 +226,7 @@ pub(super) fn open(
         checkpoint.adopt(&point, contents);
     }
     checkpoint.set_unreadable(checkpoint_is_unreadable);
+    let log_holds = LogHolds::new(Archives::load(&disks.data), log.reader().base().index);
     let store = Arc::new(Store {
         id,
         member: identity.id,
@@ -240,7 +242,7 @@ pub(super) fn open(
         disks,
         space: Default::default(),
         log_facts: Default::default(),
-        log_holds: Default::default(),
+        log_holds,
         withdrawals: Default::default(),
         transfers: Default::default(),
         retention: Default::default(),

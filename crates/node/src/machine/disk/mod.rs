@@ -1,5 +1,6 @@
 //! A node's folders, and the small files that say whom they belong to. It imports no job.
 
+pub(crate) mod archives;
 pub(crate) mod folders;
 pub(crate) mod identity;
 pub(crate) mod log_identity;

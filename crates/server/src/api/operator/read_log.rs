@@ -49,6 +49,10 @@ pub(super) async fn read(call: &Call, request: ReadLogRequest) -> Result<Answer,
     if let Some(after) = request.after {
         node.hold_log_for(request.archive, after);
     }
+    if let Some(place) = request.place {
+        node.note_archives_place(place);
+    }
+    let places = request.after.is_none().then(|| node.archives_places());
     let (clocks, steady) = (node.voters_clocks(), node.clock_steady_for());
     let other_voters = clocks.iter().map(|(member, date)| VoterClock {
         member: member.0,
@@ -60,6 +64,7 @@ pub(super) async fn read(call: &Call, request: ReadLogRequest) -> Result<Answer,
         // Rounded up, as the difference of two dates in whole seconds may be.
         steady_seconds: Some(steady.as_secs() + 1),
         other_voters: other_voters.filter(|_| request.after.is_none()).collect(),
+        places: places.unwrap_or_default(),
         ..log
     };
     Ok(response.into())

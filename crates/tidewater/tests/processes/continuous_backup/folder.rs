@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     damage::files,
-    support::{TestCluster, fail, succeed},
+    support::{TestCluster, eventually, fail, succeed},
 };
 
 #[tokio::test]
@@ -41,6 +41,56 @@ async fn an_archive_is_begun_in_what_may_be_a_bare_mount_point_only_when_asked()
     fs::create_dir_all(mount.join("prod/log")).unwrap();
     succeed(&mut archive.back_up(&cluster, &[]));
     archive.verify(&[]);
+}
+
+#[tokio::test]
+async fn an_archive_is_not_begun_where_the_cluster_remembers_one() {
+    let mut cluster = TestCluster::start(1).await;
+    let archive = Archive::in_folder_of(&cluster);
+    let (folder, note) = (
+        Path::new(&archive.location),
+        cluster.data_dir(0).join("archives"),
+    );
+    succeed(&mut archive.back_up(&cluster, &[]));
+    fs::rename(folder, cluster.dir().join("unmounted")).unwrap();
+    let complaint = fail(&mut archive.back_up(&cluster, &[]), 1);
+    assert!(complaint.contains("not mounted"), "{complaint}");
+
+    // As after a power cut, the uploader starts before the node.
+    eventually(async || note.exists()).await;
+    cluster.kill(0).unwrap();
+    let uploader = archive.follow(&cluster, &["--timeout=200ms"]);
+    uploader.says("will be tried again").await;
+    cluster.start_all().await;
+    uploader.says("not mounted").await;
+    assert!(!folder.exists());
+
+    fs::create_dir_all(folder.join("log")).unwrap();
+    succeed(&mut archive.back_up(&cluster, &[]));
+    archive.verify(&[]);
+}
+
+#[tokio::test]
+async fn each_folder_that_gains_a_part_of_a_new_archives_path_is_synced() {
+    let cluster = TestCluster::start(1).await;
+    let mut archive = shimmed_archive(&cluster);
+    let top = cluster.dir().canonicalize().unwrap();
+    archive.location = top.join("new/prod").display().to_string();
+    let report = succeed(&mut archive.back_up(&cluster, &[]));
+    for folder in [top.join("new/prod"), top.join("new"), top] {
+        let line = format!("synced {}\n", folder.display());
+        assert!(report.contains(&line), "{report}");
+    }
+}
+
+#[tokio::test]
+async fn an_uploader_exits_and_says_why_if_its_folder_has_no_hard_links() {
+    let cluster = TestCluster::start(1).await;
+    let mut archive = shimmed_archive(&cluster);
+    archive.variables.push(("NO_HARD_LINKS", "1".into()));
+    let complaint = fail(&mut archive.back_up(&cluster, &[]), 1);
+    assert!(complaint.contains("no hard links"), "{complaint}");
+    fail(&mut archive.back_up(&cluster, &["--follow"]), 1);
 }
 
 #[tokio::test]
@@ -117,4 +167,20 @@ pub fn back_up_without_room(archive: &Archive, source: &TestCluster) {
         .env("TIDEWATER_ENDPOINTS", source.endpoints().join(","));
     let complaint = fail(&mut command, 1);
     assert!(complaint.contains("File too large"), "{complaint}");
+}
+
+/// Its commands run under `folder.c`.
+fn shimmed_archive(cluster: &TestCluster) -> Archive {
+    let source = cluster.dir().join("folder.c");
+    fs::write(&source, include_str!("folder.c")).unwrap();
+    let library = source.with_extension("so").display().to_string();
+    succeed(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-o", &library])
+            .arg(source),
+    );
+    Archive {
+        variables: vec![("LD_PRELOAD", library)],
+        ..Archive::in_folder_of(cluster)
+    }
 }

@@ -1,10 +1,12 @@
-//! A real S3 server on loopback: SeaweedFS, whose `weed` must be on the path.
+//! S3 servers on loopback: SeaweedFS, whose `weed` must be on the path, and one that only refuses.
 
 use std::{
     fs,
+    io::{BufRead, BufReader, Write},
     net::{Ipv4Addr, TcpListener},
     ops::Range,
     process::{Command, Stdio},
+    thread,
 };
 
 use nix::sys::signal::Signal;
@@ -57,13 +59,7 @@ impl S3Server {
         let mut archive = Archive {
             // An administrator's first write makes the bucket.
             location: "s3://backups/probe".into(),
-            variables: vec![
-                ("AWS_ENDPOINT_URL", format!("http://{ip}:{port}")),
-                ("AWS_METADATA_ENDPOINT", format!("http://{ip}:{port}")),
-                ("AWS_ALLOW_HTTP", "true".into()),
-                ("AWS_ACCESS_KEY_ID", "test".into()),
-                ("AWS_SECRET_ACCESS_KEY", "secret".into()),
-            ],
+            variables: variables(format!("http://{ip}:{port}")),
         };
         eventually(async || {
             archive
@@ -82,6 +78,16 @@ impl S3Server {
             _reservations: reservations,
         }
     }
+}
+
+fn variables(url: String) -> Vec<(&'static str, String)> {
+    vec![
+        ("AWS_ENDPOINT_URL", url.clone()),
+        ("AWS_METADATA_ENDPOINT", url),
+        ("AWS_ALLOW_HTTP", "true".into()),
+        ("AWS_ACCESS_KEY_ID", "test".into()),
+        ("AWS_SECRET_ACCESS_KEY", "secret".into()),
+    ]
 }
 
 /// A flag for each of the server's ports, with S3's first, and a listener that reserves the number.
@@ -137,4 +143,33 @@ async fn a_bucket_restores_each_state_and_its_pause_holds_up_no_write() {
     drop(uploader);
 
     check_restores_across_kills(&mut cluster, archive, &key).await;
+}
+
+#[tokio::test]
+async fn an_uploader_exits_once_its_keys_have_expired() {
+    let cluster = TestCluster::start(1).await;
+    let listener = TcpListener::bind((cluster.client_address(0).ip(), 0)).unwrap();
+    let archive = Archive {
+        location: "s3://backups/prod".into(),
+        variables: variables(format!("http://{}", listener.local_addr().unwrap())),
+    };
+    thread::spawn(move || {
+        // The first refusal is one that may pass.
+        for (code, client) in ["BadDigest", "ExpiredToken"]
+            .iter()
+            .zip(listener.incoming())
+        {
+            let mut client = client.unwrap();
+            (BufReader::new(&client).lines()).find(|line| line.as_ref().unwrap().is_empty());
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            write!(
+                client,
+                "HTTP/1.1 400 Bad\r\nConnection: close\r\n\r\n{body}"
+            )
+            .unwrap();
+        }
+    });
+    let mut uploader = archive.back_up(&cluster, &["--follow", "--interval=100ms"]);
+    let complaint = fail(&mut uploader, 1);
+    assert!(complaint.contains("ExpiredToken"), "{complaint}");
 }
