@@ -8,4 +8,8 @@ The cost is one `mkdir` for an archive in a folder that was made for it, or in a
 
 The check of a running uploader also had a race, which failed its test about once in 50 runs: a volume that went away during a put got a full backup, or all later segments, on the disk below. It now checks after each segment and before each full backup, for one more small read. `an_archive_that_vanishes_during_a_put_is_not_begun_again` shows that.
 
-A mount point with stray files, or a bare one that is mounted into a container, still passes. Asking for `log/` always would cover those. It was rejected, since it stops every script that names a new folder, such as the one that must follow a restore.
+A mount point with stray files, or a bare one that is mounted into a container, still passed. Asking for `log/` always was rejected, since it stops every script that names a new folder, such as the one that must follow a restore.
+
+So the cluster now remembers. An uploader tells each node a hash of its folder's path, and the node saves the last 16. Before it makes a missing `log/`, an uploader asks its endpoints, and refuses a path that one of them knows. With `--follow` it waits for the first answer, since after a power cut it may start before any node. `an_archive_is_not_begun_where_the_cluster_remembers_one` shows both.
+
+That costs one `mkdir` for an archive that is begun again on purpose at the same path, and a timeout at the first start if an endpoint is silent. A path is remembered from its first use with nodes of this version.

@@ -11,6 +11,8 @@ The tests are `an_archive_is_begun_under_a_folder_that_cannot_be_listed` and `an
 
 ## What is left
 
-`0.4/fix8-4` is open. A `tar` of a live archive that reads `end` after `log/` is refused without `--at`. It has the very objects of an archive that has lost its newest segments, so no reader can tell the two apart. The error now names the way out. A mark that is part of the listing of `log/` might do better, and was not tried. Going back would bring a silent loss, `0.4/M15`, in place of a refusal.
+`0.4/fix8-4` is open. A `tar` of a live archive that reads `end` after `log/` is refused without `--at`. The error now names the way out.
+
+No layout can mend that. Such a copy has `log/` as it was listed at one time, and the other objects as of a later one. An archive that has lost whatever came into `log/` between those times has the same bytes, so a reader must refuse both or accept both. That holds wherever the mark of the end is kept. Outside `log/`, or under a fixed name in it, the copy may read the newer mark. Under a new name for each segment, the loss takes the newer marks along, and shows only if the older one was deleted, which the copy then fails to read too. Accepting both is `0.4/M15`, a silent loss in place of a refusal.
 
 `0.4/fix8-6`, the refusal to begin an archive under an empty folder, stays. That is also how a mount point looks without its volume (`0.4/backup-7`). The error and the changelog give the step.

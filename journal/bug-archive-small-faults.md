@@ -1,4 +1,4 @@
-# Six smaller faults of backups
+# Smaller faults of backups
 
 The finds are from the checks of the archive and of the operator's tools. The others are from reading the code against its library's.
 
@@ -9,4 +9,7 @@ The finds are from the checks of the archive and of the operator's tools. The ot
 | `0.4/tools2-3` | `backup --accept-loss` panicked under the CORRUPT alarm | The alarm refused the deletion of the damaged key | The alarms are cleared first, as a restore does anyway | `a_backup_from_the_folder_leaves_out_a_damaged_value_though_an_alarm_refuses_writes` |
 | `0.4/B1` | A download that broke after 15 s began again, so on a bad link no full backup was ever read | The library resumes only within its time for retries, counted from the request | `Archive::pieces` resumes while each try brings something | `downloads_that_keep_breaking_are_resumed` |
 | `0.4/B5` | With expired temporary keys the uploader warned for ever | Every failure was retried, but keys are read only at the start | It exits, so that its supervisor starts it with new ones | `expired_keys_are_told_from_other_refusals` |
-| `0.4/B7` | A power cut could lose a new archive's folder | Its parent was not synced | It is | None: the tests cannot cut the power under this command |
+| `0.4/B7` | A power cut could lose a new archive's folder | Its parent was not synced | It is | `each_folder_that_gains_a_part_of_a_new_archives_path_is_synced`, which lists the calls of `fsync` |
+| `0.4/B6` | In a folder without hard links, as on exFAT, nothing was stored, and `--follow` warned of a failed rename for ever | The library links each segment into place, which is what keeps two uploaders from replacing each other's | The uploader exits and names the need. Such a file system has no modes either, so an archive there would not be private | `an_uploader_exits_and_says_why_if_its_folder_has_no_hard_links` |
+
+The fix of `0.4/B1` at first covered only full backups, though a segment of 4 MiB takes two minutes on the slowest link. Now every download is resumed, and the test breaks them all. `an_uploader_exits_once_its_keys_have_expired` shows `0.4/B5` on a real process.

@@ -6,4 +6,6 @@ Nodes knew nothing of an uploader, and kept 64 MiB. Now each request names its a
 
 The cost is up to 448 MiB more log on a node that an uploader has read from, which a start also reads. That is why the limit is below a peer's. A shortage of disk and `--snapshot-count` overrule it.
 
-Some limit must stay: with an uploader that is away for long enough, a node can only fill its disk, stop the writes or drop log, and the first two stop the cluster. The hold is in memory, so a restart ends it. Storing it was not built, since it would put a write to the data folder behind every read of the log.
+The hold was at first in memory, so a restart ended it. The node now saves it in the file `archives`, off the path of the read: when an archive comes or goes, and when one has gained 4 MiB. A crash can lose a hold that is under a second old. `the_log_is_kept_for_an_archive_across_a_restart` shows it.
+
+Some limit must stay: with an uploader that is away for long enough, or slower than the writes, a node can only fill its disk, stop the writes or drop log, and the first two stop the cluster.

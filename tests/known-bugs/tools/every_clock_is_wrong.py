@@ -1,7 +1,7 @@
-"""Between two runs of `backup --to`, a sole voter runs for a while with its clock 20 s behind.
+"""A sole voter and its uploader share a clock that is 5 s behind all the time.
 
-`restore --at` 15 s before a deletion of that time should have the key, or refuse. Needs `faketime`.
-Control: the clock stays right.
+`restore --at` 2 s before a deletion should have the key, or refuse. Needs `faketime`.
+Control: the clock is right.
 """
 
 import glob
@@ -10,18 +10,19 @@ import time
 import rig
 
 [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+rig.ENV |= {
+    "LD_PRELOAD": library,
+    "FAKETIME": "+0" if rig.CONTROL else "-5",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "NO_FAKE_STAT": "1",
+}
 [node] = rig.cluster(1)
 node.put("key")
 node.tool("backup", "--to=archive")
-time.sleep(25)
-program, offset = node.program, "+0" if rig.CONTROL else "-20"
-faked = [f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
-node.program = ["env", *faked, "NO_FAKE_STAT=1", *program]
-node.stop().start().ready()
-second = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 15))
+time.sleep(4)
 node.must("kv/deleterange", {"key": rig.b64("key")})
-node.program = program
-node.stop().start().ready()
+second = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 2))
+time.sleep(5)
 node.tool("backup", "--to=archive")
 done = rig.run(
     rig.TIDEWATER, "backup", "verify", "archive", f"--at={second}", "--json", check=False
