@@ -490,3 +490,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [The bar on a removed member's certificate kept a successor out](bug-bar-kept-a-successor-out.md)
 - [Leaving deleted puts that it should have kept, and missed keys that it should have deleted](bug-leaving-and-late-puts.md)
 - [A Java snapshot's age left out a suspend](bug-java-age-left-out-a-suspend.md)
+- [A clock that nothing had confirmed named seconds](bug-clock-that-nothing-confirmed.md)
