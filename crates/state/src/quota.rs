@@ -25,7 +25,7 @@ pub(crate) const SESSION_TTL: i64 = 600;
 /// The most keys that a session has.
 const SESSION_KEYS: usize = 64;
 /// The most that one of them takes, with its value.
-const SESSION_KEY_BYTES: usize = 4 << 10;
+pub(crate) const SESSION_KEY_BYTES: usize = 4 << 10;
 
 impl State {
     pub(crate) fn check_room_for_lease(

@@ -13,7 +13,7 @@ use tidewater_wire::{
     },
 };
 
-use crate::{Op, Record, State, keys::cost, range::key_range};
+use crate::{Op, Record, State, keys::cost, quota::{SESSION_KEY_BYTES, SESSION_TTL}, range::key_range};
 
 /// How deep transactions may nest. Each level is two messages, and decoders stop at 100.
 pub const MAX_TXN_DEPTH: usize = 32;
@@ -138,36 +138,52 @@ impl State {
     }
 }
 
-/// The keys whose values `op` may keep, with `ignore_value`, whichever branches it takes.
-fn kept_keys(op: &Op) -> Vec<&[u8]> {
-    fn note_put<'a>(put: &'a pb::PutRequest, keys: &mut Vec<&'a [u8]>) {
-        keys.extend(put.ignore_value.then_some(&put.key[..]));
-    }
-    fn note_txn<'a>(txn: &'a pb::TxnRequest, keys: &mut Vec<&'a [u8]>) {
+/// Visits each put that a put or a transaction may make, whichever branches it takes.
+fn for_each_put<'a>(op: &'a Op, mut visit: impl FnMut(&'a pb::PutRequest)) {
+    fn in_txn<'a>(txn: &'a pb::TxnRequest, visit: &mut impl FnMut(&'a pb::PutRequest)) {
         for request in both_branches(txn) {
             match request {
-                Request::RequestPut(put) => note_put(put, keys),
-                Request::RequestTxn(nested) => note_txn(nested, keys),
+                Request::RequestPut(put) => visit(put),
+                Request::RequestTxn(nested) => in_txn(nested, visit),
                 Request::RequestRange(_) | Request::RequestDeleteRange(_) => {}
             }
         }
     }
-    let mut keys = Vec::new();
     match op {
-        Op::Put(put) => note_put(put, &mut keys),
-        Op::Txn(txn) => note_txn(txn, &mut keys),
+        Op::Put(put) => visit(put),
+        Op::Txn(txn) => in_txn(txn, &mut visit),
         _ => {}
     }
-    keys
 }
 
 impl Op {
     /// The most bytes of values that it keeps, and so copies. Few keep any, and the rest do not
     /// ask for the `state`.
     pub fn kept_bytes<S: Deref<Target = State>>(&self, state: impl FnOnce() -> S) -> usize {
-        let state = LazyCell::new(state);
-        let kept = kept_keys(self).into_iter().filter_map(|key| state.get(key));
-        kept.map(Record::value_len).sum()
+        let (state, mut bytes) = (LazyCell::new(state), 0);
+        for_each_put(self, |put| {
+            if put.ignore_value {
+                bytes += state.get(&put.key).map_or(0, Record::value_len);
+            }
+        });
+        bytes
+    }
+
+    /// Whether it adds only short leases, and small keys with leases. Whether those keys' leases
+    /// are sessions is known only when it is applied.
+    pub fn looks_like_a_session<S: Deref<Target = State>>(
+        &self,
+        state: impl FnOnce() -> S,
+    ) -> bool {
+        let mut fits = match self {
+            Op::Join(join) => join.prefix.len() + join.value.len() <= SESSION_KEY_BYTES,
+            _ => self.asked_ttl().is_none_or(|ttl| ttl <= SESSION_TTL),
+        };
+        for_each_put(self, |put| {
+            fits &= (put.lease != 0 || put.ignore_lease)
+                && put.key.len() + put.value.len() <= SESSION_KEY_BYTES;
+        });
+        fits && self.kept_bytes(state) <= SESSION_KEY_BYTES
     }
 }
 

@@ -11,7 +11,7 @@ use tidewater_node::{
 };
 use tidewater_state::Op;
 use tidewater_storage::{Disk, HistoryOptions, LogOptions};
-use tidewater_wire::{KeyRange, NodeId, errors, pb};
+use tidewater_wire::{KeyRange, NodeId, Status, errors, pb};
 
 use crate::{manual::*, support::*};
 
@@ -19,12 +19,16 @@ const SCALE: u64 = 256;
 const MIB: u64 = (1 << 20) / SCALE;
 
 async fn start(size: usize, disk_bytes: Option<u64>) -> Cluster {
+    start_with_reserve(size, disk_bytes, Tuning::default().reserve_bytes / SCALE).await
+}
+
+async fn start_with_reserve(size: usize, disk_bytes: Option<u64>, reserve_bytes: u64) -> Cluster {
     Cluster::start_members(size, |member| {
         let real = Tuning::default();
         member.tuning = Tuning {
             checkpoint_work: real.checkpoint_work / SCALE,
             log_bytes: real.log_bytes / SCALE,
-            reserve_bytes: real.reserve_bytes / SCALE,
+            reserve_bytes,
             log: LogOptions {
                 segment_bytes: real.log.segment_bytes / SCALE,
                 ..real.log
@@ -287,6 +291,36 @@ async fn puts_stop_before_they_fill_the_log_of_the_smallest_disk() {
     fill_until_refused(cluster.node(leader)).await;
     delete_and_compact(cluster.node(leader)).await;
     assert_all_have_room(&cluster).await;
+}
+
+#[tokio::test]
+async fn sessions_start_on_every_node_while_the_voters_with_room_are_a_majority() {
+    // A disk that is smaller than the reserve is full whatever it frees, and its log still has room.
+    let cluster = start_with_reserve(3, None, 1100 * MIB).await;
+    let (roomy, small, other) = (cluster.node(0), &cluster.members[1], &cluster.members[2]);
+    let repeat_until = async |node, op: Op, wanted: Result<(), Status>| {
+        let began = Instant::now();
+        while run(node, op.clone()).await.map(drop) != wanted {
+            assert!(began.elapsed() < PATIENCE, "{op:?} never gave {wanted:?}");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let lasting = 100;
+    run(roomy, grant_op(lasting, 100_000)).await.unwrap();
+    small.disk.set_capacity(Some(1024 * MIB));
+    fill_until_refused(roomy).await;
+    for (lease, node) in (1..).zip(cluster.running()) {
+        repeat_until(node, grant_op(lease, 600), Ok(())).await;
+        repeat_until(node, leased_put_op(&format!("instance{lease}"), lease), Ok(())).await;
+    }
+    let data = [put_op("data"), grant_op(0, 601), leased_put_op("data", lasting)];
+    for op in data {
+        assert_eq!(run(small.node(), op).await, Err(errors::NO_SPACE));
+    }
+
+    other.disk.set_capacity(Some(1024 * MIB));
+    let session = leased_put_op("instance1", 1);
+    repeat_until(roomy, session, Err(errors::NO_SPACE)).await;
 }
 
 #[tokio::test]

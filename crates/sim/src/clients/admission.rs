@@ -37,12 +37,14 @@ impl World {
             before,
             "a node refused a renewal, or a command that frees room"
         );
-        let has_put = (request.proposal.commands.iter()).any(|it| matches!(it.op, Op::Put(_)));
-        assert!(
-            !(has_put && process.store.is_short_of_space()),
-            "a node with a full disk proposed a put"
-        );
         let live_bytes = process.store.state().live_bytes();
+        let is_for_sessions = request.proposal.quota_bytes <= live_bytes.max(1);
+        let is_data = |op: &Op| matches!(op, Op::Put(put) if put.lease == 0 || !is_for_sessions);
+        let has_data = (request.proposal.commands.iter()).any(|it| is_data(&it.op));
+        assert!(
+            !(has_data && process.store.is_short_of_space()),
+            "a node with a full disk proposed a put that need not be a session's"
+        );
         let flag = self.machines[machine].config.quota_bytes;
         // A quota below the live data admits only sessions.
         let most = flag.max(live_bytes.saturating_sub(1));

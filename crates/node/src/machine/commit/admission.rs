@@ -50,6 +50,8 @@ pub struct WriteAdmission {
     is_outgrown: AtomicBool,
     /// Whether the other voters' disks are a reason to refuse puts here.
     is_full_elsewhere: AtomicBool,
+    /// Whether a disk is full, here or there, and sessions may go on all the same.
+    takes_only_sessions: AtomicBool,
 }
 
 /// The commands that [`WriteAdmission::admit`] took out of a proposal. Keep it until the rest have
@@ -87,6 +89,7 @@ impl WriteAdmission {
             voters_half_retention: 0.into(),
             is_outgrown: false.into(),
             is_full_elsewhere: false.into(),
+            takes_only_sessions: false.into(),
         }
     }
 
@@ -95,9 +98,11 @@ impl WriteAdmission {
     pub fn admit(&self, proposal: &mut Proposal) -> RefusedCommands {
         let (store, mut refused, mut places) = (&*self.store, RefusedCommands::default(), 0..);
         let is_full = store.is_short_of_space() || self.is_full_elsewhere.load(Relaxed);
+        let takes_sessions = is_full && self.takes_only_sessions.load(Relaxed);
         let mut fits = |op: &Op| {
             if is_full {
-                return !store.needs_room(op);
+                return (takes_sessions && op.looks_like_a_session(|| store.state()))
+                    || !store.needs_room(op);
             }
             // A few short requests can keep more than the disk has, before it is next measured.
             let kept_bytes = op.kept_bytes(|| store.state()) as u64;
@@ -115,7 +120,7 @@ impl WriteAdmission {
             at.is_none()
         });
         let quotas = Quotas {
-            least: self.quota_bytes(),
+            least: self.least_quota_bytes(takes_sessions),
             usual: self.usual_quota_bytes.load(Relaxed),
             live: self.live_bytes.load(Relaxed),
             live_when_exceeded: self.live_bytes_when_exceeded.load(Relaxed),
@@ -129,6 +134,12 @@ impl WriteAdmission {
     pub fn quota_bytes(&self) -> u64 {
         self.own_quota_bytes()
             .min(self.voters_quota_bytes.load(Relaxed))
+    }
+
+    /// A full disk counts as a quota of nothing, which leaves sessions their bounded reserve.
+    fn least_quota_bytes(&self, takes_only_sessions: bool) -> u64 {
+        // Zero would mean no quota.
+        (self.quota_bytes()).min(if takes_only_sessions { 1 } else { u64::MAX })
     }
 
     /// The voter whose small quota has nearly been reached, while most voters allow more.
@@ -220,14 +231,15 @@ impl WriteAdmission {
             self.live_bytes.load(Relaxed),
             &self.live_bytes_when_exceeded,
         );
-        if live <= self.quota_bytes() {
+        if live <= self.least_quota_bytes(self.takes_only_sessions.load(Relaxed)) {
             when_exceeded.store(0, Relaxed);
         } else if is_serving && when_exceeded.load(Relaxed) == 0 {
             when_exceeded.store(live, Relaxed);
         }
     }
 
-    pub(super) fn set_full_elsewhere(&self, is_full: bool) {
-        self.is_full_elsewhere.store(is_full, Relaxed);
+    pub(super) fn set_full_disks(&self, is_full_elsewhere: bool, takes_only_sessions: bool) {
+        self.takes_only_sessions.store(takes_only_sessions, Relaxed);
+        self.is_full_elsewhere.store(is_full_elsewhere, Relaxed);
     }
 }

@@ -48,15 +48,19 @@ impl LimitExchange {
         now: Duration,
         mut send: impl FnMut(NodeId, FullDiskNotice),
     ) {
-        let disks = &mut self.full_disks;
-        if store.is_short_of_space() && disks.is_notice_due(now) {
+        let (disks, is_full) = (&mut self.full_disks, store.is_short_of_space());
+        if is_full && disks.is_notice_due(now) {
             let is_outgrown = self.admission.is_outgrown();
             for &peer in &disks.linked {
                 send(peer, FullDiskNotice { is_outgrown });
             }
         }
-        let is_full = disks.forbid_puts(now, store.id, &self.voters);
-        self.admission.set_full_elsewhere(is_full);
+        let elsewhere = disks.elsewhere(now, (store.id, is_full), &self.voters);
+        // A node whose log waits could not answer.
+        let takes_sessions = (is_full || elsewhere.forbids_puts)
+            && elsewhere.allows_sessions
+            && !store.space.is_log_waiting();
+        (self.admission).set_full_disks(elsewhere.forbids_puts, takes_sessions);
         core.report_bounds(self.admission.own_bounds());
     }
 

@@ -8,6 +8,8 @@
 //! |---|---|
 //! | The store | Yes, as at the quota. Their own disks are likely to be next |
 //! | Something else | Only if they are no majority without it |
+//!
+//! Instances must still start. So while a majority has room, every node takes sessions, as at the quota.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,6 +43,14 @@ impl FullDiskNotice {
     }
 }
 
+/// What the other voters' disks mean for this node's writes.
+#[derive(Clone, Copy)]
+pub struct Elsewhere {
+    pub forbids_puts: bool,
+    /// Whether the voters with room are a majority.
+    pub allows_sessions: bool,
+}
+
 #[derive(Default)]
 pub struct FullDisks {
     /// The peers with a link to this node.
@@ -64,15 +74,18 @@ impl FullDisks {
         self.notices.insert(peer, (notice, now + NOTICE_LASTS));
     }
 
-    /// Whether the other voters' disks are a reason to refuse puts here.
-    pub fn forbid_puts(&mut self, now: Duration, own: NodeId, voters: &[NodeId]) -> bool {
+    /// `is_full` is about this node's `own` disk.
+    pub fn elsewhere(&mut self, now: Duration, (own, is_full): (NodeId, bool), voters: &[NodeId]) -> Elsewhere {
         self.notices.retain(|_, (_, until)| now < *until);
-        let is_up = |id: &NodeId| *id == own || self.linked.contains(id);
-        let has_room = |id: &&NodeId| is_up(id) && !self.notices.contains_key(id);
+        let has_room = |id: &&NodeId| self.linked.contains(id) && !self.notices.contains_key(id);
+        let others = (voters.iter().filter(|id| **id != own)).filter(has_room).count();
+        let with_own = others + usize::from(voters.contains(&own));
         let mut notices = voters.iter().filter_map(|id| self.notices.get(id));
-        notices.any(|(notice, _)| {
-            notice.is_outgrown || voters.iter().filter(has_room).count() <= voters.len() / 2
-        })
+        Elsewhere {
+            forbids_puts: notices
+                .any(|(notice, _)| notice.is_outgrown || with_own <= voters.len() / 2),
+            allows_sessions: (if is_full { others } else { with_own }) > voters.len() / 2,
+        }
     }
 }
 
@@ -87,9 +100,13 @@ mod tests {
         disks.linked.extend(&voters[1..]);
         for is_outgrown in [true, false] {
             disks.handle_notice(now, voters[1], FullDiskNotice { is_outgrown });
-            assert_eq!(disks.forbid_puts(now, voters[0], &voters), is_outgrown);
+            let elsewhere = disks.elsewhere(now, (voters[0], false), &voters);
+            assert_eq!(elsewhere.forbids_puts, is_outgrown);
+            assert!(elsewhere.allows_sessions);
+            assert!(!disks.elsewhere(now, (voters[0], true), &voters).allows_sessions);
         }
         disks.handle_notice(now, voters[2], FullDiskNotice { is_outgrown: false });
-        assert!(disks.forbid_puts(now, voters[0], &voters));
+        let elsewhere = disks.elsewhere(now, (voters[0], false), &voters);
+        assert!(elsewhere.forbids_puts && !elsewhere.allows_sessions);
     }
 }
