@@ -9,9 +9,12 @@ usually failed for 40 s.
 (`disk/learned_size.rs`). Every rule for a full disk then applies unchanged. In 5 runs of 5, puts were refused and the deletion went
 through. So they were in two runs in which puts kept coming for 200 s. After room was added, puts resumed in 15 s.
 
+A user's disk quota hid a full disk in the same way, on a file system that does report a size. A write that fails with `EDQUOT` now teaches the size too.
+
 **Not built.** A trial write, which would take the room of the checkpoint that it was meant to help. A checkpoint that is retried does that job.
 
 **What is left.** The node learns the size only with no byte free, as when another program fills a disk. If its next checkpoint then
-needs more than history and the ballast, room must be added. A user's disk quota is not handled, since the file system does report a size.
+needs more than history and the ballast, room must be added.
 
 **Test.** `after_a_failed_write_only_what_is_deleted_is_free_for_a_while` covers the rule. Only the script ran it on a real disk, since that needs FUSE.
+`a_users_disk_quota_counts_as_a_full_disk` fails a real process's writes with `EDQUOT`. No kernel with real quotas was tried.

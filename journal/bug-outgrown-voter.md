@@ -20,7 +20,7 @@ In `754e7b5` a node refused puts for a full voter only if the store could not gr
 for a snapshot by itself, which was undone (below). So a voter that 76c9deb kept current, and freed by a deletion, was left behind until an operator came,
 and the cluster could lose one voter fewer. The author of the change saw that, and 76c9deb's test, which had been changed to suit it, is back.
 
-X17 therefore stays: the smallest voter's disk bounds the store, like a quota. Deletions, renewals and compactions commit meanwhile. To let puts go on, remove or stop that voter.
+X17 therefore stays: the smallest voter's disk bounds the store, like a quota. Deletions, renewals and compactions commit meanwhile. [So do sessions](bug-one-full-voter-stopped-sessions.md). To let other puts go on, remove or stop that voter.
 
 ## Making room by itself was tried, and undone (full-1, full-2, full-4)
 

@@ -1,9 +1,19 @@
-# A watch waits for history that only a silent member may hold
+# A watch waits for history that only a silent member may have
 
-**Found** by reading (K23), and shown by the leases tester's script. **Not fixed.**
+**Found by** a comparison of the manual's limits with the promises (0.4/M14). It is open, and no fix keeps the promises.
 
-**How it shows.** Two of three voters have lost their history files, and the third is down. A watch from before that gets Unavailable every 2 s, which etcd's Go client retries unseen, until the third returns, is removed, or the operator compacts.
+**How it shows.** Two voters of three have lost their history files, and the third is down. A watch from the past gets Unavailable until that member is back.
 
-**Why it stays.** The revisions are retained and may be whole on the third. A watch can be told three things. Its events are out of reach. "Compacted" would be false, and committing a compaction to make it true would destroy the only copy. Cancelling it for another reason ends a watch that could have resumed, and etcd's Go client drops the reason and closes it as if all were well. So it gets Unavailable, as P5 promises. Writes and the Lock call go on meanwhile.
+**Why no fix exists.** The running members cannot tell a silent member that has the revision from one that has not, so they must do the same in
+both cases. They have no events to send. That leaves three answers:
 
-**What was done.** The warning that history is missing, every 30 s, now also says why the last fetch failed. A repair of values that keeps failing warns likewise. Both said so only at `debug`.
+| Answer | If the silent member has the revision |
+|---|---|
+| Go on from a later revision | The watch has a gap, against P5 |
+| "Compacted", without compacting | It is false: the same watch succeeds once that member is back. A consumer that must see every change has then given up for nothing |
+| Compact, and say so | That member deletes the only copy of retained history when it returns. A machine that merely boots late would cause that |
+
+A deadline only puts the choice off. So the watch gets Unavailable, which is true, and the log names the silent members every 30 s.
+An operator who knows that the member is gone removes it, or compacts, and the watch then gets "compacted".
+
+**Tests.** `history_is_never_given_up_while_a_member_is_silent` holds the rule, and `tests/known-bugs/watch_waits_for_a_silent_member.py` shows the wait.

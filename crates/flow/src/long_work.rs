@@ -158,10 +158,26 @@ pub enum Lane {
     Light,
     /// For addresses that have not lately been slow.
     Quick,
+    /// For connections whose own path is not that of the slow ones, with which they may share an address.
+    Near,
+}
+
+/// What is known of the way to one client.
+#[derive(Clone, Copy, Debug)]
+pub struct Path {
+    pub address: IpAddr,
+    pub round_trip: Duration,
+    /// Whether the connection's last long reply [was quick](is_quick).
+    pub was_quick: bool,
+}
+
+/// Whether a reply that took so long was not held up on its way.
+pub fn is_quick(age: Duration) -> bool {
+    age < USUAL_SENDING
 }
 
 impl Lane {
-    pub const ALL: [Self; 3] = [Self::Usual, Self::Light, Self::Quick];
+    pub const ALL: [Self; 4] = [Self::Usual, Self::Light, Self::Quick, Self::Near];
 }
 
 /// Tells whether replies are slow because there are too many, or because their clients are far away.
@@ -175,6 +191,8 @@ pub struct Congestion {
     lightest_harmed: usize,
     /// When a reply to each was last seen to be slow.
     slow_clients: HashMap<IpAddr, Instant>,
+    /// That of the reply that was last seen to be slow.
+    slow_round_trip: Duration,
 }
 
 /// What becomes of the place of a reply that is still on its way.
@@ -198,15 +216,16 @@ impl Congestion {
         }
     }
 
-    /// A reply to `client` is still on its way at this `age`.
-    pub fn note_under_way(&mut self, client: IpAddr, age: Duration, now: Instant) {
-        if age >= USUAL_SENDING {
+    /// A reply is still on its `path` at this `age`.
+    pub fn note_under_way(&mut self, path: Path, age: Duration, now: Instant) {
+        if !is_quick(age) {
+            self.slow_round_trip = path.round_trip;
             let slow = &mut self.slow_clients;
             if slow.len() == slow.capacity() {
                 slow.retain(|_, at| now < *at + SLOW_FOR);
                 slow.reserve(slow.len());
             }
-            slow.insert(client, now);
+            slow.insert(path.address, now);
         }
     }
 
@@ -215,17 +234,21 @@ impl Congestion {
     pub fn opens(
         &self,
         lane: Lane,
-        (client, weight): (IpAddr, usize),
+        (path, weight): (Path, usize),
         link: Duration,
         now: Instant,
     ) -> bool {
         let has_queue = link > TUNING.tolerated || is_recent(self.queue_seen, now);
         let is_in_doubt = !has_queue && is_recent(self.harm_seen, now);
-        let is_slow = || (self.slow_clients.get(&client)).is_some_and(|&at| now < at + SLOW_FOR);
+        let is_slow =
+            || (self.slow_clients.get(&path.address)).is_some_and(|&at| now < at + SLOW_FOR);
         match lane {
             Lane::Usual => true,
             Lane::Light => is_in_doubt && weight < self.lightest_harmed / 4,
             Lane::Quick => is_in_doubt && !is_slow(),
+            Lane::Near => {
+                is_in_doubt && (path.was_quick || path.round_trip < self.slow_round_trip / 4)
+            }
         }
     }
 
@@ -255,8 +278,16 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
-    const NEAR: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
-    const FAR: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2));
+    const NEAR: Path = path(1, 1);
+    const FAR: Path = path(2, 100);
+
+    const fn path(host: u8, round_trip_ms: u64) -> Path {
+        Path {
+            address: IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, host)),
+            round_trip: Duration::from_millis(round_trip_ms),
+            was_quick: false,
+        }
+    }
 
     #[test]
     fn a_repeated_call_keeps_its_place_unless_its_time_is_running_out() {
@@ -299,6 +330,23 @@ mod tests {
         assert!(!is_quick(NEAR, SECOND, start));
         assert!(!is_quick(FAR, Duration::ZERO, start));
         assert!(is_quick(FAR, Duration::ZERO, start + SLOW_FOR));
+    }
+
+    #[test]
+    fn a_slow_address_holds_no_connection_back_that_is_nearer_or_was_quick() {
+        let (now, mut congestion) = (Instant::now(), Congestion::default());
+        congestion.note_under_way(FAR, SECOND, now);
+        congestion.note_abandoned(SECOND, HEAVIEST_REPLY_BYTES, now);
+        let opens =
+            |path, link| congestion.opens(Lane::Near, (path, HEAVIEST_REPLY_BYTES), link, now);
+        let proven = Path {
+            was_quick: true,
+            ..FAR
+        };
+        for path in [path(2, 20), proven] {
+            assert!(opens(path, Duration::ZERO) && !opens(path, SECOND));
+        }
+        assert!(!opens(path(2, 30), Duration::ZERO));
     }
 
     #[test]

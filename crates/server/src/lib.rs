@@ -44,7 +44,7 @@ mod web;
 
 pub use config::{ServeArgs, memory::available as available_memory};
 pub use logging::Outlet;
-pub use run::serve;
+pub use run::{serve, started_as};
 pub use tls::peer_tls_for;
 
 /// The parsers of outside input, for the fuzzer.

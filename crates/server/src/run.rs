@@ -1,7 +1,10 @@
 //! The life of a `tidewater serve` process, from its flags to its exit.
 
 use std::{
-    env, fs,
+    env,
+    ffi::{CStr, OsStr},
+    fs,
+    os::unix::ffi::OsStrExt,
     os::{
         linux::net::SocketAddrExt,
         unix::{
@@ -43,13 +46,11 @@ const MAX_EARLY_CLIENTS: u64 = 65_535;
 
 /// Runs a node until it is told to stop, or fails.
 pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
-    // Once an upgrade has replaced the program's file, the kernel no longer gives its path.
-    let program = env::current_exe();
     let outcome = configure_and_run(&args);
     let fatal = (outcome.as_ref().err()).and_then(|error| error.downcast_ref::<Arc<Fatal>>());
     if fatal.is_some_and(|it| restarts_after(it)) {
         logging::finish(false);
-        return restart_in_place(&program?);
+        return restart_in_place();
     }
     logging::finish(outcome.is_err());
     outcome
@@ -62,10 +63,21 @@ fn restarts_after(fatal: &Fatal) -> bool {
     )
 }
 
+/// The path by which this program was run. Unlike `/proc/self/exe` it needs no mount, outlasts an
+/// upgrade of the file, and keeps the name of a symbolic link, which is the process's name too.
+#[allow(
+    unsafe_code,
+    reason = "only the C library has the kernel's start-up vector"
+)]
+pub fn started_as() -> &'static CStr {
+    // SAFETY: Linux gives every program this C string, at the top of its first stack.
+    unsafe { CStr::from_ptr(libc::getauxval(libc::AT_EXECFN) as *const _) }
+}
+
 /// Runs the program again with the same arguments and process id, so no supervisor is needed.
-fn restart_in_place(program: &std::path::Path) -> anyhow::Result<()> {
+fn restart_in_place() -> anyhow::Result<()> {
     let mut args = env::args_os();
-    let error = Command::new(program)
+    let error = Command::new(OsStr::from_bytes(started_as().to_bytes()))
         .arg0(args.next().unwrap_or_default())
         .args(args)
         .exec();

@@ -13,7 +13,12 @@ use tidewater_wire::{
     },
 };
 
-use crate::{Op, Record, State, keys::cost, quota::{SESSION_KEY_BYTES, SESSION_TTL}, range::key_range};
+use crate::{
+    Op, Record, State,
+    keys::cost,
+    quota::{SESSION_KEY_BYTES, SESSION_TTL},
+    range::key_range,
+};
 
 /// How deep transactions may nest. Each level is two messages, and decoders stop at 100.
 pub const MAX_TXN_DEPTH: usize = 32;

@@ -32,12 +32,11 @@ pub fn restart_with_fewer_arenas() {
 
 /// A failed `Command::exec` would leave SIGPIPE fatal.
 fn restart(options: &str) -> anyhow::Result<Infallible> {
-    let program = CString::new(env::current_exe()?.into_os_string().into_vec())?;
     let variables = env::vars_os()
         .chain([(OPTIONS.into(), options.into())])
         .map(|(name, value)| [name, value].join("=".as_ref()));
     let (args, variables) = (c_strings(env::args_os())?, c_strings(variables)?);
-    Ok(execve(&program, &args, &variables)?)
+    Ok(execve(tidewater_server::started_as(), &args, &variables)?)
 }
 
 fn c_strings(texts: impl Iterator<Item = OsString>) -> Result<Vec<CString>, NulError> {

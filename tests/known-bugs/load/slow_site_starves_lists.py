@@ -1,8 +1,8 @@
-"""Clients behind a slow link of their own keep others with the same address from listing 500 kB.
+"""Clients whose path loses every large packet keep new connections from their address from listing.
 
-20 clients share a link of 1 MB/s. Each needs one list of 1.2 MB, gives it 5 s, and repeats it. Ten
-clients beside the node list 500 kB twice a second, with the same deadline. The node's own link has no
-limit, and it sees one address for all. It needs root, `ip`, `tc` and `nft`. Control: no link is slow.
+20 such clients each need one list of 1.2 MB, give it 5 s, and repeat it. Beside the node, ten clients
+list 500 kB twice a second, and so does a JSON client that dials anew each time. All round trips are
+alike, and the node sees one address for all. It needs root, `ip` and `nft`. Control: nothing is lost.
 """
 
 import time
@@ -14,7 +14,18 @@ from rig import CONTROL, Node, boot, planned, prefix, verdict
 
 FAR, SECONDS = 20, 30
 nodes = boot([confine(machine(it)) for it in planned(3)])
-site = machine(Node(9), None if CONTROL else float(1), "100k")
+far_node = Node(9)
+site = machine(far_node)
+if not CONTROL:
+    lossy = "type filter hook input priority 0; meta length > 1000 drop;"
+    rig.run(
+        "ip",
+        "netns",
+        "exec",
+        far_node.name,
+        "nft",
+        f"table ip slow {{ chain in {{ {lossy} }}; }}",
+    )
 used = nodes[:1]
 rule = f"tcp dport {rig.CLIENT_PORT} snat to {rig.NET}.253;"
 table = f"table ip one {{ chain in {{ type nat hook input priority 100; {rule} }}; }}"
@@ -48,6 +59,6 @@ counts = near.counts()
 print("far:", far.counts(), "\nnear:", counts)
 ok, due = counts.get("ok", 0), SECONDS * 20
 verdict(
-    ok < due / 2,
+    answers.count(200) < SECONDS,
     f"near clients got {ok} of {due} lists, and a JSON client {answers.count(200)} of {len(answers)}",
 )

@@ -311,9 +311,18 @@ async fn sessions_start_on_every_node_while_the_voters_with_room_are_a_majority(
     fill_until_refused(roomy).await;
     for (lease, node) in (1..).zip(cluster.running()) {
         repeat_until(node, grant_op(lease, 600), Ok(())).await;
-        repeat_until(node, leased_put_op(&format!("instance{lease}"), lease), Ok(())).await;
+        repeat_until(
+            node,
+            leased_put_op(&format!("instance{lease}"), lease),
+            Ok(()),
+        )
+        .await;
     }
-    let data = [put_op("data"), grant_op(0, 601), leased_put_op("data", lasting)];
+    let data = [
+        put_op("data"),
+        grant_op(0, 601),
+        leased_put_op("data", lasting),
+    ];
     for op in data {
         assert_eq!(run(small.node(), op).await, Err(errors::NO_SPACE));
     }

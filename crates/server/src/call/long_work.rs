@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_flow::long_work::{Lane, Tenure, patience};
+use tidewater_flow::long_work::{Lane, Path, Tenure, is_quick, patience};
 use tidewater_state::{Body, Caller, Reply, State};
 use tidewater_wire::{Revision, Status, errors};
 use tokio::{
@@ -138,6 +138,7 @@ impl Call {
                 place = self.enter_lane(Lane::Usual, weight, left) => place,
                 place = self.enter_lane(Lane::Light, weight, left) => place,
                 place = self.enter_lane(Lane::Quick, weight, left) => place,
+                place = self.enter_lane(Lane::Near, weight, left) => place,
             }
         };
         let mut entering = pin!(self.in_time(enter));
@@ -158,9 +159,8 @@ impl Call {
 
     async fn enter_lane(&self, lane: Lane, weight: usize, time_left: Duration) -> Place {
         let (server, connection) = (self.server(), &self.connection);
-        let reply = (connection.credentials.address.ip(), weight);
         let is_open = || {
-            let link = server.node.network_queue();
+            let (reply, link) = ((path_of(connection), weight), server.node.network_queue());
             (server.congestion.lock()).opens(lane, reply, link, Instant::now())
         };
         let (gate, approach) = (
@@ -215,6 +215,14 @@ impl Drop for LinkTurn<'_> {
     }
 }
 
+fn path_of(connection: &Connection) -> Path {
+    Path {
+        address: connection.credentials.address.ip(),
+        round_trip: connection.round_trip().unwrap_or_default(),
+        was_quick: connection.was_sent_quickly.get(),
+    }
+}
+
 /// Gives up the `place` of a reply once that `needs_no_link`, or has had its time.
 async fn keep(
     place: &mut Option<Place>,
@@ -230,11 +238,15 @@ async fn keep(
             server.long_replies(Lane::Usual).waiting(),
         );
         let (is_over, age, now) = (needs_no_link(), began.elapsed(), Instant::now());
+        let path = path_of(connection);
+        if is_over || !is_quick(age) {
+            connection.was_sent_quickly.set(is_quick(age));
+        }
         let mut congestion = server.congestion.lock();
         tenure = congestion.judge(age, link, waiting, now);
         match is_over {
             true => tenure = Tenure::Excused,
-            false => congestion.note_under_way(connection.credentials.address.ip(), age, now),
+            false => congestion.note_under_way(path, age, now),
         }
     }
     if let Some(place) = place.take().filter(|_| tenure == Tenure::Excused) {

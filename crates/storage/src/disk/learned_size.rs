@@ -1,4 +1,4 @@
-//! The size of a file system that reports none, as a failed write has shown it.
+//! The size of a file system that reports none, or of a user's quota, as a failed write has shown it.
 
 use std::{
     fs,

@@ -247,8 +247,8 @@ impl Disk for RealDisk {
 
     fn available_bytes(&self) -> Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.folder);
-        let learned = self.size.available(Instant::now());
-        at(&self.path, stats).map(|stats| learned.unwrap_or(bytes_in(stats.f_bavail, &stats)))
+        let learned = self.size.available(Instant::now()).unwrap_or(u64::MAX);
+        at(&self.path, stats).map(|stats| learned.min(bytes_in(stats.f_bavail, &stats)))
     }
 
     fn capacity_bytes(&self) -> Result<u64> {
@@ -312,13 +312,17 @@ impl DiskFile for RealFile {
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let write = || self.file.write_all_at(bytes, offset);
         let written = self.pacer.perform(Work::Write(bytes.len() as u64), write);
-        let written = at(&self.path, written);
-        if matches!(written, Err(StorageError::Full(_)))
-            && rustix::fs::fstatvfs(&self.file).is_ok_and(|stats| stats.f_blocks == 0)
-        {
+        let is_unforeseen = |error: &io::Error| match error.kind() {
+            io::ErrorKind::QuotaExceeded => true,
+            io::ErrorKind::StorageFull => {
+                rustix::fs::fstatvfs(&self.file).is_ok_and(|stats| stats.f_blocks == 0)
+            }
+            _ => false,
+        };
+        if written.as_ref().is_err_and(is_unforeseen) {
             self.size.note_full(Instant::now());
         }
-        written
+        at(&self.path, written)
     }
 
     fn truncate(&self, size: u64) -> Result<()> {

@@ -1,10 +1,12 @@
-// Preloaded into a process, gives it a slow resolver, a dead first address and a wrong clock.
+// Preloaded into a process, gives it a slow resolver, a dead first address, a wrong clock and a disk quota.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <netdb.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -35,4 +37,15 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
         close(file);
     }
     return error;
+}
+
+// No file may grow while QUOTA_FILE exists.
+ssize_t pwrite64(int file, const void *bytes, size_t len, off64_t at) {
+    const char *path = getenv("QUOTA_FILE");
+    struct stat stats;
+    if (path && !access(path, F_OK) && !fstat(file, &stats) && at + (off64_t)len > stats.st_size) {
+        errno = EDQUOT;
+        return -1;
+    }
+    return syscall(SYS_pwrite64, file, bytes, len, at);
 }

@@ -252,13 +252,47 @@ async fn a_small_node_has_arenas_by_its_memory_and_not_by_its_cores() {
 }
 
 #[tokio::test]
-async fn a_small_node_serves_although_it_cannot_run_itself_again() {
-    // The node runs under a name that has been deleted.
+async fn a_small_node_runs_itself_again_by_the_path_that_started_it() {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let link = folder.path().join("tidewater");
+    let link = folder.path().join("store");
     let prelude = format!(
-        r#"ulimit -d {}; ln "$1" {link:?}; exec 9<{link:?}; rm {link:?}
-           shift; set -- /proc/self/fd/9 "$@""#,
+        r#"ulimit -d {}; ln -s "$1" {link:?}; shift; set -- {link:?} "$@""#,
+        1536 << 10
+    );
+    let mut cluster = after(&prelude, 1);
+    cluster.start_all().await;
+    let read = |file| fs::read_to_string(format!("/proc/{}/{file}", cluster.pid(0).unwrap()));
+    assert!(read("environ").unwrap().contains("narenas:4"));
+    assert_eq!(read("comm").unwrap(), "store\n");
+}
+
+#[tokio::test]
+async fn a_users_disk_quota_counts_as_a_full_disk() {
+    let shim = SHIM.display();
+    let prelude = format!(r#"export LD_PRELOAD='{shim}' QUOTA_FILE="$data.quota""#);
+    let mut cluster = after(&prelude, 1);
+    cluster.start_all().await;
+    let client = cluster.client();
+    fs::write(cluster.data_dir(0).with_extension("quota"), "").unwrap();
+    let refusal = errors::NO_SPACE.message.into_owned();
+    let fill = async {
+        loop {
+            _ = client.put("key", vec![0; 1 << 20]).await;
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        () = eventually(async || status(&client).await.errors.contains(&refusal)) => {}
+        () = fill => {}
+    }
+}
+
+#[tokio::test]
+async fn a_small_node_serves_although_it_cannot_run_itself_again() {
+    // The node is run by a descriptor that closes as it starts.
+    let prelude = format!(
+        r#"ulimit -d {}
+           set -- perl -e 'open(F, $ARGV[0]); exec {{"/proc/self/fd/" . fileno(F)}} @ARGV' "$@""#,
         1536 << 10
     );
     let mut cluster = after(&prelude, 1);

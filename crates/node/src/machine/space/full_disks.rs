@@ -75,10 +75,17 @@ impl FullDisks {
     }
 
     /// `is_full` is about this node's `own` disk.
-    pub fn elsewhere(&mut self, now: Duration, (own, is_full): (NodeId, bool), voters: &[NodeId]) -> Elsewhere {
+    pub fn elsewhere(
+        &mut self,
+        now: Duration,
+        (own, is_full): (NodeId, bool),
+        voters: &[NodeId],
+    ) -> Elsewhere {
         self.notices.retain(|_, (_, until)| now < *until);
         let has_room = |id: &&NodeId| self.linked.contains(id) && !self.notices.contains_key(id);
-        let others = (voters.iter().filter(|id| **id != own)).filter(has_room).count();
+        let others = (voters.iter().filter(|id| **id != own))
+            .filter(has_room)
+            .count();
         let with_own = others + usize::from(voters.contains(&own));
         let mut notices = voters.iter().filter_map(|id| self.notices.get(id));
         Elsewhere {
@@ -103,7 +110,11 @@ mod tests {
             let elsewhere = disks.elsewhere(now, (voters[0], false), &voters);
             assert_eq!(elsewhere.forbids_puts, is_outgrown);
             assert!(elsewhere.allows_sessions);
-            assert!(!disks.elsewhere(now, (voters[0], true), &voters).allows_sessions);
+            assert!(
+                !disks
+                    .elsewhere(now, (voters[0], true), &voters)
+                    .allows_sessions
+            );
         }
         disks.handle_notice(now, voters[2], FullDiskNotice { is_outgrown: false });
         let elsewhere = disks.elsewhere(now, (voters[0], false), &voters);

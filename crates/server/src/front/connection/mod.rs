@@ -80,6 +80,8 @@ pub(crate) struct Connection {
     pub heavy_reads: Semaphore,
     pub to_workers: Approach,
     pub to_link: [Approach; Lane::ALL.len()],
+    /// Whether its last long reply was not held up on its way.
+    pub was_sent_quickly: Cell<bool>,
     pub memory: Rc<Account>,
     pub uploads: Rc<Grants>,
     /// Only an HTTP/2 connection has one.
@@ -142,6 +144,7 @@ impl Connection {
             heavy_reads: Semaphore::new(HEAVY_READS),
             to_workers: Approach::default(),
             to_link: Default::default(),
+            was_sent_quickly: Cell::default(),
             uploads: Grants::new(&memory, &shard.lines),
             link: RefCell::default(),
             memory,

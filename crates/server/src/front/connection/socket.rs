@@ -258,6 +258,10 @@ impl Connection {
         tcp_state::packets(self.descriptor.get()?)
     }
 
+    pub fn round_trip(&self) -> Option<Duration> {
+        tcp_state::round_trip(self.descriptor.get()?)
+    }
+
     pub fn in_flight(&self) -> Option<Range<u64>> {
         tcp_state::in_flight(self.descriptor.get()?)
     }

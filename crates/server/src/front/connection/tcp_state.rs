@@ -43,6 +43,11 @@ pub(super) fn age_of_input(socket: RawFd) -> Duration {
     Duration::from_millis(tcp_info(socket).map_or(0, |info| info.tcpi_last_data_recv.into()))
 }
 
+/// The kernel's smoothed figure, so it includes the time in queues.
+pub(super) fn round_trip(socket: RawFd) -> Option<Duration> {
+    tcp_info(socket).map(|info| Duration::from_micros(info.tcpi_rtt.into()))
+}
+
 /// All that the connection has been sent.
 pub(super) fn packets(socket: RawFd) -> Option<Packets> {
     tcp_info(socket).map(|info| Packets {
