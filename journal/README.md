@@ -491,3 +491,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Leaving deleted puts that it should have kept, and missed keys that it should have deleted](bug-leaving-and-late-puts.md)
 - [A Java snapshot's age left out a suspend](bug-java-age-left-out-a-suspend.md)
 - [A clock that nothing had confirmed named seconds](bug-clock-that-nothing-confirmed.md)
+- [One voter's full disk kept every instance from starting](bug-one-full-voter-stopped-sessions.md)
+- [A watch waits for history that only a silent member may have](bug-watch-waits-for-a-silent-member.md)

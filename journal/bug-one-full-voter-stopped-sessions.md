@@ -10,12 +10,12 @@ The quota does the same, but leaves sessions a reserve. The full disk left none.
 a grant of up to 600 s, and puts of up to 4 KiB with a lease. Apply then judges those as it does at any quota, so a long lease's keys are refused, and all
 sessions together get only the reserve. The full node takes them too, unless its log is waiting, since its clients may know no other. The log's
 format is unchanged, so builds may mix. A node of 0.4.0 still refuses its own clients.
+A replica does not hear from every voter, so from format 6 on a full voter's notice says whether a majority has room.
 
-**Not built.** Letting all puts pass was tried before, and undone. A replica does not hear from every voter, so it cannot tell that a majority has room.
-One that is full, or is fed by an outgrown voter, still refuses sessions.
+**Not built.** Letting all puts pass was tried before, and undone. A replica whose own disk is full still refuses its clients' sessions.
 
 **Cost.** The reserve can be larger than the room that the full voter has left. It then falls behind, as one does that another program has filled, and
 the cluster can lose one voter fewer until it has room.
 
-**Test.** `sessions_start_on_every_node_while_the_voters_with_room_are_a_majority`. The simulator's check that a full node proposes no put now
+**Tests.** `a_replica_takes_sessions_on_the_word_of_its_full_source`, and `sessions_start_on_every_node_while_the_voters_with_room_are_a_majority`. The simulator's check that a full node proposes no put now
 allows one that has a lease and carries a quota which admits only sessions.

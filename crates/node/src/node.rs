@@ -10,7 +10,7 @@ use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::MemberChange;
 use tidewater_flow::credit::Grant;
-use tidewater_state::{Auth, NodeRun, Proposal, Record, Rules, State, Withdrawal};
+use tidewater_state::{Auth, NodeRun, Proposal, Record, Rules, State, Terms, Withdrawal};
 use tidewater_storage::History;
 use tidewater_wire::{
     Ancestry, ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors,
@@ -308,6 +308,11 @@ impl Node {
     /// Where history would start under half of the retention, this node's or the voters'. It asks the disk how full it is.
     pub fn half_retention(&self) -> Option<Revision> {
         self.shared.admission.half_retention()
+    }
+
+    /// The quota, the reserve and the rules that a proposal would get now.
+    pub fn terms(&self) -> Terms {
+        self.shared.admission.terms()
     }
 
     /// The newest rules that every member and connected replica knows. They never go back.

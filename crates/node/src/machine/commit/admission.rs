@@ -9,7 +9,7 @@ use std::sync::{
 };
 
 use tidewater_consensus::Bounds;
-use tidewater_state::{Op, Proposal, Reply, Rules};
+use tidewater_state::{Op, Proposal, Reply, Rules, Terms};
 use tidewater_storage::StorageError;
 use tidewater_wire::{NodeId, Revision, Status, errors};
 
@@ -119,15 +119,31 @@ impl WriteAdmission {
             refused.positions.extend(at);
             at.is_none()
         });
+        let terms = self.terms_for(takes_sessions);
+        (proposal.quota_bytes, proposal.reserve_bytes) = (terms.quota_bytes, terms.reserve_bytes);
+        proposal.rules = terms.rules;
+        refused
+    }
+
+    /// The quota, the reserve and the rules that a proposal would get now.
+    pub fn terms(&self) -> Terms {
+        self.terms_for(self.takes_only_sessions.load(Relaxed))
+    }
+
+    fn terms_for(&self, takes_only_sessions: bool) -> Terms {
         let quotas = Quotas {
-            least: self.least_quota_bytes(takes_sessions),
+            least: self.least_quota_bytes(takes_only_sessions),
             usual: self.usual_quota_bytes.load(Relaxed),
             live: self.live_bytes.load(Relaxed),
             live_when_exceeded: self.live_bytes_when_exceeded.load(Relaxed),
         };
-        (proposal.quota_bytes, proposal.reserve_bytes) = quotas.terms();
-        proposal.rules = self.rules();
-        refused
+        let (quota_bytes, reserve_bytes) = quotas.terms();
+        Terms {
+            quota_bytes,
+            reserve_bytes,
+            rules: self.rules(),
+            ..Terms::default()
+        }
     }
 
     /// The quota in force for writes that this node takes.

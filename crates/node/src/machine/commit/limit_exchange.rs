@@ -5,6 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_consensus::{Bounds, Core, Membership, Topology};
+use tidewater_state::Rules;
 use tidewater_wire::NodeId;
 
 use super::admission::WriteAdmission;
@@ -49,13 +50,17 @@ impl LimitExchange {
         mut send: impl FnMut(NodeId, FullDiskNotice),
     ) {
         let (disks, is_full) = (&mut self.full_disks, store.is_short_of_space());
+        let elsewhere = disks.elsewhere(now, (store.id, is_full), &self.voters);
         if is_full && disks.is_notice_due(now) {
-            let is_outgrown = self.admission.is_outgrown();
+            let notice = FullDiskNotice {
+                is_outgrown: self.admission.is_outgrown(),
+                majority_has_room: elsewhere.allows_sessions
+                    && self.admission.rules() >= Rules::Format6,
+            };
             for &peer in &disks.linked {
-                send(peer, FullDiskNotice { is_outgrown });
+                send(peer, notice);
             }
         }
-        let elsewhere = disks.elsewhere(now, (store.id, is_full), &self.voters);
         // A node whose log waits could not answer.
         let takes_sessions = (is_full || elsewhere.forbids_puts)
             && elsewhere.allows_sessions

@@ -28,18 +28,26 @@ const NOTICE_LASTS: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub struct FullDiskNotice {
     pub is_outgrown: bool,
+    /// For replicas, which do not hear from every voter. Only from format 6 on.
+    pub majority_has_room: bool,
 }
 
 impl FullDiskNotice {
     pub fn encode(self, out: &mut impl bytes::BufMut) {
         out.put_slice(&NOTICE_PREFIX);
         out.put_u8(self.is_outgrown.into());
+        if self.majority_has_room {
+            out.put_u8(1);
+        }
     }
 
     /// `None` if the message is of another kind.
     pub fn decode(message: &[u8]) -> Option<Self> {
-        let is_outgrown = *message.strip_prefix(&NOTICE_PREFIX)?.first()? != 0;
-        Some(Self { is_outgrown })
+        let (&is_outgrown, rest) = message.strip_prefix(&NOTICE_PREFIX)?.split_first()?;
+        Some(Self {
+            is_outgrown: is_outgrown != 0,
+            majority_has_room: rest.first() == Some(&1),
+        })
     }
 }
 
@@ -87,11 +95,13 @@ impl FullDisks {
             .filter(has_room)
             .count();
         let with_own = others + usize::from(voters.contains(&own));
-        let mut notices = voters.iter().filter_map(|id| self.notices.get(id));
+        let notices = || voters.iter().filter_map(|id| Some(self.notices.get(id)?.0));
+        let is_told_of_room = !voters.contains(&own)
+            && notices().map(|notice| notice.majority_has_room).min() == Some(true);
         Elsewhere {
-            forbids_puts: notices
-                .any(|(notice, _)| notice.is_outgrown || with_own <= voters.len() / 2),
-            allows_sessions: (if is_full { others } else { with_own }) > voters.len() / 2,
+            forbids_puts: notices().any(|it| it.is_outgrown || with_own <= voters.len() / 2),
+            allows_sessions: is_told_of_room
+                || (if is_full { others } else { with_own }) > voters.len() / 2,
         }
     }
 }
@@ -100,13 +110,36 @@ impl FullDisks {
 mod tests {
     use super::*;
 
+    fn notice(is_outgrown: bool, majority_has_room: bool) -> FullDiskNotice {
+        let mut bytes = Vec::new();
+        FullDiskNotice {
+            is_outgrown,
+            majority_has_room,
+        }
+        .encode(&mut bytes);
+        FullDiskNotice::decode(&bytes).unwrap()
+    }
+
+    #[test]
+    fn a_replica_takes_sessions_on_the_word_of_its_full_source() {
+        let (now, voters) = (Duration::ZERO, [1, 2, 3].map(NodeId));
+        let mut disks = FullDisks::default();
+        disks.linked.insert(voters[0]);
+        for has_room in [true, false] {
+            disks.handle_notice(now, voters[0], notice(true, has_room));
+            let elsewhere = disks.elsewhere(now, (NodeId(4), false), &voters);
+            assert!(elsewhere.forbids_puts);
+            assert_eq!(elsewhere.allows_sessions, has_room);
+        }
+    }
+
     #[test]
     fn one_full_voter_stops_puts_only_if_the_store_has_outgrown_it() {
         let (now, voters) = (Duration::ZERO, [1, 2, 3].map(NodeId));
         let mut disks = FullDisks::default();
         disks.linked.extend(&voters[1..]);
         for is_outgrown in [true, false] {
-            disks.handle_notice(now, voters[1], FullDiskNotice { is_outgrown });
+            disks.handle_notice(now, voters[1], notice(is_outgrown, true));
             let elsewhere = disks.elsewhere(now, (voters[0], false), &voters);
             assert_eq!(elsewhere.forbids_puts, is_outgrown);
             assert!(elsewhere.allows_sessions);
@@ -116,7 +149,7 @@ mod tests {
                     .allows_sessions
             );
         }
-        disks.handle_notice(now, voters[2], FullDiskNotice { is_outgrown: false });
+        disks.handle_notice(now, voters[2], notice(false, true));
         let elsewhere = disks.elsewhere(now, (voters[0], false), &voters);
         assert!(elsewhere.forbids_puts && !elsewhere.allows_sessions);
     }
