@@ -1,4 +1,5 @@
-// Preloaded into a process, gives it a slow resolver, a dead first address, a wrong clock and a disk quota.
+// Preloaded into a process, gives it a slow resolver, a dead first address, a wrong clock and a
+// disk quota.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
