@@ -19,7 +19,11 @@ use tidewater_client::{
 use tidewater_resolver::{Instance, own_leader};
 use tokio::runtime::Handle;
 
-use crate::{services::Services, snapshot::Snapshot, undefined};
+use crate::{
+    services::Services,
+    snapshot::Snapshot,
+    undefined::{self, InstanceFields},
+};
 
 /// Whoever may register chooses names, ids, sites and tags. These characters are percent-encoded in
 /// them, so that such text cannot add a word or a line to a file.
@@ -164,7 +168,7 @@ impl Store {
 }
 
 fn instance_value(Instance { id, record, held }: &Instance) -> Value {
-    context! {
+    Value::from_object(InstanceFields(context! {
         id => encode(id),
         site => encode(&record.site),
         weight => record.weight,
@@ -172,7 +176,7 @@ fn instance_value(Instance { id, record, held }: &Instance) -> Value {
         state => record.state.as_str(),
         held => *held,
         ..Value::from_pairs(address_fields(record))
-    }
+    }))
 }
 
 /// A missing port is undefined, so that printing it fails and does not write "None" in a file.

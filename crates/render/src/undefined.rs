@@ -1,14 +1,30 @@
 //! Makes an undefined name an error where MiniJinja's strict mode lets it pass.
 
+use std::sync::Arc;
+
 use minijinja::{
     Environment, Error, ErrorKind, State, Value, filters,
-    value::{Kwargs, Rest, StringInput, ValueKind, ValueOrKwargs},
+    value::{Enumerator, Kwargs, Object, Rest, StringInput, ValueKind, ValueOrKwargs},
 };
 
 /// A namespace can hold itself.
 const MAX_DEPTH: usize = 16;
 
-/// Replaces the filters that would write an undefined value as nothing, or as `null`.
+/// An instance. Unlike other maps it has fixed fields, so any other name is a mistake.
+#[derive(Debug)]
+pub struct InstanceFields(pub Value);
+
+impl Object for InstanceFields {
+    fn get_value(self: &Arc<Self>, key: &Value) -> Option<Value> {
+        self.0.as_object()?.get_value(key)
+    }
+
+    fn enumerate(self: &Arc<Self>) -> Enumerator {
+        (self.0.as_object()).map_or(Enumerator::Empty, |fields| fields.enumerate())
+    }
+}
+
+/// Replaces the filters that would write an undefined value as nothing or as `null`, or choose by it.
 pub fn refuse_in_filters(environment: &mut Environment) {
     for (name, filter) in [
         ("tojson", Value::from_function(filters::tojson)),
@@ -23,7 +39,43 @@ pub fn refuse_in_filters(environment: &mut Environment) {
             },
         );
     }
+    for (name, filter) in [
+        ("selectattr", Value::from_function(filters::selectattr)),
+        ("rejectattr", Value::from_function(filters::rejectattr)),
+        ("groupby", Value::from_function(filters::groupby)),
+        ("sort", Value::from_function(filters::sort)),
+        ("unique", Value::from_function(filters::unique)),
+    ] {
+        environment.add_filter(
+            name,
+            move |state: &mut State, arguments: Rest<ValueOrKwargs>| {
+                let arguments = arguments.into_values();
+                if let [items, choice, ..] = &arguments[..] {
+                    refuse_unknown_fields(items, choice)?;
+                }
+                filter.call(state, &arguments)
+            },
+        );
+    }
     environment.add_filter("join", join);
+}
+
+/// `choice` is a list of paths such as `site, tags.0`, or options whose `attribute` is one.
+fn refuse_unknown_fields(items: &Value, choice: &Value) -> Result<(), Error> {
+    let option = choice.get_attr("attribute")?;
+    let paths = choice.as_str().or(option.as_str()).unwrap_or_default();
+    let items = items.try_iter()?;
+    for instance in items.filter_map(|item| item.downcast_object::<InstanceFields>()) {
+        for path in paths.split_terminator(',').map(str::trim) {
+            let field = path.split_once('.').map_or(path, |(field, _)| field);
+            // An instance may have no port.
+            if field != "port" && instance.get_value(&field.into()).is_none() {
+                let message = format!("an instance has no attribute {field:?}");
+                return Err(Error::new(ErrorKind::UndefinedError, message));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// An undefined option would pass for one that was left out.

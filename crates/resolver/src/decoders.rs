@@ -104,20 +104,29 @@ pub(crate) fn xds_request(resource_type: ResourceType, names: &[&str]) -> Discov
     }
 }
 
+/// Later than any real clock, which would otherwise age the lists.
+pub(crate) const SAVED_AT: Duration = Duration::from_secs(1 << 33);
+
 pub fn state_sample() -> Vec<u8> {
     let now = Instant::now();
     state_file::encode(
         &owner(),
         &directory_with("api", ADDRESSES, now),
         now,
-        Duration::from_secs(5),
+        SAVED_AT,
     )
 }
 
 /// Loads what a state file's checksum covers, and answers queries from it.
 pub fn load_state(json: &[u8]) -> bool {
     let (zone, now) = (zone(unloaded_directory()), Instant::now());
-    let outcome = state_file::restore(json, &owner(), &zone.directory, now, Duration::from_secs(9));
+    let outcome = state_file::restore(
+        json,
+        &owner(),
+        &zone.directory,
+        now,
+        SAVED_AT + Duration::from_secs(4),
+    );
     for packet in dns_samples() {
         check_answer(&zone, &packet, now);
     }
@@ -154,7 +163,7 @@ pub(crate) fn directory_with(
         revision: Revision(1000),
         taken: now,
         age_when_taken: Duration::ZERO,
-        is_from_file: false,
+        saved: None,
     };
     let directory = unloaded_directory();
     directory.publish(0, Ok(snapshot));

@@ -9,7 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use arc_swap::ArcSwap;
@@ -52,7 +52,8 @@ pub struct Snapshot {
     pub taken: Instant,
     /// The lists had every change that was committed more than this long before `taken`.
     pub age_when_taken: Duration,
-    pub is_from_file: bool,
+    /// For lists from the state file, the time up to which they have every change.
+    pub saved: Option<SystemTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,7 +123,7 @@ impl Directory {
         let is_same = match (&*previous, &*section) {
             (Ok(old), Ok(new)) => {
                 old.lists.ptr_eq(&new.lists)
-                    && !old.is_from_file
+                    && old.saved.is_none()
                     && self.freshness(old, new.taken).is_ok()
             }
             (Err(old), Err(new)) => old == new,
@@ -188,7 +189,7 @@ impl Directory {
 
     pub fn freshness(&self, snapshot: &Snapshot, now: Instant) -> Result<Freshness, Unanswerable> {
         let age = snapshot.age(now);
-        let is_stale = snapshot.is_from_file || age >= STALE_AFTER;
+        let is_stale = snapshot.saved.is_some() || age >= STALE_AFTER;
         if is_stale && age > self.max_age {
             return Err(Unanswerable::TooOld);
         }
@@ -202,7 +203,10 @@ impl Directory {
 
 impl Snapshot {
     pub fn age(&self, now: Instant) -> Duration {
-        self.age_when_taken + now.saturating_duration_since(self.taken)
+        let age = self.age_when_taken + now.saturating_duration_since(self.taken);
+        // A clock that was behind at boot may have been set since.
+        let by_date = self.saved.and_then(|saved| saved.elapsed().ok());
+        age.max(by_date.unwrap_or_default())
     }
 }
 

@@ -180,7 +180,7 @@ impl Follower<'_> {
             revision,
             taken: now,
             age_when_taken: age,
-            is_from_file: false,
+            saved: None,
         };
         self.directory.publish(self.index, Ok(snapshot));
     }

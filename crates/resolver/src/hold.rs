@@ -54,6 +54,8 @@ struct Departure {
     was: Registered,
     at: Stamp,
     has_vanished: bool,
+    /// Only a saved list tells of it, and that has allowed for every earlier arrival.
+    is_saved: bool,
     /// It vanished, and nothing has been heard of its id or its address since.
     may_be_held: bool,
     /// When it became part of the running hold.
@@ -97,6 +99,7 @@ impl ServiceState {
                     was,
                     at,
                     has_vanished: may_be_held,
+                    is_saved: false,
                     may_be_held,
                     held_since: None,
                 };
@@ -126,8 +129,10 @@ impl ServiceState {
         self.changes += 1;
         let at = (saved, self.changes);
         for Instance { id, record, held } in list.instances.iter().cloned() {
-            let since = held.then_some(at);
-            let was = Registered { record, since };
+            let was = Registered {
+                record,
+                since: None,
+            };
             if !held {
                 self.registered.entry(id).or_insert(was);
                 continue;
@@ -136,6 +141,7 @@ impl ServiceState {
                 was,
                 at,
                 has_vanished: true,
+                is_saved: true,
                 may_be_held: true,
                 held_since: None,
             };
@@ -228,7 +234,10 @@ impl ServiceState {
                 true => Fate::Lost(moment(gone.at)),
                 false => Fate::Stopped(moment(gone.at)),
             };
-            lifetimes.push(lifetime(user.unwrap_or(&id), &gone.was, fate));
+            lifetimes.push(Lifetime {
+                renewed: gone.is_saved.then_some(PRESENT_SECONDS + 1),
+                ..lifetime(user.unwrap_or(&id), &gone.was, fate)
+            });
         }
         lifetimes.extend(self.up().map(|(id, it)| lifetime(id, it, Fate::Back)));
         let timing = Timing {

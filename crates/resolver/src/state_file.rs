@@ -12,7 +12,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, ensure};
@@ -185,6 +185,7 @@ pub fn restore(
             continue;
         };
         let lists = section.lists.into_iter();
+        let confirmed = Duration::from_millis(section.confirmed_ms);
         let snapshot = Snapshot {
             lists: lists
                 .map(|(name, instances)| (name, Arc::new(List::new(instances, None))))
@@ -193,8 +194,8 @@ pub fn restore(
             revision: Revision(section.revision),
             taken: now,
             // A clock is often behind after a power cut, so a file from the future is used too.
-            age_when_taken: unix_time.saturating_sub(Duration::from_millis(section.confirmed_ms)),
-            is_from_file: true,
+            age_when_taken: unix_time.saturating_sub(confirmed),
+            saved: Some(UNIX_EPOCH + confirmed),
         };
         directory.publish(index, Ok(snapshot));
     }
@@ -210,7 +211,7 @@ mod tests {
         scope::Kind,
     };
 
-    const SAVED_AT: u64 = 1_000_000;
+    const SAVED_AT: u64 = crate::decoders::SAVED_AT.as_secs();
 
     fn saved_in(folder: &tempfile::TempDir) -> StateFile {
         let (file, now) = (
@@ -244,6 +245,17 @@ mod tests {
             assert_eq!(freshness.revision, Revision(1000));
         }
         assert_eq!(load(&file, SAVED_AT * 2).err(), Some(Unanswerable::TooOld));
+    }
+
+    #[test]
+    fn the_age_is_corrected_once_a_clock_that_was_behind_is_set() {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, now) = (saved_in(&folder), Instant::now());
+        let saved_at = UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(90);
+        let directory = directory_with("api", ["10.0.0.1:80"], now);
+        file.save(&directory, now, saved_at).unwrap();
+        let clock_at_boot = 5;
+        assert!(load(&file, clock_at_boot).unwrap().freshness.age.as_secs() >= 90);
     }
 
     #[test]

@@ -165,7 +165,7 @@ fn status(directory: &Directory, now: Instant) -> Reply {
                     "names": snapshot.lists.len(),
                     "age_seconds": seconds(freshness.age),
                     "stale": freshness.is_stale,
-                    "from_file": snapshot.is_from_file,
+                    "from_file": snapshot.saved.is_some(),
                     "held": held.map(|(name, _)| name).collect::<Vec<_>>(),
                     "bad_record_count": snapshot.bad_records.len(),
                     "bad_records": bad_records.collect::<Vec<_>>(),

@@ -95,13 +95,17 @@ impl ServiceLists {
         };
         let mut clock = Clock::starting_at(&found);
         let start = history::start_of(&found).min(listing.revision);
-        let is_covered = (start..=listing.revision).contains(&self.revision);
+        let is_history_short = found.earliest < found.oldest || found.earliest == EMPTY_STORE;
+        // A file of 0.4.0 has no revision. Its lists count only if the history may lack something.
+        let is_dated = self.revision != Revision::default();
+        let saved = if is_dated { self.revision } else { start };
+        let is_covered = (start..=listing.revision).contains(&saved);
         let mut before_saved = None;
         if self.cluster != Some(listing.cluster) || !is_covered {
             let entries = history::list_at(client, &listing.prefixes, start).await?;
             // Whoever is missing already left too long ago to be held, unless the history is short.
             let mut occasion = Occasion::Removal;
-            if found.earliest < found.oldest || found.earliest == EMPTY_STORE {
+            if is_history_short {
                 occasion = Occasion::Change;
                 let first = history::time_after(client, start, listing.revision).await?;
                 clock.at = first.map_or(clock.now, |time| clock.instant_of(time));
@@ -121,8 +125,8 @@ impl ServiceLists {
             return Err(Error::Replaced);
         }
         if let Some(mut past) = before_saved {
-            past.replay(&mut history, self.revision, &mut clock).await?;
-            for (service, list) in &self.lists {
+            past.replay(&mut history, saved, &mut clock).await?;
+            for (service, list) in self.lists.iter().filter(|_| is_dated || is_history_short) {
                 let state = past.states.entry(service.clone()).or_default();
                 state.add_saved(list, clock.at, clock.now);
                 past.unsettled.insert(service.clone());

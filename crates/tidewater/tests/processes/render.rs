@@ -78,6 +78,18 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
             "2",
         ),
         ("{{ service('api', all=true)[-1].state }}", "failing"),
+        ("{{ service('api') | selectattr('port') | length }}", "2"),
+        (
+            "{{ service('api') | sort(attribute='site, port') | length }}",
+            "2",
+        ),
+        (
+            "{{ service('api') | unique(attribute='state') | length }}",
+            "1",
+        ),
+        ("{{ service('api') | groupby('state') | length }}", "1"),
+        ("{{ (service('api')[1] | tojson | fromjson).port }}", "2"),
+        ("{{ [{'a': 1}, {}] | rejectattr('a') | length }}", "1"),
         (
             "{% for name in services() %}{{ name }}={{ service(name) | length }} {% endfor %}",
             "api=2 my%20db=1 ",
@@ -104,6 +116,17 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
             "\n{{ service('api') | join(',', attribute='prot') }}",
             "undefined",
         ),
+        ("\n{{ service('api') | selectattr('stie') }}", "stie"),
+        (
+            "\n{{ service('api') | rejectattr('stie', 'eq', 1) }}",
+            "stie",
+        ),
+        ("\n{{ service('api') | unique(attribute='stie') }}", "stie"),
+        (
+            "\n{{ service('api') | sort(attribute='id, stie') }}",
+            "stie",
+        ),
+        ("\n{{ service('api') | groupby('stie.0') }}", "stie"),
         ("\n{{ {'limit': typo} | tojson }}", "undefined"),
         ("\n{% for %}", "syntax error"),
     ] {

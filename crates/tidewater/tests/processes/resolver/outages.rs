@@ -283,6 +283,11 @@ async fn list_together(cluster: &TestCluster, ids: &[&str]) {
 
 /// Restarts the resolver once it has saved `expected`, and checks that it still answers so.
 async fn restart_keeps(cluster: &TestCluster, resolver: Background, expected: (usize, usize)) {
+    stop_once_saved(cluster, resolver, expected).await;
+    start_gives(cluster, expected).await;
+}
+
+async fn stop_once_saved(cluster: &TestCluster, resolver: Background, expected: (usize, usize)) {
     let saved = |held| {
         saved_state(cluster)
             .matches(&format!("\"held\":{held}"))
@@ -290,6 +295,9 @@ async fn restart_keeps(cluster: &TestCluster, resolver: Background, expected: (u
     };
     eventually(async || (saved(false), saved(true)) == expected).await;
     drop(resolver);
+}
+
+async fn start_gives(cluster: &TestCluster, expected: (usize, usize)) {
     let (_resolver, at) = start(cluster, &[]);
     eventually(async || at.get("services/api").1["stale"] == false).await;
     assert_eq!(live_and_held(&at), expected);
@@ -308,7 +316,25 @@ async fn a_hold_that_follows_a_deployment_outlasts_a_restart_of_the_resolver() {
         .then(Operation::put("/services/api/renewed", "renewed:80"));
     cluster.client().txn(deployment).await.unwrap();
     cluster.expire("/services/api/doomed").await;
-    restart_keeps(&cluster, resolver, (1, 2)).await;
+    stop_once_saved(&cluster, resolver, (1, 2)).await;
+    start_gives(&cluster, (1, 2)).await;
+    forget_saved_revisions(&cluster);
+    start_gives(&cluster, (1, 2)).await;
+}
+
+/// Makes the state file one of 0.4.0, which has no revisions.
+fn forget_saved_revisions(cluster: &TestCluster) {
+    let path = cluster.dir().join("tidewater-resolver.state");
+    let bytes = std::fs::read(&path).unwrap();
+    let text = str::from_utf8(&bytes[..bytes.len() - 8]).unwrap();
+    let (magic, json) = text.split_once('\n').unwrap();
+    let json = json.replace("\"revision\":", "\"unknown\":");
+    let checksum = xxhash_rust::xxh3::xxh3_64(json.as_bytes()).to_le_bytes();
+    std::fs::write(
+        path,
+        [format!("{magic}\n{json}").as_bytes(), &checksum].concat(),
+    )
+    .unwrap();
 }
 
 #[tokio::test]
@@ -323,4 +349,19 @@ async fn a_hold_that_is_older_than_the_history_outlasts_a_restart_of_the_resolve
     compact(&client, client.list(prefix("/")).await.unwrap().revision).await;
     list_together(&cluster, &["new"]).await;
     restart_keeps(&cluster, resolver, (1, 2)).await;
+}
+
+#[tokio::test]
+async fn a_hold_that_is_partly_in_the_history_outlasts_a_restart_of_the_resolver() {
+    let cluster = TestCluster::start(1).await;
+    list_together(&cluster, &["a", "b", "c", "d"]).await;
+    let (resolver, at) = start(&cluster, &[]);
+    eventually(async || live_and_held(&at) == (4, 0)).await;
+    cluster.expire("/services/").await;
+    list_together(&cluster, &["brief"]).await;
+    eventually(async || live_and_held(&at) == (1, 3)).await;
+    let client = cluster.client();
+    compact(&client, client.list(prefix("/")).await.unwrap().revision).await;
+    cluster.expire("/services/").await;
+    restart_keeps(&cluster, resolver, (0, 4)).await;
 }
