@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::Context;
 use nix::{
+    libc,
     sys::signal::{Signal, kill},
     unistd::{Pid, getpgid, getpgrp, setsid},
 };
@@ -36,6 +37,8 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(250);
 /// The pause between looks for new processes to tether doubles from the first to the second.
 const FIRST_LOOK: Duration = Duration::from_millis(50);
 const RAREST_LOOK: Duration = Duration::from_secs(2);
+/// How long a step's other processes get after a SIGTERM that has killed its first, such as a shell.
+const TIME_TO_FINISH: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct SuperviseArgs {
@@ -105,7 +108,7 @@ async fn supervise(
     // For the tethers. The job has kept its caller's limit.
     let _ = raise_descriptor_limit();
 
-    let (mut outcome, mut is_interrupted) = (None, false);
+    let (mut outcome, mut is_interrupted, mut finish_by) = (None, false, None);
     let (mut look_pause, mut next_look) = (FIRST_LOOK, uptime() + FIRST_LOOK);
     while uptime() < deadline.terminate {
         let any_is_left = descendants::reap(|id, status| {
@@ -119,6 +122,7 @@ async fn supervise(
             Some(Outcome::Exited(0)) if args.step && !is_interrupted => {
                 return Ok(Outcome::Exited(0));
             }
+            Some(Outcome::Signalled(libc::SIGTERM)) if Some(uptime()) < finish_by => {}
             Some(outcome) if args.step => {
                 stop_all(deadline.brought_forward(), &mut child_changed).await;
                 return Ok(outcome);
@@ -137,6 +141,9 @@ async fn supervise(
                 Some(Order::Deadline(next)) => deadline = next,
                 Some(Order::Forward(interrupt)) => {
                     is_interrupted = true;
+                    if interrupt.signal() == Signal::SIGTERM {
+                        finish_by.get_or_insert(uptime() + TIME_TO_FINISH);
+                    }
                     descendants::signal(interrupt.signal(), |one| {
                         !(interrupt.from_terminal && one.group == callers_group)
                     });

@@ -10,13 +10,17 @@ use std::{
     io,
     os::fd::AsFd,
     path::{Path, PathBuf},
+    pin::Pin,
     process::ExitCode,
     time::Duration,
 };
 
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
-use futures_util::{FutureExt, future::join_all};
+use futures_util::{
+    FutureExt,
+    future::{OptionFuture, join_all},
+};
 use nix::{
     libc::{SIGINT, SIGTERM},
     sys::signal::Signal,
@@ -26,7 +30,7 @@ use tidewater_fleet::CRASHED;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Sleep, sleep, timeout},
 };
 
 use self::{
@@ -214,9 +218,14 @@ impl Registrar {
         interrupts: &mut Interrupts,
     ) -> anyhow::Result<ExitCode> {
         let mut stopped_by: Option<Interrupt> = None;
+        let mut delay: Option<Pin<Box<Sleep>>> = None;
         let outcome = loop {
             tokio::select! {
                 outcome = job.outcome() => break outcome,
+                Some(()) = OptionFuture::from(delay.as_mut()) => {
+                    delay = None;
+                    job.forward(stopped_by.expect("it began the delay")).await;
+                }
                 error = self.print_reports() => {
                     self.deregister_quickly().await;
                     job.stop().await;
@@ -230,12 +239,10 @@ impl Registrar {
                     }
                     if stopped_by.replace(interrupt).is_none() {
                         self.deregister_quickly().await;
-                        tokio::select! {
-                            outcome = job.outcome() => break outcome,
-                            () = sleep(args.stop_delay.unwrap_or_default()) => {}
-                            _ = interrupts.next() => {}
-                        }
+                        delay = Some(Box::pin(sleep(args.stop_delay.unwrap_or_default())));
+                        continue;
                     }
+                    delay = None;
                     // A shell puts off its trap until the server in its foreground has ended.
                     job.forward(interrupt).await;
                 }

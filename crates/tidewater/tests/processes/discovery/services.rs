@@ -112,6 +112,33 @@ async fn a_script_with_a_trap_is_stopped_while_its_server_runs_in_the_foreground
 }
 
 #[tokio::test]
+async fn a_server_that_a_plain_script_started_finishes_its_stop() {
+    let cluster = TestCluster::start(1).await;
+    let script = r#"sh -c 'trap "sleep 2 && echo finished; exit" TERM; echo ready
+        while true; do sleep 0.05; done'; echo unreached"#;
+    let running = register(&cluster, "api a -- sh -c", &[script]);
+    assert_eq!(running.line(), "ready");
+    running.signal(Signal::SIGTERM);
+    assert_eq!(running.line(), "finished");
+}
+
+#[tokio::test]
+async fn a_hangup_during_the_stop_delay_is_passed_on_and_stops_nothing() {
+    let cluster = TestCluster::start(1).await;
+    let script = "trap 'echo reloaded' HUP; trap 'echo stopped; exit' TERM; echo ready
+        while true; do sleep 0.05; done";
+    let running = register(&cluster, "api a --stop-delay=10m -- sh -c", &[script]);
+    assert_eq!(running.line(), "ready");
+    until_shown(&cluster, &["up a a - 1 - -"]).await;
+    running.signal(Signal::SIGTERM);
+    until_shown(&cluster, &[]).await;
+    for (signal, line) in [(Signal::SIGHUP, "reloaded"), (Signal::SIGTERM, "stopped")] {
+        running.signal(signal);
+        assert_eq!(running.line(), line);
+    }
+}
+
+#[tokio::test]
 async fn a_check_leaves_nothing_although_its_children_leave_its_group() {
     let cluster = TestCluster::start(1).await;
     let [hung, orphan] = ["hung", "orphan"].map(|name| cluster.dir().join(name));
