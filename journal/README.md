@@ -493,3 +493,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A clock that nothing had confirmed named seconds](bug-clock-that-nothing-confirmed.md)
 - [One voter's full disk kept every instance from starting](bug-one-full-voter-stopped-sessions.md)
 - [A watch waits for history that only a silent member may have](bug-watch-waits-for-a-silent-member.md)
+- [A resolver's restart dropped held instances after a compaction or an upgrade](bug-holds-across-a-compaction.md)
+- [`register` cut a server's stop short](bug-register-cut-a-stop-short.md)
+- [What was left of the bugs in discovery and `fleet`](bug-discovery-remainders.md)
+- [What is left of the bugs in locks](bug-lock-remainders.md)
