@@ -6,7 +6,7 @@
 
 **Fix.** A delivery that throws puts the watch's revision back, so the changes come again. The mirror keeps a batch until all of it is applied, and a snapshot finishes it first. A new list replaces the keys only once it is whole. Giving the watch up was considered and not tried: that needs memory just when there is none.
 
-Python's `View._apply` also moved its revision with each event. It now decodes the whole batch first, and moves the revision last. If the dictionary itself cannot grow, a snapshot can still show part of a batch until the watch has resumed. Go and Rust end the process when memory runs out.
+Python's `View._apply` also moved its revision with each event. It now decodes the whole batch first, and moves the revision last. Go and Rust end the process when memory runs out.
 
 **Cost.** A Java view that lists again keeps its old keys until the new ones are sorted. Python holds a decoded batch.
 
@@ -15,6 +15,3 @@ Python's `View._apply` also moved its revision with each event. It now decodes t
 **Still open,** from the same tests, with scripts in `tests/known-bugs`:
 
 - 0.4/clients5-3: Java's `Loop.schedule` drops a step that throws, and nothing restarts its chain of renewals or confirmations.
-- 0.4/clients5-4: Python's main thread shares locks with the client's thread, and a signal can come while it holds one.
-- 0.4/clients5-5: a signal can land between a Python grant and the `try` that would release it.
-- 0.4/clients5-7: each name on which a Python read lock waits takes a connection, without a bound.

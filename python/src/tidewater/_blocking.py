@@ -3,16 +3,18 @@
 import asyncio
 import inspect
 import logging
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from contextvars import Context
+from functools import partial
 from threading import Event, Thread
-from typing import Self
+from typing import Self, cast
 
 from . import aio
 from ._client import STALE_AFTER, TTL
 from ._closing import Stint
 from ._keys import TIMEOUT, Fence
+from ._locks import Candidacy
 from ._loop import Loop
 from ._registrar import Registration
 from ._store import Password
@@ -188,12 +190,8 @@ class Session:
         stop: Event | None = None,
     ) -> Iterator[Grant]:
         """Is `acquire` for a block."""
-        grant = self.acquire(name, shared=shared, limit=limit, timeout=timeout, stop=stop)
-        stint = Stint(self._inner, grant._inner.release)
-        try:
-            yield grant
-        finally:
-            self._loop.clean_up(stint.end)
+        take = partial(self._inner.acquire, name, shared=shared, limit=limit, timeout=timeout)
+        yield from cast(Iterator[Grant], self._block(take, stop))
 
     @contextmanager
     def try_lock(
@@ -205,13 +203,34 @@ class Session:
         timeout: float | None = TIMEOUT,
     ) -> Iterator[Grant | None]:
         """Is `try_acquire` for a block, which gets None if somebody holds the lock."""
-        grant = self.try_acquire(name, shared=shared, limit=limit, timeout=timeout)
-        stint = Stint(self._inner, grant._inner.release) if grant else None
+        take = partial(self._inner.try_acquire, name, shared=shared, limit=limit, timeout=timeout)
+        yield from self._block(take, None)
+
+    def _block(
+        self, take: Callable[[], Awaitable[aio.Grant | None]], stop: Event | None
+    ) -> Iterator[Grant | None]:
+        """A signal can come at any call, so the grant is never out of reach of the `finally`.
+
+        If one comes between the `with` statement and this generator, that runs when it is dropped.
+        """
+        loop, grant = self._loop, None
+
+        async def take_grant() -> aio.Grant | None:
+            nonlocal grant
+            grant = await take()
+            return grant
+
+        stint = Stint(self._inner, lambda: _release(grant))
         try:
-            yield grant
+            if taken := loop.run(take_grant, stop):
+                stint.begin()
+            yield Grant(loop, taken) if taken else None
         finally:
-            if stint:
-                self._loop.clean_up(stint.end)
+            try:
+                loop.clean_up(stint.end)
+            except BaseException:
+                loop.start(stint.end)
+                raise
 
     def lead(
         self,
@@ -228,25 +247,36 @@ class Session:
         """
         _check_blocking(work)
         loop, inner = self._loop, self._inner
-        candidacy = loop.call(lambda: inner._stand(name, value))
-        stint = Stint(inner, lambda: inner._stand_down(candidacy))
+        candidacies: list[Candidacy] = []
+
+        async def stand_down() -> None:
+            for candidacy in candidacies:
+                await inner._stand_down(candidacy)
 
         def next_tenure() -> aio.Grant | None:
             with suppress(Stopped, Closed):
-                grant = loop.run(candidacy.win, stop)
+                grant = loop.run(candidacies[0].win, stop)
                 return None if stop and stop.is_set() else grant
             return None
 
+        # As in `_block`, no signal can keep the place from being given up.
+        stint = Stint(inner, stand_down)
         try:
+            loop.call(lambda: candidacies.append(inner._stand(name, value)))
+            stint.begin()
             while grant := next_tenure():
                 with grant._excusing_its_end():
                     work(Grant(loop, grant))
                 if grant._ends_leading():
                     with suppress(Stopped, Closed):
-                        loop.run(candidacy.resign, stop)
+                        loop.run(candidacies[0].resign, stop)
                     return
         finally:
-            loop.clean_up(stint.end)
+            try:
+                loop.clean_up(stint.end)
+            except BaseException:
+                loop.start(stint.end)
+                raise
 
     def assign(
         self,

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, Self
 
 # A task inherits these from its creator, and the blocking client's calls from their thread.
 _stints: ContextVar[tuple["Stint", ...]] = ContextVar("tidewater_stints", default=())
@@ -14,13 +14,17 @@ def _callers_stints() -> list["Stint"]:
 
 
 class Stint:
-    """A lock's block, or a call of `lead` or `assign`. Make it on the task or thread that works."""
+    """A lock's block, or a call of `lead` or `assign`."""
 
     def __init__(self, session: object, give_back: Callable[[], Awaitable[None]]) -> None:
         self.session, self._give_back = session, give_back
         self.has_ended = False
         self.put_off: set[Closing] = set()
+
+    def begin(self) -> Self:
+        """Call it on the task or thread that works."""
         _stints.set((*_callers_stints(), self))
+        return self
 
     async def end(self) -> None:
         """Gives back what the work held, and waits for any closing that the work asked for."""

@@ -1,14 +1,19 @@
-"""The thread on which a blocking client runs the asyncio one."""
+"""The thread on which a blocking client runs the asyncio one.
+
+It shares no lock with its callers. A signal can come while the main thread holds one, and its
+handler may then wait for this thread, or raise and leave the lock taken.
+"""
 
 import asyncio
 import os
 import threading
-from collections.abc import Awaitable, Callable
-from concurrent.futures import Future, wait
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
-from typing import TypeVar
+from queue import Empty, SimpleQueue
+from typing import Any, Generic, TypeVar
 
 from ._errands import Errands
+from ._waiting import Tasks
 from .errors import Closed, Stopped
 
 T = TypeVar("T")
@@ -16,12 +21,69 @@ T = TypeVar("T")
 STOP_POLL = 0.05
 
 
+def wait(ended: SimpleQueue[None], stop: threading.Event | None) -> bool:
+    """Returns False if `stop` is set first."""
+    while True:
+        with suppress(Empty):
+            ended.get(timeout=STOP_POLL if stop else None)
+            return True
+        if stop and stop.is_set():
+            return False
+
+
+class _Job(Generic[T]):
+    """One caller's coroutine. Its methods run on the loop."""
+
+    def __init__(
+        self,
+        loop: "Loop",
+        work: Callable[[], Awaitable[T]],
+        undo: Callable[[T], Awaitable[None]] | None,
+    ) -> None:
+        self._loop, self._work, self._undo = loop, work, undo
+        self._has_begun = self._is_abandoned = False
+        self._task: asyncio.Future[T] | None = None
+        self.ended: SimpleQueue[None] = SimpleQueue()
+        self.results: list[T] = []
+        self.errors: list[BaseException] = []
+
+    def begin(self) -> None:
+        if not (self._has_begun or self._loop.is_closed):
+            self._has_begun, self._task = True, asyncio.ensure_future(self._work())
+            self._task.add_done_callback(self._finish)
+
+    def cancel(self) -> None:
+        if self._task:
+            self._task.cancel()
+
+    def abandon(self) -> None:
+        self._is_abandoned = True
+        self.cancel()
+        if self._undo and self.results:
+            asyncio.ensure_future(self._undo(self.results.pop()))
+
+    def _finish(self, task: asyncio.Future[T]) -> None:
+        # Freeing a task runs code that would swallow a Ctrl-C, so the caller's thread must not.
+        self._task = None
+        if task.cancelled():
+            pass
+        elif error := task.exception():
+            self.errors.append(error)
+        else:
+            self.results.append(task.result())
+        if self._is_abandoned:
+            self.abandon()
+        self.ended.put(None)
+
+
 class Loop:
     def __init__(self) -> None:
         # Callbacks have a thread of their own, so that a slow one delays no renewal.
         self.callbacks = Errands("tidewater-callbacks", delays_exit=True)
         self._loop, self._process = asyncio.new_event_loop(), os.getpid()
-        self._mutex, self.is_closed = threading.RLock(), False
+        self.is_closed = False
+        self._jobs: set[_Job[Any]] = set()
+        self._unawaited = Tasks()
         self._thread = threading.Thread(target=self._serve, name="tidewater", daemon=True)
         self._thread.start()
 
@@ -33,50 +95,35 @@ class Loop:
         may_cancel: bool = True,
     ) -> T:
         """Waits for a coroutine. `undo` gets a result that comes after a KeyboardInterrupt."""
-        outcome: Future[T] = Future()
-        tasks: list[asyncio.Future[T]] = []
-
-        def begin() -> None:
-            tasks.append(asyncio.ensure_future(work()))
-            tasks[0].add_done_callback(finish)
-
-        def finish(task: asyncio.Future[T]) -> None:
-            if task.cancelled():
-                is_stopped = stop and stop.is_set()
-                outcome.set_exception(Stopped() if is_stopped else Closed("the client is closed"))
-            elif error := task.exception():
-                outcome.set_exception(error)
-            else:
-                outcome.set_result(task.result())
-
-        def abandon() -> None:
-            for task in tasks:
-                task.cancel()
-                task.add_done_callback(undo_if_done)
-
-        def begin_unless_begun() -> None:
-            if not tasks:
-                begin()
-
-        def undo_if_done(task: asyncio.Future[T]) -> None:
-            if undo and not task.cancelled() and not task.exception():
-                asyncio.ensure_future(undo(task.result()))
-
+        job = _Job(self, work, undo)
         try:
-            self._soon(begin)
-            while stop and not wait([outcome], STOP_POLL).done:
-                if stop.is_set():
-                    self._soon(lambda: tasks[0].cancel())
-                    break
-            wait([outcome])
+            self._jobs.add(job)
+            self._soon(job.begin)
+            if not wait(job.ended, stop):
+                self._soon(job.cancel)
+                wait(job.ended, None)
+            if job.results:
+                return job.results[0]
+            if job.errors:
+                raise job.errors.pop()
+            raise Stopped() if stop and stop.is_set() else Closed("the client is closed")
         except BaseException:
             with suppress(Closed):
-                self._soon(abandon if may_cancel else begin_unless_begun)
+                self._soon(job.abandon if may_cancel else job.begin)
             raise
-        return outcome.result()
+        finally:
+            self._jobs.discard(job)
 
-    def clean_up(self, work: Callable[[], Awaitable[None]]) -> None:
+    def start(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """Begins work, and does not wait for it."""
+        with suppress(Closed):
+            self._soon(lambda: self.is_closed or self._unawaited.start(work()))
+
+    def clean_up(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Is `run` for work that must go on after a KeyboardInterrupt, which ends only the wait."""
+        # The garbage collector can end a lock's block on any thread.
+        if threading.get_ident() == self._thread.ident:
+            return self.start(work)
         with suppress(Closed):
             self.run(work, may_cancel=False)
 
@@ -87,22 +134,29 @@ class Loop:
         return self.run(work)
 
     def close(self) -> None:
-        with suppress(Closed):
-            with self._mutex:
-                self._soon(self._loop.stop)
+        def stop() -> None:
+            if not self.is_closed:
                 self.is_closed = True
+                self._loop.stop()
+
+        with suppress(Closed):
+            self._soon(stop)
             self._thread.join()
 
     def _soon(self, function: Callable[[], object]) -> None:
         if os.getpid() != self._process:
             raise Closed("a client does not survive a fork: make one in the child process")
-        with self._mutex:
-            if self.is_closed:
-                raise Closed("the client is closed")
-            self._loop.call_soon_threadsafe(function)
+        # asyncio raises that once the loop is closed.
+        with suppress(RuntimeError):
+            if not self.is_closed:
+                self._loop.call_soon_threadsafe(function)
+                return
+        raise Closed("the client is closed")
 
     def _serve(self) -> None:
-        # Leaving the runner cancels the remaining tasks, which wakes their callers.
+        # Leaving the runner cancels the remaining tasks.
         with asyncio.Runner(loop_factory=lambda: self._loop):
             self._loop.run_forever()
+        for job in self._jobs.copy():
+            job.ended.put(None)
         self.callbacks.close()

@@ -76,7 +76,7 @@ class Session:
     ) -> AsyncIterator[Grant]:
         """Is `acquire` for a block."""
         grant = await self.acquire(name, shared=shared, limit=limit, timeout=timeout)
-        stint = Stint(self, grant.release)
+        stint = Stint(self, grant.release).begin()
         try:
             yield grant
         finally:
@@ -93,7 +93,7 @@ class Session:
     ) -> AsyncIterator[Grant | None]:
         """Is `try_acquire` for a block, which gets None if somebody holds the lock."""
         grant = await self.try_acquire(name, shared=shared, limit=limit, timeout=timeout)
-        stint = Stint(self, grant.release) if grant else None
+        stint = Stint(self, grant.release).begin() if grant else None
         try:
             yield grant
         finally:
@@ -108,7 +108,7 @@ class Session:
         It resigns and returns if `work` returns while it leads, or if the session is closed.
         """
         candidacy = self._stand(name, value)
-        stint = Stint(self, partial(self._stand_down, candidacy))
+        stint = Stint(self, partial(self._stand_down, candidacy)).begin()
         try:
             while grant := await self._next_tenure(candidacy):
                 await work_while_held(work, grant)
@@ -137,7 +137,7 @@ class Session:
         """
         assignment = Assignment(name, partitions, work, value, gather)
         self._workers += 1
-        stint = Stint(self, self._stop_working)
+        stint = Stint(self, self._stop_working).begin()
         try:
             await assignment.serve(self._registrar)
         finally:

@@ -3,13 +3,13 @@
 import asyncio
 import logging
 import random
-import threading
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from types import MappingProxyType
 from typing import Self
 
+from ._contents import Contents
 from ._failures import Failure
 from ._store import Call, Store, WatchCancelled
 from ._waiting import Backoff, Signal, Tasks, now
@@ -49,21 +49,18 @@ class View:
 
     def __init__(self, stale_after: float, tasks: Tasks) -> None:
         self._stale_after, self._tasks = stale_after, tasks
-        # Other threads take snapshots.
-        self._mutex = threading.Lock()
-        self._kvs: dict[str, KeyValue] = {}
-        # Snapshots share one copy, which is made only when the first of them is taken.
-        self._copy: Mapping[str, KeyValue] | None = None
-        self._revision, self._current_at = 0, 0.0
+        # Other threads take snapshots, so the keys and their revision change in one assignment.
+        self._state = Contents(MappingProxyType({}), []), 0
+        self._current_at = 0.0
         self._changed = Signal()
 
     def snapshot(self) -> Snapshot:
         """Returns the latest state without waiting, even in an outage."""
-        with self._mutex:
-            if self._copy is None:
-                self._copy = MappingProxyType(dict(self._kvs))
-            age = now() - self._current_at
-            return Snapshot(self._copy, self._revision, age, age >= self._stale_after)
+        # In this order, the keys are at least as new as that time says.
+        current_at = self._current_at
+        contents, revision = self._state
+        kvs, age = contents.kvs(), now() - current_at
+        return Snapshot(kvs, revision, age, age >= self._stale_after)
 
     async def updates(self) -> AsyncGenerator[Snapshot, None]:
         """Yields a snapshot now, after changes, and whenever the view turns stale or fresh.
@@ -94,28 +91,26 @@ class View:
 
         return self._tasks.start(deliver()).cancel
 
+    @property
+    def _revision(self) -> int:
+        return self._state[1]
+
     def _replace(self, kvs: list[KeyValue], revision: int) -> None:
-        by_key = {kv.key: kv for kv in kvs}
-        with self._mutex:
-            if by_key != self._kvs:
-                self._kvs, self._copy = by_key, None
-            self._revision = revision
+        contents, by_key = self._state[0], {kv.key: kv for kv in kvs}
+        if by_key != contents.kvs():
+            contents = Contents(MappingProxyType(by_key), [])
+        self._state = contents, revision
 
     def _apply(self, events: list[Json]) -> None:
-        # Memory can run out anywhere here. The watch resumes from the revision, so that moves last.
         changes = [(key_value(event["kv"]), event.get("type") == "DELETE") for event in events]
-        with self._mutex:
-            for kv, is_deleted in changes:
-                if is_deleted:
-                    self._kvs.pop(kv.key, None)
-                else:
-                    self._kvs[kv.key] = kv
-            self._copy, self._revision = None, changes[-1][0].mod_revision
+        self._state = self._state[0].after(changes), changes[-1][0].mod_revision
         self._changed.notify()
 
+    def _advance(self, revision: int) -> None:
+        self._state = self._state[0], max(self._revision, revision)
+
     def _confirm(self, current_at: float) -> None:
-        with self._mutex:
-            self._current_at = current_at
+        self._current_at = current_at
         self._changed.notify()
 
 
@@ -221,7 +216,7 @@ class Views:
         watch_id, views = int(response.get("watch_id", 0)), list(self._views.values())
         if watch_id == -1:
             for view in views:
-                view._revision = max(view._revision, int(response["header"].get("revision", 0)))
+                view._advance(int(response["header"].get("revision", 0)))
         elif events := response.get("events"):
             views[watch_id - 1]._apply(events)
         self._check_goal()
