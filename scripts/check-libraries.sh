@@ -86,6 +86,18 @@ go_from_package() {
   git -C "$source" archive --prefix tidewater/ --output "$PWD/tidewater-go.tar.gz" HEAD:go
   tar -xzf tidewater-go.tar.gz
   go_example ./tidewater
+  mkdir options
+  (cd options && go_dial_options ../tidewater/failover)
+}
+
+# A new program takes etcd's newest client and the dial options in one step.
+go_dial_options() {
+  go mod init options
+  go mod edit -require go.etcd.io/etcd/client/v3@v3.7.5 \
+    -require tidewater/failover@v0.0.0 -replace "tidewater/failover=$1"
+  echo 'package main; import (_ "go.etcd.io/etcd/client/v3"; _ "tidewater/failover"); func main() {}' >main.go
+  go mod tidy
+  go run .
 }
 
 maven() {

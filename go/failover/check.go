@@ -23,6 +23,9 @@ const (
 	movesCountFor = 30 * time.Second
 	// writeGrace is the further wait for calls that may write, since ending one leaves its outcome unknown.
 	writeGrace = 600 * time.Millisecond
+	// A probe waits behind a long request, so one of over longRequestBytes also gets the time that it
+	// takes at this rate.
+	longRequestBytes, leastBytesPerSecond = 64 << 10, 16_000
 	// An unanswered probe is replaced after this long. A proxy may have sent it to a node that is gone.
 	probeTimeout = 3 * time.Second
 )
@@ -84,17 +87,28 @@ func (n *node) check(ctx context.Context, othersProbed time.Time, patience time.
 	// Calls come here again if the other nodes are lost, so the verdict is repeated for each new witness.
 	for ctx.Err() == nil {
 		n.awaitWitness(ctx, othersProbed)
+		var uploading time.Duration
 		after(patience+2*min(time.Since(othersProbed), longestRoundTrip), func() {
 			if n.standing != silent && len(n.calls) > 0 {
 				p.moves, p.lastMove = p.recentMoves()+1, time.Now()
 			}
 			n.standing = silent
 			n.endCalls(false)
+			uploading = n.uploadTime()
 		})
 		// A draining connection has had no probe, so its silence says too little to give up a write.
-		after(writeGrace, func() { n.endCalls(!n.isRetired) })
+		after(writeGrace+uploading, func() { n.endCalls(!n.isRetired) })
 		othersProbed = time.Now()
 	}
+}
+
+func (n *node) uploadTime() (span time.Duration) {
+	for c := range n.calls {
+		if c.mayWrite && c.requestBytes > longRequestBytes {
+			span += time.Duration(c.requestBytes) * time.Second / leastBytesPerSecond
+		}
+	}
+	return span
 }
 
 func (n *node) endCalls(evenWrites bool) {

@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 )
 
@@ -67,8 +68,19 @@ func interceptUnary(
 		_ = invoke(ctx, probeMethod, &emptypb.Empty{}, &emptypb.Empty{}, conn)
 	})
 	defer c.cancel(nil)
-	c.mayWrite, c.owed = method != rangeMethod, 1
+	c.mayWrite, c.owed, c.requestBytes = method != rangeMethod, 1, sizeOf(request)
 	return c.explain(invoke(c.ctx, method, request, reply, conn, options...))
+}
+
+// sizeOf knows the messages of etcd's client up to 3.6, and those since.
+func sizeOf(request any) int {
+	switch message := request.(type) {
+	case interface{ Size() int }:
+		return message.Size()
+	case proto.Message:
+		return proto.Size(message)
+	}
+	return 0
 }
 
 func interceptStream(
@@ -104,6 +116,7 @@ type call struct {
 	// sendProbe makes one call that bypasses etcd's interceptor, which would log and repeat it.
 	sendProbe          func(context.Context)
 	isStream, mayWrite bool
+	requestBytes       int
 	// onSilence, if not nil, is called in place of ending the call, under the pool's lock.
 	onSilence func()
 	placement

@@ -1,5 +1,9 @@
 // A module of its own, with the versions that etcd's client 3.5.0 uses, so that adding it to a
 // program upgrades nothing.
+//
+// It must not require genproto, as `go mod tidy` would have it: that module has since been divided,
+// so beside a newer client an import of it is ambiguous. The client brings the right one, and go.work
+// does when this module is built by itself.
 module tidewater/failover
 
 go 1.22
@@ -17,5 +21,4 @@ require (
 	golang.org/x/net v0.0.0-20210405180319-a5a99cb37ef4 // indirect
 	golang.org/x/sys v0.0.0-20210510120138-977fb7262007 // indirect
 	golang.org/x/text v0.3.5 // indirect
-	google.golang.org/genproto v0.0.0-20210602131652-f16073e35f0c // indirect
 )

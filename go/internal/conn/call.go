@@ -85,8 +85,7 @@ func (c *Call) attempt(ctx context.Context, method string, request, reply any, o
 	lifetime, repeats := c.Link.ctx, &c.retry
 	if !c.repeat {
 		lifetime, repeats = c.router.ctx, nil
-		c.Link.writes.Add(1)
-		defer c.Link.writes.Add(-1)
+		defer c.Link.beginWrite(request)()
 	}
 	// The node is not told the deadline. Its timeout could come just before ours, and look like a fault.
 	ctx, cancel := wake.Either(lifetime, ctx)

@@ -9,12 +9,17 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater/internal/clock"
 )
 
 // writeGrace lets a write finish on a node that the client has left, so that its outcome is known.
 const writeGrace = 5 * time.Second
+
+// A probe waits behind a long write, so the node may be sound. One of over longWriteBytes also gets
+// the time that it takes at this rate.
+const longWriteBytes, leastBytesPerSecond = 64 << 10, 16_000
 
 // Link is one connection to one node.
 type Link struct {
@@ -40,7 +45,9 @@ type Link struct {
 	ctx    context.Context
 	leave  context.CancelCauseFunc
 	writes atomic.Int64
-	login  login
+	// uploading is the time that the long ones among those may need.
+	uploading atomic.Int64
+	login     login
 	// complaints ask the router to look for a better node.
 	complaints chan complaint
 }
@@ -58,8 +65,24 @@ func (l *Link) Usable() bool { return l.ctx.Err() == nil }
 // Left is closed once it is not.
 func (l *Link) Left() <-chan struct{} { return l.ctx.Done() }
 
+func (l *Link) beginWrite(request any) (end func()) {
+	var upload int64
+	if message, ok := request.(proto.Message); ok {
+		if size := int64(proto.Size(message)); size > longWriteBytes {
+			upload = size * int64(time.Second) / leastBytesPerSecond
+		}
+	}
+	l.writes.Add(1)
+	l.uploading.Add(upload)
+	return func() {
+		l.writes.Add(-1)
+		l.uploading.Add(-upload)
+	}
+}
+
 func (l *Link) close() {
-	for began := clock.Now(); l.writes.Load() > 0 && began.Elapsed() < writeGrace; {
+	grace := writeGrace + time.Duration(l.uploading.Load())
+	for began := clock.Now(); l.writes.Load() > 0 && began.Elapsed() < grace; {
 		clock.Sleep(context.Background(), firstPause)
 	}
 	// The socket goes first, since gRPC would wait to say goodbye to a node that does not read.
