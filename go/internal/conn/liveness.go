@@ -37,6 +37,8 @@ type liveness struct {
 	probeInterval time.Duration
 	// probed is when the last probe was sent.
 	probed time.Time
+	// received counts the connection's bytes.
+	received int64
 }
 
 func newLiveness() *liveness {
@@ -89,6 +91,13 @@ func (l *liveness) heardSince(moment clock.Moment) bool {
 	return l.heard > moment
 }
 
+// Received returns how many bytes have come, on all streams.
+func (l *liveness) Received() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.received
+}
+
 func (l *liveness) probeLessOften() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -106,6 +115,7 @@ func (s listeningSocket) Read(into []byte) (int, error) {
 	if n > 0 {
 		s.liveness.mu.Lock()
 		s.liveness.heard = clock.Now()
+		s.liveness.received += int64(n)
 		s.liveness.mu.Unlock()
 	}
 	return n, err

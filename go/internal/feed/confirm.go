@@ -13,6 +13,14 @@ import (
 // askAgain repeats a request for progress, which etcd drops while a watch lags.
 const askAgain = time.Second
 
+const (
+	// A view waits for progress only until it would be stale, but at least this long: a node under
+	// load holds replies for seconds.
+	leastMute = 10 * time.Second
+	// More bytes than this in that time may be a long reply on a narrow link.
+	mostIdleBytes = 16 << 10
+)
+
 // confirmation finds out how current a stream is. A quiet watch looks the same whether nothing has
 // changed or its node has fallen behind. So one linearizable read gives the cluster's revision, and
 // a group that has reached it has every change that was committed before the read was sent.
@@ -30,6 +38,15 @@ type confirmation struct {
 	asked, noticed int
 	// askedAt is when the last request was sent, unless a notice has come since.
 	askedAt clock.Moment
+	// unanswered is nil if a reply has come since the last request.
+	unanswered *question
+}
+
+// question is the first of some requests for progress that have had no reply.
+type question struct {
+	sent clock.Moment
+	// received is what the link had brought by then.
+	received int64
 }
 
 func (s *stream) enrol(g *Group) {
@@ -95,12 +112,25 @@ func (s *stream) askForProgress() {
 			s.createWatch(w, w.through)
 		}
 	}
+	if s.unanswered == nil {
+		s.unanswered = &question{clock.Now(), s.link.Received()}
+	} else if s.isMute() {
+		s.GiveUp()
+	}
 	s.asked, s.askedAt = s.asked+1, clock.Now()
 	// If no byte follows, the node is asked whether it is alive.
 	s.link.Expect()()
 	s.ExpectAnswer()
 	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 	s.due = time.After(pause)
+}
+
+// isMute reports whether a view has waited for long enough, while nothing much was arriving.
+func (s *stream) isMute() bool {
+	hasWaited := func(g *Group) bool {
+		return g.MuteLimit > 0 && s.unanswered.sent.Elapsed() >= max(g.MuteLimit, leastMute)
+	}
+	return len(s.creations) == 0 && slices.ContainsFunc(s.waiting, hasWaited) && s.link.Received()-s.unanswered.received < mostIdleBytes
 }
 
 func (s *stream) progress(revision int64) {

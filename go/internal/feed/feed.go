@@ -87,7 +87,7 @@ type Group struct {
 	generation conn.Generation
 	// isUnopened means that it has been on no stream yet.
 	isUnopened bool
-	// muteSince is when the first mute stream was given up, or zero if the group has advanced since.
+	// muteSince is when the first mute stream was asked, or zero if the group has advanced since.
 	muteSince clock.Moment
 }
 

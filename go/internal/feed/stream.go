@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,7 @@ func (f *Feed) serve(link *conn.Link, retry *conn.Retry) error {
 				return s.Err()
 			}
 			s.Answered()
+			s.unanswered = nil
 			if err := s.receive(reply); err != nil {
 				return err
 			}
@@ -94,10 +96,13 @@ func (f *Feed) serve(link *conn.Link, retry *conn.Retry) error {
 }
 
 func (s *stream) noteMute() {
+	since := clock.Now()
+	if s.unanswered != nil {
+		since = s.unanswered.sent
+	}
 	for _, w := range s.watches {
-		if g := w.group; g.muteSince == 0 {
-			g.muteSince = clock.Now()
-		} else if g.MuteLimit > 0 && g.muteSince.Elapsed() >= g.MuteLimit {
+		g := w.group
+		if g.muteSince = cmp.Or(g.muteSince, since); g.MuteLimit > 0 && g.muteSince.Elapsed() >= g.MuteLimit {
 			g.end(ErrMute)
 		}
 	}

@@ -39,6 +39,17 @@ func TestRuleOfViews(t *testing.T) {
 		s.front.set("txn", nil)
 		s.untilKeys(1)
 	})
+	scenario(t, "watch that brings nothing, and no sign of a proxy", func(t *testing.T, member client) {
+		s := member.site(t)
+		s.front.set("watch", onlyCreated)
+		s.join("VIEWS=v/")
+		s.untilKeys(0)
+		s.do(clientv3.OpPut("v/x", "1"))
+		written := time.Now()
+		s.untilKeys(1)
+		// It takes 15 s. Two mute streams in a row would take 75 s.
+		require.Less(t, time.Since(written), 70*time.Second)
+	})
 	scenario(t, "healthy watch needs no list", func(t *testing.T, member client) {
 		s := member.site(t)
 		s.join("VIEWS=v/ w/")

@@ -36,7 +36,7 @@ pub(crate) type Reply = (Option<usize>, pb::WatchResponse);
 /// Where the replies of some watches arrive.
 pub(crate) struct Line {
     source: Source,
-    vigil: Vigil,
+    pub vigil: Vigil,
 }
 
 enum Source {

@@ -118,6 +118,14 @@ impl Vigil {
         }
     }
 
+    pub fn patience(&self) -> Duration {
+        self.limits.patience
+    }
+
+    pub fn limit_patience(&mut self, most: Duration) {
+        self.limits.patience = self.limits.patience.min(most);
+    }
+
     pub fn answered(&mut self) {
         (self.since, self.owed) = (Instant::now(), None);
     }

@@ -14,7 +14,6 @@ use tidewater_wire::{Code, Status, errors, pb};
 use crate::{
     Event, KeyRange, KeyValue, Revision,
     client::calls::{Client, revision_of},
-    clock::Moment,
     error::{Error, Result},
     kv::keys::Listing,
     routing::{
@@ -34,6 +33,10 @@ const TOO_LARGE: Status = Status::constant(
     "the events of one revision exceed 2 GiB",
 );
 
+/// A view waits for progress only until it would be stale, but at least this long: a node under load
+/// holds replies for seconds.
+const LEAST_MUTE: Duration = Duration::from_secs(10);
+
 /// Every change to a range, once and in order.
 pub struct Watch(Watches);
 
@@ -43,9 +46,9 @@ pub(crate) struct Watches {
     group: Group,
     phase: Phase,
     backoff: Backoff,
-    /// When the first mute stream in a row was given up, and how much later the last one was. A mute
-    /// stream accepts its watches, and then answers nothing.
-    mute: Option<(Moment, Duration)>,
+    /// The silences of the latest mute streams in a row. A mute stream accepts its watches, and then
+    /// answers nothing.
+    mute: Duration,
 }
 
 #[derive(Clone)]
@@ -159,7 +162,7 @@ impl Client {
             client: self.patient(),
             group,
             backoff,
-            mute: None,
+            mute: Duration::ZERO,
         })
     }
 
@@ -237,15 +240,14 @@ impl Watches {
                     };
                     match reply {
                         Ok(reply) => {
-                            (self.backoff, self.mute) = (Backoff::default(), None);
+                            (self.backoff, self.mute) = (Backoff::default(), Duration::ZERO);
                             if let Some(changes) = self.group.pass(reply) {
                                 return Ok(Some(changes));
                             }
                         }
                         Err(status) => {
                             if status.is(&SILENT_STREAM) {
-                                let since = self.mute.map_or_else(Moment::now, |(since, _)| since);
-                                self.mute = Some((since, since.elapsed()));
+                                self.mute += line.vigil.patience();
                             }
                             let route = route.clone();
                             self.phase = Phase::Broken;
@@ -276,7 +278,7 @@ impl Watches {
 
     /// For how long one stream after another has accepted the watches, and then answered nothing.
     pub fn mute_for(&self) -> Duration {
-        self.mute.map_or(Duration::ZERO, |(_, span)| span)
+        self.mute
     }
 
     pub fn is_open(&self) -> bool {
@@ -292,6 +294,10 @@ impl Watches {
     /// Has the node say how far the watches have come, even if nothing has changed.
     pub fn ask_for_progress(&mut self) {
         if let Phase::Open(stream) = &mut self.phase {
+            if self.group.asks_for_progress {
+                let most = self.client.stale_after.max(LEAST_MUTE);
+                stream.line.vigil.limit_patience(most);
+            }
             stream.line.ask_for_progress();
         }
     }
