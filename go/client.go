@@ -34,6 +34,8 @@ type Client struct {
 	feed       *feed.Feed
 	staleAfter time.Duration
 	log        *slog.Logger
+	// longPolls has an element for each waiter whose answer the node may put off.
+	longPolls chan struct{}
 }
 
 // New checks the configuration and reads its files. The client connects on first use.
@@ -42,7 +44,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, invalid("%w", err)
 	}
-	c := &Client{staleAfter: cmp.Or(config.StaleAfter, defaultStaleAfter), log: options.Log}
+	c := &Client{staleAfter: cmp.Or(config.StaleAfter, defaultStaleAfter), log: options.Log, longPolls: make(chan struct{}, mostLongPolls)}
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.router = conn.NewRouter(c.ctx, options)
 	c.feed = c.newFeed(c.ctx, conn.Vital)

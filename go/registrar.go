@@ -258,7 +258,7 @@ func (r *registrar) keep(last *reading) {
 // wasOwn reports whether a key is left from the instance's last session. A restore leaves it under a
 // lease that nobody renews, so then it goes by the value, unless the key has been put since.
 func (r *registrar) wasOwn(kv *mvccpb.KeyValue) bool {
-	if key := string(kv.Key); r.session.cluster != r.settled.cluster {
+	if key := string(kv.Key); r.session.cluster.Load() != r.settled.cluster.Load() {
 		return string(kv.Value) == r.values[key] && !slices.Contains(r.theirs, key) && !r.session.isSiblingOf(kv.Lease)
 	}
 	return r.settled.owns(kv)
@@ -271,7 +271,7 @@ func (r *registrar) removeRestored(ctx context.Context) error {
 		return nil
 	}
 	answers, err := r.settled.read(ctx, keys[:1])
-	if err != nil || answers[0].from.Cluster == r.settled.cluster {
+	if err != nil || answers[0].from.Cluster == r.settled.cluster.Load() {
 		return err
 	}
 	call := r.client.router.Insist()
@@ -317,7 +317,7 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 			}
 		}
 		// It was a restore that took them, and so perhaps no other process.
-		if len(found.theirs) > 0 && found.from.Cluster != r.session.cluster {
+		if len(found.theirs) > 0 && found.from.Cluster != r.session.cluster.Load() {
 			r.session.end(errSessionClosed)
 			return nil, errSessionClosed
 		}

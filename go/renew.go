@@ -166,6 +166,7 @@ func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) er
 			s.lose()
 			return nil
 		}
+		s.cluster.Store(first.reply.Header.GetClusterId())
 		s.noteRenewal(link, first.sent)
 		renewed()
 		wasTimely := first.sent.Elapsed() < s.ttl/slowDivisor

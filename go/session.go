@@ -35,8 +35,9 @@ type Session struct {
 	log    *slog.Logger
 	// grantedAt is a revision that the cluster had reached by the grant.
 	grantedAt int64
-	// cluster is the id of that cluster, which a restore or a takeover changes.
-	cluster uint64
+	// cluster is the id of the cluster that last renewed it. A restore, a takeover or an import
+	// changes the id, and only some of them keep the lease.
+	cluster atomic.Uint64
 	// ctx ends when the session is lost or closed.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -71,10 +72,11 @@ func (c *Client) NewSession(ctx context.Context, ttl time.Duration) (*Session, e
 	s := &Session{
 		client: c, id: clientv3.LeaseID(granted.ID), ttl: time.Duration(granted.TTL) * time.Second,
 		log:       c.log.With("lease", fmt.Sprintf("%x", granted.ID)),
-		grantedAt: granted.Header.GetRevision(), cluster: granted.Header.GetClusterId(), roll: roll{entries: map[*rollEntry]bool{}},
+		grantedAt: granted.Header.GetRevision(), roll: roll{entries: map[*rollEntry]bool{}},
 		holders: holders{claims: map[*claim]bool{}},
 		gone:    wake.NewOutcome(), roomForClaim: make(chan struct{}, claimsInFlight),
 	}
+	s.cluster.Store(granted.Header.GetClusterId())
 	s.ctx, s.end = context.WithCancelCause(c.ctx)
 	s.tidying, s.stopTidying = context.WithCancel(c.ctx)
 	s.run.Store(newRun(s.ttl, call.Link, call.Sent))

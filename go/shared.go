@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/feed"
 	"tidewater/internal/sharing"
 )
@@ -20,6 +21,8 @@ const (
 	readerSuffix = "+shared"
 	// longestPoll bounds how long a node may put off its answer to a waiter or a worker.
 	longestPoll = 2 * time.Second
+	// mostLongPolls is half of the streams that nginx allows, so that reads wait behind no waiter.
+	mostLongPolls = 64
 )
 
 // RLock waits for a read lock, which any number may hold at once. The writer's lock is [Session.Lock]
@@ -66,12 +69,15 @@ func (c *claim) onWire() sharing.Claim {
 func (c *claim) awaitAdmission(ctx context.Context, mayQueue bool) (*place, error) {
 	defer c.session.waiters.add(c)()
 	for wait := time.Duration(0); ; wait = c.session.pollWait() {
+		wait, endPoll := c.session.client.beginPoll(ctx, wait)
 		before, err := c.session.soundRun(ctx)
 		if err != nil {
+			endPoll()
 			return nil, err
 		}
 		call := c.session.client.router.Insist()
-		switch reply, err := sharing.Turn(ctx, call, c.onWire(), wait, !mayQueue); {
+		reply, err := sharing.Turn(ctx, call, c.onWire(), wait, !mayQueue)
+		switch endPoll(); {
 		case err != nil:
 			return nil, asPlainKey(err)
 		case reply.Standing == sharing.Holding:
@@ -85,6 +91,20 @@ func (c *claim) awaitAdmission(ctx context.Context, mayQueue bool) (*place, erro
 		}
 		c.session.waiters.awaitOlder(ctx, c)
 	}
+}
+
+// beginPoll returns for how long the node may put off its answer. Without room for another long
+// poll, it does that waiting itself.
+func (c *Client) beginPoll(ctx context.Context, wait time.Duration) (left time.Duration, end func()) {
+	if wait > 0 {
+		select {
+		case c.longPolls <- struct{}{}:
+			return wait, func() { <-c.longPolls }
+		default:
+			clock.Sleep(ctx, wait)
+		}
+	}
+	return 0, func() {}
 }
 
 // asPlainKey makes the store's refusal of a queue with a key that has no lease match ErrPlainKey.

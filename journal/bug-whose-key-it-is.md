@@ -24,6 +24,8 @@ Its lease tells them apart. A cluster numbers the leases that it grants in order
 One inherited lease in four million is so near, and its instance is `Replaced` until it expires. Matching the 20 bits that a renamed lease keeps was weighed: it fails for a backup from before the instance's last session. The cost is one more read in Rust after a restore.
 The tests are `newer instance after a restore` and `an_instance_that_sleeps_through_a_restore_leaves_its_id_to_a_newer_one`.
 
+**0.4/clients6-4.** A session that had lived through `import --keep-sessions` kept etcd's cluster id for life. Rust, Go and Java then took any later replacement for a restore, and ended the session. It now has the id of the cluster that last renewed it. Python ends its lease in any other cluster. The test is `newer instance beside a kept session`.
+
 ## Tests
 
 `TestRuleOfRegistrations` in all four languages; `restored_clients.rs`; and a test in Rust and in Go that a replaced instance leaves the listing to whoever has the record.

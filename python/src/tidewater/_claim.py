@@ -146,10 +146,9 @@ class Claim:
                 await self._insist(delete_op(self._key))
 
     async def _await_admission(self, may_wait: bool) -> bool:
-        call = Call()
         with self.lease.waiters.including(self._queue, self._token):
+            reply, origin = await self.ask("turn", {"gives_up": not may_wait}, Call())
             while True:
-                reply, origin = await self.ask("turn", {"gives_up": not may_wait}, call)
                 if reply.get("standing") == "GONE":
                     raise Fenced(f"{self._key} is gone")
                 if reply.get("standing") == "HOLDING":
@@ -157,7 +156,16 @@ class Claim:
                 if self._is_admitted or not may_wait:
                     return self._is_admitted
                 await self.lease.waiters.until_oldest(self._queue, self._token)
-                call = self.long_poll()
+                reply, origin = await self._poll_for_turn()
+
+    async def _poll_for_turn(self) -> Answer:
+        """Without room for a long poll it waits by itself, so that renewals can still connect."""
+        call, room = self.long_poll(), self.lease.store.long_polls
+        if room.locked():
+            await asyncio.sleep(call.wait)
+            return await self.ask("turn", {}, Call())
+        async with room:
+            return await self.ask("turn", {}, call)
 
     def _note_admission(self, origin: Origin) -> None:
         """The store's word that the claim holds counts as a read that found nobody ahead."""

@@ -25,6 +25,8 @@ GENERATION = "tidewater-generation"
 USUAL_TIMEOUT, LONGEST_TIMEOUT = 5.0, 30.0
 # A transaction may have 128 operations, of which some are left for those that are nested.
 MOST_OPERATIONS = 120
+# Waiters whose answers a node may put off at one time. Each takes a connection.
+MOST_LONG_POLLS = 64
 
 
 @dataclass
@@ -64,6 +66,7 @@ class Store:
         self._is_closed = self._has_logged_in = False
         # These are cancelled when the client closes.
         self.tasks = Tasks()
+        self.long_polls = asyncio.Semaphore(MOST_LONG_POLLS)
 
     def close(self) -> None:
         self._is_closed = True

@@ -54,6 +54,10 @@ def lead(session: Session, election: str) -> None:
             time.sleep(0.02)
 
 
+def read(name: str) -> None:
+    session.acquire(name, shared=True).release()
+
+
 def outcome(call: str) -> str:
     try:
         if call == "leave":
@@ -71,6 +75,8 @@ if key := os.environ.get("KEY"):
     session = client.join(ttl=8, keys={key: "member", f"{key}2": "member"})
     if election := os.environ.get("ELECTION"):
         Thread(target=lead, args=[session, election], daemon=True).start()
+for name in os.environ.get("READS", "").split():
+    Thread(target=read, args=[name], daemon=True).start()
 for question in sys.stdin:
     if question.strip():
         print(outcome(question.strip()), flush=True)

@@ -8,7 +8,7 @@ use std::{
 };
 
 use tidewater_client::{
-    Client, Config, Credentials, Error, GrantState, Joined, KeyRange, Plan, Result,
+    Client, Config, Credentials, Error, GrantState, Joined, KeyRange, Plan, Result, Share,
     transport::TlsFiles,
 };
 use tokio::{
@@ -64,6 +64,13 @@ pub async fn run(endpoints: &str) -> crate::Outcome {
     let candidacy = Arc::<Mutex<Candidacy>>::default();
     if let Some(election) = election {
         tokio::spawn(keep_leading(instance.clone(), election, candidacy.clone()));
+    }
+    for name in env::var("READS").unwrap_or_default().split_whitespace() {
+        let (session, name) = (
+            instance.session().ok_or("it has no session")?,
+            name.to_owned(),
+        );
+        tokio::spawn(async move { session.lock_shared(name, Share::Read).await.map(drop) });
     }
     while let Some(question) = questions.next_line().await? {
         match question.as_str() {

@@ -28,6 +28,8 @@ const DEFAULT_STALE_AFTER: Duration = Duration::from_secs(10);
 const LEAST_STALE_AFTER: Duration = Duration::from_millis(300);
 /// A holder outlasts an outage of 7/15 of the TTL only if there is time to connect again after it.
 pub(crate) const RENEWALS_PER_TTL: u32 = 4;
+/// Half of the streams that nginx allows, so that other calls wait behind no waiter.
+const MOST_LONG_POLLS: usize = 64;
 /// Stands in for "never" without overflowing an [`Instant`].
 const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
@@ -36,6 +38,8 @@ const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 pub struct Client {
     pub(crate) router: Arc<Router>,
     pub(crate) strays: Arc<StraysByLease>,
+    /// For the waiters whose answers the node may put off.
+    pub(crate) long_polls: Arc<tokio::sync::Semaphore>,
     pub(crate) timeout: Duration,
     pub(crate) stale_after: Duration,
     pub(crate) renewals_per_ttl: u32,
@@ -133,6 +137,7 @@ impl Client {
         Ok(Self {
             router: Arc::new(router),
             strays: Arc::default(),
+            long_polls: Arc::new(tokio::sync::Semaphore::new(MOST_LONG_POLLS)),
             timeout: config.timeout.min(FOREVER),
             stale_after: DEFAULT_STALE_AFTER,
             renewals_per_ttl: RENEWALS_PER_TTL,

@@ -257,7 +257,7 @@ impl Reconciler {
         let own = |key: &Bytes, value| Owned {
             key: key.clone(),
             value,
-            cluster: session.lease().cluster,
+            cluster: session.lease().cluster(),
         };
         let entry = stored
             .record
@@ -333,10 +333,11 @@ impl Reconciler {
             .owned
             .borrow()
             .iter()
-            .any(|owned| owned.cluster != session.lease().cluster);
+            .any(|owned| owned.cluster != session.lease().cluster());
         self.settled_under
             .is_none_or(|former| former.0 == theirs.lease)
             || is_restored
+                && self.settled_under != Some(session.id())
                 && !session.lease().is_sibling_of(LeaseId(theirs.lease))
                 && Record::parse(&theirs.value)
                     .is_ok_and(|theirs| theirs.endpoint() == wanted.endpoint())

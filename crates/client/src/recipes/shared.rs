@@ -9,7 +9,7 @@ use tidewater_wire::{
     claim_keys::Kind,
     sharingpb::{Standing, TurnRequest, TurnResponse},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     client::calls::{Client, revision_of},
@@ -81,15 +81,19 @@ impl Session {
                 let left = until.map_or(Duration::MAX, |at| {
                     at.saturating_duration_since(Instant::now())
                 });
+                let wait = left.min(self.longest_poll(client).await?);
+                // Without room for a long poll, it does the waiting itself.
+                let long_poll = client.long_polls.try_acquire();
                 let request = TurnRequest {
                     claim: Some(claim.to_wire()),
-                    wait_ms: whole_millis(left.min(self.longest_poll(client).await?)),
+                    wait_ms: long_poll.as_ref().map_or(0, |_| whole_millis(wait)),
                     gives_up: left.is_zero(),
                 };
                 let reply: TurnResponse = client
                     .read(Method::Turn, &request)
                     .await
                     .map_err(name_old_node)?;
+                let has_waited = long_poll.map(drop).is_ok();
                 match reply.standing() {
                     Standing::Holding => {
                         match Grant::of(claim, before, revision_of(reply.header)) {
@@ -102,7 +106,8 @@ impl Session {
                         let _ = claim.withdraw().await;
                         return Ok(None);
                     }
-                    Standing::Waiting => {}
+                    Standing::Waiting if has_waited => {}
+                    Standing::Waiting => sleep(wait).await,
                     // If the key has gone with the lease, joining again says so.
                     Standing::Gone => claim = join().await?,
                 }

@@ -240,7 +240,7 @@ impl Announcer {
                 Txn::new().when(condition),
             )
         };
-        let is_restored = lease.cluster != former.cluster && !was_replaced;
+        let is_restored = lease.cluster() != former.cluster() && !was_replaced;
         let is_inherited =
             |entry: &KeyValue| is_restored && !lease.is_sibling_of(LeaseId(entry.lease));
         if lease.id != former.id {
@@ -424,7 +424,7 @@ impl Registration {
     }
 
     pub(crate) fn last_owned(&self) -> Option<Owned> {
-        let cluster = self.session().ok()?.lease().cluster;
+        let cluster = self.session().ok()?.lease().cluster();
         matches!(*self.entry.borrow(), Ok(Entry::Ours(_))).then(|| Owned {
             key: self.key.clone(),
             value: self.value.clone(),

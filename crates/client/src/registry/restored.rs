@@ -31,7 +31,7 @@ async fn ask_about(client: &Client, key: &Bytes) -> Result<pb::ResponseHeader> {
 
 /// Fails if it was a restore, and so perhaps no other process, that took `key` from the lease.
 pub(crate) async fn rule_out_restore(client: &Client, key: &Bytes, lease: &Lease) -> Result<()> {
-    match ask_about(client, key).await?.cluster_id == lease.cluster {
+    match ask_about(client, key).await?.cluster_id == lease.cluster() {
         true => Ok(()),
         false => Err(Error::SessionLost),
     }

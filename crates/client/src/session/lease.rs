@@ -13,7 +13,17 @@
 //! trying, and is lost only when the cluster says so. For the same reason a session that is closed
 //! keeps trying to revoke: otherwise its locks would outlast an outage by a whole TTL.
 
-use std::{convert::Infallible, future::pending, mem::take, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future::pending,
+    mem::take,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tidewater_wire::{Code, Method, Status, errors, pb};
@@ -60,8 +70,7 @@ pub(crate) struct Lease {
     pub ttl: Duration,
     /// The cluster's revision when it was granted.
     pub granted_at: Revision,
-    /// The id of that cluster, which a restore or a takeover changes.
-    pub cluster: u64,
+    cluster: Arc<AtomicU64>,
     pub roll: Arc<Roll>,
     /// Where it is renewed, for clean-ups that begin on other threads.
     pub runtime: Handle,
@@ -98,7 +107,7 @@ impl Lease {
             id: LeaseId(granted.id),
             ttl: Duration::from_secs(granted.ttl.unsigned_abs()),
             granted_at: revision_of(granted.header),
-            cluster: granted.header.unwrap_or_default().cluster_id,
+            cluster: Arc::new(granted.header.unwrap_or_default().cluster_id.into()),
             standing: watch::Sender::new(Standing::Renewed(Renewal {
                 sent: attempts.last_sent,
                 link: attempts.last_link,
@@ -118,6 +127,12 @@ impl Lease {
             Standing::Renewed(renewal) => Some(renewal),
             Standing::Closing | Standing::Ended(_) => None,
         }
+    }
+
+    /// The id of the cluster that last renewed it. A restore, a takeover or an import changes the
+    /// id, and only some of them keep the lease.
+    pub fn cluster(&self) -> u64 {
+        self.cluster.load(Ordering::Relaxed)
     }
 
     /// Whether the cluster that granted this lease granted `other` too. It numbers its leases in
@@ -351,6 +366,7 @@ impl Lease {
             if !answer.is_alive {
                 break;
             }
+            self.cluster.store(answer.cluster, Ordering::Relaxed);
             let (sent, link) = (answer.sent, route.id());
             (stream, was_timely) = (answer.stream, sent.elapsed() < self.ttl / SLOW_DIVISOR);
             self.advance(|last| {

@@ -31,6 +31,7 @@ pub(crate) struct Answer {
     pub stream: RenewalStream,
     pub sent: Moment,
     pub is_alive: bool,
+    pub cluster: u64,
 }
 
 impl RenewalStream {
@@ -89,8 +90,10 @@ impl RenewalStream {
         self.requests
             .send(&pb::LeaseKeepAliveRequest { id: lease.0 });
         let reply: Option<pb::LeaseKeepAliveResponse> = self.replies.next().await?;
+        let reply = reply.ok_or(ENDED)?;
         Ok(Answer {
-            is_alive: reply.ok_or(ENDED)?.ttl > 0,
+            is_alive: reply.ttl > 0,
+            cluster: reply.header.unwrap_or_default().cluster_id,
             stream: self,
             sent,
         })

@@ -37,6 +37,9 @@ public class Member {
     if (SETTINGS.containsKey("KEY")) {
       join(client, SETTINGS.get("KEY"), SETTINGS.get("ELECTION"));
     }
+    for (var name : new Scanner(SETTINGS.getOrDefault("READS", "")).tokens().toList()) {
+      instance.session().readLock(name).acquireAsync().thenAccept(Grant::close);
+    }
     while (QUESTIONS.hasNextLine()) {
       var question = QUESTIONS.nextLine();
       if (!question.isEmpty()) {

@@ -67,6 +67,13 @@ func joinMember(ctx context.Context, client *tidewater.Client) *member {
 	if election != "" {
 		go m.keepLeading(ctx, instance.Candidacy(election))
 	}
+	for name := range strings.FieldsSeq(os.Getenv("READS")) {
+		go func() {
+			if grant, err := must(instance.Session(ctx)).RLock(ctx, name); err == nil {
+				_ = grant.Release(ctx)
+			}
+		}()
+	}
 	return m
 }
 

@@ -14,7 +14,7 @@ var restoredCluster = regexp.MustCompile(`in cluster (\w+)`)
 
 // StartSuccessor restores a backup of the first node on a new one, as a cluster of its own. The first
 // node is restarted and told to ignore it, so both clusters serve.
-func (c *Cluster) StartSuccessor(ctx context.Context) (*Node, error) {
+func (c *Cluster) StartSuccessor(ctx context.Context, restoreFlags ...string) (*Node, error) {
 	first, backup := c.Nodes()[0], filepath.Join(c.config.Dir, "successor.backup")
 	successor, err := c.newNode()
 	if err != nil {
@@ -26,7 +26,7 @@ func (c *Cluster) StartSuccessor(ctx context.Context) (*Node, error) {
 	var output []byte
 	for _, arguments := range [][]string{
 		{"backup", backup, "--from-data-dir=" + first.DataDir},
-		slices.Concat([]string{"restore", backup, "--no-rehearsal", "--hold-grants=0s"}, successor.Flags),
+		slices.Concat([]string{"restore", backup, "--no-rehearsal", "--hold-grants=0s"}, restoreFlags, successor.Flags),
 	} {
 		if output, err = exec.CommandContext(ctx, os.Getenv(BinaryEnv), arguments...).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%s: %w: %s", arguments[0], err, output)

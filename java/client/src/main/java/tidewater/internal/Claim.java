@@ -255,7 +255,17 @@ public final class Claim {
     }
 
     private void poll(Scope behind) {
-      askForTurn(behind, lease.pollWait(), false, () -> poll(behind));
+      Runnable again = () -> poll(behind);
+      var polling = behind.child();
+      if (lease.mayPollLong(polling)) {
+        askForTurn(behind, lease.pollWait(), false, () -> {
+          polling.end();
+          again.run();
+        });
+      } else {
+        polling.end();
+        behind.after(lease.pollWait(), () -> askForTurn(behind, 0, false, again));
+      }
     }
 
     /** Learns in one step who is ahead and that its own key is still there. */

@@ -27,6 +27,8 @@ import tidewater.wire.RequestOp;
 public final class Lease {
   private static final long LEAST_PATIENCE = 300 * Time.MILLISECOND;
   private static final long LONGEST_POLL = 2 * Time.SECOND;
+  /** Half of the streams that nginx allows, so that renewals and reads wait behind none. */
+  private static final int MOST_LONG_POLLS = 64;
   /** More leases than a cluster grants while one of them lives. */
   private static final long SIBLINGS_WITHIN = 1L << 40;
 
@@ -37,8 +39,6 @@ public final class Lease {
 
   /** A revision that the cluster had reached by the grant. */
   final long grantedAt;
-  /** The id of that cluster, which a restore or a takeover changes. */
-  final long grantedBy;
   /** Lasts while keys are deleted one by one, which goes on while a closed lease has holders. */
   final Scope tidying;
   final Roll roll;
@@ -60,8 +60,8 @@ public final class Lease {
     tidying = router.loop.root.child();
     life = tidying.child();
     grantedAt = granted.reply().getHeader().getRevision();
-    grantedBy = granted.reply().getHeader().getClusterId();
-    run = new Run(ttl, granted.link(), grantedBy, granted.sentAt());
+    run =
+        new Run(ttl, granted.link(), granted.reply().getHeader().getClusterId(), granted.sentAt());
     roll = new Roll(this, feed);
     awaitRenewal();
   }
@@ -124,6 +124,14 @@ public final class Lease {
     }
   }
 
+  /**
+   * The id of the cluster that last renewed it. A restore, a takeover or an import changes the id,
+   * and only some of them keep the lease.
+   */
+  long cluster() {
+    return run.cluster;
+  }
+
   Run run() {
     return run;
   }
@@ -133,6 +141,16 @@ public final class Lease {
    */
   long pollWait() {
     return Math.min(ttl / 2, LONGEST_POLL);
+  }
+
+  /** Takes a place among the client's long polls until the scope ends, if there is one. */
+  boolean mayPollLong(Scope polling) {
+    if (router.longPolls >= MOST_LONG_POLLS) {
+      return false;
+    }
+    router.longPolls++;
+    polling.onEnd(() -> router.longPolls--);
+    return true;
   }
 
   <Q, R> Call<Q, R> call(Scope scope, MethodDescriptor<Q, R> method, Q request) {

@@ -55,12 +55,12 @@ final class Listing {
    * lease that nobody renews, so then only its value shows whose it is.
    */
   boolean left(KeyValue kv, long cluster) {
-    return cluster == lease.grantedBy ? lease.owns(kv) : !isReplaced && kv.getValue().equals(value);
+    return cluster == lease.cluster() ? lease.owns(kv) : !isReplaced && kv.getValue().equals(value);
   }
 
   /** Whether a later lease may take the key: it is left from this listing, and not put since. */
   boolean passesTo(Lease next, KeyValue kv) {
-    return left(kv, next.grantedBy) && (lease.owns(kv) || !next.isSiblingOf(kv));
+    return left(kv, next.cluster()) && (lease.owns(kv) || !next.isSiblingOf(kv));
   }
 
   Stray asStray() {
@@ -99,7 +99,7 @@ final class Listing {
     isPutting = false;
     seen = result.from().revision();
     boolean isOwn = lease.owns(Ops.keyIn(result.response()));
-    if (!isOwn && result.from().cluster() != lease.grantedBy) {
+    if (!isOwn && result.from().cluster() != lease.cluster()) {
       // It was a restore that took the key, and so perhaps no other process.
       scope.after(0, lease::close);
       return;

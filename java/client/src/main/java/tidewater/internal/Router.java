@@ -24,6 +24,8 @@ public final class Router {
   final Settings settings;
   final Headers headers = new Headers();
   boolean hasLoggedIn;
+  /** The waiters whose answers the node is putting off. Each takes a stream. */
+  int longPolls;
 
   private final Nodes nodes;
   private final List<Complaint> complaints = new ArrayList<>();
