@@ -497,3 +497,8 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [`register` cut a server's stop short](bug-register-cut-a-stop-short.md)
 - [What was left of the bugs in discovery and `fleet`](bug-discovery-remainders.md)
 - [What is left of the bugs in locks](bug-lock-remainders.md)
+- [A signal hung a blocking Python client, or left its lock taken](bug-signals-hung-python.md)
+- [Very many waiting read locks ended a client's other grants](bug-waiters-crowded-out-renewals.md)
+- [A mute watch kept Rust and Go views stale for 75 s](bug-mute-watch-kept-views-stale.md)
+- [On a thin uplink, Go ended a long write to a healthy node](bug-go-ended-a-long-upload.md)
+- [A new program with a new etcd client and the dial options did not build](bug-dial-options-did-not-build.md)
