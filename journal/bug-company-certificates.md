@@ -42,7 +42,7 @@ Microseconds for one client certificate with a P-256 key: parsing, path, common 
 | First version, with five whole parses | 10.0 to 11.5 | 13.6 to 15.4 |
 | Trusted certificates parsed once, `Outline` for single fields, and a cheaper check of object identifiers | 3.0 to 3.6 | 4.9 to 5.1 |
 
-The three changes were not timed apart. Like Go, the search checks signatures from the leaf up, so a stranger's chain can cost up to 100 checks with keys of its own choice.
+The three changes were not timed apart. Like Go, the search checks signatures from the leaf up, so a stranger's chain could cost up to 100 checks with keys of its own choice, [until that was fixed](bug-strangers-chain.md).
 
 ## The rest of the handshake
 

@@ -23,6 +23,7 @@ mod key;
 mod names;
 mod path;
 mod policy;
+mod vouching;
 
 use std::{fmt, sync::Arc};
 

@@ -10,7 +10,10 @@ use rustls::{
     pki_types::{CertificateDer, SignatureVerificationAlgorithm, UnixTime},
 };
 
-use crate::{Certificate, Invalid, algorithm::usual_spelling, policy};
+use crate::{
+    Certificate, Invalid, policy,
+    vouching::{Vouched, check_signature},
+};
 
 /// The most issuers that one search tries. Go has the same limit and tries them in the same
 /// order, so no path is found here after Go has given up.
@@ -107,6 +110,7 @@ impl Authorities {
             sent: &sent,
             options,
             path: vec![leaf],
+            vouched: None,
             issuers_tried: 0,
             name_comparisons: 0,
         };
@@ -138,12 +142,12 @@ impl Authorities {
         Ok(())
     }
 
-    fn named(&self, subject: &[u8]) -> impl Iterator<Item = &Certificate<'_>> {
+    pub(crate) fn named(&self, subject: &[u8]) -> impl Iterator<Item = &Certificate<'_>> {
         let namesakes = self.by_subject.get(subject).into_iter().flatten();
         namesakes.map(Trusted::borrow_dependent)
     }
 
-    fn contains(&self, certificate: &Certificate<'_>) -> bool {
+    pub(crate) fn contains(&self, certificate: &Certificate<'_>) -> bool {
         (self.named(certificate.subject)).any(|trusted| trusted.der == certificate.der)
     }
 }
@@ -160,6 +164,8 @@ struct Search<'a> {
     options: &'a VerifyOptions<'a>,
     /// Starts with the leaf. Each certificate is signed by the next.
     path: Vec<&'a Certificate<'a>>,
+    /// Worked out when a certificate of `sent` is first tried as an issuer.
+    vouched: Option<Vouched<'a>>,
     issuers_tried: usize,
     name_comparisons: usize,
 }
@@ -203,13 +209,17 @@ impl<'a> Search<'a> {
         if self.would_loop(issuer) {
             return Err(CertificateError::UnknownIssuer);
         }
-        if child.signature.padding_bits() != 0 {
-            return Err(CertificateError::BadSignature);
+        if !is_trusted && !self.trusted.contains(issuer) {
+            let vouch = || Vouched::new(self.trusted, self.sent, self.options);
+            let vouched = self.vouched.get_or_insert_with(vouch);
+            if !vouched.signed.iter().any(|(it, _)| it.der == issuer.der) {
+                return Err(vouched.failure.clone());
+            }
         }
-        let signed_with = usual_spelling(child.signature_algorithm);
-        let algorithms = (self.options.algorithms.iter())
-            .filter(|algorithm| *algorithm.signature_alg_id() == *signed_with);
-        (issuer.key).verify(algorithms, child.signed, child.signature.as_bytes())?;
+        let mut checked = self.vouched.iter().flat_map(|it| &it.signed);
+        if !checked.any(|(it, signer)| it.der == child.der && signer.der == issuer.der) {
+            check_signature(child, issuer, self.options)?;
+        }
         issuer.check_may_issue(is_trusted, self.path.len() - 1)?;
         issuer.check_usable(self.options.time)?;
         self.path.push(issuer);
@@ -269,7 +279,7 @@ impl<'a> Search<'a> {
 }
 
 /// Key identifiers only set the order: first those that match, then those where one is missing.
-fn sort_by_key_id(issuers: &mut [&Certificate<'_>], wanted: &[u8]) {
+pub(crate) fn sort_by_key_id(issuers: &mut [&Certificate<'_>], wanted: &[u8]) {
     issuers.sort_by_key(|issuer| match issuer.extensions.subject_key_id {
         id if id == wanted => 0,
         id if id.is_empty() || wanted.is_empty() => 1,
