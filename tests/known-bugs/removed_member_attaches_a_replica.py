@@ -1,6 +1,7 @@
 """A replica starts with a removed member's peer certificate, and should get no data.
 
-A learner has been added meanwhile, and has not started. Control: none has.
+A learner at that member's host has been added meanwhile, and has not started. Control: the learner
+is at another host.
 """
 
 from certificates import authority, issue
@@ -25,9 +26,8 @@ boot(nodes)
 assert until(lambda: n1.tool("member", "remove", n3.name, check=False).returncode == 0)
 n3.stop()
 assert n1.commits()
-if not CONTROL:
-    learner = {"peerURLs": [Node(5).peer_url.replace("http:", "https:")], "isLearner": True}
-    assert until(lambda: n1.call("cluster/member/add", learner))
+learner = {"peerURLs": [f"https://{Node(5 if CONTROL else 3).host}:12382"], "isLearner": True}
+assert until(lambda: n1.call("cluster/member/add", learner))
 n1.put("secret")
 replica = Node(4)
 replica.source, replica.peer_url = n1, n3.peer_url

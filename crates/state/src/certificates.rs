@@ -49,10 +49,13 @@ impl Certificates {
     pub fn bars(&self, digest: &[u8], members: &BTreeSet<NodeId>) -> bool {
         let shown = self.0.iter().filter(|it| it.digest == digest);
         let mut users = shown.map(|it| NodeId(it.member)).peekable();
-        let has_shown_any = |id: &NodeId| self.0.iter().any(|it| it.member == id.0);
         users.peek().is_some()
             && users.all(|id| id != REPLICAS && !members.contains(&id))
-            && members.iter().all(has_shown_any)
+            && members.iter().all(|id| self.has_any_of(*id))
+    }
+
+    pub fn has_any_of(&self, member: NodeId) -> bool {
+        self.0.iter().any(|it| it.member == member.0)
     }
 
     pub(crate) fn note(&mut self, shown: ShownCertificate) {

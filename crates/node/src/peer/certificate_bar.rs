@@ -1,23 +1,26 @@
 //! Keeps the certificates of removed members from the cluster's data.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tidewater_consensus::Membership;
 use tidewater_state::{Certificates, State};
-use tidewater_wire::NodeId;
+use tidewater_wire::{NodeId, Url};
+use tidewater_x509::Certificate;
 
 use super::Lane;
 use crate::PeerTls;
 
-const BARRED: &str =
-    "that peer certificate was a removed member's: issue a new one, or add a member that uses it";
+const BARRED: &str = "that peer certificate was a removed member's: issue a new one, or add a member at a host that it names";
 
 /// A copy of what the state and consensus know, so that no handshake waits for either.
 #[derive(Clone, Default)]
-pub struct CertificateBar(Arc<Mutex<(Certificates, BTreeSet<NodeId>)>>);
+pub struct CertificateBar(Arc<Mutex<(Certificates, PeerUrls)>>);
+
+/// By member.
+type PeerUrls = Arc<BTreeMap<NodeId, Vec<String>>>;
 
 impl CertificateBar {
     pub fn follow(&self, state: &State) {
@@ -25,7 +28,8 @@ impl CertificateBar {
     }
 
     pub(super) fn set_members(&self, membership: &Membership) {
-        self.0.lock().1 = membership.by_member().into_keys().collect();
+        let members = membership.by_member().into_iter();
+        self.0.lock().1 = Arc::new(members.map(|(id, it)| (id, it.peer_urls.clone())).collect());
     }
 
     /// The control lane carries no data, and is how a member that was away learns of its removal.
@@ -47,10 +51,15 @@ impl CertificateBar {
         chain: &[CertificateDer],
         own: &PeerTls,
     ) -> Result<(), &'static str> {
-        let Some(digest) = chain.first().map(digest_of) else {
+        let Some(leaf) = chain.first() else {
             return Ok(());
         };
-        let (certificates, members) = self.0.lock().clone();
+        let (digest, (certificates, members)) = (digest_of(leaf), self.0.lock().clone());
+        // A member that has shown no certificate lifts the bar only on those that it could join with.
+        let members = (members.iter())
+            .filter(|(id, urls)| certificates.has_any_of(**id) || may_be_for(leaf, urls))
+            .map(|(id, _)| *id)
+            .collect();
         // Nodes that have all been given a barred certificate must link up before any can record it.
         match certificates.bars(&digest, &members) && own.own_digest() != Some(digest) {
             true => Err(BARRED),
@@ -69,4 +78,11 @@ impl PeerTls {
 
 fn digest_of(certificate: &CertificateDer) -> Vec<u8> {
     digest(&SHA256, certificate).as_ref().to_vec()
+}
+
+/// Whether the certificate names a host of these `urls`, or none at all.
+fn may_be_for(certificate: &CertificateDer, urls: &[String]) -> bool {
+    let mut urls = urls.iter().filter_map(|url| url.parse::<Url>().ok());
+    Certificate::parse(certificate)
+        .is_ok_and(|it| !it.names_a_host() || urls.any(|url| it.is_valid_for(&url.host)))
 }
