@@ -12,6 +12,8 @@ That first missed a root role with permissions of its own, which a later script 
 
 **What has no fix.** A lease that was granted with authentication off has no user. Its client must be able to renew it as whichever user it then logs in as, and nothing tells that user from another.
 
-**Left.** Leases of earlier formats keep their rights, because programs of those releases may have handed them over (`0.4/fix6-4`).
+**Leases of earlier formats (`0.4/fix6-4`).** Programs of those releases may have handed root's lease to another user, so closing it at the upgrade would end live sessions. It can still be renewed and given keys. But from format 6 on it is revoked only by those who may use a new one, with keys or without, since any writer could first give it a key of its own. A user who was handed such a lease is refused when it closes its session, and the lease expires instead.
 
-**Test.** `roots_lease_and_a_deleted_users_are_closed_to_other_writers`.
+**0.4.0 called the backup damaged (`0.4/tools6-8`,** from the check of the operator's tools**).** The state's hash covered a lease's two new fields, which that release skips. It now leaves them out, so a comparison of nodes would not see a difference in those alone.
+
+**Tests.** `roots_lease_and_a_deleted_users_are_closed_to_other_writers`, `roots_lease_of_an_earlier_format_can_be_used_by_other_writers_but_not_ended` and `a_users_lease_leaves_the_hash_that_format_5_gives_it`.

@@ -159,6 +159,7 @@ impl State {
             Op::LeaseRevoke(request) => {
                 let id = LeaseId(request.id);
                 self.may_renew(&caller, id)?;
+                self.may_end(&caller, id, terms.rules)?;
                 let keys = (self.keys.leased.remove_lease(id)).ok_or(errors::LEASE_NOT_FOUND)?;
                 self.leases.remove(id);
                 self.delete_leased(vec![keys], Cause::Revoked, out.changes, out.sweep);

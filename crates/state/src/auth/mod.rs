@@ -27,7 +27,7 @@ use self::{coverage::Coverage, extensions::ExtendedToken, name_map::NameMap};
 use crate::{Caller, TenantLimits, tree::Tree, validate::require};
 
 /// The user who must exist while authentication is on, and the role that may do anything.
-const ROOT: &str = "root";
+pub(crate) const ROOT: &str = "root";
 
 /// The access rules.
 #[derive(Clone)]

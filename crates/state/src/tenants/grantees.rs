@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::user_of;
 use crate::{
-    Caller, Rules, State, Terms, keys::cost, lease_map::LeaseMap, prefetch::prefetch,
+    Caller, Rules, State, Terms, auth::ROOT, keys::cost, lease_map::LeaseMap, prefetch::prefetch,
     validate::require,
 };
 
@@ -132,8 +132,15 @@ impl Grantees {
 }
 
 impl Grantee {
+    /// It leaves out the fields that 0.4.0 skips, or that release would call a sound backup damaged.
     fn digest(&self, lease: LeaseId) -> u64 {
-        xxh3_64_with_seed(&self.encode_to_vec(), !lease.0.cast_unsigned())
+        let known = Self {
+            user: self.user.clone(),
+            is_strict: false,
+            last_roles: Vec::new(),
+            ..*self
+        };
+        xxh3_64_with_seed(&known.encode_to_vec(), !lease.0.cast_unsigned())
     }
 }
 
@@ -161,6 +168,23 @@ impl State {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Root's lease from before [`Rules::Format6`] is open to every writer, since it may have been handed
+    /// over. So any of them could also give it a key. They may go on using it, but not end it.
+    pub(crate) fn may_end(
+        &self,
+        caller: &Caller,
+        lease: LeaseId,
+        rules: Rules,
+    ) -> Result<(), Status> {
+        let is_roots = |it: &&Grantee| {
+            (self.auth.roles_of_user(&it.user))
+                .is_some_and(|roles| roles.iter().any(|it| it == ROOT))
+        };
+        let old =
+            (self.leases.grantees.of(lease)).filter(|it| !it.is_strict && rules >= Rules::Format6);
+        (old.filter(is_roots)).map_or(Ok(()), |it| self.auth.may_write_with(caller, &it.user, &[]))
     }
 
     /// Call it after a grant, with the live bytes before.

@@ -329,6 +329,46 @@ fn roots_lease_and_a_deleted_users_are_closed_to_other_writers() {
 }
 
 #[test]
+fn a_users_lease_leaves_the_hash_that_format_5_gives_it() {
+    let [old, new] = [Rules::Format5, Rules::Format6].map(|rules| {
+        let (mut store, ann) = secured();
+        store.terms.rules = rules;
+        let grant = Op::LeaseGrant(pb::LeaseGrantRequest { id: 9, ttl: 60 });
+        store.apply_as(&ann, grant).unwrap();
+        store.state.hash()
+    });
+    assert_eq!(old, new);
+}
+
+#[test]
+fn roots_lease_of_an_earlier_format_can_be_used_by_other_writers_but_not_ended() {
+    for rules in [Rules::Format3, Rules::Format4, Rules::Format5] {
+        let (mut store, ann) = secured();
+        let root = Caller::Certificate {
+            user: "root".into(),
+        };
+        let grant = |id| Op::LeaseGrant(pb::LeaseGrantRequest { id, ttl: 60 });
+        let revoke = |id| Op::LeaseRevoke(pb::LeaseRevokeRequest { id });
+        store.terms.rules = rules;
+        store.apply_as(&root, grant(8)).unwrap();
+        store.apply_as(&ann, grant(9)).unwrap();
+
+        store.terms.rules = Rules::Format6;
+        assert!(store.apply_as(&ann, revoke(8)).is_err());
+        let put = pb::PutRequest {
+            key: "b".into(),
+            lease: 8,
+            ..Default::default()
+        };
+        store.apply_as(&ann, Op::Put(put)).unwrap();
+        assert_eq!(store.state.may_renew(&ann, LeaseId(8)), Ok(()));
+        assert!(store.apply_as(&ann, revoke(8)).is_err());
+        store.apply_as(&root, revoke(8)).unwrap();
+        store.apply_as(&ann, revoke(9)).unwrap();
+    }
+}
+
+#[test]
 fn a_lease_without_keys_is_guarded_by_its_user() {
     for (rules, id) in [
         (Rules::Format5, 0),
