@@ -16,13 +16,17 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-// onLastRelease configures one voter, and any replicas, to run the last release, which has format 3.
-func onLastRelease(t *testing.T, flags ...string) cluster.Config {
+func oldestRelease(t *testing.T) string {
 	release := os.Getenv("TIDEWATER_RELEASE_BIN")
 	if release == "" {
 		t.Skip("set TIDEWATER_RELEASE_BIN to the path of the last release's server")
 	}
-	return cluster.Config{Size: 1, Command: cluster.Command(release), Flags: flags}
+	return release
+}
+
+// onLastRelease configures one voter, and any replicas, to run the last release, which has format 3.
+func onLastRelease(t *testing.T, flags ...string) cluster.Config {
+	return cluster.Config{Size: 1, Command: cluster.Command(oldestRelease(t)), Flags: flags}
 }
 
 func (r *rig) startReplicaOfFirst() *cluster.Node {

@@ -39,6 +39,8 @@ pub(super) fn check_peer(peer_format: u32, cluster_format: u8) -> Result<(), Str
 /// That peer may also be linked to nodes of 0.1.0, which would stop at the entries that this build
 /// proposes. The handshake cannot tell: it does not name the cluster's format, and this node's own
 /// membership may be from before an upgrade. But each consensus message starts with that format.
+///
+/// The link answers each with this build's format, or the cluster would wait for that for ever.
 pub(super) struct Format1Filter {
     cluster_format: Arc<AtomicU8>,
     warned_at: Option<Instant>,

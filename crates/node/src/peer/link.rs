@@ -212,7 +212,11 @@ impl Link {
             match frame::take(&mut io.input)? {
                 (Kind::Message, _) if self.is_ignored.load(Relaxed) => {}
                 (Kind::Message, body)
-                    if io.filter.as_mut().is_some_and(|it| it.drops(peer, &body)) => {}
+                    if io.filter.as_mut().is_some_and(|it| it.drops(peer, &body)) =>
+                {
+                    let report = tidewater_consensus::Message::report_of_format();
+                    self.put_frame(io, Kind::Message, |out| report.encode(out));
+                }
                 (Kind::Message, body) => events.push_back(Event::Message(peer, body)),
                 (Kind::CallBack, _) => events.push_back(Event::CallBack(peer)),
                 (Kind::Ping, stamp) => self.put_frame(io, Kind::Pong, |out| {
