@@ -502,3 +502,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A mute watch kept Rust and Go views stale for 75 s](bug-mute-watch-kept-views-stale.md)
 - [On a thin uplink, Go ended a long write to a healthy node](bug-go-ended-a-long-upload.md)
 - [A new program with a new etcd client and the dial options did not build](bug-dial-options-did-not-build.md)
+- [A stranger's chain cost up to 100 signature checks](bug-strangers-chain.md)
+- [The second of two upgrades hung at its first node](bug-second-upgrade-hung.md)
+- [Whoever can write to an archive can forge a backup](bug-forged-backup.md)
