@@ -259,6 +259,16 @@ async fn a_removed_member_is_refused_on_an_empty_folder_instead_of_waiting() {
     assert!(refusal.contains("has no member with"), "{refusal}");
 }
 
+async fn assert_replica_gets_no_data(cluster: &Cluster, own: &PeerTls) {
+    let mut replica = Member::new("replica");
+    replica.config.replica_of = cluster.members[0].urls();
+    secure(&mut replica.config, own);
+    replica.start();
+    sleep(Duration::from_secs(2)).await;
+    assert!(replica.node().state().get(b"secret").is_none());
+    replica.stop().await;
+}
+
 #[tokio::test]
 async fn a_member_that_is_added_at_another_host_lifts_no_bar() {
     let (cluster, _, own) = after_a_removal().await;
@@ -269,24 +279,13 @@ async fn a_member_that_is_added_at_another_host_lifts_no_bar() {
         _ = cluster.node(0).add_member(urls, true).await;
         sleep(Duration::from_millis(20)).await;
     }
-    let mut replica = Member::new("replica");
-    replica.config.replica_of = cluster.members[0].urls();
-    secure(&mut replica.config, &own);
-    replica.start();
-    sleep(Duration::from_secs(2)).await;
-    assert!(replica.node().state().get(b"secret").is_none());
+    assert_replica_gets_no_data(&cluster, &own).await;
 }
 
 #[tokio::test]
 async fn a_removed_members_certificate_gets_no_data_until_it_is_a_members_again() {
     let (cluster, mut removed, own) = after_a_removal().await;
-    let mut replica = Member::new("replica");
-    replica.config.replica_of = cluster.members[0].urls();
-    secure(&mut replica.config, &own);
-    replica.start();
-    sleep(Duration::from_secs(2)).await;
-    assert!(replica.node().state().get(b"secret").is_none());
-    replica.stop().await;
+    assert_replica_gets_no_data(&cluster, &own).await;
 
     removed.start();
     assert!(matches!(*removed.failure().await, Fatal::Removed(_)));
