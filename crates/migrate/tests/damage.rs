@@ -61,6 +61,11 @@ impl Attempt {
     }
 
     fn restore(&self, options: RestoreOptions, now: u64) -> Result<Founded, Error> {
+        // These backups name no member.
+        let options = RestoreOptions {
+            is_original_stopped: true,
+            ..options
+        };
         let outcome = restore(&self.file, &self.config, options, at(now), &|_, _, _| true);
         self.tidy_if_failed(outcome)
     }

@@ -19,7 +19,7 @@ use std::{
 
 use tidewater_state::{Change, State};
 use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
-use tidewater_wire::{Ancestry, ClusterId, NodeId, Revision, pb};
+use tidewater_wire::{Ancestry, ClusterId, Revision};
 
 use crate::{
     BackupHeader, NodeConfig, StartError,
@@ -35,9 +35,9 @@ const HARMLESS: &str = "lost+found";
 const OF_A_REHEARSAL: &str = "this backup is of a rehearsal, so no restore of it can stop the cluster \
     that was copied. Restore a backup of that cluster. Or make sure that its nodes cannot start, and \
     add --original-stopped";
-const OUT_OF_REACH: &str = "an earlier release made this backup without peer URLs, and the new cluster \
-    has no founder's address, so nothing may stop the old one. Make sure that its nodes cannot start, \
-    or that one of their peer URLs is in the new cluster, and add --original-stopped";
+const OUT_OF_REACH: &str = "an earlier release made this backup without peer URLs, so nothing may stop \
+    the old cluster. Make sure that its nodes cannot start, or that the new cluster has a peer URL that \
+    one of them had last, and add --original-stopped";
 
 /// A data folder in the making. Dropping it unfinished removes all that it wrote.
 pub struct Founding {
@@ -106,15 +106,10 @@ impl Founding {
             let published = state.members().iter().flat_map(|it| &it.peer_ur_ls);
             let mut urls = BTreeSet::from_iter(published.chain(state.peer_urls()));
             let seats = &self.identity.membership;
-            // A founder's id follows from its peer URLs, and there the old members find the new cluster.
-            let is_elsewhere = |old: &pb::Member| !seats.has_member(NodeId(old.id));
-            let is_out_of_reach = urls.is_empty()
-                && !state.members().is_empty()
-                && state.members().iter().all(is_elsewhere);
             if !is_original_stopped && backup.generation.is_rehearsed_by(backup.cluster) {
                 return Err(StartError::Config(OF_A_REHEARSAL.into()));
             }
-            if !is_original_stopped && is_out_of_reach {
+            if !is_original_stopped && urls.is_empty() {
                 return Err(StartError::Config(OUT_OF_REACH.into()));
             }
             urls.retain(|url| !seats.members.values().any(|it| it.peer_urls.contains(url)));

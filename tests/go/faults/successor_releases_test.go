@@ -49,7 +49,7 @@ func TestLostSiteFindsASuccessorOfAnotherRelease(t *testing.T) {
 	t.Run("newer", func(t *testing.T) {
 		s, _ := openReleasedSite(t, 3)
 		s.awaitPublished(s.nodes[0])
-		meet(s, os.Getenv(cluster.BinaryEnv), "--no-rehearsal")
+		meet(s, os.Getenv(cluster.BinaryEnv), "--no-rehearsal", "--original-stopped")
 	})
 	t.Run("older", func(t *testing.T) {
 		released := lastRelease.server(t)
@@ -82,6 +82,18 @@ func TestRestoreAtNewAddressesOfAClusterInAnOlderFormat(t *testing.T) {
 		require.Contains(t, string(complaint), "add --original-stopped")
 		tidewater(t, append(arguments, "--original-stopped")...)
 	})
+}
+
+// Such a backup does not show whether the founder has moved since.
+func TestBackupWithoutPeerURLsTakesTheOperatorsWordAtAFoundersAddress(t *testing.T) {
+	s, _ := openReleasedSite(t, 1)
+	founder := s.nodes[0]
+	s.awaitPublished(founder)
+	arguments := append(restoreArguments(founder, s.backUp(), time.Now()), "--no-rehearsal")
+	s.wipe(founder)
+	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(complaint), "add --original-stopped")
 }
 
 func TestEveryMemberOfAnUpgradedTakeoverCallsTheLostSite(t *testing.T) {
