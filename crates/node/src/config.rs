@@ -33,9 +33,6 @@ pub struct NodeConfig {
     /// What this node advertised before, if it now advertises other URLs.
     /// Were this node a clone, its original would be there. [`Node::start`](crate::Node::start) fills it in.
     pub former_peer_urls: Vec<String>,
-    /// A hash of the machine's boot and the data folder's disk, which a clone of the disk does not
-    /// share. The node fills it in as it starts.
-    pub host_fingerprint: u64,
     /// Whether this is the founder of a takeover that is not final yet. The node fills it in as it starts.
     pub starts_unopened: bool,
     pub advertise_client_urls: Vec<String>,
@@ -87,7 +84,6 @@ impl Default for NodeConfig {
             advertise_peer_urls: vec!["http://127.0.0.1:2380".into()],
             peer_url_aliases: Vec::new(),
             former_peer_urls: Vec::new(),
-            host_fingerprint: 0,
             starts_unopened: false,
             advertise_client_urls: vec!["http://127.0.0.1:2379".into()],
             initial_cluster: Vec::new(),

@@ -102,7 +102,7 @@ pub const BADLY_LINKED: Status = Status::constant(
 
 /// What the logs and `tidewater status` advise when a majority will not come back.
 pub const LOST_MAJORITY_CURE: &str = "stop any empty nodes, and run \
-    `tidewater takeover --survivors PEER_URLS` (see \
+    `tidewater takeover --survivors PEER_URLS --no-rehearsal` (see \
     \"Recover from a lost majority\" in docs/operations.md)";
 
 /// [`REFUSED`], with a hint of when to come back.

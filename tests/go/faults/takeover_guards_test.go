@@ -12,7 +12,7 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-const mayBeClone = "so it may be a clone"
+const mayBeClone = "whether these nodes are clones"
 
 // cloneDisk stops the original, and gives the clone what a block-level copy of its disk would hold.
 func (s *site) cloneDisk(original, clone *cluster.Node) {
@@ -35,7 +35,7 @@ func TestTakeoverOnACloneOfAReplicaNeedsTheOperatorsWord(t *testing.T) {
 		s.cloneDisk(original, clone)
 		s.Isolate(clone)
 		s.start(clone)
-		_, err = s.takeOver([]*cluster.Node{clone})
+		_, err = s.takeOver([]*cluster.Node{clone}, noPurpose)
 		require.ErrorContains(s.t, err, mayBeClone)
 		result, err := s.takeOver([]*cluster.Node{clone}, word)
 		s.must(err)
@@ -57,6 +57,17 @@ func TestTakeoverOnACloneOfAReplicaNeedsTheOperatorsWord(t *testing.T) {
 	})
 }
 
+// A machine that is cloned with its memory is in just this state: it runs on, and reaches nobody.
+func TestTakeoverOnANodeThatNeverRestartedNeedsTheOperatorsWord(t *testing.T) {
+	s := openSite(t, 1)
+	survivor := s.addReplica()
+	s.Isolate(survivor)
+	_, err := s.takeOver([]*cluster.Node{survivor}, noPurpose)
+	require.ErrorContains(t, err, mayBeClone)
+	s.Heal()
+	s.serve(s.nodes[0], survivor)
+}
+
 func TestTakeoverOnACopyThatHasServedNeedsTheOperatorsWord(t *testing.T) {
 	s := openSite(t, 3)
 	moved := s.startCopiesOfReplicas(1)
@@ -64,7 +75,7 @@ func TestTakeoverOnACopyThatHasServedNeedsTheOperatorsWord(t *testing.T) {
 	s.eventually(moved[0], func() error { return s.read(moved[0]) })
 	cluster.Kill(s.Nodes()...)
 	s.start(moved...)
-	_, err := s.takeOver(moved)
+	_, err := s.takeOver(moved, noPurpose)
 	require.ErrorContains(t, err, mayBeClone)
 	result, err := s.takeOver(moved, "--no-rehearsal")
 	s.must(err)
@@ -104,7 +115,7 @@ func TestTakeoverThatIsDeclaredRealStopsAClusterThatHasItsFoundersOriginal(t *te
 
 func TestTakeoverRehearsedOnACloneOfAMemberLeavesProductionServing(t *testing.T) {
 	s := openSite(t, 3)
-	rehearsal, _ := s.takeOverOnACloneOfAMember()
+	rehearsal, _ := s.takeOverOnACloneOfAMember(noPurpose, "--lost-members-stopped")
 	s.awaitLog(rehearsal, "ran on a copy of a node that is still in the old cluster")
 	s.write(s.nodes[2], "after", 10)
 	s.serve(s.nodes...)
@@ -129,7 +140,7 @@ func (s *site) startCopiesOfReplicas(count int) (copies []*cluster.Node) {
 func TestTakeoverRehearsedOnCopiesOfReplicasLeavesProductionServing(t *testing.T) {
 	s := openSite(t, 3)
 	copies := s.startCopiesOfReplicas(2)
-	_, err := s.takeOver(copies)
+	_, err := s.takeOver(copies, noPurpose)
 	require.ErrorContains(t, err, mayBeClone)
 	result, err := s.takeOver(copies, "--rehearsal")
 	s.must(err)
@@ -137,7 +148,7 @@ func TestTakeoverRehearsedOnCopiesOfReplicasLeavesProductionServing(t *testing.T
 
 	s.serve(copies...)
 	copies[0].Kill()
-	result, err = s.takeOver(copies[1:], "--lost-members-stopped")
+	result, err = s.takeOver(copies[1:], noPurpose, "--lost-members-stopped")
 	s.must(err)
 	require.True(t, result.Rehearsal, "a takeover from a rehearsal's cluster")
 
@@ -156,7 +167,7 @@ func TestTakeoverStopsAnOldSiteThatHasReplacedItsFounder(t *testing.T) {
 	replacement, err := s.NewTwin(survivors[0], s.nodes)
 	s.must(err)
 	s.Partition([]*cluster.Node{lost[0], lost[1], replacement}, survivors)
-	result, err := s.takeOver(survivors)
+	result, err := s.takeOver(survivors, noPurpose, "--lost-members-stopped")
 	s.must(err)
 
 	s.Route(survivors[0], replacement)

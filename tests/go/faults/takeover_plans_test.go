@@ -146,7 +146,7 @@ func TestTakeoverRunsOnCopiesOfMembersFolders(t *testing.T) {
 			if purpose == "--no-rehearsal" {
 				s.start(s.nodes[0])
 			}
-			_, err := s.takeOver(copies)
+			_, err := s.takeOver(copies, noPurpose)
 			require.ErrorContains(t, err, mayBeClone)
 			_, err = s.takeOver(copies, purpose)
 			s.must(err)

@@ -27,6 +27,8 @@ const (
 	lockTTL    = 2 * time.Second
 	// defaultHold has takeOver leave that flag out.
 	defaultHold = "--hold-grants="
+	// noPurpose has it give neither --rehearsal nor --no-rehearsal.
+	noPurpose = "--no-rehearsal="
 )
 
 type takeoverResult struct {
@@ -42,7 +44,7 @@ func (s *site) takeoverCommand(survivors []*cluster.Node) *exec.Cmd {
 	for _, node := range survivors {
 		urls = append(urls, node.PeerURL)
 	}
-	arguments := []string{"takeover", "--json", "--timeout=1m", "--hold-grants=" + lockTTL.String(), "--survivors=" + strings.Join(urls, ",")}
+	arguments := []string{"takeover", "--json", "--no-rehearsal", "--timeout=1m", "--hold-grants=" + lockTTL.String(), "--survivors=" + strings.Join(urls, ",")}
 	return exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv), arguments...)
 }
 
@@ -52,8 +54,10 @@ func (s *site) takeOver(survivors []*cluster.Node, flags ...string) (result take
 	command := s.takeoverCommand(survivors)
 	for _, flag := range flags {
 		name, _, _ := strings.Cut(flag, "=")
-		command.Args = slices.DeleteFunc(command.Args, func(given string) bool { return strings.HasPrefix(given, name+"=") })
-		if flag != defaultHold {
+		command.Args = slices.DeleteFunc(command.Args, func(given string) bool {
+			return strings.HasPrefix(given+"=", name+"=") || name == "--rehearsal" && given == "--no-rehearsal"
+		})
+		if flag != defaultHold && flag != noPurpose {
 			command.Args = append(command.Args, flag)
 		}
 	}

@@ -13,6 +13,8 @@ def replica(number, source, *flags):
 
 def command(survivors, *flags):
     urls = ",".join(it.peer_url for it in survivors)
+    if not {"--rehearsal", "--no-rehearsal"} & set(flags):
+        flags = ("--no-rehearsal", *flags)
     return [rig.TIDEWATER, "takeover", "--json", "--survivors", urls, *map(str, flags)]
 
 

@@ -156,14 +156,6 @@ pub fn attachment_of(folder: &Path) -> u64 {
     diskseq.unwrap_or(0)
 }
 
-/// See [`NodeConfig::host_fingerprint`](crate::NodeConfig::host_fingerprint).
-pub fn host_fingerprint(data_dir: &Path) -> u64 {
-    let device = fs::metadata(data_dir).map_or(0, |metadata| metadata.dev());
-    let disk = xxh3_64_with_seed(&device.to_le_bytes(), attachment_of(data_dir));
-    // Without the boot's id, no two processes can be shown to share a machine.
-    fs::read(BOOT_ID).map_or_else(|_| rand::random(), |boot| xxh3_64_with_seed(&boot, disk))
-}
-
 /// A partition's folder is inside its disk's, and only the disk has the number.
 fn read_diskseq(device: &Path) -> Option<u64> {
     let read = |name| fs::read_to_string(device.join(name)).ok();

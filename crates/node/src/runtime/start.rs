@@ -21,7 +21,7 @@ use super::{
     fetching, log,
     log_repair::repair_log,
     notary,
-    restart_note::{NoteFile, attachment_of, host_fingerprint},
+    restart_note::{NoteFile, attachment_of},
     shared::Shared,
     takeover, vouching,
 };
@@ -84,8 +84,7 @@ fn start_on_locked(
     let data = disks.data.clone();
     let credentials = stranger_credentials(&config);
     outside_runtime(|| takeover::finish_pledge(&disks, &config, &tuning, credentials))?;
-    let mut config = config_after_takeover(&disks, config)?;
-    config.host_fingerprint = host_fingerprint(&config.data_dir);
+    let config = config_after_takeover(&disks, config)?;
     let mut startup = Startup::begin(disks, config.clone(), tuning)?;
     loop {
         let locks: FolderLock = Box::new(locks.clone());

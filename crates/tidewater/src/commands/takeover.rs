@@ -53,10 +53,10 @@ pub struct TakeoverArgs {
     /// State that the lost members are stopped and cannot start. A cluster before format 4 needs it
     #[arg(long)]
     lost_members_stopped: bool,
-    /// Never stop the old cluster's nodes: the survivors run on copies
+    /// Never stop the old cluster's nodes: the survivors run on copies. This or --no-rehearsal is required
     #[arg(long)]
     rehearsal: bool,
-    /// Stop the old cluster's nodes, even though the survivors have been rebooted, moved or copied since they first served
+    /// Stop the old cluster's nodes as soon as they can be reached
     #[arg(long, conflicts_with = "rehearsal")]
     no_rehearsal: bool,
     /// How long to wait for the new cluster to serve, and then for all survivors to vote in it

@@ -1,8 +1,7 @@
 //! Where a data folder last served its cluster.
 //!
 //! A block-level clone has every byte of its original, so only its surroundings give it away. A node
-//! whose whereabouts differ from those in which its folders first served may be a clone, and serving there
-//! proves nothing: a whole cluster may have been cloned.
+//! at other peer URLs than these may be a clone, whose original still runs here.
 
 use std::sync::Arc;
 
@@ -14,6 +13,7 @@ use crate::NodeConfig;
 
 pub(crate) const FILE: &str = "whereabouts";
 
+/// Tags 3 and 4 are retired.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Whereabouts {
     /// A replica on a file-by-file copy has a new one.
@@ -22,25 +22,14 @@ pub(crate) struct Whereabouts {
     /// As advertised.
     #[prost(string, repeated, tag = "2")]
     pub peer_urls: Vec<String>,
-    /// See [`NodeConfig::host_fingerprint`].
-    #[prost(fixed64, tag = "3")]
-    host_fingerprint: u64,
-    /// Whether the folders are known to have served nowhere else.
-    #[prost(bool, tag = "4")]
-    pub is_first: bool,
 }
 
 impl Whereabouts {
-    /// The whereabouts of a node that starts on folders which have saved these.
     pub fn next(&self, incarnation: NodeId, config: &NodeConfig) -> Self {
-        let mut next = Self {
+        Self {
             incarnation: incarnation.0,
             peer_urls: config.advertise_peer_urls.clone(),
-            host_fingerprint: config.host_fingerprint,
-            is_first: true,
-        };
-        next.is_first = *self == next || *self == Self::default();
-        next
+        }
     }
 
     /// A missing or unreadable file gives the default, which matches no node.

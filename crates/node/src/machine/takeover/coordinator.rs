@@ -30,8 +30,8 @@ pub struct TakeoverOptions {
     /// The operator's word that the lost members cannot start again. Before format 4 nothing else stops
     /// them. It makes the takeover a real one, unless it is or follows a rehearsal.
     pub lost_members_stopped: bool,
-    /// The operator's word on whether the old cluster is to be left alone. It is needed if the founder
-    /// may be a copy.
+    /// The operator's word on whether the old cluster is to be left alone. A new plan needs it, unless
+    /// it follows a rehearsal or has `lost_members_stopped`.
     pub is_rehearsal: Option<bool>,
 }
 
@@ -114,11 +114,10 @@ pub enum TakeoverRefusal {
     )]
     OlderRelease,
     #[error(
-        "{0} may have been rebooted, moved or copied since its folders first served, so it may be a \
-         clone. Add --rehearsal to leave the old cluster alone, or --no-rehearsal to stop its nodes \
-         as soon as they can be reached"
+        "nothing shows whether these nodes are clones. Add --no-rehearsal to stop the old cluster's \
+         nodes as soon as they can be reached, or --rehearsal to leave them alone"
     )]
-    MayBeCopy(String),
+    PurposeNeeded,
     #[error("takeover {0} has begun as {1}, and cannot be changed: run it again without that flag")]
     OtherPurpose(ClusterId, &'static str),
     #[error(
@@ -398,10 +397,8 @@ impl Coordinator {
         let is_rehearsal = match self.options.is_rehearsal {
             Some(word) => word,
             None if follows_rehearsal => true,
-            None if founder.may_be_copy && !self.options.lost_members_stopped => {
-                return Err(TakeoverRefusal::MayBeCopy(founder.peer_urls.join(",")));
-            }
-            None => false,
+            None if self.options.lost_members_stopped => false,
+            None => return Err(TakeoverRefusal::PurposeNeeded),
         };
         // A survivor that does not know format 6 would drop them from its copy of the plan.
         let earlier_predecessors = (notice.iter())

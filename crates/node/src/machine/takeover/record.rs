@@ -52,7 +52,8 @@ pub struct Survivor {
     /// The Raft ids under which its folders have run in the old cluster.
     #[prost(fixed64, repeated, tag = "13")]
     pub incarnations: Vec<u64>,
-    /// Whether its folders first served in another place than this, so that its original may be elsewhere.
+    /// Always true, since a clone may have its original's memory. Without it, the command of 0.4.0 would
+    /// not ask for the purpose.
     #[prost(bool, tag = "14")]
     pub may_be_copy: bool,
     /// What is left of the old cluster's own hold.

@@ -18,7 +18,7 @@ use crate::{
     Fatal, NodeConfig, StartError,
     machine::{
         Description, Disks, Identity, Request, Response, Stage, Store, Tuning,
-        disk::whereabouts::Whereabouts, protocol::calls::Question,
+        protocol::calls::Question,
     },
 };
 
@@ -119,10 +119,7 @@ impl Store {
             grants_held_millis: inheritance.grants_held.as_millis() as u64,
             can_found: can_found && last_index.0 > 0,
             has_all_history: self.history.gaps().is_empty(),
-            may_be_copy: !match self.log_facts.new_whereabouts() {
-                Some(unsaved) => unsaved.is_first && self.view.has_been_current(),
-                None => Whereabouts::load(&self.disks.data).is_first,
-            },
+            may_be_copy: true,
             incarnations: (identity.membership.incarnations(identity.id))
                 .map(|(incarnation, _)| incarnation.0)
                 .chain([self.id.0])

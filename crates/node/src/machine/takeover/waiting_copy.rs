@@ -101,7 +101,6 @@ impl WaitingCopy {
         )?;
         let mut survivor = found.store.as_survivor(&self.config);
         found.store.allow_for_logged_leases(&mut survivor)?;
-        survivor.may_be_copy = true;
         Ok(survivor)
     }
 }

@@ -178,6 +178,7 @@ async fn an_uploader_goes_on_in_the_same_archive_after_a_takeover() {
     cluster.kill_together(&[1, 2]).unwrap();
     succeed(&mut tidewater([
         "takeover",
+        "--no-rehearsal",
         "--survivors",
         &cluster.peer_url(0),
     ]));
@@ -342,7 +343,12 @@ async fn an_archive_goes_on_after_two_takeovers_with_no_upload_between_them() {
     for (lost, left) in [(&[2, 3, 4][..], 2), (&[1], 1)] {
         cluster.kill_together(lost).unwrap();
         let survivors = Vec::from_iter((0..left).map(|node| cluster.peer_url(node))).join(",");
-        succeed(&mut tidewater(["takeover", "--survivors", &survivors]));
+        succeed(&mut tidewater([
+            "takeover",
+            "--no-rehearsal",
+            "--survivors",
+            &survivors,
+        ]));
     }
     let new = cluster.client_of(&[0]).put("key", "new").await.unwrap();
     let uploader = archive.follow(&cluster, &[]);
