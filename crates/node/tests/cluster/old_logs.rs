@@ -375,7 +375,7 @@ async fn serve_and_stop(member: &mut Member) {
 }
 
 #[tokio::test]
-async fn a_replicas_folder_of_format_1_is_saved_with_a_warning_until_it_has_served() {
+async fn a_replicas_folder_of_format_1_is_saved_only_on_the_operators_word_until_it_has_served() {
     let (mut cluster, mut replica) = with_replica_of_format_1().await;
     let source = &mut cluster.members[0];
     source.stop().await;
@@ -383,6 +383,8 @@ async fn a_replicas_folder_of_format_1_is_saved_with_a_warning_until_it_has_serv
         let found = salvage(disks(&replica));
         assert_eq!(found.loss, None);
         assert!(found.doubt.unwrap().contains("may lack writes"));
+        let refusal = machine::salvage(disks(&replica)).err().unwrap().to_string();
+        assert!(refusal.contains("If none is further, add --accept-loss"));
         assert!(found.image.state.get(b"first write").is_some());
         // A start that gets no entry from its source.
         recover(&replica, vec![answer(source)]).unwrap();

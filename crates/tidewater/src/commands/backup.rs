@@ -49,7 +49,7 @@ pub struct BackupArgs {
     /// That node's log folder, if it has a separate one
     #[arg(long, value_name = "DIR", requires = "from_data_dir")]
     wal_dir: Option<PathBuf>,
-    /// If that folder has lost writes, save what comes before the damage
+    /// If that folder has lost writes, or may never have caught up, save what it has
     #[arg(long, requires = "from_data_dir")]
     accept_loss: bool,
     #[command(flatten)]

@@ -45,7 +45,7 @@ pub struct Salvaged {
     pub image: Image,
     /// Why the image may lack writes that the node once held.
     pub loss: Option<String>,
-    /// Why the node itself may never have held every write. This is no reason to refuse the image.
+    /// Why the node itself may never have held every write.
     pub doubt: Option<&'static str>,
 }
 
@@ -57,15 +57,22 @@ pub fn salvage(disks: Disks) -> Result<Image, StartError> {
 }
 
 impl Salvaged {
-    /// Refuses an image that has a [`loss`](Self::loss).
+    /// Refuses an image that has a [`loss`](Self::loss) or a [`doubt`](Self::doubt).
     pub fn unless_lossy(self) -> Result<Self, StartError> {
-        match &self.loss {
-            None => Ok(self),
-            Some(loss) => Err(unusable(&format!(
-                "has lost writes, and reaches only revision {}: {loss}. Back up another \
-                 member's folder, or add --accept-loss to save that much",
-                self.image.state.revision()
+        let revision = self.image.state.revision();
+        match (&self.loss, self.doubt) {
+            (None, None) => Ok(self),
+            (Some(loss), _) => Err(unusable(&format!(
+                "has lost writes, and reaches only revision {revision}: {loss}. Back up another \
+                 member's folder, or add --accept-loss to save that much"
             ))),
+            (None, Some(doubt)) => {
+                let Position { term, index } = position(&self.image.point);
+                Err(unusable(&format!(
+                    "reaches term {term} and index {index}, but {doubt}. If none is further, add \
+                     --accept-loss"
+                )))
+            }
         }
     }
 }
