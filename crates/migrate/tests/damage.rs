@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tidewater_migrate::{
     Error, Founded, ImportOptions, RestoreOptions, Stage, import, restore, verify,
 };
-use tidewater_node::{Backup, BackupError, NodeConfig, StartError, machine::Image};
+use tidewater_node::{Backup, BackupError, Node, NodeConfig, StartError, machine::Image};
 use tidewater_state::{Builder, Record};
 use tidewater_wire::{LeaseId, Revision};
 
@@ -118,6 +118,26 @@ fn with_fresh_checksum(mut file: Vec<u8>) -> Vec<u8> {
     file.truncate(file.len() - SHA256_OUTPUT_LEN);
     let checksum = digest(&SHA256, &file);
     [&file, checksum.as_ref()].concat()
+}
+
+#[test]
+fn a_folder_founds_nothing_long_after_its_epoch() {
+    let long_ago = SystemTime::now() - Duration::from_hours(13);
+    let seconds = long_ago.duration_since(UNIX_EPOCH).unwrap().as_secs();
+    let (mut restored, mut imported) = (Attempt::new(&backup(10)), Attempt::new(SNAPSHOT));
+    let options = RestoreOptions {
+        ignore_backup_date: true,
+        ..RestoreOptions::default()
+    };
+    restored.restore(options, seconds).unwrap();
+    import(&imported.file, &imported.config, IMPORT, long_ago, &|_, _, _| true).unwrap();
+    for config in [&mut restored.config, &mut imported.config] {
+        config.listen_peer_urls = vec!["http://127.0.0.1:0".into()];
+        let refusal = Node::start(config.clone()).err().unwrap().to_string();
+        assert!(refusal.contains("13 hours ago"), "{refusal}");
+        let (saved, _) = Backup::of_stopped_node(config, true).unwrap();
+        assert!(saved.size() > 0);
+    }
 }
 
 #[test]

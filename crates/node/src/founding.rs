@@ -133,10 +133,11 @@ impl Founding {
 
     /// Writes the state and completes the folder. `wrote` hears of each piece's size.
     pub fn finish<E: From<StartError>>(
-        self,
+        mut self,
         state: State,
         mut wrote: impl FnMut(usize) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.identity.epoch = state.epoch_time();
         let point = Point {
             cluster: self.identity.cluster,
             position: FIRST_ENTRY,

@@ -20,9 +20,10 @@ use crate::State;
 const LEAST_IN_MICROSECONDS: i64 = 1_000_000_000_000_000;
 /// When [`RevisionClock::Short`] was at zero, since 1970: the start of 2024.
 const SHORT_CLOCK_ORIGIN: Duration = Duration::from_secs(1_704_067_200);
-/// The first entry's jump stays below this many microseconds' worth of revisions. The epoch was
-/// checked against a clock, so a leader's clock that is much further on is hardly believed.
-const LONGEST_WAIT_MICROS: i64 = 12 * 3600 * 1_000_000;
+/// The first entry's jump stays below this time's worth of revisions. The epoch was checked against a
+/// clock, so a leader's clock that is much further on is hardly believed.
+pub const LONGEST_WAIT: Duration = Duration::from_hours(12);
+const LONGEST_WAIT_MICROS: i64 = LONGEST_WAIT.as_micros() as i64;
 
 /// Turns a time into a revision that no cluster has reached by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

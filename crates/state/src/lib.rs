@@ -78,7 +78,7 @@ pub use chronicle::{Bounds, Cause, Chronicle};
 pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Rules, Terms,
 };
-pub use epoch::RevisionClock;
+pub use epoch::{LONGEST_WAIT, RevisionClock};
 pub use inheritance::{Beginning, Inheritance, Unsettled};
 pub use lease::{MAX_TTL, MIN_TTL};
 pub use list_cache::ListCache;

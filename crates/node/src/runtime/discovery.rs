@@ -3,7 +3,7 @@
 use std::{
     io,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ pub fn discover(
     config: &NodeConfig,
     credentials: Credentials,
 ) -> Result<Enrolled, StartError> {
+    let time = || UNIX_EPOCH.elapsed().unwrap_or_default();
+    enrolment.check_epoch(time())?;
     if let Step::Ready(enrolled) = enrolment.step(&Heard::default(), rand::random())? {
         return Ok(*enrolled);
     }
@@ -86,6 +88,7 @@ pub fn discover(
             drop(lobby);
             return discover(enrolment, copy, config, credentials);
         }
+        enrolment.check_epoch(time())?;
         let step = enrolment.step(&heard, rand::random())?;
         copy.check_unpledged(matches!(step, Step::Ready(_)))?;
         *shown.lock() = enrolment.description();

@@ -3,7 +3,7 @@
 //! Founders compute the members' ids from the flags that they share. Those are only labels, since
 //! Raft goes by incarnations. Nodes tell clusters apart by lineage, and clients by the cluster's id.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use prost::Message;
 use tidewater_consensus::{FORMAT, Member, Membership};
@@ -46,6 +46,8 @@ pub struct Identity {
     pub ignored_successors: Vec<ClusterId>,
     /// The old cluster has reported that the takeover which founded this one ran on a copy.
     pub is_found_to_be_rehearsal: bool,
+    /// The epoch of the restore or import that made the folder, since 1970.
+    pub epoch: Option<Duration>,
 }
 
 /// Tag 13 is retired.
@@ -77,6 +79,8 @@ struct Encoded {
     ignored_successors: Vec<u64>,
     #[prost(bool, tag = "30")]
     is_found_to_be_rehearsal: bool,
+    #[prost(uint64, optional, tag = "31")]
+    epoch_seconds: Option<u64>,
 }
 
 impl Identity {
@@ -298,6 +302,7 @@ impl Identity {
             yields_to: self.yields_to.map(|cluster| cluster.0),
             ignored_successors: self.ignored_successors.iter().map(|it| it.0).collect(),
             is_found_to_be_rehearsal: self.is_found_to_be_rehearsal,
+            epoch_seconds: self.epoch.map(|it| it.as_secs()),
             name: self.name.clone(),
         };
         encoded.encode_to_vec()
@@ -319,6 +324,7 @@ impl Identity {
             yields_to: encoded.yields_to.map(ClusterId),
             ignored_successors: (encoded.ignored_successors.into_iter().map(ClusterId)).collect(),
             is_found_to_be_rehearsal: encoded.is_found_to_be_rehearsal,
+            epoch: encoded.epoch_seconds.map(Duration::from_secs),
             name: encoded.name,
         })
     }

@@ -6,7 +6,8 @@
 //! | This node | Meets at a member's peer URL | And |
 //! |---|---|---|
 //! | Was restored or imported, and has not founded yet | A live cluster that has it as a member | Stops, at this start and every later one |
-//! | Is a member, even with a leader | A successor | The same |
+//! | The same, long after its epoch | Nobody need be there | Stops, since a cluster from the same file may have run meanwhile |
+//! | Is a member, even with a leader | A successor | Stops, at this start and every later one |
 //! | Is a replica that has long been without its leader | A successor that no voter ignores | Stops |
 //!
 //! A member's verdict is saved in the identity file, since the other cluster may be out of reach at the
@@ -20,10 +21,11 @@
 
 use std::time::Duration;
 
+use tidewater_state::LONGEST_WAIT;
 use tidewater_storage::StorageError;
 use tidewater_wire::{ClusterId, Generation, planted::Bug};
 
-use super::{Enrolment, Heard};
+use super::{Enrolment, Goal, Heard};
 use crate::machine::{Description, Identity, Stage, Store};
 use crate::{Fatal, NodeConfig, StartError};
 
@@ -100,6 +102,25 @@ impl Enrolment {
             self.identity = identity;
         }
         (self.identity.yields_to).map_or(Ok(()), |it| Err(Fatal::Superseded(it).into()))
+    }
+
+    /// Refuses a restored or imported folder that would found its cluster too long after its epoch.
+    /// Another cluster may have used the revisions of the time since, and the first jump would not pass
+    /// them. `time` counts from 1970. Call it before each step.
+    pub fn check_epoch(&self, time: Duration) -> Result<(), StartError> {
+        let is_unfounded = matches!(self.goal, Goal::Found { has_data: true, .. })
+            && self.stamp.record.is_none();
+        let age = (self.identity.epoch).map_or(Duration::ZERO, |it| time.saturating_sub(it));
+        if is_unfounded && age > LONGEST_WAIT {
+            return Err(StartError::Config(format!(
+                "{} was restored or imported for an epoch {} hours ago, and has founded no cluster, \
+                 so revisions could be reused. Check this machine's clock. If it is right, move the \
+                 folder away, and restore or import again with a new epoch",
+                self.config.data_dir.display(),
+                age.as_secs() / 3600
+            )));
+        }
+        Ok(())
     }
 
     /// For a restored or imported folder that has agreed to no founding. Fails if the node is a
