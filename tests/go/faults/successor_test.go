@@ -368,6 +368,8 @@ func TestRestoreWithoutAPurposeIsRefusedAtAnyAddress(t *testing.T) {
 func TestAddingAMachineThatStillRunsATrialRestoreStopsNothing(t *testing.T) {
 	add := func(s *site, trial *cluster.Node) {
 		tidewater(s.t, "member", "add", trial.Name, "--peer-urls="+trial.PeerURL, "--endpoints="+s.nodes[0].ClientURL)
+	}
+	goesOn := func(s *site) {
 		s.tempt(s.nodes...)
 		s.serve(s.nodes...)
 		s.must(s.nodes[0].Restart())
@@ -376,18 +378,43 @@ func TestAddingAMachineThatStillRunsATrialRestoreStopsNothing(t *testing.T) {
 	t.Run("a rehearsal", func(t *testing.T) {
 		s := openSite(t, 1)
 		add(s, s.startTrial("--rehearsal"))
+		goesOn(s)
 	})
 	t.Run("by the last release, which asked for no purpose", func(t *testing.T) {
-		s, released := openReleasedSite(t, 1)
-		trial, err := s.NewMember(nil)
-		s.must(err)
-		trial.SetFlag("--initial-cluster", trial.Name+"="+trial.PeerURL)
-		s.run(released, restoreArguments(trial, s.backUp(), time.Now())...)
+		s, trial := openSiteBesideAReleasedTrial(t, 1)
+		trial.Kill()
+		add(s, trial)
 		s.start(trial)
 		s.serve(trial)
-		s.upgrade(s.nodes...)
-		add(s, trial)
+		goesOn(s)
 	})
+}
+
+// openSiteBesideAReleasedTrial returns an upgraded site, and a node on which the last release has restored its backup.
+func openSiteBesideAReleasedTrial(t *testing.T, size int) (*site, *cluster.Node) {
+	s, released := openReleasedSite(t, size)
+	trial, err := s.NewMember(nil)
+	s.must(err)
+	trial.SetFlag("--initial-cluster", trial.Name+"="+trial.PeerURL)
+	s.run(released, restoreArguments(trial, s.backUp(), time.Now())...)
+	s.start(trial)
+	s.serve(trial)
+	s.upgrade(s.nodes...)
+	return s, trial
+}
+
+func TestNoMemberIsGivenTheAddressOfARunningSuccessor(t *testing.T) {
+	s, trial := openSiteBesideAReleasedTrial(t, 3)
+	rest, dead := s.nodes[:2], s.nodes[2]
+	dead.Kill()
+	s.serve(rest...)
+	for _, change := range [][]string{{"add", trial.Name}, {"update", dead.Name}} {
+		arguments := []string{"member", change[0], change[1], "--peer-urls=" + trial.PeerURL, "--endpoints=" + rest[0].ClientURL}
+		complaint, err := exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(complaint), "restored from this one runs at that peer URL")
+	}
+	s.serve(rest...)
 }
 
 func TestIgnoredSuccessorAtAMembersAddressIsReported(t *testing.T) {

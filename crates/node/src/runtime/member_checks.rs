@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_wire::{NodeId, Status, errors};
+use tidewater_wire::{Code, NodeId, Status, errors};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -20,6 +20,11 @@ const HISTORY_PATIENCE: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the voters get to answer at their peer URLs.
 const PROBE_PATIENCE: Duration = Duration::from_secs(3);
+const SUCCESSOR_RUNS_THERE: Status = Status::constant(
+    Code::FailedPrecondition,
+    "tidewater: a cluster that was restored from this one runs at that peer URL, and this one would \
+     stop for it; stop that node, and move its folders away",
+);
 
 impl Shared {
     /// Returns the version of the membership for which the check has passed.
@@ -66,6 +71,8 @@ impl Shared {
 
     /// Refuses to give `owner` a URL that another member advertises while it also answers at its listed
     /// ones, as when it is listed by host name. The membership compares only the listed URLs.
+    ///
+    /// Also refuses a URL at which a successor runs, since every member would stop for it.
     pub async fn check_unused(&self, owner: NodeId, urls: &[String]) -> Result<(), Status> {
         let (membership, topology) = (
             self.store.membership(),
@@ -80,12 +87,25 @@ impl Shared {
                 continue;
             }
             let (peers, urls) = (self.peers.clone(), seat.peer_urls.clone());
-            probing.spawn_blocking(move || is_answered(&UrlProbe { incarnation, urls }, &peers));
+            let probe = UrlProbe { incarnation, urls };
+            probing.spawn_blocking(move || {
+                is_answered(&probe, &peers).then_some(errors::PEER_URL_EXISTS)
+            });
         }
-        match timeout_at(Instant::now() + PROBE_PATIENCE, probing.join_all()).await {
-            Ok(answers) if answers.contains(&true) => Err(errors::PEER_URL_EXISTS),
-            _ => Ok(()),
+        for url in urls.iter().filter_map(|url| url.parse().ok()) {
+            let (peers, identity) = (self.peers.clone(), self.store.identity());
+            probing.spawn_blocking(move || {
+                let found = peers.describe_as_stranger(&url)?;
+                identity.is_superseded_by(&found).then_some(SUCCESSOR_RUNS_THERE)
+            });
         }
+        let deadline = Instant::now() + PROBE_PATIENCE;
+        while let Ok(Some(probed)) = timeout_at(deadline, probing.join_next()).await {
+            if let Ok(Some(refusal)) = probed {
+                return Err(refusal);
+            }
+        }
+        Ok(())
     }
 
     /// The other members that are up, and that this member cannot dial.

@@ -37,7 +37,7 @@ impl Identity {
         Generation::of(self.cluster, self.membership.ancestry)
     }
 
-    fn is_superseded_by(&self, peer: &Description) -> bool {
+    pub(crate) fn is_superseded_by(&self, peer: &Description) -> bool {
         peer.is_founded()
             && !peer.identity.is_found_to_be_rehearsal
             && peer.identity.generation().supersedes(self.generation())
