@@ -82,6 +82,11 @@ pub enum TakeoverRefusal {
     #[error("takeover {0} has founded its cluster, so it cannot be abandoned: run it again")]
     AlreadyFounded(ClusterId),
     #[error(
+        "no listed node has copied the data of takeover {0} from its founder {1}: list that one too. \
+         If it is gone for good, add --abandon {0}"
+    )]
+    Stranded(ClusterId, String),
+    #[error(
         "no survivor has both a log and its checkpoint. If a data folder has a folder superseded-ID, \
          save that with `tidewater backup --from-data-dir`. Then restore the newest backup"
     )]
@@ -158,6 +163,7 @@ struct Contact {
     record: Option<Record>,
     is_converting: bool,
     newest_format: u32,
+    is_stranded: bool,
 }
 
 impl Contact {
@@ -172,6 +178,7 @@ impl Contact {
             record: report.record,
             is_converting: report.is_converting,
             newest_format: report.newest_format,
+            is_stranded: report.is_stranded,
         })
     }
 
@@ -250,6 +257,17 @@ impl Coordinator {
             return Err(TakeoverRefusal::OtherRelease(other.url.clone()));
         }
 
+        let is_leaving = |it: &&Contact| (it.record.as_ref()).is_some_and(|it| it.phase() == Phase::Leaving);
+        if let Some(late) = contacts.iter().find(is_leaving) {
+            return Ok(self.wait(&contacts, format!("{}: it has yet to restart", late.url)));
+        }
+        if let Some(plan) = plan_of_the_stranded(&contacts) {
+            return self.turn_back(dial, &mut contacts, &plan);
+        }
+        if let Some(late) = (contacts.iter()).find(|it| it.description.stage == Stage::Searching) {
+            return Ok(self.wait(&contacts, format!("{}: it has not started yet", late.url)));
+        }
+
         let begun = self.find_begun(&contacts)?;
         if let Some(plan) = &begun {
             self.check_plan_meets_flags(&contacts, plan)?;
@@ -297,6 +315,40 @@ impl Coordinator {
             true => TakeoverProgress::Joining(reason),
             false => TakeoverProgress::Waiting(reason),
         }
+    }
+
+    /// Has the stranded survivors return to their pledges, if the operator abandons their `plan`.
+    fn turn_back(
+        &self,
+        dial: Dial,
+        contacts: &mut [Contact],
+        plan: &Plan,
+    ) -> Result<TakeoverProgress, TakeoverRefusal> {
+        let id = plan.successor();
+        if self.options.abandon != Some(id) {
+            let founder = plan.survivors.iter().filter(|it| it.id == plan.founder);
+            let urls = Vec::from_iter(founder.flat_map(|it| it.peer_urls.clone()));
+            return Err(TakeoverRefusal::Stranded(id, urls.join(",")));
+        }
+        let is_listed = |id| contacts.iter().any(|it| it.survivor.id == id);
+        let others = plan.survivors.iter().filter(|it| !is_listed(it.id));
+        let urls = Vec::from_iter(others.flat_map(|it| it.peer_urls.clone()));
+        for (url, call) in urls.iter().zip(dial(&urls)) {
+            match call.and_then(|mut it| describe(&mut *it)).into() {
+                Sighting::Answered(peer) if peer.identity.cluster == id => {
+                    return Err(TakeoverRefusal::Unlisted(url.clone()));
+                }
+                Sighting::Rejected(why) => return Err(TakeoverRefusal::Rejected(url.clone(), why)),
+                _ => {}
+            }
+        }
+        let mut reason = "the survivors are returning to their old files".into();
+        for contact in contacts.iter_mut().filter(|it| it.is_stranded) {
+            if let Err(error) = send(&mut *contact.call, Some(Action::TurnBack(id.0))) {
+                reason = format!("{}: {error}", contact.url);
+            }
+        }
+        Ok(TakeoverProgress::Waiting(reason))
     }
 
     /// The plan that this run must finish, if the survivors have one.
@@ -468,6 +520,16 @@ fn leave_out_the_silent(dial: Dial, member: &mut Contact) -> String {
         Some(Err(error)) => format!("{}: {error}", member.url),
         _ => format!("too few survivors vote; awaited: {}", urls.join(",")),
     }
+}
+
+/// The plan that has stranded a listed node, unless another has its successor's data.
+fn plan_of_the_stranded(contacts: &[Contact]) -> Option<Plan> {
+    let stranded = contacts.iter().find(|it| it.is_stranded)?;
+    let plan = &stranded.record.as_ref()?.plan;
+    let has_data = |it: &Contact| {
+        it.survivor.id == plan.founder || (it.identity().cluster == plan.successor() && !it.is_stranded)
+    };
+    (!contacts.iter().any(has_data)).then(|| plan.clone())
 }
 
 fn is_committed(contacts: &[Contact], plan: ClusterId) -> bool {

@@ -113,12 +113,19 @@ pub(super) fn descent(plan: &Plan) -> Membership {
     }
 }
 
-/// Moves a survivor's files into `superseded-ID`, which `backup --from-data-dir` can read. A log in a
-/// `--wal-dir` goes into a folder of that name there.
-pub(super) fn set_aside(disks: &Disks, plan: &Plan) -> Result<(), StorageError> {
-    let aside = format!("superseded-{}", ClusterId(plan.predecessor));
+/// The folders whose files belong to one cluster.
+const CLUSTER_FOLDERS: [&str; 4] = [CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER, LOG_FOLDER];
+
+fn aside_of(cluster: u64) -> String {
+    format!("superseded-{}", ClusterId(cluster))
+}
+
+/// Moves a survivor's files of `cluster` into `superseded-ID`, which `backup --from-data-dir` can read.
+/// A log in a `--wal-dir` goes into a folder of that name there.
+pub(super) fn set_aside(disks: &Disks, cluster: u64) -> Result<(), StorageError> {
+    let aside = aside_of(cluster);
     disks.mark_log_closed()?;
-    for name in [CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER, LOG_FOLDER] {
+    for name in CLUSTER_FOLDERS {
         let source = disks.data.folder(name)?;
         let target = disks.data.folder(&aside)?.folder(name)?;
         source.sync_folder()?;
@@ -140,6 +147,40 @@ pub(super) fn set_aside(disks: &Disks, plan: &Plan) -> Result<(), StorageError> 
             source.rename(&file, &format!("{aside}/{file}"))?;
             target.sync_folder()?;
         }
+        source.sync_folder()?;
+    }
+    Ok(())
+}
+
+/// Whether the files that a survivor has set aside for `plan` are still there.
+pub(super) fn has_old_files(disks: &Disks, plan: &Plan) -> Result<bool, StorageError> {
+    let path = format!("{}/{}", aside_of(plan.predecessor), identity::FILE);
+    match disks.data.open(&path) {
+        Err(StorageError::NotFound(_)) => Ok(false),
+        opened => opened.map(|_| true),
+    }
+}
+
+/// Undoes [`set_aside`].
+pub(super) fn put_back(disks: &Disks, cluster: u64) -> Result<(), StorageError> {
+    let aside = aside_of(cluster);
+    for name in CLUSTER_FOLDERS {
+        let source = disks.data.folder(&aside)?.folder(name)?;
+        let target = disks.data.folder(name)?;
+        for file in source.list()? {
+            let path = format!("{name}/{file}");
+            disks.data.rename(&format!("{aside}/{path}"), &path)?;
+        }
+        [&target, &disks.data, &source]
+            .into_iter()
+            .try_for_each(|folder| folder.sync_folder())?;
+    }
+    for target in [&disks.log, &disks.data] {
+        let source = target.folder(&aside)?;
+        for file in source.list()? {
+            target.rename(&format!("{aside}/{file}"), &file)?;
+        }
+        target.sync_folder()?;
         source.sync_folder()?;
     }
     Ok(())

@@ -18,6 +18,7 @@
 //! | `coordinator` | The operator's side |
 //! | `survivor` | A running node's answers, and a pledged node's steps |
 //! | `waiting_copy` | The answers of a member that waits to start on copied folders |
+//! | `stranded` | Undoes step 5 for a survivor whose founder has died |
 //! | `conversion` | Builds the successor's first checkpoint from the founder's log |
 //! | `folders` | Exchanges the old cluster's files for the successor's |
 //! | `sighting` | Tells a lost member from one that runs |
@@ -32,6 +33,7 @@ mod opening;
 mod predecessor;
 mod record;
 mod sighting;
+mod stranded;
 mod survivor;
 mod waiting_copy;
 

@@ -194,6 +194,10 @@ pub(super) enum Phase {
     Cancelled = 6,
     /// The founder's folders are the successor's, and it has yet to [open](super::opening).
     Converted = 7,
+    /// A [stranded](super::stranded) survivor is setting the successor's files aside.
+    Leaving = 8,
+    /// It is putting its old files back, and is then pledged again.
+    Returning = 9,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -273,12 +277,15 @@ pub(super) struct Report {
     /// The newest format that its build knows. Zero before format 6.
     #[prost(uint32, tag = "7")]
     pub newest_format: u32,
+    /// See [`stranded`](super::stranded).
+    #[prost(bool, tag = "8")]
+    pub is_stranded: bool,
 }
 
 #[derive(Clone, Message)]
 pub(crate) struct TakeoverCall {
     /// `None` only asks for the report.
-    #[prost(oneof = "Action", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "Action", tags = "1, 2, 3, 4, 5")]
     pub(super) action: Option<Action>,
 }
 
@@ -301,6 +308,9 @@ pub(super) enum Action {
     /// Tells a member of a successor that has yet to serve not to wait for the survivor with this id.
     #[prost(fixed64, tag = "4")]
     LeaveOut(u64),
+    /// Tells a stranded survivor to leave the successor with this id.
+    #[prost(fixed64, tag = "5")]
+    TurnBack(u64),
 }
 
 #[derive(Clone, Message)]

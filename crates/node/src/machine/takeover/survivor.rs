@@ -13,6 +13,7 @@ use super::{
     opening::OldCluster,
     record::{Action, Phase, Plan, Record, Report, Survivor},
     sighting::Sighting,
+    stranded,
 };
 use crate::{
     Fatal, NodeConfig, StartError,
@@ -51,6 +52,11 @@ impl Store {
             &call.action,
             Some(Action::Supersede(plan)) if self.still_has_founder(plan, describe)
         );
+        let stranded = match (survivor.last_index, survivor.applied_index) {
+            (0, 0) => stranded::record_of_stranded(&self.disks).ok().flatten(),
+            _ => None,
+        };
+        let is_stranded = stranded.is_some();
         let outcome = match call.action.clone() {
             None => Ok(None),
             Some(Action::Pledge(it)) => {
@@ -65,10 +71,13 @@ impl Store {
                 .yield_to_takeover(&plan, config)
                 .map(|it| Some(Duty::Stop(it))),
             Some(Action::LeaveOut(id)) => Ok(self.leave_out(NodeId(id)).map(Duty::Propose)),
+            Some(Action::TurnBack(plan)) => stranded::turn_back(&self.disks, stranded, plan)
+                .map(|successor| Some(Duty::Stop(Fatal::PledgedToTakeover(successor)))),
         };
         let report = || {
             let report = Report {
                 is_rehearsal,
+                is_stranded,
                 ..Report::of(&self.disks, survivor, &description)?
             };
             Ok(report.encode_to_vec().into())
@@ -232,8 +241,12 @@ impl PledgedNode {
         let mut saved = self.record.lock();
         let mut record = saved.clone();
         // The saved description is of the old cluster, which a finished survivor is no longer in.
-        if record.phase() == Phase::Done {
-            return Err("it is starting in the new cluster".into());
+        match record.phase() {
+            Phase::Done => return Err("it is starting in the new cluster".into()),
+            Phase::Leaving | Phase::Returning => {
+                return Err("it is returning to its old files".into());
+            }
+            _ => {}
         }
         let is_commit = matches!(action, Some(Action::Commit(_)));
         let (own_plan, is_open) = (record.plan.cluster, record.phase() == Phase::Pledged);
@@ -263,7 +276,7 @@ impl PledgedNode {
             description: record.description.clone(),
             record: Some(record),
             newest_format: FORMAT.into(),
-            is_rehearsal: false,
+            ..Report::default()
         };
         Ok(report.encode_to_vec().into())
     }
@@ -317,8 +330,16 @@ impl PledgedNode {
                     Phase::Converted
                 }
                 Phase::Joining => {
-                    folders::set_aside(&self.disks, &record.plan)?;
+                    folders::set_aside(&self.disks, record.plan.predecessor)?;
                     Phase::Done
+                }
+                Phase::Leaving => {
+                    folders::set_aside(&self.disks, record.plan.cluster)?;
+                    Phase::Returning
+                }
+                Phase::Returning => {
+                    folders::put_back(&self.disks, record.plan.predecessor)?;
+                    Phase::Pledged
                 }
                 Phase::Converted | Phase::Done => return Ok(None),
             };

@@ -1,7 +1,7 @@
 //! Lets a member take part in a takeover while it waits to start on a copy of its folders.
 //!
 //! Its folders are only read until it pledges itself, so it can still start as usual if the takeover is
-//! refused.
+//! refused. A [`stranded`] survivor that still looks for its successor answers here too.
 
 use std::sync::OnceLock;
 
@@ -13,12 +13,13 @@ use tidewater_wire::ClusterId;
 
 use super::{
     record::{Action, Report, Survivor},
+    stranded,
     survivor::pledge,
 };
 use crate::{
     Fatal, NodeConfig, StartError,
     machine::{
-        Description, Disks, Enrolled, Identity, Request, Response, Tuning,
+        CHECKPOINT_FOLDER, Description, Disks, Enrolled, Identity, Request, Response, Stage, Tuning,
         protocol::calls::Question, recover,
     },
 };
@@ -55,6 +56,9 @@ impl WaitingCopy {
             description.copied && description.is_founded() && !description.identity.replica;
         match request.question {
             Some(Question::Takeover(call)) if is_copy => self.act(description, call.action).into(),
+            Some(Question::Takeover(call)) if description.stage == Stage::Searching => {
+                self.act_if_stranded(description, call.action).into()
+            }
             _ => description.answer(request),
         }
     }
@@ -87,6 +91,31 @@ impl WaitingCopy {
         Ok(Report::of(&self.disks, survivor, description)?
             .encode_to_vec()
             .into())
+    }
+
+    fn act_if_stranded(
+        &self,
+        description: &Description,
+        action: Option<Action>,
+    ) -> Result<Bytes, String> {
+        let mut fate = self.fate.lock();
+        let checkpoints = (self.disks.data.folder(CHECKPOINT_FOLDER)).and_then(|it| it.list());
+        let record = (stranded::record_of_stranded(&self.disks).ok().flatten())
+            .filter(|_| fate.is_none() && checkpoints.is_ok_and(|it| it.is_empty()))
+            .ok_or("it has not started yet")?;
+        let report = Report {
+            is_stranded: true,
+            ..Report::of(&self.disks, record.own.clone(), description)?
+        };
+        match action {
+            None => {}
+            Some(Action::TurnBack(plan)) => {
+                let successor = stranded::turn_back(&self.disks, Some(record), plan)?;
+                *fate = Some(Fate::Pledged(successor));
+            }
+            Some(_) => return Err("it has not started yet".into()),
+        }
+        Ok(report.encode_to_vec().into())
     }
 
     fn inspect(&self, identity: &Identity) -> Result<Survivor, StartError> {
