@@ -130,7 +130,14 @@ fn a_folder_founds_nothing_long_after_its_epoch() {
         ..RestoreOptions::default()
     };
     restored.restore(options, seconds).unwrap();
-    import(&imported.file, &imported.config, IMPORT, long_ago, &|_, _, _| true).unwrap();
+    import(
+        &imported.file,
+        &imported.config,
+        IMPORT,
+        long_ago,
+        &|_, _, _| true,
+    )
+    .unwrap();
     for config in [&mut restored.config, &mut imported.config] {
         config.listen_peer_urls = vec!["http://127.0.0.1:0".into()];
         let refusal = Node::start(config.clone()).err().unwrap().to_string();

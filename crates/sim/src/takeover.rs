@@ -18,7 +18,9 @@ use tidewater_node::machine::takeover::{
     Coordinator, Duty, Fence, Plan, PledgedNode, TakeoverOptions, TakeoverProgress,
     config_after_takeover,
 };
-use tidewater_node::machine::{Call, Description, PeerSession, Request, Response, Store};
+use tidewater_node::machine::{
+    Backfiller, Call, Description, PeerSession, Request, Response, Store,
+};
 use tidewater_node::{Fatal, NodeConfig, StartError};
 use tidewater_state::{Change, Record};
 use tidewater_storage::Query;
@@ -46,6 +48,8 @@ struct RunningCall {
     config: NodeConfig,
     /// What each node within the callee's reach says of itself, by peer URL.
     peers: Vec<(String, Description)>,
+    /// The running nodes, by peer URL.
+    lenders: Vec<(String, Arc<Store>)>,
     stops: Stops,
 }
 
@@ -60,9 +64,23 @@ impl Call for RunningCall {
         match duty {
             Some(Duty::Stop(_)) => self.stops.lock().push(self.machine),
             Some(Duty::Propose(_)) => panic!("P1: a takeover gave up on a listed survivor"),
+            Some(Duty::Borrow(url)) => {
+                for (_, lender) in self.lenders.iter().filter(|(at, _)| *at == url) {
+                    let call = Box::new(Lender(PeerSession::new(lender.clone())));
+                    Backfiller::borrow(&self.store, call, || true).expect("the disk is sound");
+                }
+            }
             None => {}
         }
         Ok(response)
+    }
+}
+
+struct Lender(PeerSession);
+
+impl Call for Lender {
+    fn ask(&mut self, request: Request) -> io::Result<Response> {
+        Ok(self.0.answer(request))
     }
 }
 
@@ -347,6 +365,9 @@ impl World {
                 config: machine.config.clone(),
                 peers: (self.machines.iter().map(|it| it.url()))
                     .filter_map(|url| Some((url.into(), self.describe(index, url)?)))
+                    .collect(),
+                lenders: (self.machines.iter())
+                    .filter_map(|it| Some((it.url().into(), it.loaded()?.store.clone())))
                     .collect(),
                 stops: stops.clone(),
             })),

@@ -228,7 +228,7 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
 }
 
 /// A full disk loses nothing, and the same step is tried again.
-fn unless_full<T: Default>(result: Result<T, impl Into<Fatal>>) -> Result<T, Fatal> {
+pub(super) fn unless_full<T: Default>(result: Result<T, impl Into<Fatal>>) -> Result<T, Fatal> {
     match result.map_err(Into::into) {
         Err(Fatal::Storage(StorageError::Full(_))) => Ok(T::default()),
         result => result,

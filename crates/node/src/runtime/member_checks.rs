@@ -96,7 +96,9 @@ impl Shared {
             let (peers, identity) = (self.peers.clone(), self.store.identity());
             probing.spawn_blocking(move || {
                 let found = peers.describe_as_stranger(&url)?;
-                identity.is_superseded_by(&found).then_some(SUCCESSOR_RUNS_THERE)
+                identity
+                    .is_superseded_by(&found)
+                    .then_some(SUCCESSOR_RUNS_THERE)
             });
         }
         let deadline = Instant::now() + PROBE_PATIENCE;

@@ -10,13 +10,14 @@ use tidewater_wire::Url;
 use tokio::sync::oneshot;
 
 use super::{
+    background::unless_full,
     discovery::listen,
     shared::{Input, Shared},
 };
 use crate::{
     Fatal, NodeConfig, PeerTls, StartError,
     machine::{
-        Call, Disks, Request, Response, Tuning, describe,
+        Backfiller, Call, Disks, Request, Response, Tuning, describe,
         takeover::{
             Coordinator, Duty, Fence, Plan, PledgedNode, Sighting, TakeoverOptions,
             TakeoverProgress, TakeoverRefusal,
@@ -28,6 +29,8 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a member of a takeover before format 6 looks whether its notice has been shared.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a survivor fetches history for one call, which must be answered in time.
+const BORROW_SLICE: Duration = Duration::from_secs(2);
 /// How often a pledged node that is waiting says so.
 const REMINDER: Duration = Duration::from_secs(10);
 
@@ -146,9 +149,22 @@ pub(super) fn answer(shared: &Shared, request: &Request) -> Option<Response> {
     match duty {
         Some(Duty::Stop(reason)) => shared.fail(reason),
         Some(Duty::Propose(change)) => shared.send(Input::Change(change, oneshot::channel().0)),
+        Some(Duty::Borrow(url)) => {
+            borrow_history(shared, &url).unwrap_or_else(|it| shared.fail(it))
+        }
         None => {}
     }
     Some(response)
+}
+
+fn borrow_history(shared: &Shared, url: &str) -> Result<(), Fatal> {
+    let until = Instant::now() + BORROW_SLICE;
+    let Ok(call) = dial(&shared.peers, url) else {
+        return Ok(());
+    };
+    unless_full(Backfiller::borrow(&shared.store, call, || {
+        Instant::now() < until
+    }))
 }
 
 /// A caller that names no cluster, so that nodes of both the old and the new one answer it.

@@ -99,6 +99,33 @@ impl Backfiller {
         Ok(true)
     }
 
+    /// Fetches from the callee what this node lacks, for as long as `goes_on` says so. It gives nothing
+    /// up, so the node need not be serving.
+    pub fn borrow(
+        store: &Store,
+        mut call: Box<dyn Call>,
+        goes_on: impl Fn() -> bool,
+    ) -> Result<(), Fatal> {
+        let Ok(theirs) = Holdings::ask(store, &mut *call) else {
+            return Ok(());
+        };
+        let skipped = store.state().skipped();
+        fill_skipped(&store.history, skipped)?;
+        let mut fetcher = Self::default();
+        let mut next = Some(Visit {
+            peer: NodeId::default(),
+            call,
+            offered: theirs.held,
+            part: None,
+        });
+        while let Some(visit) = next.take_if(|_| goes_on()) {
+            fetcher.fetch(store, visit, Duration::ZERO)?;
+            next = fetcher.visit.take();
+        }
+        let part = next.and_then(|it| it.part);
+        part.map_or(Ok(()), |mut it| Ok(it.keep(&store.history)?))
+    }
+
     /// Room may never come, so the node does not stay unready for it.
     fn await_room(&mut self, store: &Store, now: Duration) {
         self.rest_until = now + FULL_DISK_DELAY;

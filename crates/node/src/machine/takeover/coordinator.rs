@@ -1,6 +1,6 @@
 //! The operator's side of a takeover. Each step reads the survivors' state, and does what is missing.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{collections::BTreeSet, io, mem::replace, time::Duration};
 
 use tidewater_consensus::FORMAT;
 use tidewater_state::{Beginning, Unsettled};
@@ -16,6 +16,10 @@ use crate::machine::{Call, Description, Identity, Stage, describe};
 const MAX_SURVIVORS: usize = 9;
 /// How long the finding that the old majority is gone holds, before the members are asked again.
 const CHECK_LIFE: Duration = Duration::from_secs(5);
+/// How long the cluster stays down so that the founder can fetch history. Only old watches need that.
+const BORROW_LIMIT: Duration = Duration::from_secs(30);
+/// How often in a row the founder may fetch nothing from all the others, before it does without.
+const VAIN_BORROWINGS: u32 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub struct TakeoverOptions {
@@ -152,6 +156,14 @@ pub struct Coordinator {
     adopted: Option<ClusterId>,
     /// When the old majority was last found to be gone.
     checked_at: Option<Duration>,
+    borrowing: Option<Borrowing>,
+}
+
+/// How the founder's fetching of history has gone.
+struct Borrowing {
+    began: Duration,
+    missing_revisions: i64,
+    vain_tries: u32,
 }
 
 /// A survivor that has answered in this step.
@@ -164,6 +176,7 @@ struct Contact {
     is_converting: bool,
     newest_format: u32,
     is_stranded: bool,
+    missing_revisions: i64,
 }
 
 impl Contact {
@@ -179,6 +192,7 @@ impl Contact {
             is_converting: report.is_converting,
             newest_format: report.newest_format,
             is_stranded: report.is_stranded,
+            missing_revisions: report.missing_revisions,
         })
     }
 
@@ -225,6 +239,7 @@ impl Coordinator {
             options,
             adopted: None,
             checked_at: None,
+            borrowing: None,
         })
     }
 
@@ -257,7 +272,8 @@ impl Coordinator {
             return Err(TakeoverRefusal::OtherRelease(other.url.clone()));
         }
 
-        let is_leaving = |it: &&Contact| (it.record.as_ref()).is_some_and(|it| it.phase() == Phase::Leaving);
+        let is_leaving =
+            |it: &&Contact| (it.record.as_ref()).is_some_and(|it| it.phase() == Phase::Leaving);
         if let Some(late) = contacts.iter().find(is_leaving) {
             return Ok(self.wait(&contacts, format!("{}: it has yet to restart", late.url)));
         }
@@ -295,6 +311,13 @@ impl Coordinator {
         }
 
         let old = common_cluster(&contacts)?;
+        let is_led = contacts.iter().any(|it| it.is_led_in(old.cluster));
+        if begun.is_none()
+            && !is_led
+            && let Some(reason) = self.gather_history(&mut contacts, now)
+        {
+            return Ok(TakeoverProgress::Waiting(reason));
+        }
         if begun.is_none() || self.checked_at.is_none_or(|at| now >= at + CHECK_LIFE) {
             check_majority_is_gone(dial, &contacts, &old)?;
             self.checked_at = Some(now);
@@ -315,6 +338,37 @@ impl Coordinator {
             true => TakeoverProgress::Joining(reason),
             false => TakeoverProgress::Waiting(reason),
         }
+    }
+
+    /// Has the future founder fetch the history that it lacks, since the others are about to set theirs
+    /// aside. Says what it waits for, unless that is over.
+    fn gather_history(&mut self, contacts: &mut [Contact], now: Duration) -> Option<String> {
+        let id = best_of(contacts.iter().map(|it| &it.survivor))?.id;
+        let others = contacts.iter().filter(|it| it.survivor.id != id);
+        let lenders = Vec::from_iter(others.map(|it| it.url.clone()));
+        let founder = contacts.iter_mut().find(|it| it.survivor.id == id)?;
+        let missing_revisions = founder.missing_revisions;
+        if missing_revisions == 0 || lenders.is_empty() {
+            return None;
+        }
+        let so_far = self.borrowing.get_or_insert(Borrowing {
+            began: now,
+            missing_revisions: 0,
+            vain_tries: 0,
+        });
+        let is_same =
+            replace(&mut so_far.missing_revisions, missing_revisions) == missing_revisions;
+        so_far.vain_tries = if is_same { so_far.vain_tries + 1 } else { 0 };
+        if so_far.vain_tries >= VAIN_BORROWINGS || now >= so_far.began + BORROW_LIMIT {
+            return None;
+        }
+        // The next step shows what has come of it.
+        let _ = (lenders.into_iter())
+            .try_for_each(|url| send(&mut *founder.call, Some(Action::Borrow(url))).map(drop));
+        Some(format!(
+            "{}: it is fetching history from the others",
+            founder.url
+        ))
     }
 
     /// Has the stranded survivors return to their pledges, if the operator abandons their `plan`.
@@ -423,10 +477,7 @@ impl Coordinator {
             return Err(TakeoverRefusal::OlderRelease);
         }
         let survivors = Vec::from_iter(contacts.iter().map(|it| it.survivor.clone()));
-        // Raft's order. A deposed leader's log may be longer, and still lack committed entries.
-        let founder = (survivors.iter().filter(|it| it.can_found))
-            .max_by_key(|it| (it.last_term, it.last_index, it.has_all_history))
-            .ok_or(TakeoverRefusal::NoData)?;
+        let founder = best_of(&survivors).ok_or(TakeoverRefusal::NoData)?;
         let Beginning { jump, hold } = inheritance(&survivors).settle(
             now,
             self.options.min_revision,
@@ -522,12 +573,20 @@ fn leave_out_the_silent(dial: Dial, member: &mut Contact) -> String {
     }
 }
 
+/// The one to found the successor, by Raft's order. A deposed leader's log may be longer, and still lack
+/// committed entries.
+fn best_of<'a>(survivors: impl IntoIterator<Item = &'a Survivor>) -> Option<&'a Survivor> {
+    (survivors.into_iter().filter(|it| it.can_found))
+        .max_by_key(|it| (it.last_term, it.last_index, it.has_all_history))
+}
+
 /// The plan that has stranded a listed node, unless another has its successor's data.
 fn plan_of_the_stranded(contacts: &[Contact]) -> Option<Plan> {
     let stranded = contacts.iter().find(|it| it.is_stranded)?;
     let plan = &stranded.record.as_ref()?.plan;
     let has_data = |it: &Contact| {
-        it.survivor.id == plan.founder || (it.identity().cluster == plan.successor() && !it.is_stranded)
+        it.survivor.id == plan.founder
+            || (it.identity().cluster == plan.successor() && !it.is_stranded)
     };
     (!contacts.iter().any(has_data)).then(|| plan.clone())
 }

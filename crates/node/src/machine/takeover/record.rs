@@ -280,12 +280,15 @@ pub(super) struct Report {
     /// See [`stranded`](super::stranded).
     #[prost(bool, tag = "8")]
     pub is_stranded: bool,
+    /// How many revisions its history lacks. Zero unless it runs, and so can fetch them.
+    #[prost(int64, tag = "9")]
+    pub missing_revisions: i64,
 }
 
 #[derive(Clone, Message)]
 pub(crate) struct TakeoverCall {
     /// `None` only asks for the report.
-    #[prost(oneof = "Action", tags = "1, 2, 3, 4, 5")]
+    #[prost(oneof = "Action", tags = "1, 2, 3, 4, 5, 6")]
     pub(super) action: Option<Action>,
 }
 
@@ -311,6 +314,9 @@ pub(super) enum Action {
     /// Tells a stranded survivor to leave the successor with this id.
     #[prost(fixed64, tag = "5")]
     TurnBack(u64),
+    /// Has the future founder fetch some of the history that it lacks from the survivor at this URL.
+    #[prost(string, tag = "6")]
+    Borrow(String),
 }
 
 #[derive(Clone, Message)]

@@ -19,8 +19,8 @@ use super::{
 use crate::{
     Fatal, NodeConfig, StartError,
     machine::{
-        CHECKPOINT_FOLDER, Description, Disks, Enrolled, Identity, Request, Response, Stage, Tuning,
-        protocol::calls::Question, recover,
+        CHECKPOINT_FOLDER, Description, Disks, Enrolled, Identity, Request, Response, Stage,
+        Tuning, protocol::calls::Question, recover,
     },
 };
 

@@ -108,8 +108,8 @@ impl Enrolment {
     /// Another cluster may have used the revisions of the time since, and the first jump would not pass
     /// them. `time` counts from 1970. Call it before each step.
     pub fn check_epoch(&self, time: Duration) -> Result<(), StartError> {
-        let is_unfounded = matches!(self.goal, Goal::Found { has_data: true, .. })
-            && self.stamp.record.is_none();
+        let is_unfounded =
+            matches!(self.goal, Goal::Found { has_data: true, .. }) && self.stamp.record.is_none();
         let age = (self.identity.epoch).map_or(Duration::ZERO, |it| time.saturating_sub(it));
         if is_unfounded && age > LONGEST_WAIT {
             return Err(StartError::Config(format!(
