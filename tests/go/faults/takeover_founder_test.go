@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -59,8 +60,45 @@ func (s *site) watchFromTheStart(node *cluster.Node) error {
 	})
 }
 
+// linkedLog makes a node's log/ a link to another mount.
+func linkedLog(t *testing.T) func(*cluster.Node) {
+	device := func(path string) uint64 {
+		var status syscall.Stat_t
+		require.NoError(t, syscall.Stat(path, &status))
+		return status.Dev
+	}
+	return func(node *cluster.Node) {
+		require.NoError(t, os.MkdirAll(node.DataDir, 0o700))
+		mount := "/dev/shm"
+		if device(mount) == device(node.DataDir) {
+			mount = "/var/tmp"
+		}
+		folder, err := os.MkdirTemp(mount, "tidewater-log-")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = os.RemoveAll(folder) })
+		require.NoError(t, os.Symlink(folder, filepath.Join(node.DataDir, "log")))
+	}
+}
+
+func TestSurvivorWhoseLogIsOnAnotherMountJoinsAndKeepsItsOldFiles(t *testing.T) {
+	s := openSite(t, 3, linkedLog(t))
+	founder, other := s.addReplica(), s.nodes[2]
+	s.write(s.nodes[0], "before", 10)
+	s.outrun(founder, other)
+	cluster.Kill(s.nodes[:2]...)
+	s.start(other)
+	result, err := s.takeOver([]*cluster.Node{founder, other})
+	s.must(err)
+	s.serve(founder, other)
+
+	aside, backup := "superseded-"+result.Predecessor, filepath.Join(t.TempDir(), "backup")
+	tidewater(t, "backup", backup, "--from-data-dir="+filepath.Join(other.DataDir, aside), "--wal-dir="+filepath.Join(other.DataDir, "log", aside))
+	require.Contains(t, tidewater(t, "backup", "verify", backup), " 10 keys")
+}
+
 func TestSurvivorTakesOverAgainIfTheFounderDiesBeforeItHasCopiedTheData(t *testing.T) {
-	for name, option := range map[string]func(*cluster.Node){"one folder": shortLog, "a separate log": separateLog} {
+	layouts := map[string]func(*cluster.Node){"one folder": shortLog, "a separate log": separateLog, "a linked log": linkedLog(t)}
+	for name, option := range layouts {
 		t.Run(name, func(t *testing.T) {
 			s := openSite(t, 3, option)
 			founder, other := s.addReplica(), s.nodes[2]

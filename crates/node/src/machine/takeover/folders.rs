@@ -1,6 +1,6 @@
 //! Exchanges the old cluster's files for the successor's. Each function can be repeated after a crash.
 
-use std::sync::Arc;
+use std::{io::ErrorKind, sync::Arc};
 
 use prost::Message;
 use tidewater_consensus::{FORMAT, Member, Membership};
@@ -121,7 +121,7 @@ fn aside_of(cluster: u64) -> String {
 }
 
 /// Moves a survivor's files of `cluster` into `superseded-ID`, which `backup --from-data-dir` can read.
-/// A log in a `--wal-dir` goes into a folder of that name there.
+/// A log in a `--wal-dir` goes into a folder of that name there, as do the files of any other mount.
 pub(super) fn set_aside(disks: &Disks, cluster: u64) -> Result<(), StorageError> {
     let aside = aside_of(cluster);
     disks.mark_log_closed()?;
@@ -131,7 +131,12 @@ pub(super) fn set_aside(disks: &Disks, cluster: u64) -> Result<(), StorageError>
         source.sync_folder()?;
         for file in source.list()? {
             let path = format!("{name}/{file}");
-            disks.data.rename(&path, &format!("{aside}/{path}"))?;
+            match disks.data.rename(&path, &format!("{aside}/{path}")) {
+                Err(StorageError::Io(_, error)) if error.kind() == ErrorKind::CrossesDevices => {
+                    move_into(&source, &aside, &file)?;
+                }
+                moved => moved?,
+            }
         }
         [&target, &disks.data, &source]
             .into_iter()
@@ -143,13 +148,27 @@ pub(super) fn set_aside(disks: &Disks, cluster: u64) -> Result<(), StorageError>
     ] {
         source.sync_folder()?;
         for file in files {
-            let target = source.folder(&aside)?;
-            source.rename(&file, &format!("{aside}/{file}"))?;
-            target.sync_folder()?;
+            move_into(source, &aside, &file)?;
         }
         source.sync_folder()?;
     }
     Ok(())
+}
+
+fn move_into(folder: &Arc<dyn Disk>, inner: &str, file: &str) -> Result<(), StorageError> {
+    let target = folder.folder(inner)?;
+    folder.rename(file, &format!("{inner}/{file}"))?;
+    target.sync_folder()
+}
+
+/// Moves every file of `inner` up into `folder`.
+fn move_out_of(folder: &Arc<dyn Disk>, inner: &str) -> Result<(), StorageError> {
+    let source = folder.folder(inner)?;
+    for file in source.list()? {
+        folder.rename(&format!("{inner}/{file}"), &file)?;
+    }
+    folder.sync_folder()?;
+    source.sync_folder()
 }
 
 /// Whether the files that a survivor has set aside for `plan` are still there.
@@ -174,16 +193,10 @@ pub(super) fn put_back(disks: &Disks, cluster: u64) -> Result<(), StorageError> 
         [&target, &disks.data, &source]
             .into_iter()
             .try_for_each(|folder| folder.sync_folder())?;
+        move_out_of(&target, &aside)?;
     }
-    for target in [&disks.log, &disks.data] {
-        let source = target.folder(&aside)?;
-        for file in source.list()? {
-            target.rename(&format!("{aside}/{file}"), &file)?;
-        }
-        target.sync_folder()?;
-        source.sync_folder()?;
-    }
-    Ok(())
+    move_out_of(&disks.log, &aside)?;
+    move_out_of(&disks.data, &aside)
 }
 
 /// The node's own files in the log's folder. A `--wal-dir` may hold the operator's too.
