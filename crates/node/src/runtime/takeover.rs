@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::Arc,
+    thread::ScopedJoinHandle,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
@@ -27,6 +28,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// To one lost member. It is more than begin while a dial times out.
+const MAX_OPEN_CALLS: usize = 12;
 /// How often a member of a takeover before format 6 looks whether its notice has been shared.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a survivor fetches history for one call, which must be answered in time.
@@ -119,12 +122,22 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
     let Some(fence) = Fence::load(&shared.store)? else {
         return Ok(());
     };
-    let keep_calling = |url: &String| {
-        while fence.covers(&shared.store, url, now()) && shared.pause(POLL_INTERVAL) {
-            if let Ok(mut call) = dial(&caller, url) {
-                fence.announce(&shared.store, &mut *call);
-            }
+    let call = |url: &String| {
+        if let Ok(mut call) = dial(&caller, url) {
+            fence.announce(&shared.store, &mut *call);
         }
+    };
+    // A call to a dark machine takes a second to fail, which is time enough for it to return and serve.
+    let keep_calling = |url: &String| {
+        std::thread::scope(|scope| {
+            let mut calls: Vec<ScopedJoinHandle<()>> = Vec::new();
+            while fence.covers(&shared.store, url, now()) && shared.pause(POLL_INTERVAL) {
+                calls.retain(|it| !it.is_finished());
+                if calls.len() < MAX_OPEN_CALLS {
+                    calls.extend(std::thread::Builder::new().spawn_scoped(scope, || call(url)));
+                }
+            }
+        });
     };
     std::thread::scope(|scope| {
         for url in fence.lost_urls() {

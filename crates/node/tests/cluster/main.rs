@@ -17,5 +17,6 @@ mod resuming;
 mod salvage;
 mod serving;
 mod space;
+mod successor;
 mod support;
 mod tls;
