@@ -12,12 +12,16 @@ use smallvec::SmallVec;
 
 use crate::numbers::{MAX_DIGITS, in_digits};
 
+/// How many digits Lua's JSON encoder keeps of a number.
+const LUA_DIGITS: usize = 14;
+
 /// Takes line breaks out of base64, and writes a number such as `6e1` in digits.
 pub(super) fn normalize(kind: MessageDescriptor, json: &[u8]) -> serde_json::Result<Cow<'_, [u8]>> {
     let respelt = RefCell::default();
     let walk = Walk {
         kind: Kind::Message(kind),
         is_list: false,
+        is_watch_start: false,
         respelt: &respelt,
     };
     walk.deserialize(&mut serde_json::Deserializer::from_slice(json))?;
@@ -41,6 +45,7 @@ pub(super) fn normalize(kind: MessageDescriptor, json: &[u8]) -> serde_json::Res
 struct Walk<'a, 'json> {
     kind: Kind,
     is_list: bool,
+    is_watch_start: bool,
     respelt: &'a RefCell<Vec<(&'json str, String)>>,
 }
 
@@ -61,7 +66,10 @@ impl<'json> DeserializeSeed<'json> for Walk<'_, 'json> {
             Kind::Enum(_) if !is_plain_number(old) => in_digits(old),
             Kind::Int64 | Kind::Uint64 if !is_plain_number(old) && old != "null" => {
                 let text = string().unwrap_or_else(|| old.to_owned());
-                Some(quoted(in_digits(&text).unwrap_or(text)))
+                let least = self.is_watch_start.then(|| least_that_lua_writes_as(old));
+                Some(quoted(
+                    least.flatten().or_else(|| in_digits(&text)).unwrap_or(text),
+                ))
             }
             _ => None,
         };
@@ -104,11 +112,24 @@ impl<'json> Visitor<'json> for Walk<'_, 'json> {
             fields.next_value_seed(Self {
                 kind: field.kind(),
                 is_list: field.is_list(),
+                is_watch_start: field.full_name()
+                    == "etcdserverpb.WatchCreateRequest.start_revision",
                 ..self
             })?;
         }
         Ok(())
     }
+}
+
+/// If Lua may have rounded a long number to `json`, the least that it can have been. A watch from
+/// there may repeat changes, where one from `json` could skip some.
+fn least_that_lua_writes_as(json: &str) -> Option<String> {
+    let (mantissa, _) = json.split_once("e+")?;
+    let digits = in_digits(json)?;
+    let dropped = digits.len().checked_sub(LUA_DIGITS + 1)?;
+    let number = digits.parse::<i64>().ok().filter(|it| *it > 0)?;
+    let half = 5 * 10i64.pow(dropped as u32);
+    (mantissa.replace('.', "").len() <= LUA_DIGITS).then(|| (number - half).to_string())
 }
 
 /// Whether it is digits, in quotes or too few to overflow.
@@ -152,6 +173,25 @@ mod tests {
             ("true", None),
         ] {
             assert_eq!(id(number), expected, "{number}");
+        }
+    }
+
+    #[test]
+    fn a_watch_whose_start_lua_has_rounded_skips_nothing() {
+        for (number, expected) in [
+            ("1.8000000000001e+15", 1_800_000_000_000_050_i64),
+            ("1.8e+14", 179_999_999_999_995),
+            ("1.8e+13", 18_000_000_000_000),
+            ("1.80000000000011e+15", 1_800_000_000_000_110),
+            ("1800000000000100", 1_800_000_000_000_100),
+            ("\"1.8e+15\"", 1_800_000_000_000_000),
+            ("-1.8e+15", -1_800_000_000_000_000),
+        ] {
+            let json = format!(r#"{{"create_request": {{"start_revision": {number}}}}}"#);
+            let exact = format!(r#"{{"create_request": {{"start_revision": "{expected}"}}}}"#);
+            let [found, exact] =
+                [json, exact].map(|it| request_from_json(Method::Watch, it.as_bytes()).unwrap());
+            assert_eq!(found, exact, "{number}");
         }
     }
 
