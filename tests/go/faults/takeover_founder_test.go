@@ -96,6 +96,18 @@ func TestSurvivorWhoseLogIsOnAnotherMountJoinsAndKeepsItsOldFiles(t *testing.T) 
 	require.Contains(t, tidewater(t, "backup", "verify", backup), " 10 keys")
 }
 
+func TestSurvivorStartsWithADamagedRecordOfItsTakeover(t *testing.T) {
+	s := openSite(t, 1)
+	survivor := s.addReplica()
+	s.nodes[0].Kill()
+	_, err := s.takeOver([]*cluster.Node{survivor})
+	s.must(err)
+	survivor.Kill()
+	s.must(os.Truncate(filepath.Join(survivor.DataDir, "takeover"), 0))
+	s.start(survivor)
+	s.serve(survivor)
+}
+
 func TestSurvivorTakesOverAgainIfTheFounderDiesBeforeItHasCopiedTheData(t *testing.T) {
 	layouts := map[string]func(*cluster.Node){"one folder": shortLog, "a separate log": separateLog, "a linked log": linkedLog(t)}
 	for name, option := range layouts {

@@ -15,6 +15,9 @@ use crate::{
 };
 
 const FILE: &str = "takeover";
+/// No peer knows this node's phase, so only a second copy can make up for damage. It is written first,
+/// and so is never behind.
+const SPARE_FILE: &str = "takeover-spare";
 
 /// One survivor, and how far its log went when it was inspected.
 #[derive(Clone, PartialEq, Message)]
@@ -225,11 +228,36 @@ pub(super) struct Record {
 
 impl Record {
     pub fn load(data: &Arc<dyn Disk>) -> Result<Option<Self>, Fatal> {
-        let decode = |bytes: &[u8]| Self::decode(bytes).map_err(|it| Fatal::unreadable(FILE, it));
-        read_small_file(data, FILE)?
+        match Self::read(data, FILE) {
+            Err(damage @ Fatal::Storage(StorageError::Damaged { .. })) => {
+                (Self::read(data, SPARE_FILE).ok().flatten().map(Some)).ok_or(damage)
+            }
+            loaded => loaded,
+        }
+    }
+
+    fn read(data: &Arc<dyn Disk>, file: &str) -> Result<Option<Self>, Fatal> {
+        let decode = |bytes: &[u8]| Self::decode(bytes).map_err(|it| Fatal::unreadable(file, it));
+        read_small_file(data, file)?
             .as_deref()
             .map(decode)
             .transpose()
+    }
+
+    /// Puts both copies on the device, and mends a damaged one if there is room. The folder may have
+    /// just been copied, or the last process killed before it synced a name.
+    pub fn make_durable(&self, data: &Arc<dyn Disk>) -> Result<(), StorageError> {
+        for file in [SPARE_FILE, FILE] {
+            let outcome = match Self::read(data, file) {
+                Ok(Some(found)) if found == *self => data.open(file)?.sync(),
+                _ => write_small_file(data, file, &self.encode_to_vec()),
+            };
+            match outcome {
+                Ok(()) | Err(StorageError::Full(_)) => {}
+                failure => return failure,
+            }
+        }
+        data.sync_folder()
     }
 
     pub fn load_existing(data: &Arc<dyn Disk>) -> Result<Self, Fatal> {
@@ -237,6 +265,7 @@ impl Record {
     }
 
     pub fn save(&self, data: &Arc<dyn Disk>) -> Result<(), StorageError> {
+        write_small_file(data, SPARE_FILE, &self.encode_to_vec())?;
         write_small_file(data, FILE, &self.encode_to_vec())
     }
 
@@ -249,7 +278,10 @@ impl Record {
     }
 
     pub fn remove(data: &Arc<dyn Disk>) -> Result<(), StorageError> {
-        data.remove(FILE)?;
+        match data.remove(SPARE_FILE) {
+            Ok(()) | Err(StorageError::NotFound(_)) => data.remove(FILE)?,
+            failure => return failure,
+        }
         data.sync_folder()
     }
 
@@ -331,4 +363,27 @@ pub(super) struct Pledge {
 pub(super) fn send(call: &mut dyn Call, action: Option<Action>) -> io::Result<Report> {
     let answer = ask(call, Question::Takeover(Box::new(TakeoverCall { action })))?;
     Report::decode(answer).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_storage::MemDisk;
+
+    use super::*;
+
+    #[test]
+    fn either_copy_of_the_record_mends_the_other() {
+        let memory = MemDisk::new();
+        let (disk, mut record) = (memory.disk(), Record::default());
+        record.advance(Phase::Done, &disk).unwrap();
+        for file in [FILE, SPARE_FILE, FILE] {
+            memory.damage(file, 0, 1);
+            let found = Record::load(&disk).unwrap().unwrap();
+            assert_eq!(found, record);
+            found.make_durable(&disk).unwrap();
+        }
+        memory.damage(FILE, 0, 1);
+        memory.damage(SPARE_FILE, 0, 1);
+        assert!(Record::load(&disk).is_err());
+    }
 }

@@ -214,11 +214,10 @@ impl PledgedNode {
         {
             return Err(Fatal::TakeoverIsCommitted(successor));
         }
+        (record.iter()).try_for_each(|it| it.make_durable(&disks.data))?;
         let Some(record) = record.filter(|it| it.phase() != Phase::Done) else {
             return Ok(None);
         };
-        // The last process may have been killed between saving the record and syncing its name.
-        disks.data.sync_folder()?;
         let is_withdrawn = config.ignore_successor == Some(record.plan.successor());
         if is_withdrawn && record.phase() == Phase::Pledged {
             Record::remove(&disks.data)?;
