@@ -15,7 +15,7 @@ An empty node of an older release is still refused, since it would go on to join
 
 **Cost.** A trial that still runs 0.4.0 is now seen by a cluster in format 6 too, so `0.4/raft3-2` no longer ends with the upgrade. A backup of 0.4.0 needs one more flag if none of its founders is left.
 
-**Left.** A founder keeps its id when it moves, so a restore at its former address is not refused (`0.4/fix9-2`, found by a tester's script). Asking for the flag with every such backup would mend that, and was not tried.
+**Left.** A founder keeps its id when it moves, so a restore at its former address is not refused (`0.4/fix9-2`, found by a tester's script). Asking for the flag with every such backup [has mended that](bug-restore-at-a-former-address.md).
 
 A member of 0.4.0 that has a leader goes on beside a successor that only it has found. That is its own rule, and such a backup gives the successor nobody to call.
 

@@ -1,0 +1,13 @@
+# The old majority served before its successor's call arrived
+
+**Found by** following the guide (sites-1), and a tester's script (`0.4/takeover-5`). [Two](bug-lost-site-returns.md) [entries](bug-paused-site-serves.md) have the earlier fixes.
+
+**What has no fix.** Take an old majority that hears nothing from the survivors. In one world they are dead, and it must commit, by P8. In the other they have taken over, and are cut off or slow. It has the same disks and gets the same messages in both, so it commits in both. Waiting longer only moves the moment. `tests/known-bugs/takeover/old_majority_returns.py` shows this.
+
+**What had one.** Only replicas had survived, every link was up, and the voters started just as their machines stopped dropping packets. They acknowledged writes in 4 runs of 6, up to 147 of them. Each call to a dark machine took a second to fail, and the next waited for it.
+
+**Fix.** A call begins every tenth of a second, whatever has become of the last. Writes were then acknowledged in 2 runs of 18, up to 30.
+
+**Cost.** Up to 12 open calls to each lost member, for 30 days.
+
+**Test.** `a_lost_member_is_called_again_while_earlier_calls_hang`.
