@@ -505,3 +505,13 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A stranger's chain cost up to 100 signature checks](bug-strangers-chain.md)
 - [The second of two upgrades hung at its first node](bug-second-upgrade-hung.md)
 - [Whoever can write to an archive can forge a backup](bug-forged-backup.md)
+- [A restore at a moved founder's first address stopped nobody](bug-restore-at-a-former-address.md)
+- [A takeover on a cloned machine stopped production](bug-takeover-guessed-its-purpose.md)
+- [A half-filled 0.1.0 replica was saved with only a warning](bug-old-replica-saved-unasked.md)
+- [Tokens after a late first start, or after a file that predates a jump](bug-first-start-long-after-the-epoch.md)
+- [Giving a member a trial's address stopped the cluster](bug-member-given-a-trials-address.md)
+- [Survivors could not take over again once their founder had died](bug-stranded-survivors.md)
+- [A takeover dropped history that a survivor had](bug-takeover-dropped-a-survivors-history.md)
+- [A survivor exited on a log disk at `log/`, or on a damaged record](bug-survivors-files.md)
+- [Lua's watches skipped changes where revisions stay long](bug-lua-skipped-changes.md)
+- [The old majority served before its successor's call arrived](bug-old-majority-before-the-call.md)
