@@ -300,12 +300,18 @@ async fn each_releases_backup_restores_whole() {
 /// After a lost majority, the survivor that holds the most may be a voter or a replica.
 #[tokio::test]
 async fn each_releases_voter_and_replica_are_backed_up_from_their_folders() {
-    for recording in (1..=5).map(Recording::unpack) {
+    for format in 1..=5 {
+        let recording = Recording::unpack(format);
         for survivor in ["n3", "r1"] {
             let folder = recording.dir.path().join(survivor);
             let backup = folder.with_extension("backup");
             let mut command = tidewater(["backup"]);
-            succeed(command.arg(&backup).arg("--from-data-dir").arg(folder));
+            command.arg(&backup).arg("--from-data-dir").arg(folder);
+            if (format, survivor) == (1, "r1") {
+                assert!(fail(&mut command, 1).contains("did not record whether"));
+                command.arg("--accept-loss");
+            }
+            succeed(&mut command);
             recording.assert_restores_whole(&backup).await;
         }
     }
