@@ -145,6 +145,10 @@ impl SurveyState {
         self.doubt = self.doubt.max(LogDoubt::Outrun);
     }
 
+    pub fn note_rolled_back(&mut self) {
+        self.doubt = LogDoubt::RolledBack;
+    }
+
     /// A later run of this log that is known elsewhere raises `doubt`, unless the log has lost its count.
     pub(crate) fn unless_count_erased(&self, doubt: LogDoubt) -> LogDoubt {
         match self.is_count_erased {

@@ -141,6 +141,7 @@ impl Core {
             tracing::info!(%leader, "lost touch with the leader");
             self.give_up_on(leader);
         }
+        self.adopt_promotion_that_both_hold();
         if !self.is_due(self.election.stand_at + self.wait_for_syncs() + self.reluctance()) {
             return;
         }

@@ -2,6 +2,9 @@
 //!
 //! Changes take effect when committed, one at a time. A log that holds two of them therefore
 //! proves that the first is committed, which keeps a candidate from standing two changes behind.
+//!
+//! One of two voters cannot elect anybody. So the leader of two sends the promotion of a third only once
+//! it has synced it. The other voter then needs no news of the commit: both have the entry.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -13,7 +16,9 @@ use super::Core;
 use crate::health::Successor;
 use crate::proto::{self, Body};
 use crate::raft::State;
-use crate::{Committed, Content, Event, FORMAT, Membership, Message, Occupant, Output, Refusal};
+use crate::{
+    Committed, Content, Event, FORMAT, Membership, Message, Occupant, Output, Position, Refusal,
+};
 
 #[derive(Default)]
 pub struct Members {
@@ -44,6 +49,8 @@ pub struct Members {
     unsaved: Vec<(LogIndex, u64)>,
     /// The version that ended this incarnation's wait for its vote.
     voter_since: u64,
+    /// An entry, at or after a third voter's promotion, that its own term's leader had synced.
+    synced_by_leader: Option<Position>,
 }
 
 impl Members {
@@ -96,6 +103,30 @@ impl Members {
     /// Whether a change that leaves two voters has yet to commit.
     pub fn awaits_a_pair(&self) -> bool {
         (self.logged.iter()).any(|(_, next)| next.voters().count() == 2)
+    }
+
+    /// The change that gives two voters a third, and its index, while it is not known to be committed.
+    fn logged_third_voter(&self) -> Option<&(LogIndex, Membership)> {
+        let is_pair = self.current.format >= 6 && self.current.voters().count() == 2;
+        (self.logged.front()).filter(|(_, next)| is_pair && next.voters().count() == 3)
+    }
+
+    /// Whether a leader must sync its entries before it sends them.
+    pub fn is_promoting_third_voter(&self) -> bool {
+        self.logged_third_voter().is_some()
+    }
+
+    /// Takes the end of an accepted append, whose leader knew `version` of the membership.
+    pub fn note_append(&mut self, last: Position, version: u64) {
+        let covers = |(index, _): &(LogIndex, _)| *index <= last.index;
+        if version == self.current.version && self.logged_third_voter().is_some_and(covers) {
+            self.synced_by_leader = Some(last);
+        }
+    }
+
+    /// The leader may have restarted on a disk that has lost the entry.
+    pub fn forget_leaders_sync(&mut self) {
+        self.synced_by_leader = None;
     }
 
     /// The newest version in the log, committed or not.
@@ -246,6 +277,20 @@ impl Core {
             if let Some((index, membership)) = self.members.logged.pop_front() {
                 self.adopt_logged_members(index, membership);
             }
+        }
+    }
+
+    /// For one of two voters that has lost its leader. It leaves the commit index alone, since that
+    /// leader could still confirm a read at a lower one.
+    pub(super) fn adopt_promotion_that_both_hold(&mut self) {
+        let is_synced_here =
+            |last: &mut Position| last.index <= self.raft.synced() && self.raft.log().holds(*last);
+        if let Some(last) = self.members.synced_by_leader.take_if(is_synced_here)
+            && self.raft.is_voter()
+            && let Some((index, next)) = self.members.logged_third_voter()
+            && *index <= last.index
+        {
+            self.adopt_members(next.clone());
         }
     }
 

@@ -56,7 +56,7 @@ use crate::raft::{Raft, State};
 use crate::timing::Timing;
 use crate::{
     ApplyTime, Committed, Config, Event, FORMAT, LogDoubt, Message, Origin, Output, Position,
-    Recovered, Role, Status, SurveyState, TermNonces,
+    Recovered, Role, RunId, Status, SurveyState, TermNonces,
 };
 
 /// One member or replica. Give it any number of inputs, then call [`poll`](Self::poll) once.
@@ -94,9 +94,12 @@ pub struct Core {
     cooldowns: Cooldowns,
     sites: Sites,
     role: RoleState,
-    /// The last term that this node has led since it started, and the entry that it inherited.
+    /// The last term that this node has led since it started, and the last entry that may count as
+    /// committed without its knowledge.
     last_led: Option<(Term, Position)>,
     survey_state: SurveyState,
+    /// The last run in which this voter passed on the word of witnesses.
+    witnessed_run: Option<RunId>,
     settling: Option<Settling>,
     upstream: Upstream,
     reads: Reads,
@@ -188,6 +191,7 @@ impl Core {
                 false => RoleState::Recovering(Box::new(Recovery::new(copied, meets_note))),
             },
             survey_state,
+            witnessed_run: None,
             settling: None,
             upstream: Upstream::new(origin, applied.term, config.limits),
             reads: Reads::default(),

@@ -88,11 +88,11 @@ impl Core {
             .then(|| recovery.gate.wait(&self.asker(recovery)))?
     }
 
-    /// Takes no more part until a new survey has passed, as after a reboot.
-    pub(super) fn survey_again(&mut self) {
+    /// Takes no more part until a new survey has passed: as after a reboot, or as if it met its note.
+    pub(super) fn survey_again(&mut self, meets_note: bool) {
         let copied = (self.role.recovery()).is_some_and(|recovery| recovery.copied);
         self.become_follower(self.term());
-        self.role = RoleState::Recovering(Box::new(Recovery::new(copied, false)));
+        self.role = RoleState::Recovering(Box::new(Recovery::new(copied, meets_note)));
     }
 
     pub(super) fn may_take_part(&self) -> bool {
@@ -253,6 +253,10 @@ impl Core {
                  member has is lost"
             );
         }
+        let has_witnesses = !matches!(pass.grounds, Grounds::RestartNote | Grounds::Vouched);
+        if has_witnesses && self.raft.is_voter() && !self.other_voters().is_empty() {
+            self.witnessed_run = Some(self.survey_state.own_run);
+        }
         self.count(Event::Passed(pass.grounds));
         self.become_follower(self.term().max(pass.term));
         if pass.grounds != Grounds::RestartNote || !notes_are_proof(&self.members.current) {
@@ -282,6 +286,9 @@ impl Core {
         {
             let soon = self.now + self.config.heartbeat / 16;
             recovery.next_survey = recovery.next_survey.min(soon);
+        }
+        if self.members.current.is_voter(from) {
+            self.members.forget_leaders_sync();
         }
         // If it was the leader, it has restarted since.
         self.doubt_leader(from);

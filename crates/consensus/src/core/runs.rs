@@ -10,6 +10,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use super::recovery::Recovery;
+use crate::gate::notes_are_proof;
 use crate::proto::{Body, Runs};
 use crate::raft::State;
 use crate::{Event, LogDoubt, RestartNote, RunId};
@@ -28,13 +29,14 @@ impl Core {
     /// [`poll`](Self::poll), store it before acting on any output: those may acknowledge the writes
     /// that it counts. It is `None` until the log has caught up, or has met an earlier note.
     pub fn restart_note(&self) -> Option<RestartNote> {
-        (self.role.recovery().is_none_or(Recovery::meets_note) && !self.config.replica).then_some(
-            RestartNote {
-                run: self.survey_state.own_run,
-                writes: self.durability.synced_writes,
-                was_detached: false,
-            },
-        )
+        let run = self.survey_state.own_run;
+        let is_met = self.role.recovery().is_none_or(Recovery::meets_note)
+            && self.durability.synced_survey_state.own_run == run;
+        (is_met && !self.config.replica).then_some(RestartNote {
+            run,
+            writes: self.durability.synced_writes,
+            was_detached: false,
+        })
     }
 
     /// Records that `peer` is in `run`. If that run has been displaced, tells the peer so instead,
@@ -99,7 +101,11 @@ impl Core {
 
     /// Another run of this log may have acknowledged what this one lacks, so it surveys afresh.
     pub(super) fn begin_run_after(&mut self, latest: RunId) {
-        let doubt = self.survey_state.unless_count_erased(LogDoubt::Displaced);
+        let is_harmless = self.has_beaten(latest);
+        let doubt = match is_harmless {
+            true => LogDoubt::None,
+            false => self.survey_state.unless_count_erased(LogDoubt::Displaced),
+        };
         if doubt == LogDoubt::Displaced {
             tracing::warn!(
                 "a peer knows a later run of this log: the disk was rolled back, or has a clone"
@@ -109,7 +115,18 @@ impl Core {
         let random = self.rng.random();
         self.survey_state.begin_run_after(latest, doubt, random);
         self.durability.write_survey_state();
-        self.survey_again();
+        self.survey_again(is_harmless);
+    }
+
+    /// Whether `rival` has this run's count, and so can never have taken part: every majority has one of
+    /// this run's witnesses, which would have refused whichever of the two came second.
+    fn has_beaten(&self, rival: RunId) -> bool {
+        let own = self.survey_state.own_run;
+        self.witnessed_run == Some(own)
+            && !self.role.is_recovering()
+            && notes_are_proof(&self.members.current)
+            && rival.count() == own.count()
+            && rival != own.ended()
     }
 
     /// The former voters may commit entries together with the change that replaces them. Once an

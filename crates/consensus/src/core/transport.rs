@@ -60,13 +60,16 @@ impl Core {
                     self.follow_role();
                     return self.dispute();
                 }
-                let last = message.last();
+                let (last, term) = (message.last(), message.term);
                 let covers_committed = kind == Kind::Append
                     && message.term >= self.term()
                     && last.index >= self.committed();
                 self.step(from, message);
                 if covers_committed && self.raft.log().holds(last) {
                     self.agree();
+                    if last.term == term {
+                        self.members.note_append(last, wire.members);
+                    }
                 }
             }
             Kind::AppendReply | Kind::HeartbeatReply => {
@@ -122,6 +125,13 @@ impl Core {
                 _ => {}
             }
             let promises_nothing = match kind {
+                Kind::Append if self.members.is_promoting_third_voter() => {
+                    // The other voter may act on these entries though this one never commits them.
+                    if let Some((_, reached)) = &mut self.last_led {
+                        *reached = message.last().max(*reached);
+                    }
+                    false
+                }
                 // A lone voter leads before its term is synced, and could lead it again after a crash.
                 Kind::Append => self.durability.has_synced_term(message.term),
                 Kind::Heartbeat

@@ -1,6 +1,6 @@
 use std::{collections::VecDeque, time::Duration};
 
-use tidewater_consensus::{Content, MemberChange, Message, Refusal, Role};
+use tidewater_consensus::{Committed, Content, MemberChange, Message, Refusal, Role};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
@@ -471,5 +471,54 @@ fn a_third_voter_may_be_added_as_soon_as_the_second_serves() {
         cluster.node(2).sync_time = sync_time;
         cluster.within(5 * SECOND, Cluster::all_serve);
         verdict(&mut cluster, 1, add(3, false), 5 * SECOND).unwrap();
+    }
+}
+
+/// Two voters and a learner, at each millisecond after the leader was asked to promote it.
+fn promoting_a_third() -> impl Iterator<Item = Cluster> {
+    (0..12).map(|millis| {
+        let mut cluster = Cluster::new(2);
+        change(&mut cluster, 1, add(3, true)).unwrap();
+        cluster.start(3);
+        cluster.within(SECOND, Cluster::all_serve);
+        cluster.write(1, "a");
+        let promotion = MemberChange::Promote { id: NodeId(3) };
+        cluster.core(1).propose_change(promotion).unwrap();
+        cluster.run(millis * MS);
+        cluster
+    })
+}
+
+fn has_synced_promotion(cluster: &Cluster, id: u64) -> bool {
+    let entries = cluster.disks[&id].entries.iter();
+    let mut batches = entries.flat_map(|entry| Committed::decode(entry).unwrap().batches);
+    batches.any(|it| matches!(it.content, Content::Membership(next) if next.voters().count() == 3))
+}
+
+#[test]
+fn two_of_three_go_on_if_the_leader_is_lost_once_both_voters_have_the_promotion() {
+    let mut unannounced = 0;
+    for mut cluster in promoting_a_third().filter(|it| has_synced_promotion(it, 2)) {
+        cluster.in_flight.clear();
+        cluster.stop(1);
+        unannounced += usize::from(cluster.node(2).membership.voters().count() == 2);
+        cluster.write(2, "b");
+        cluster.start(1);
+        cluster.write(1, "c");
+        assert_eq!(cluster.payloads(1), ["a", "b", "c"]);
+    }
+    assert!(unannounced > 0);
+}
+
+#[test]
+fn a_promotion_that_either_of_two_voters_has_not_synced_gives_no_vote() {
+    for stalled in [1, 2] {
+        for mut cluster in promoting_a_third().filter(|it| !has_synced_promotion(it, stalled)) {
+            cluster.node(stalled).disk_stalled = true;
+            cluster.run(100 * MS);
+            cluster.separate(&[1], &[2, 3]);
+            cluster.run(3 * SECOND);
+            assert!(!cluster.votes(3), "node {stalled} lacks it");
+        }
     }
 }

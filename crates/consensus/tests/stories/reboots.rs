@@ -560,3 +560,44 @@ fn answers_to_an_earlier_run_of_the_same_process_do_not_count() {
     assert!(!cluster.saw(3, Event::Passed(Grounds::Leader)));
     assert!(!cluster.saw(3, Event::Passed(Grounds::Everyone)));
 }
+
+/// Only node 5 has heard of an image of node 3's disk, which has stopped again, as node 5 has.
+fn with_a_dead_image_known_to_node_5() -> Cluster {
+    let mut cluster = Cluster::new(5);
+    cluster.write(1, "a");
+    let original = cluster.disks[&3].clone();
+    cluster.separate(&[3, 5], &[1, 2, 4]);
+    cluster.reboot(3);
+    cluster.run(50 * MS);
+    cluster.stop(5);
+    cluster.in_flight.clear();
+    cluster.cut.clear();
+    cluster.disks.insert(3, original);
+    cluster
+}
+
+#[test]
+fn a_run_that_witnesses_passed_needs_only_a_majority_when_it_hears_of_a_dead_rival() {
+    let mut cluster = with_a_dead_image_known_to_node_5();
+    cluster.reboot(3);
+    cluster.within(SECOND, Cluster::is_whole);
+    (1..=2).for_each(|id| cluster.stop(id));
+    cluster.start(5);
+    cluster.write(3, "b");
+    assert!(!cluster.saw(3, Event::RunDisplaced));
+    cluster.start(3);
+    cluster.write(3, "c");
+}
+
+#[test]
+fn a_run_that_was_only_vouched_for_waits_when_it_hears_of_a_rival() {
+    let mut cluster = with_a_dead_image_known_to_node_5();
+    cluster.stop(2);
+    cluster.reboot(3);
+    cluster.core(3).vouch();
+    cluster.within(3 * SECOND, Cluster::is_whole);
+    cluster.stop(1);
+    cluster.start(5);
+    assert_waits(&mut cluster);
+    assert!(cluster.saw(3, Event::RunDisplaced));
+}
