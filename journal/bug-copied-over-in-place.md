@@ -14,7 +14,7 @@ A first version let a data folder pass that had only been moved away from its `-
 
 **Cost.** With `--wal-dir`, a majority whose data folders alone were copied now waits for `vouch --accept-loss`, though its logs are current.
 
-**Left.** A copy of a running node that then crashes before its next checkpoint has the present note. Put back in place, it has the bytes and inodes of a block snapshot, and is as silent.
+**Left,** and taken up in [a later entry](bug-copies-that-passed-for-originals.md): a copy of a running node that then crashes before its next checkpoint has the present note.
 
 **Tests.** `voters_whose_files_were_overwritten_by_old_copies_wait_after_a_reboot` and `a_new_copy_of_the_data_folder_beside_an_overwritten_log_waits_too` fail without the fix.
 

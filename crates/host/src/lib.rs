@@ -2,12 +2,16 @@
 //! Also the one parser of lengths of time.
 
 mod duration;
+#[cfg(target_os = "linux")]
+mod generation;
 mod process;
 mod release;
 
 use std::{io, time::Duration};
 
 pub use duration::parse_duration;
+#[cfg(target_os = "linux")]
+pub use generation::inode_generation;
 pub use process::{ProcessStat, children_of, has_exited};
 pub use release::retry_while_held;
 use rustix::{

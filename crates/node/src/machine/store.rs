@@ -136,7 +136,7 @@ impl Store {
                 true => Stage::Led,
                 false => Stage::Leaderless,
             },
-            copied: self.log_facts.is_unproven_copy(),
+            copied: self.log_facts.is_unproven_copy() || self.log_facts.may_be_old(),
             is_unopened: self.view.is_unopened(),
             ..Description::default()
         }

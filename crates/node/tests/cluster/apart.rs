@@ -15,7 +15,7 @@ use tidewater_node::{
         salvage_what_is_intact,
     },
 };
-use tidewater_storage::{Entry, HardState, Log, MemDisk, read_small_file};
+use tidewater_storage::{Disk, Entry, HardState, Log, MemDisk, read_small_file};
 use tidewater_wire::Term;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -89,13 +89,15 @@ fn a_log_that_alone_was_rolled_back_is_in_doubt_until_the_node_is_sound_again() 
     let old = advance(disk, &config);
     assert!(!is_in_doubt(disk, disk));
     assert!(!is_in_doubt(&old, disk));
-    assert!(is_in_doubt(disk, &old));
-    assert!(
-        is_in_doubt(disk, disk),
-        "a log that has come as far may lack more"
+    let recovered = start(disk, &old, &config).unwrap().recovered;
+    let mut marked = recovered.survey_state.clone();
+    marked.note_rolled_back();
+    assert!(recovered.copied);
+    assert_eq!(
+        recovered.survey_state, marked,
+        "once it has come as far, it may still lack more"
     );
-    advance(disk, &config);
-    assert!(!is_in_doubt(disk, disk));
+    assert!(!is_in_doubt(disk, disk), "the right log is back");
 }
 
 /// Adds a frame to the log, and damages it. Returns what the survey must then know of that log.
@@ -346,4 +348,29 @@ async fn read_frame(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
     let mut rest = vec![0; 4 + length as usize];
     stream.read_exact(&mut rest).await?;
     Ok([&length.to_le_bytes(), &rest[..]].concat())
+}
+
+#[test]
+fn a_copied_note_still_shows_after_a_power_cut_whether_or_not_a_start_came_first() {
+    for starts_first in [false, true] {
+        let mut founders = Founders::new();
+        assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+        let (disk, config) = (&founders.disks[0], Founders::config(0));
+        advance(disk, &config);
+        let note = disk.open("log-reach").unwrap();
+        let note = note.read(0, note.size().unwrap() as usize).unwrap();
+        let copy = disk.create("log-reach").unwrap();
+        disk.sync_folder().unwrap();
+        if starts_first {
+            copy.write(0, &note).unwrap();
+            disks(disk, disk).make_durable(1).unwrap();
+        }
+        disk.power_loss(1);
+        let is_whole = read_small_file(&disk.disk(), "log-reach").is_ok();
+        assert_eq!(is_whole, starts_first);
+        let Recovery {
+            recovered, store, ..
+        } = start(disk, disk, &config).unwrap();
+        assert!(recovered.copied && store.description().copied);
+    }
 }

@@ -33,14 +33,26 @@ pub type FolderLock = Box<dyn Send + Sync>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Birthmark {
     pub inode: u64,
-    /// Nanoseconds since 1970, or zero where the file system or the kernel does not say.
+    /// Nanoseconds since 1970. Where the file system or the kernel does not say, it is the inode's
+    /// [generation](Self::of_generation), or else zero.
     pub born: u64,
 }
 
 impl Birthmark {
+    /// Marks a generation in `born`.
+    const GENERATION: u64 = 1 << 63;
+
+    /// For a file without a birth time, whose inode number may have been another's.
+    pub fn of_generation(inode: u64, generation: Option<u32>) -> Self {
+        let born = generation.map_or(0, |it| Self::GENERATION | u64::from(it));
+        Self { inode, born }
+    }
+
     /// Unlike `==`, this does not take a kernel that has learned to report birth times for a copy.
     pub fn matches(self, other: Self) -> bool {
-        self.inode == other.inode && (self.born == other.born || self.born.min(other.born) == 0)
+        let are_comparable =
+            self.born.min(other.born) != 0 && (self.born ^ other.born) & Self::GENERATION == 0;
+        self.inode == other.inode && (self.born == other.born || !are_comparable)
     }
 }
 

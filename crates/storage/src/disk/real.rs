@@ -394,9 +394,10 @@ fn birthmark(file: &File) -> io::Result<Birthmark> {
     let metadata = file.metadata()?;
     let born = metadata.created().ok();
     let born = born.and_then(|born| born.duration_since(UNIX_EPOCH).ok());
-    Ok(Birthmark {
-        inode: metadata.ino(),
-        born: born.map_or(0, |born| born.as_nanos() as u64),
+    let inode = metadata.ino();
+    Ok(match born.map_or(0, |born| born.as_nanos() as u64) {
+        0 => Birthmark::of_generation(inode, tidewater_host::inode_generation(file)),
+        born => Birthmark { inode, born },
     })
 }
 
@@ -417,6 +418,14 @@ mod tests {
         assert_eq!(bytes_in(0, &stats), 0);
         stats.f_blocks = 0;
         assert!(bytes_in(0, &stats) > 1 << 40);
+    }
+
+    #[test]
+    fn without_birth_times_the_generation_tells_files_with_one_inode_number_apart() {
+        let of = |generation| Birthmark::of_generation(7, generation);
+        let with_time = Birthmark { inode: 7, born: 1 };
+        assert!(of(Some(1)).matches(of(Some(1))) && !of(Some(0)).matches(of(Some(1))));
+        assert!(of(Some(2)).matches(of(None)) && of(Some(2)).matches(with_time));
     }
 
     #[test]

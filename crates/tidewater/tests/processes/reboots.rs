@@ -318,3 +318,107 @@ async fn a_sole_voter_whose_log_was_moved_after_a_clean_stop_needs_no_operator()
     start(&mut cluster, &[0]);
     assert_has_the_write(&cluster, 0).await;
 }
+
+/// Nodes 1 and 2 of three after a power cut. Node 1 has waited on an old image of its log alone, and has
+/// been stopped. The folder `newest` has its right log.
+async fn after_an_old_image_of_a_log() -> TestCluster {
+    let mut cluster = start_ready(3).await;
+    let (log, image) = (cluster.data_dir(1).join("log"), cluster.dir().join("image"));
+    cluster.kill_together(&[1, 2]).unwrap();
+    copy_in_place(&log, &image);
+    start(&mut cluster, &[1]);
+    cluster.client_of(&[1]).put("key", "value").await.unwrap();
+    assert!(cluster.terminate(1).unwrap().success());
+    cluster.cut_power(&[0, 1, 2]).unwrap();
+    copy_in_place(&log, &cluster.dir().join("newest"));
+    delete_files_not_in(&image, &log);
+    copy_in_place(&image, &log);
+    start(&mut cluster, &[1, 2]);
+    says(&cluster, 1, "2 of 3 answer").await;
+    says(&cluster, 2, "2 of 3 answer").await;
+    cluster.kill_together(&[1]).unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn the_right_log_can_be_vouched_for_after_an_old_image_of_it_was_started() {
+    let mut cluster = after_an_old_image_of_a_log().await;
+    let (log, newest) = (
+        cluster.data_dir(1).join("log"),
+        cluster.dir().join("newest"),
+    );
+    delete_files_not_in(&newest, &log);
+    copy_in_place(&newest, &log);
+    start(&mut cluster, &[1]);
+    for node in [1, 2] {
+        says(&cluster, node, "2 of 3 answer").await;
+        succeed(vouch(&cluster.data_dir(node)).arg("--timeout=60s"));
+    }
+    assert_has_the_write(&cluster, 2).await;
+}
+
+/// A log that has been repaired as far as the data folder's note is played by deleting the note.
+#[tokio::test]
+async fn a_log_that_was_found_rolled_back_remembers_that_by_itself() {
+    let mut cluster = after_an_old_image_of_a_log().await;
+    fs::remove_file(cluster.data_dir(1).join("log-reach")).unwrap();
+    start(&mut cluster, &[1]);
+    says(&cluster, 1, "2 of 3 answer").await;
+    let mut command = vouch(&cluster.data_dir(1));
+    let refusal = fail(command.args(["--timeout=60s", "--despite-later-run"]), 1);
+    assert!(refusal.contains("rolled back, so nobody"), "{refusal}");
+}
+
+#[tokio::test]
+async fn voters_that_were_overwritten_by_copies_made_while_they_ran_wait_after_a_reboot() {
+    for voters in [1, 3] {
+        let mut cluster = start_ready(voters).await;
+        let folders = Vec::from_iter(cluster.nodes().map(|node| cluster.data_dir(node)));
+        let all = Vec::from_iter(cluster.nodes());
+        cluster.client().put("key", "value").await.unwrap();
+        for (node, folder) in folders.iter().enumerate() {
+            assert_has_the_write(&cluster, node).await;
+            // The node may replace a file under the copy.
+            let mut copy = Command::new("cp");
+            copy.arg("-aT")
+                .args([folder, &folder.with_extension("copy")]);
+            eventually(async || copy.output().unwrap().status.success()).await;
+        }
+        for folder in &folders {
+            let note = |folder: &Path| fs::read(folder.join("log-reach")).ok();
+            cluster.client().put("later", "value").await.unwrap();
+            eventually(async || note(folder) != note(&folder.with_extension("copy"))).await;
+        }
+        cluster.cut_power(&all).unwrap();
+        for folder in &folders {
+            delete_files_not_in(&folder.with_extension("copy"), folder);
+            copy_in_place(&folder.with_extension("copy"), folder);
+        }
+        start(&mut cluster, &all);
+        says(&cluster, 0, "--accept-loss").await;
+    }
+}
+
+/// The others' logs keep their inodes, as under a `--wal-dir` that stays in place.
+#[tokio::test]
+async fn a_loss_can_be_accepted_after_all_data_folders_and_one_log_were_copied() {
+    let mut cluster = start_ready(3).await;
+    cluster.client().put("key", "value").await.unwrap();
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    for node in [0, 1, 2] {
+        let folder = cluster.data_dir(node);
+        let original = folder.with_extension("original");
+        fs::rename(&folder, &original).unwrap();
+        copy_in_place(&original, &folder);
+        if node != 0 {
+            fs::remove_dir_all(folder.join("log")).unwrap();
+            fs::rename(original.join("log"), folder.join("log")).unwrap();
+        }
+    }
+    start(&mut cluster, &[0, 1, 2]);
+    for node in [0, 1] {
+        says(&cluster, node, "3 of 3 answer").await;
+        succeed(vouch(&cluster.data_dir(node)).args(["--timeout=60s", "--accept-loss"]));
+    }
+    assert_has_the_write(&cluster, 2).await;
+}

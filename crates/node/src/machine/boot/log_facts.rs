@@ -13,6 +13,7 @@ pub(crate) struct LogFacts {
     reach: Mutex<LogReach>,
     stamp_once_sound: Mutex<Option<LogIdentity>>,
     is_marked_as_behind: AtomicBool,
+    may_be_old: AtomicBool,
     new_whereabouts: Mutex<Option<Whereabouts>>,
 }
 
@@ -29,6 +30,15 @@ impl LogFacts {
     /// Whether the log is a copy that has kept its incarnation, and has no stamp of its own yet.
     pub fn is_unproven_copy(&self) -> bool {
         self.stamp_once_sound.lock().is_some()
+    }
+
+    /// Whether the survey takes the log for an old copy, as it does beside a copied data folder.
+    pub fn may_be_old(&self) -> bool {
+        self.may_be_old.load(SeqCst)
+    }
+
+    pub(super) fn set_may_be_old(&self, may_be_old: bool) {
+        self.may_be_old.store(may_be_old, SeqCst);
     }
 
     /// Whether the folders say that the log is incomplete, a copy or rolled back. The node answers no

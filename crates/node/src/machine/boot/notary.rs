@@ -6,6 +6,7 @@
 //! | The node's [`Whereabouts`] | Once it could serve there. A node at new URLs, or a replica on a new or copied log, answers no client before |
 //! | How far the log reaches | Now and then, and exactly at a clean stop |
 //! | The [`Archives`] | When one comes or goes, or has gained a sixteenth of the log that is always kept |
+//! | The log has grown, by a new file for the same note, so that a copy of the old one shows | At each step |
 //! | A data folder that was found empty is the real one | Once enough has been written beside it |
 
 use tidewater_storage::StorageError;
@@ -31,6 +32,8 @@ pub struct Notary {
     is_eager: bool,
     noted: LogReach,
     checkpointed: LogIndex,
+    /// How far the log reached when the note last got a new file.
+    renewed_at: LogReach,
     /// As they are on disk, once that has been read.
     archives: Option<Archives>,
 }
@@ -76,6 +79,7 @@ impl Notary {
             // The reach comes first, since a copy's note of its log may be from later than the log.
             self.note_reach(store)?;
             adopt_copy(store)?;
+            store.log_facts.set_may_be_old(false);
         }
         let is_current = status.is_some_and(|status| status.serving);
         store.save_identity(|identity| {
@@ -84,7 +88,19 @@ impl Notary {
         })?;
         save_whereabouts(store)?;
         end_hold_on_log(store)?;
-        self.note_archives(store)
+        self.note_archives(store)?;
+        self.renew_note(store)
+    }
+
+    /// It does not move the note on: a copy of a running node could then have a note from after its log.
+    fn renew_note(&mut self, store: &Store) -> Result<(), StorageError> {
+        let reach = store.log_facts.reach();
+        let is_sound = store.view.status().is_some_and(|status| !status.recovering);
+        if is_sound && !self.is_eager && reach != self.renewed_at {
+            self.noted.save(&store.disks.data, store.id)?;
+            self.renewed_at = reach;
+        }
+        Ok(())
     }
 
     fn note_archives(&mut self, store: &Store) -> Result<(), StorageError> {
@@ -110,7 +126,7 @@ impl Notary {
             self.is_eager || self.noted == LogReach::default() || checkpointed != self.checkpointed;
         if is_due && reach != self.noted {
             reach.save(&store.disks.data, store.id)?;
-            (self.noted, self.checkpointed) = (reach, checkpointed);
+            (self.noted, self.renewed_at, self.checkpointed) = (reach, reach, checkpointed);
         }
         Ok(())
     }

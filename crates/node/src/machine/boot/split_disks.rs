@@ -106,12 +106,21 @@ pub(super) fn weigh_folders(
     {
         tracing::warn!("{GONE_BACK}, so a bare majority's word will not do");
         recovered.copied = true;
-        LogReach::BEYOND_ANY.save(data, store.id)?;
+        // Half repaired, this log could reach the note. Consensus syncs the doubt before any entry. It
+        // stays with this log, so that the right one can still be put back.
+        recovered.survey_state.note_rolled_back();
+    }
+    if !identity.replica && store.disks.data.birthmark()?.born == 0 {
+        tracing::warn!(
+            "this file system gives files no birth time or generation: an old copy may pass for \
+             the original, and a reboot that changes inode numbers passes for a copy"
+        );
     }
     if !identity.replica && !recovered.copied && is_note_copied(data, store.id)? {
         tracing::warn!("the data folder is a copy, so the log may be an old one too");
         recovered.copied = true;
     }
+    store.log_facts.set_may_be_old(recovered.copied);
     let is_marked = recovered.copied
         || store.log_facts.is_unproven_copy()
         || identity.incomplete

@@ -10,8 +10,6 @@ use bytes::Buf;
 use tidewater_storage::{Birthmark, Disk, StorageError, read_small_file, write_small_file};
 use tidewater_wire::{LogIndex, NodeId};
 
-use super::identity::FILE as IDENTITY_FILE;
-
 pub(crate) const LOG_FOLDER: &str = "log";
 pub(crate) const CHECKPOINT_FOLDER: &str = "checkpoints";
 pub(crate) const HISTORY_FOLDER: &str = "history";
@@ -80,10 +78,12 @@ impl Disks {
         for name in [CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER] {
             folders.push(self.data.folder(name)?);
         }
-        let mut items = vec![
-            (&self.data, Some(IDENTITY_FILE.to_owned())),
-            (&self.data, None),
-        ];
+        // The operator may keep a pipe here, or a link to a device, and neither can be synced.
+        let has_bytes = |name: &String| {
+            (self.data.open(name).and_then(|file| file.size())).is_ok_and(|size| size > 0)
+        };
+        let files = self.data.list()?.into_iter().filter(has_bytes).map(Some);
+        let mut items = Vec::from_iter(files.chain([None]).map(|name| (&self.data, name)));
         for folder in &folders {
             let files = folder.list()?.into_iter().map(Some);
             items.extend(files.chain([None]).map(|name| (folder, name)));

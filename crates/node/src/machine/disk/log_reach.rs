@@ -21,13 +21,6 @@ pub(crate) struct LogReach {
 }
 
 impl LogReach {
-    /// Keeps a log that was rolled back from passing for sound at a later start, half repaired.
-    pub(crate) const BEYOND_ANY: Self = Self {
-        term: Term(u64::MAX),
-        committed: LogIndex(u64::MAX),
-        tip: LogIndex(u64::MAX),
-    };
-
     pub(crate) fn of(log: &Log) -> Self {
         let (state, last) = (log.hard_state(), log.last());
         Self {
@@ -95,5 +88,19 @@ pub(crate) fn is_note_copied(
     incarnation: NodeId,
 ) -> Result<bool, StorageError> {
     let [id, .., inode, _] = read_note(data)?;
-    Ok(NodeId(id) == incarnation && inode != 0 && !is_note_original(data)?)
+    if inode == 0 {
+        return is_note_blank(data);
+    }
+    Ok(NodeId(id) == incarnation && !is_note_original(data)?)
+}
+
+/// A note is synced before it gets its name. So a blank one is a copy that a power cut caught unsynced.
+fn is_note_blank(data: &Arc<dyn Disk>) -> Result<bool, StorageError> {
+    let bytes = data
+        .open(FILE)
+        .and_then(|file| file.read(0, file.size()? as usize));
+    match bytes {
+        Err(StorageError::NotFound(_) | StorageError::Damaged { .. }) => Ok(false),
+        bytes => Ok(bytes?.iter().all(|byte| *byte == 0)),
+    }
 }

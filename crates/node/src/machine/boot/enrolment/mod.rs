@@ -26,6 +26,7 @@ use crate::{
             folders::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER},
             identity::Identity,
             log_identity::{self, LogIdentity, LogOwner},
+            log_reach::is_note_copied,
         },
         protocol::description::{Description, Stage},
         tuning::Tuning,
@@ -43,6 +44,8 @@ pub struct Enrolment {
     /// The default if the log has none.
     stamp: LogIdentity,
     copied: bool,
+    /// The data folder is a copy. The log keeps its incarnation, but peers cannot count on it.
+    is_note_copied: bool,
     /// The log is [`outrun`], so the node must ask its peers before it uses it.
     is_outrun: bool,
     /// The log is outrun because it was rolled back in place.
@@ -203,6 +206,9 @@ impl Enrolment {
         let copy_of = copied.then_some(names.incarnation);
         let mut enrolment = Self {
             copied,
+            is_note_copied: goal == Goal::Resume
+                && !identity.replica
+                && is_note_copied(&disks.data, names.incarnation)?,
             is_outrun: goal == Goal::Resume
                 && outrun::is_outrun(&disks, &identity, copy_of, tuning)?,
             is_rolled_back: false,
@@ -282,7 +288,7 @@ impl Enrolment {
             identity: record.unwrap_or(&self.identity).clone(),
             incarnation: self.incarnation(),
             stage,
-            copied: self.copied,
+            copied: self.copied || self.is_note_copied,
             has_whole_log: self.goal == Goal::Resume
                 && !self.is_outrun
                 && !self.identity.incomplete,

@@ -1,0 +1,33 @@
+"""A node's file system numbers its inodes anew at each mount, as libfuse does by default.
+
+It should serve after a clean stop and a reboot. Control: the same driver with `use_ino`.
+Needs root, and Debian's unionfs-fuse.
+"""
+
+import signal
+
+import rig
+
+backing, top = rig.DIR / "backing", rig.DIR / "mount"
+backing.mkdir()
+top.mkdir()
+
+
+def mount():
+    options = ["-o", "use_ino"] if rig.CONTROL else []
+    rig.spawn(["unionfs", "-f", *options, f"{backing}=RW", str(top)], "unionfs.log")
+    assert rig.until(top.is_mount)
+
+
+mount()
+[node] = rig.planned(1)
+node.data = top / node.name
+rig.found([node])
+node.put("key")
+node.stop(signal.SIGTERM).reboot()
+assert rig.until(lambda: rig.run("umount", top, check=False).returncode == 0)
+mount()
+commits = node.start().commits(20)
+node.stop()
+rig.run("umount", "--lazy", top)
+rig.verdict(not commits, "it commits" if commits else "it commits nothing in 20 s")
