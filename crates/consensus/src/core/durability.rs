@@ -6,7 +6,7 @@
 //! A follower that the leader does not wait for gathers entries for a while before it writes them.
 //! Its acknowledgements wait for that write, as for any other.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_wire::planted::Bug;
@@ -14,7 +14,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::log::weight;
-use crate::proto::Body;
+use crate::proto::{Body, LogRequest};
 use crate::raft::Kind;
 use crate::{Committed, Entry, Event, HardState, Output, Position, SurveyState, Write, WriteId};
 
@@ -52,6 +52,8 @@ pub struct Durability {
     pub sync_time: Duration,
     /// Each with the write that it waits for; `None` until the end of this poll.
     held: VecDeque<(Option<WriteId>, NodeId, Body)>,
+    /// By peer, the request for a piece of this log that waits for a read from disk.
+    pub log_requests: BTreeMap<NodeId, LogRequest>,
 }
 
 struct Unsynced {
@@ -85,6 +87,7 @@ impl Durability {
             synced_survey_state: survey_state,
             sync_time: Duration::ZERO,
             held: VecDeque::new(),
+            log_requests: BTreeMap::new(),
         }
     }
 
@@ -180,6 +183,9 @@ impl Core {
         if !self.raft.log_mut().keep_fetched(from, entries) {
             // Whoever needs that entry gets a snapshot instead.
             self.raft.log_mut().trim(from);
+        }
+        for (peer, request) in std::mem::take(&mut self.durability.log_requests) {
+            self.handle_log_request(peer, request);
         }
     }
 

@@ -26,6 +26,8 @@ use crate::{Event, Position};
 
 /// The node warns once for this many requests that brought nothing.
 const TIMEOUTS_PER_WARNING: usize = 10;
+/// Half of the reads from disk that the log keeps.
+const MOST_READS_PER_PIECE: usize = 8;
 
 /// A recovering voter's progress in copying a peer's log.
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl Core {
         self.send(holder, Body::LogRequest(LogRequest { after }));
     }
 
+    /// Answers with a window of entries, once those that have left memory have been read.
     pub(super) fn handle_log_request(&mut self, from: NodeId, request: LogRequest) {
         if self.divergence.is_disputed() {
             return;
@@ -80,8 +83,17 @@ impl Core {
         // A lone voter leads before its term is synced, so its unsynced entries may be made again.
         let (log, through) = (self.raft.log(), self.synced().max(self.committed()));
         let after = LogIndex(request.after).clamp(log.base().index, through);
-        // Entries that are being read from disk are left for the next request.
-        let entries = log.read(after.next(), through).unwrap_or_default();
+        let limits = self.config.limits;
+        let mut entries = Vec::new();
+        for _ in 0..(limits.window / limits.message).clamp(1, MOST_READS_PER_PIECE) {
+            let next = LogIndex(after.0 + entries.len() as u64).next();
+            let Ok(read) = log.read(next, through) else {
+                self.durability.log_requests.insert(from, request);
+                return;
+            };
+            entries.extend(read);
+        }
+        self.durability.log_requests.remove(&from);
         let piece = LogPiece {
             previous: self.mark(after).expect("the log holds it"),
             is_trimmed: after == log.base().index,

@@ -13,6 +13,7 @@ fn cluster_with_small_messages() -> Cluster {
         5,
         Limits {
             message: 100,
+            window: 100,
             cache: 100,
             ..Limits::default()
         },
@@ -285,4 +286,24 @@ fn the_copier_moves_to_the_term_of_the_log_that_it_copies() {
         }
     }
     assert_eq!(cluster.status(3).term, later_term);
+}
+
+/// The holder has all of it on disk alone, 100 ms away. A round trip for each read would take 13 s.
+#[test]
+fn a_distant_log_is_copied_a_window_at_a_time() {
+    let limits = Limits {
+        message: 1000,
+        window: 8000,
+        cache: 0,
+        ..Limits::default()
+    };
+    let mut cluster = Cluster::with_limits(5, limits);
+    cluster.stop(3);
+    for number in 0..64 {
+        cluster.write(1, &format!("{number:900}"));
+    }
+    strand_an_entry_on_node_2(&mut cluster, "unknown");
+    let mut pipes = Pipes::new(|from, to| Pipe::Late(100 * MS * u32::from(from == 2 || to == 2)));
+    pipes.run(&mut cluster, 6 * SECOND);
+    assert_eq!(cluster.payloads(4).len(), 65);
 }

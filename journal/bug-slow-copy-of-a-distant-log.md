@@ -1,0 +1,11 @@
+# A rebooted voter copied a distant log at 1 MiB for each round trip
+
+**Found by** the review of cliffs (`cliff-8`).
+
+**Cause.** Each request brought one read of the log. If that was not in memory, the answer was empty, and the request was repeated. The election waited meanwhile.
+
+**Fix.** The holder answers with a whole window, 8 MiB as for appends, and does so once it has read it. No message changed, and an older asker takes such a piece.
+
+**Cost.** A piece that is lost costs up to 8 MiB.
+
+**Test.** `log_fetch::a_distant_log_is_copied_a_window_at_a_time` fails without the fix. The stories that need one entry for each piece now set the window as small as the message.
