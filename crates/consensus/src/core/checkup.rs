@@ -62,7 +62,10 @@ impl Core {
             )
             .with(Symptom::LongStall, stall >= timing.stall_reported_after)
             .with(Symptom::LinksLate, monitors.links.are_late)
-            .with(Symptom::OutOfReach, monitors.reach.is_out_of_reach())
+            .with(
+                Symptom::OutOfReach,
+                monitors.reach.is_out_of_reach() || self.has_lost_its_sources(),
+            )
             .with(Symptom::Outdone, monitors.reach.is_outdone())
             .with(Symptom::Bypassed, monitors.reach.is_bypassed())
             .with(

@@ -221,7 +221,7 @@ impl Core {
                 after,
                 entries: entries.collect(),
                 mark,
-                unready: !self.status.serving || is_deferred,
+                unready: !self.status.serving || is_deferred || self.has_lost_its_sources(),
                 is_deferred,
                 is_unheard: self.misses_writes_of(replica),
                 ..self.empty_feed()

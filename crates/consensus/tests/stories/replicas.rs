@@ -288,3 +288,34 @@ fn every_replica_of_a_long_chain_writes() {
         Some(NodeId(REPLICA + 8))
     );
 }
+
+fn sheds_starts(cluster: &Cluster, id: u64) -> bool {
+    cluster.status(id).shedding == tidewater_consensus::Shedding::Starts
+}
+
+#[test]
+fn replicas_of_a_site_that_is_cut_off_send_new_clients_away_within_a_second() {
+    let (mut cluster, site) = (Cluster::with_two_tiers(2), [REPLICA, REPLICA + 1]);
+    cluster.separate(&site, &[1, 2, 3, 4, 5]);
+    cluster.run(SECOND);
+    while cluster.all_serve() {
+        assert!(site.iter().all(|id| sheds_starts(&cluster, *id)));
+        cluster.run(10 * MS);
+    }
+    cluster.cut.clear();
+    cluster.within(5 * SECOND, |it| {
+        it.all_serve() && !site.iter().any(|id| sheds_starts(it, *id))
+    });
+}
+
+#[test]
+fn replicas_send_nobody_away_for_an_election_or_for_one_lost_source() {
+    for lost in [1, 2] {
+        let mut cluster = Cluster::with_two_tiers(2);
+        cluster.stop(lost);
+        for _ in 0..300 {
+            cluster.run(10 * MS);
+            assert!(!sheds_starts(&cluster, REPLICA) && !sheds_starts(&cluster, REPLICA + 1));
+        }
+    }
+}

@@ -63,6 +63,7 @@ pub(super) struct Link {
     by_choice: bool,
     /// What it last said of itself.
     unready: bool,
+    is_deferred: bool,
     hears_no_writes: bool,
     via: Vec<u64>,
     /// Oldest first, and at most one for each heartbeat.
@@ -148,7 +149,7 @@ impl Link {
     pub fn hear(&mut self, feed: &proto::Feed, now: Duration) {
         (self.heard_at, self.doubted, self.unready) = (Some(now), false, feed.unready);
         self.via.clone_from(&feed.via);
-        self.hears_no_writes = feed.is_unheard;
+        (self.is_deferred, self.hears_no_writes) = (feed.is_deferred, feed.is_unheard);
         // A replica that gave up on each full follower in turn would end up on the leader.
         if !feed.entries.is_empty() || feed.is_deferred {
             self.fed_at = now;
@@ -186,6 +187,19 @@ impl Core {
     /// The node that this replica copies from.
     pub fn source(&self) -> Option<NodeId> {
         self.role.source()?.peer()
+    }
+
+    /// Whether this replica has lost its source, and the next has not answered or is no better off. A
+    /// source that merely waits for an election, or has a full link, is still in reach.
+    pub(in crate::core) fn has_lost_its_sources(&self) -> bool {
+        let patience = self.timing.replica.source_silent_after + self.timing.health.read_probe_gap;
+        let is_useless = |link: &Link| match link.heard_at {
+            None => link.fed_at == link.since,
+            Some(_) => link.unready && !link.is_deferred,
+        };
+        self.reads.current_at.is_some()
+            && self.now >= self.reads.confirmed_at + patience
+            && (self.role.source()).is_some_and(|it| it.link.as_ref().is_none_or(is_useless))
     }
 
     pub(in crate::core) fn poll_source(&mut self) {
@@ -356,6 +370,7 @@ impl Core {
             doubted: false,
             by_choice,
             unready: false,
+            is_deferred: false,
             hears_no_writes: false,
             via: Vec::new(),
             awaited: Vec::new(),
