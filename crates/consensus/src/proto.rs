@@ -305,6 +305,9 @@ pub struct Probe {
     /// The sender has no symptom, and would take over from a leader in a worse site.
     #[prost(bool, tag = "14")]
     pub volunteers: bool,
+    /// The present term, if the sender led the last and is still paused again and again. Else zero.
+    #[prost(uint64, tag = "15")]
+    pub still_pauses_in: u64,
     /// The sender's [run](crate::RunId).
     #[prost(fixed64, tag = "30")]
     pub run: u64,
@@ -521,6 +524,9 @@ pub struct Load {
     /// How many write much, of the sender and the replicas behind it.
     #[prost(uint32, optional, tag = "22")]
     pub writers: Option<u32>,
+    /// A node without clients has just fallen silent, somewhere behind the sender.
+    #[prost(bool, tag = "23")]
+    pub misses_idle_node: bool,
 }
 
 /// Whether the sender's own work moves.

@@ -49,6 +49,9 @@ impl Core {
             self.cooldowns
                 .note_peer_stepped_down(self.now, &self.timing.give_way);
         }
+        if probe.still_pauses_in == self.raft.term().0 && links.is_probing(from) {
+            self.cooldowns.waived_in = Some(self.raft.term());
+        }
         if probe.is_served {
             self.monitors.reach.note_served_peer(from);
         }
@@ -93,7 +96,13 @@ impl Core {
             has_well_linked_peer: links.well_linked_peers(self.now).next().is_some(),
         };
         self.monitors.reach.beat(number, &voters, findings);
+        let still_pauses = self
+            .last_led
+            .is_some_and(|(led, _)| led.0 + 1 == self.raft.term().0)
+            && links.remembers_only_this_office(heartbeat)
+            && links.missed_beats() >= self.timing.election.late_beats;
         let probe = Probe {
+            still_pauses_in: self.raft.term().0 * u64::from(still_pauses),
             number,
             is_served,
             lateness_ms: lateness.as_millis().try_into().unwrap_or(u32::MAX),

@@ -51,8 +51,8 @@ impl Core {
     /// Why this voter would have its leader replaced, if it would.
     pub(super) fn suspicion(&self) -> Option<Replacement> {
         // Lateness may come with the job, so it shares the cooldown of a leader's own step-down.
-        let may_boycott =
-            self.now >= self.suspicions.next_boycott && self.cooldowns.allows_step_down(self.now);
+        let may_boycott = self.now >= self.suspicions.next_boycott
+            && self.cooldowns.allows_step_down_in(self.term(), self.now);
         (self.health_of_leader().reasons_to_replace())
             .find(|reason| !reason.is_heard || may_boycott)
     }

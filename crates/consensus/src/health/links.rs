@@ -53,6 +53,8 @@ pub struct LinkMonitor {
     /// The term whose leader was known at the last beat, and at how many beats it has been.
     office: Option<Term>,
     beats_in_office: u32,
+    /// By the caller's clock.
+    office_began: Duration,
     traffic: Traffic,
     /// Set from [`BAD_BEATS`] until they are down to [`GOOD_BEATS`], while another voter is well linked.
     pub are_late: bool,
@@ -161,7 +163,7 @@ impl LinkMonitor {
             link.silent = link.silent << 1 | u32::from(is_overdue && !link.is_heard);
         }
         if std::mem::replace(&mut self.office, office) != office {
-            self.beats_in_office = 0;
+            (self.beats_in_office, self.office_began) = (0, callers_now);
         }
         self.beats_in_office = (self.beats_in_office).saturating_add(office.is_some().into());
         self.traffic.note_beat(callers_now, self.are_prompt());
@@ -221,6 +223,11 @@ impl LinkMonitor {
     /// How many recent beats this node has missed, leaving out its longest pause.
     pub fn missed_beats(&self) -> u32 {
         self.late.count_ones() - longest_run(self.late)
+    }
+
+    /// Whether the present leader has led for all of the beats that this node may have missed.
+    pub fn remembers_only_this_office(&self, heartbeat: Duration) -> bool {
+        self.office.is_some() && self.last_beat >= self.office_began + heartbeat * u32::BITS
     }
 
     /// A bit for each remembered beat under the present leader.

@@ -185,6 +185,10 @@ impl Loads {
             if now < *at + self.silence + self.timing.grace {
                 sum.has_clients |= load.has_clients;
                 sum.lagging |= is_missed || load.lagging && now < *at + self.silence;
+                sum.misses_idle_node |= match now < *at + self.silence {
+                    true => load.misses_idle_node,
+                    false => !load.has_clients,
+                };
                 census.add(&load.census, is_missed);
             }
         }
@@ -218,9 +222,14 @@ impl Loads {
         let slowest = census.slowest().max(self.own_stretch(own));
         // That pace gives a lagging node's clients time enough, so the budget is kept for a death.
         let is_slow = most >= Stretch::of(LAGGING_STRETCH);
+        let is_free = most > Stretch::REAL_TIME;
         Hold {
-            pace: slowest.clamp(most, most.times(SPREAD)),
-            is_free: most > Stretch::REAL_TIME,
+            // A holder may have just dialled it. Unlike a rescue, this leaves the budget's reserve.
+            pace: match sum.misses_idle_node && !is_free {
+                true => Stretch::STOPPED,
+                false => slowest.clamp(most, most.times(SPREAD)),
+            },
+            is_free,
             rescue: sum.lagging && (census.silent > 0 || !is_slow),
             keeps_runway: !own.needs(LeaseHold::StopIfMost),
         }

@@ -277,3 +277,49 @@ fn a_failover_over_long_paths_takes_one_election() {
         assert_eq!(latest_term(&cluster), 2, "{voters} voters, {one_way:?}");
     }
 }
+
+/// Pauses the nodes for `stall` at a time, with a tenth of a second in between, for about `time`.
+fn stutter(
+    cluster: &mut Cluster,
+    nodes: impl Fn(&Cluster) -> Vec<u64>,
+    stall: Duration,
+    time: Duration,
+) {
+    let until = cluster.now + time;
+    while cluster.now < until {
+        pause(cluster, &nodes(cluster), stall);
+        cluster.run(100 * MS);
+    }
+}
+
+fn stuttering_cases() -> impl Iterator<Item = (Cluster, Duration)> {
+    [Cluster::new, Cluster::with_fixed_timeout]
+        .into_iter()
+        .flat_map(|found| {
+            [200 * MS, 400 * MS, 800 * MS].map(|stall| {
+                let mut cluster = found(5);
+                cluster.run(4 * SECOND);
+                (cluster, stall)
+            })
+        })
+}
+
+#[test]
+fn a_second_stuttering_leader_is_replaced_at_once_if_the_first_still_stutters() {
+    for (mut cluster, stall) in stuttering_cases() {
+        stutter(&mut cluster, |_| vec![1], stall, 6 * SECOND);
+        let second = cluster.leader().unwrap();
+        stutter(&mut cluster, |_| vec![1, second], stall, 5 * SECOND);
+        let third = cluster.leader().unwrap();
+        assert!(![1, second].contains(&third), "{stall:?}");
+    }
+}
+
+#[test]
+fn a_stutter_that_comes_with_the_job_moves_it_only_a_few_times_a_minute() {
+    for (mut cluster, stall) in stuttering_cases() {
+        let leader = |it: &Cluster| Vec::from_iter(it.leader());
+        stutter(&mut cluster, leader, stall, 60 * SECOND);
+        assert!(latest_term(&cluster) <= 4, "{stall:?}");
+    }
+}

@@ -187,3 +187,17 @@ fn a_replica_stays_with_the_only_source_that_takes_its_writes_until_another_does
         assert_eq!(cluster.core(REPLICA).source(), Some(NodeId(2)));
     }
 }
+
+#[test]
+fn a_second_leader_whose_links_lose_large_packets_gives_way_too() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(4 * SECOND);
+    let mut lossy = Vec::new();
+    for _ in 0..2 {
+        lossy.push(cluster.leader().unwrap());
+        let sound = Vec::from_iter((1..=5).filter(|id| !lossy.contains(id)));
+        let mut pipes = losing(|from, to| lossy.contains(&from) || lossy.contains(&to));
+        let outage = longest_outage(&mut cluster, &mut pipes, &sound, 10 * SECOND);
+        assert!(outage < 5 * SECOND, "{outage:?} with {lossy:?}");
+    }
+}

@@ -115,8 +115,8 @@ fn a_lagging_node_holds_it_only_within_the_budget() {
 }
 
 #[test]
-fn a_node_that_falls_silent_holds_it_only_if_it_had_clients() {
-    for (id, has_clients, expected) in [(2, false, 0), (2, true, 1000), (REPLICA, true, 1000)] {
+fn a_node_that_falls_silent_holds_it_for_a_second_whether_or_not_it_had_clients() {
+    for (id, has_clients) in [(2, false), (2, true), (REPLICA, false), (REPLICA, true)] {
         let mut cluster = settled();
         cluster.start(REPLICA);
         lost_in(&mut cluster, SECOND, |cluster| {
@@ -126,8 +126,23 @@ fn a_node_that_falls_silent_holds_it_only_if_it_had_clients() {
         });
         cluster.stop(id);
         let lost = lost_in(&mut cluster, 5 * SECOND, |_| {});
-        assert!(lost.abs_diff(expected * MS) < 200 * MS, "{lost:?}");
+        assert!(lost.abs_diff(SECOND) < 200 * MS, "{lost:?}");
     }
+}
+
+#[test]
+fn an_idle_node_that_keeps_pausing_leaves_the_grace_of_one_with_clients() {
+    let mut cluster = settled();
+    for _ in 0..20 {
+        cluster.paused.insert(3);
+        cluster.run(900 * MS);
+        cluster.paused.clear();
+        lost_in(&mut cluster, 100 * MS, |cluster| {
+            cluster.core(2).report_front_end(Duration::ZERO, true)
+        });
+    }
+    cluster.stop(2);
+    assert!(lost_in(&mut cluster, 5 * SECOND, |_| {}) > 800 * MS);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //!
 //! The guard is a fork of the node that shares the node's descriptor table (`CLONE_FILES`). So it
 //! can reach every socket without any privilege, and a connection costs it no system call and no
-//! descriptor. The kernel kills the guard when the node dies.
+//! descriptor. The kernel kills the guard when the node dies, and the node replaces one that is killed.
 //!
 //! No promise depends on the guard: a reset is something that any network may do. It leaves peer
 //! connections alone, and it cannot help when the whole machine or container is silent.
@@ -45,6 +45,7 @@ pub(crate) struct Guard {
     /// `None` once the guard has been reaped, after which its id may be reused.
     pid: Option<Pid>,
     page: &'static SharedPage,
+    sockets: &'static ClientSockets,
 }
 
 impl Guard {
@@ -54,18 +55,20 @@ impl Guard {
     /// before loading any data, because the guard keeps a copy-on-write image of the node's memory.
     pub fn start(listeners: &[Listener]) -> io::Result<Self> {
         let page = SharedPage::map()?;
-        let sockets = ClientSockets::new(listeners)?;
+        let sockets = &*Box::leak(Box::new(ClientSockets::new(listeners)?));
         let pid = process::spawn(page, Sampler::of_this_process()?, sockets)?;
         Ok(Self {
             pid: Some(pid),
             page,
+            sockets,
         })
     }
 
-    /// Keeps the guard armed while clients have other nodes to go to, and logs what it has done.
+    /// Keeps the guard armed while clients have other nodes to go to, and logs what it has done. It too
+    /// must run on the main thread, whose state a new guard samples.
     pub async fn supervise(mut self, server: Arc<Server>) {
         let is_replica = !server.config.node.replica_of.is_empty();
-        while !self.has_exited() {
+        while self.keep_running() {
             if let Some(members) = server.node.try_members() {
                 let voters = members.iter().filter(|member| !member.is_learner).count();
                 let is_armed = is_replica || voters >= MIN_VOTERS;
@@ -83,10 +86,22 @@ impl Guard {
         warn!("the freeze guard has exited, and this node runs without one until it is restarted");
     }
 
-    fn has_exited(&mut self) -> bool {
-        let is_running = |&pid: &Pid| matches!(waitpid(Some(pid), WaitOptions::NOHANG), Ok(None));
-        self.pid = self.pid.filter(is_running);
-        self.pid.is_none()
+    /// Replaces a guard that was killed. One that failed by itself would only fail again.
+    fn keep_running(&mut self) -> bool {
+        let was_killed = match self.pid.map(|pid| waitpid(Some(pid), WaitOptions::NOHANG)) {
+            Some(Ok(None)) => return true,
+            Some(Ok(Some((_, status)))) => status.terminating_signal() == Some(libc::SIGKILL),
+            _ => false,
+        };
+        self.pid = None;
+        if was_killed {
+            warn!("the freeze guard has exited on SIGKILL: starting another");
+            self.pid = Sampler::of_this_process()
+                .and_then(|sampler| process::spawn_in_same_memory(self.page, sampler, self.sockets))
+                .inspect_err(|error| warn!(%error, "cannot start the freeze guard"))
+                .ok();
+        }
+        self.pid.is_some()
     }
 }
 

@@ -143,3 +143,34 @@ async fn a_start_waits_for_what_a_dying_guard_still_holds() {
     cluster.check_alive().unwrap();
     cluster.wait_for(0).await;
 }
+
+/// The node's children, whichever thread started them.
+fn guards(cluster: &TestCluster) -> Vec<Pid> {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", node_pid(cluster))).unwrap();
+    let lists = threads.flatten().map(|it| it.path().join("children"));
+    let list = String::from_iter(lists.flat_map(std::fs::read_to_string));
+    Vec::from_iter((list.split_whitespace()).map(|pid| Pid::from_raw(pid.parse().unwrap())))
+}
+
+#[tokio::test]
+async fn a_killed_guard_is_replaced_by_one_that_acts_and_dies_with_its_node() {
+    let cluster = TestCluster::start(3).await;
+    await_armed(&cluster).await;
+    let mut guard = guard_pid(&cluster).unwrap();
+    for _ in 0..2 {
+        let killed = guard;
+        kill(killed, Signal::SIGKILL).unwrap();
+        eventually(async || {
+            guard = guards(&cluster).pop().unwrap_or(guard);
+            guard != killed
+        })
+        .await;
+    }
+    let mut stream = dial(&cluster).await;
+    kill(node_pid(&cluster), Signal::SIGSTOP).unwrap();
+    soon(await_reset(&mut stream)).await;
+    kill(node_pid(&cluster), Signal::SIGCONT).unwrap();
+    cluster.client_of(&[0]).get("k").await.unwrap();
+    kill(node_pid(&cluster), Signal::SIGKILL).unwrap();
+    eventually(async || is_gone(guard)).await;
+}

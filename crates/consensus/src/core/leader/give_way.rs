@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_wire::{LogIndex, NodeId};
+use tidewater_wire::{LogIndex, NodeId, Term};
 
 use crate::health::{Method, Report, Successor};
 use crate::timing::GiveWayTiming;
@@ -29,6 +29,8 @@ pub struct Cooldowns {
     own_step_down_until: Duration,
     /// The commit index when this node last stepped down or resigned, and how often it has done so there.
     resigned: (LogIndex, u32),
+    /// A term whose leader's predecessor still pauses as a follower, so that did not come with the job.
+    pub waived_in: Option<Term>,
 }
 
 impl Cooldowns {
@@ -52,6 +54,10 @@ impl Cooldowns {
 
     pub fn allows_step_down(&self, now: Duration) -> bool {
         now >= self.next_step_down
+    }
+
+    pub fn allows_step_down_in(&self, term: Term, now: Duration) -> bool {
+        self.allows_step_down(now) || self.waived_in == Some(term)
     }
 
     pub fn has_lately_stepped_down(&self, now: Duration) -> bool {
@@ -85,7 +91,7 @@ impl Core {
                 Method::Transfer => {
                     self.lead().transfer.is_none() && self.now >= self.cooldowns.next_transfer
                 }
-                Method::StepDown => self.cooldowns.allows_step_down(self.now),
+                Method::StepDown => self.cooldowns.allows_step_down_in(self.term(), self.now),
                 Method::Resign => true,
             };
             if is_allowed && let Some(successor) = self.successor(reason.successor) {
