@@ -1,6 +1,6 @@
 //! One round of renewals. `tidewater_flow::repeats` decides which of them go into the log.
 
-use std::{rc::Rc, time::Duration};
+use std::{pin::pin, rc::Rc, time::Duration};
 
 use tidewater_flow::{
     freshness::AckDeadline,
@@ -11,6 +11,11 @@ use tidewater_state::{Proposal, State};
 use tidewater_wire::{LeaseId, Status};
 
 use super::{Fresh, NO_LEASE, Rounds};
+
+/// How often a round that is still out looks for the reason.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A longer gap between two looks is a pause of the process.
+const PAUSE: Duration = Duration::from_millis(700);
 
 /// A lease's TTL, or zero if it is gone. `None` means that the renewal must be made again.
 pub(super) type Renewed = Option<Fresh<i64>>;
@@ -76,12 +81,28 @@ impl Rounds {
             slack: window.slack,
             ..Proposal::default()
         };
-        let applied = self.node.write(proposal).await?;
+        let applied = self.watch_over(self.node.write(proposal)).await?;
         let outcomes = (applied.ttls.into_iter()).map(|value| Some(Fresh { value, window }));
         Ok((
             leases.into_iter().zip(outcomes).collect(),
             applied.lease_clock,
         ))
+    }
+
+    /// Awaits the `write`, and notes any outage meanwhile.
+    async fn watch_over<T>(&self, write: impl Future<Output = T>) -> T {
+        let (mut write, mut looked_at) = (pin!(write), uptime());
+        loop {
+            let outcome = tokio::time::timeout(LOOK_EVERY, &mut write).await;
+            let now = uptime();
+            let was_paused = now >= std::mem::replace(&mut looked_at, now) + PAUSE;
+            if was_paused || (outcome.is_err() && self.node.health().borrow().leader.is_none()) {
+                self.slack.borrow_mut().note_outage(now);
+            }
+            if let Ok(outcome) = outcome {
+                return outcome;
+            }
+        }
     }
 
     /// Answers a renewal that the round of `window` left out, from a state that has that round.
