@@ -1,7 +1,8 @@
 //! Founding, and folders that are not what they were.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tidewater_node::{
     Fatal, Founding, NodeConfig, Role, StartError,
     machine::{Description, Disks, Enrolment, Heard, Identity, Step, Tuning, init, recover},
@@ -666,4 +667,46 @@ async fn a_member_among_strangers_stops_only_once_they_claim_it() {
         let _ = theirs.node(0).add_member(urls.clone(), true).await;
     }
     assert!(matches!(*ours.members[0].failure().await, Fatal::Foreign));
+}
+
+/// Each founder gathers answers one by one, and acts on them later, while others restart or are wiped.
+#[test]
+fn founders_never_hold_two_records_however_wipes_and_answers_interleave() {
+    let mut copies_from_the_wiped = 0;
+    for seed in 0..2000 {
+        let (mut founders, mut random) = (Founders::new(), StdRng::seed_from_u64(seed));
+        // A founder takes one step before it answers anybody.
+        let start = |founders: &mut Founders, number| {
+            let mut founder = founders.open(number);
+            hear(&mut founder, &[], false, 1);
+            (founder, Vec::<Description>::new())
+        };
+        let mut running = [0, 1, 2].map(|number| start(&mut founders, number));
+        for entropy in 1000..1200 {
+            let at = random.random_range(0..3);
+            let (before, gathered) = (record_of(&running[at].0), running[at].1.len());
+            if random.random_ratio(1, if before == 0 { 40 } else { 4 }) {
+                if random.random() {
+                    founders.disks[at] = MemDisk::new();
+                }
+                running[at] = start(&mut founders, at);
+            } else if gathered < 2 {
+                let answer = running[(at + 1 + gathered) % 3].0.description();
+                running[at].1.push(answer);
+            } else {
+                let answers = std::mem::take(&mut running[at].1);
+                let holders = running.iter().filter(|it| record_of(&it.0) != 0).count();
+                hear(&mut running[at].0, &answers, true, entropy);
+                let is_copy = ![0, entropy].contains(&record_of(&running[at].0));
+                copies_from_the_wiped += usize::from(is_copy && holders == 0);
+            }
+            if running.iter().any(|it| it.0.description().is_founded()) {
+                break;
+            }
+            let mut records = BTreeSet::from(running.each_ref().map(|it| record_of(&it.0)));
+            records.remove(&0);
+            assert!(records.len() <= 1, "seed {seed}: {records:?}");
+        }
+    }
+    assert!(copies_from_the_wiped > 100, "{copies_from_the_wiped}");
 }
