@@ -515,3 +515,13 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A survivor exited on a log disk at `log/`, or on a damaged record](bug-survivors-files.md)
 - [Lua's watches skipped changes where revisions stay long](bug-lua-skipped-changes.md)
 - [The old majority served before its successor's call arrived](bug-old-majority-before-the-call.md)
+- [More ways in which old copies passed for originals](bug-copies-that-passed-for-originals.md)
+- [After a power cut, a bare majority waits (open, with a proof)](bug-bare-majority-waits.md)
+- [Two of three voters never committed if the leader was lost during a promotion](bug-leader-lost-in-a-promotion.md)
+- [After an old image had been started, a bare majority waited (partly open, with a proof)](bug-old-image-displaces-its-original.md)
+- [Two founding records after a wipe: listed, but already fixed](bug-two-founding-records.md)
+- [One pause or cut lengthened a node's leases by up to 5 s (partly open)](bug-slack-after-an-outage.md)
+- [A killed guard stayed dead, and a second pausing leader stayed](bug-second-fault-was-not-mended.md)
+- [A silent node without clients gave no grace](bug-idle-node-gave-no-grace.md)
+- [A cut-off replica took new clients for 3 s](bug-cut-off-replica-took-clients.md)
+- [A rebooted voter copied a distant log at 1 MiB for each round trip](bug-slow-copy-of-a-distant-log.md)
