@@ -21,7 +21,10 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{
     Applied, Backup, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
-    machine::{Disks, ExportEnd, HistoryCheck, MEMBERS_CHANGED, Tuning, UrlCheck},
+    machine::{
+        Disks, ExportEnd, HistoryCheck, MEMBERS_CHANGED, Tuning, UrlCheck,
+        checkpoint::newest::OldValues,
+    },
     runtime::{self, Answer, ChangeListener, Input, Shared, Threads},
     wall_clocks::Now,
 };
@@ -303,6 +306,16 @@ impl Node {
     /// The write credit that the leader allows.
     pub fn grant(&self) -> Grant {
         *self.shared.consensus.grant.lock()
+    }
+
+    /// Whether a checkpoint or a merge keeps the values that are being replaced, and may keep more.
+    pub fn is_gathering_old_values(&self) -> bool {
+        self.shared.store.checkpoint.old_values() == OldValues::Kept
+    }
+
+    /// Gives that merge up, and applies nothing until that checkpoint is written.
+    pub fn note_memory_is_full(&self) {
+        self.shared.store.checkpoint.note_memory_is_full();
     }
 
     /// Where history would start under half of the retention, this node's or the voters'. It asks the disk how full it is.

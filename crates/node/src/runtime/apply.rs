@@ -181,7 +181,6 @@ struct StateWriter {
 
 impl StateWriter {
     fn perform(&mut self, shared: &Shared, job: Job) -> Result<(), Fatal> {
-        let history = &shared.store.history;
         match job {
             Job::Entries(entries) => {
                 let (mut announced, mut used) = (Instant::now(), busy_time());
@@ -193,7 +192,7 @@ impl StateWriter {
                 let started = Instant::now();
                 let mut entries = entries.into_iter().peekable();
                 while let Some(entry) = entries.next() {
-                    while history.is_backlogged() {
+                    while must_wait(shared) {
                         if !shared.pause(BACKLOG_PAUSE) {
                             return Ok(());
                         }
@@ -201,7 +200,7 @@ impl StateWriter {
                     let wait = || await_history_within_entry(shared);
                     self.notifier.apply(&self.applier, entry, busy_time, wait)?;
                     let now = Instant::now();
-                    let is_last = entries.peek().is_none() || history.is_backlogged();
+                    let is_last = entries.peek().is_none() || must_wait(shared);
                     if now - announced > ANSWER_INTERVAL || is_last {
                         let used_before = std::mem::replace(&mut used, busy_time());
                         self.publish(shared, used - used_before);
@@ -248,6 +247,11 @@ impl StateWriter {
             shared.send(Input::Wake);
         }
     }
+}
+
+/// Whether memory has no room for the next entry until the disk has caught up.
+fn must_wait(shared: &Shared) -> bool {
+    shared.store.history.is_backlogged() || shared.store.awaits_checkpoint_for_memory()
 }
 
 /// An entry cannot be left half done. At a stop history's thread has gone, so this one does its work.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_node::RETURN_FREED_MEMORY;
+use tidewater_node::{Node, RETURN_FREED_MEMORY};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{config::memory, metrics::process::resident_bytes, server::Server};
@@ -12,6 +12,10 @@ const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
 /// Keeps the default quota, and the limits on connections and watches, within the node's memory.
 pub(crate) async fn follow(server: Arc<Server>) {
+    tokio::join!(follow_limit(&server), bound_old_values(&server.node));
+}
+
+async fn follow_limit(server: &Server) {
     let mut last = None;
     loop {
         // Reading a control group's files can wait for a lock in the kernel.
@@ -30,6 +34,25 @@ pub(crate) async fn follow(server: Arc<Server>) {
             }
         }
         sleep(READ_EVERY).await;
+    }
+}
+
+/// Keeps checkpoints and merges from holding more replaced values than fit.
+async fn bound_old_values(node: &Node) {
+    let until_gathering_is = async |wanted| {
+        while node.is_gathering_old_values() != wanted {
+            sleep(MEASURE_EVERY).await;
+        }
+    };
+    loop {
+        until_gathering_is(true).await;
+        tokio::select! {
+            () = until_gathering_is(false) => {}
+            () = running_out() => {
+                tracing::warn!("memory is nearly full, so writes wait until the checkpoint is written");
+                node.note_memory_is_full();
+            }
+        }
     }
 }
 

@@ -1,12 +1,14 @@
-// Preloaded into a process, gives it a slow resolver, a dead first address, a wrong clock and a
-// disk quota.
+// Preloaded into a process, gives it a slow resolver, a dead first address, a wrong clock, a
+// disk quota and slow checkpoints.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <netdb.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -40,9 +42,18 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
     return error;
 }
 
-// No file may grow while QUOTA_FILE exists.
+static int is_of_a_checkpoint(int file) {
+    char link[40], path[PATH_MAX] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/checkpoints/");
+}
+
+// No file may grow while QUOTA_FILE exists. Checkpoints wait while HOLD_FILE does.
 ssize_t pwrite64(int file, const void *bytes, size_t len, off64_t at) {
     const char *path = getenv("QUOTA_FILE");
+    const char *hold = getenv("HOLD_FILE");
+    if (hold && is_of_a_checkpoint(file))
+        while (!access(hold, F_OK)) usleep(10000);
     struct stat stats;
     if (path && !access(path, F_OK) && !fstat(file, &stats) && at + (off64_t)len > stats.st_size) {
         errno = EDQUOT;

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet, ffi::OsString, fs, net::SocketAddr, path::PathBuf, process::Command,
-    sync::LazyLock,
+    sync::LazyLock, time::Duration,
 };
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
@@ -11,6 +11,7 @@ use tidewater_cluster::{Process, Spec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
+    time::timeout,
 };
 
 use crate::{
@@ -285,6 +286,35 @@ async fn a_users_disk_quota_counts_as_a_full_disk() {
         () = eventually(async || status(&client).await.errors.contains(&refusal)) => {}
         () = fill => {}
     }
+}
+
+#[tokio::test]
+async fn writes_wait_for_a_checkpoint_that_keeps_too_many_replaced_values() {
+    const KEYS: usize = 480;
+    // A node takes two thirds of this limit for its memory.
+    let (shim, limit) = (SHIM.display(), 1080 << 10);
+    let prelude = format!(
+        r#"ulimit -d {limit}; export LD_PRELOAD='{shim}' HOLD_FILE="$data.hold"
+           set -- "$@" --quota-backend-bytes=1000000000 --history-budget-bytes=33554432"#
+    );
+    let mut cluster = after(&prelude, 1);
+    cluster.start_all().await;
+    let (client, hold) = (cluster.client(), cluster.data_dir(0).with_extension("hold"));
+    let put = |number: usize| client.put(format!("{}", number % KEYS), vec![1; 1_000_000]);
+    for number in 0..KEYS {
+        eventually(async || put(number).await.is_ok()).await;
+    }
+    fs::write(&hold, "").unwrap();
+    for number in 0.. {
+        assert!(number < 2 * KEYS, "writes never waited");
+        let is_late = timeout(Duration::from_secs(2), put(number)).await.is_err();
+        if is_late && has_logged(&cluster, 0, &["memory is nearly full"]) {
+            break;
+        }
+    }
+    fs::remove_file(hold).unwrap();
+    eventually(async || put(0).await.is_ok()).await;
+    cluster.check_alive().unwrap();
 }
 
 #[tokio::test]

@@ -22,6 +22,7 @@ use super::{
     image::Point,
     manifest::{NamedRun, Runs},
     merger::Merger,
+    newest::OldValues,
     schedule::CheckpointSchedule,
     scrub::Scrubber,
     writer::{Draft, Walk, Written},
@@ -235,6 +236,11 @@ impl Checkpointer {
     pub fn step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, StorageError> {
         let progress = self.step_or_abandon(peers, now);
         self.store.set_draft_bytes(self.job.is_some().then_some(0));
+        if self.store.checkpoint.old_values() == OldValues::FillMemory {
+            self.merger = None;
+        }
+        let keeps = self.merger.is_some() || self.job.as_ref().is_some_and(Job::is_own);
+        self.store.checkpoint.set_keeps_old_values(keeps);
         progress
     }
 
@@ -243,8 +249,7 @@ impl Checkpointer {
         peers: &dyn Peers,
         now: Duration,
     ) -> Result<Progress, StorageError> {
-        let is_own = |job: &Job| matches!(job.source, Source::Own { .. });
-        let was_own = self.wanted.is_none() && self.job.as_ref().is_some_and(is_own);
+        let was_own = self.wanted.is_none() && self.job.as_ref().is_some_and(Job::is_own);
         let was_fetch = !was_own && (self.wanted.is_some() || self.job.is_some());
         match self.try_step(peers, now) {
             Ok(progress) => Ok(progress),
@@ -653,6 +658,7 @@ impl Checkpointer {
         let store = &self.store.clone();
         let is_warm = !store.history.values().is_loading();
         let (growth, room_bytes) = (store.apply.growth(), store.needs().checkpoint());
+        store.checkpoint.set_keeps_old_values(true);
         let image = store.capture();
         let needs_history = image.state.revision();
         let (mut runs, is_damaged) = (store.checkpoint.runs(), store.checkpoint.is_damaged());
@@ -776,6 +782,10 @@ impl Checkpointer {
 }
 
 impl Job {
+    fn is_own(&self) -> bool {
+        matches!(self.source, Source::Own { .. })
+    }
+
     /// Asks the sender of a snapshot to seal its history, and returns whether it has yet to.
     fn awaits_sender(&mut self) -> io::Result<bool> {
         if let (Source::Peer(call), Some(through)) = (&mut self.source, self.unsealed_at_sender) {

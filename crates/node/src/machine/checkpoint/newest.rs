@@ -15,6 +15,17 @@ struct Facts {
     is_late: bool,
     is_damaged: bool,
     is_unreadable: bool,
+    old_values: OldValues,
+}
+
+/// A checkpoint or a merge that is being written keeps every value that is replaced meanwhile.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum OldValues {
+    #[default]
+    NotKept,
+    Kept,
+    /// Memory has no room for more of them. The merge is given up, and apply waits for the checkpoint.
+    FillMemory,
 }
 
 /// The figures of one checkpoint, read together.
@@ -83,6 +94,26 @@ impl NewestCheckpoint {
 
     pub(super) fn set_late(&self, is_late: bool) {
         self.0.lock().is_late = is_late;
+    }
+
+    pub fn old_values(&self) -> OldValues {
+        self.0.lock().old_values
+    }
+
+    pub(super) fn set_keeps_old_values(&self, keeps: bool) {
+        let old_values = &mut self.0.lock().old_values;
+        *old_values = match (keeps, *old_values) {
+            (false, _) => OldValues::NotKept,
+            (true, OldValues::NotKept) => OldValues::Kept,
+            (true, unchanged) => unchanged,
+        };
+    }
+
+    pub fn note_memory_is_full(&self) {
+        let old_values = &mut self.0.lock().old_values;
+        if *old_values == OldValues::Kept {
+            *old_values = OldValues::FillMemory;
+        }
     }
 
     /// Whether damage has been found since every value was last written anew.

@@ -21,13 +21,14 @@
 //!
 //! A flood leaves no time for turns, and two periods' work makes a checkpoint pressing. Further behind,
 //! write credit [paces writes](tidewater_flow::sealing), which holds replay to its [`ReplayBudget`].
-//! One is also pressing while the log waits for room on a full disk.
+//! One is also pressing while the log waits for room on a full disk, or apply for memory.
 
 use std::time::Duration;
 
 use tidewater_flow::sealing::Unsealed;
 
 use super::{
+    newest::OldValues,
     replay_budget::ReplayBudget,
     replay_cost::{BYTE_WORK, PUT_WORK},
 };
@@ -134,6 +135,12 @@ impl Store {
         work >= budget.paced_from()
             || (work >= budget.period && self.checkpoint.is_late())
             || self.space.is_log_waiting()
+            || self.awaits_checkpoint_for_memory()
+    }
+
+    /// Whether apply must wait, since the checkpoint would keep more replaced values than fit.
+    pub fn awaits_checkpoint_for_memory(&self) -> bool {
+        self.checkpoint.old_values() == OldValues::FillMemory
     }
 
     /// What a start would replay, in the weight of write credit.
