@@ -159,3 +159,22 @@ fn a_replica_behind_a_slow_path_finds_a_follower_although_all_have_queues() {
     assert!(cluster.saw(fed, Event::SourceShunned));
     assert!(cluster.all_serve());
 }
+
+#[test]
+fn a_guest_whose_path_turns_slow_finds_another_follower_although_all_have_queues() {
+    let (mut cluster, _, guest) = with_one_relay();
+    cluster.separate(&[guest], &Vec::from_iter(cluster.replicas()));
+    let mut pipes = Pipes::new(|_, _| Pipe::Perfect);
+    (0..50).for_each(|_| write(&mut cluster, &mut pipes));
+    let host = cluster.source(guest).unwrap();
+    assert!(host < REPLICA && cluster.all_serve());
+
+    (1..=5).for_each(|id| cluster.core(id).report_network_queue(20 * MS));
+    let mut pipes = Pipes::new(|from, to| match (from, to) == (host, guest) {
+        true => Pipe::BytesPerSecond(LOG_BYTES_PER_SECOND / 10),
+        false => Pipe::Perfect,
+    });
+    (0..200).for_each(|_| write(&mut cluster, &mut pipes));
+    assert_ne!(cluster.source(guest), Some(host));
+    assert!(cluster.all_serve());
+}

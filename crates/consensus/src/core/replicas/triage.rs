@@ -5,7 +5,7 @@
 //! again. So it takes such *guests* in one at a time, and feeds them only with what its own replicas leave.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_wire::NodeId;
@@ -14,9 +14,14 @@ use crate::Listing;
 use crate::core::Core;
 use crate::tiers::MEMBER_FAN_OUT;
 
+/// A guest waits this many source timeouts for its host. One that is about to catch up would only lose time by moving.
+const GUEST_PATIENCE: u32 = 4;
+
 #[derive(Default)]
 pub struct Triage {
     next_guest: Duration,
+    /// When each guest that [lags alone](Core::has_lagged_alone) first asked, and when it last did.
+    lagging: BTreeMap<NodeId, (Duration, Duration)>,
     /// The replicas that get no entries for now.
     pub(super) deferred: BTreeSet<NodeId>,
 }
@@ -63,17 +68,36 @@ impl Core {
         has_room
     }
 
-    /// Whether `replica` has stopped serving in its own place, while most others serve and every feed
-    /// here is prompt. The link's queue is then other traffic's, and the replica must not stay behind
-    /// a slow source for as long as that lasts.
-    fn can_rescue(&self, replica: NodeId) -> bool {
+    /// Whether `replica` has stopped serving in its own place, or long ago as a guest, while most others
+    /// serve and every feed here is prompt. The link's queue is then other traffic's, and the replica must
+    /// not stay behind a slow source for as long as that lasts.
+    fn can_rescue(&mut self, replica: NodeId) -> bool {
+        let has_lagged_alone = self.has_lagged_alone(replica);
         let others = (self.topology().iter()).filter(|it| it.is_replica && it.id != replica.0);
         let most_serve = others.clone().filter(|it| it.is_serving).count() * 2 > others.count();
         let is_stranded = |it: &Listing| !it.is_serving && it.source == it.assigned_source;
         let late_after = self.timing.replica.feed_late_after;
-        Listing::find(self.topology(), replica).is_some_and(is_stranded)
+        Listing::find(self.topology(), replica)
+            .is_some_and(|it| has_lagged_alone || is_stranded(it))
             && most_serve
             && (self.feeds.values()).all(|feed| feed.delay(self.now) < late_after)
+    }
+
+    /// Whether `replica` has long been asking as the only one of its source's replicas that does not
+    /// serve. Its own path is then at fault, and not a crowded source.
+    fn has_lagged_alone(&mut self, replica: NodeId) -> bool {
+        let (now, timeout) = (self.now, self.timing.replica.source_timeout);
+        let is_alone = Listing::find(self.topology(), replica).is_some_and(|own| {
+            let lags = |it: &&Listing| it.is_replica && it.source == own.source && !it.is_serving;
+            !own.is_serving && self.topology().iter().filter(lags).count() == 1
+        });
+        let lagging = &mut self.triage.lagging;
+        lagging.retain(|id, (_, last)| now < *last + 2 * timeout && (is_alone || *id != replica));
+        is_alone && {
+            let (first, last) = lagging.entry(replica).or_insert((now, now));
+            *last = now;
+            now >= *first + GUEST_PATIENCE * timeout
+        }
     }
 
     fn is_place_of(&self, replica: NodeId) -> bool {
