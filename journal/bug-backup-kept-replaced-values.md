@@ -14,7 +14,6 @@ falls as clients connect: it removes no data.
 
 **Cost.** A backup can now fail on a node that is nearly out of memory, whatever has made it so.
 
-**What is left.** A checkpoint keeps replaced values too, and cannot be given up. It lasts only as long as the disk takes, so the same
-trigger needs a slow disk. That was not reproduced.
+A checkpoint keeps replaced values too, and [makes writes wait](bug-checkpoint-kept-replaced-values.md).
 
 **Test.** `TestBackupThatKeepsTooManyReplacedValuesIsEnded`, which fails without the fix.

@@ -107,6 +107,7 @@ impl Checkpoints {
     /// Starts to drop records from a run in place. It needs free room for `step_bytes`, one block and the footer.
     pub fn shrink_run(&self, name: RunName, step_bytes: usize) -> Result<RunShrinker> {
         patch::resume(&self.disk, &self.disk.list()?)?;
+        patch::require_finished(&*self.disk, &name.file())?;
         RunShrinker::open(&self.disk, name, step_bytes)
     }
 

@@ -72,10 +72,14 @@ pub fn read_small_file(disk: &Arc<dyn Disk>, name: &str) -> Result<Option<Vec<u8
         Err(StorageError::NotFound(_)) => return Ok(None),
         opened => opened?,
     };
+    contents_of_small_file(&*file).map(Some)
+}
+
+pub(crate) fn contents_of_small_file(file: &dyn DiskFile) -> Result<Vec<u8>> {
     let bytes = file.read(0, file.size()? as usize)?;
     let block = SMALL_FILE.check(file.path(), &bytes)?;
     match codec::open_block(block, PREAMBLE_BYTES as u64) {
-        Some(contents) => Ok(Some(contents.to_vec())),
+        Some(contents) => Ok(contents.to_vec()),
         None => Err(StorageError::damaged(file.path(), "its checksum is wrong")),
     }
 }

@@ -4,7 +4,10 @@
 //! So under its own name the file is always whole, and [`resume`] can finish after a crash.
 //!
 //! A file that must grow does so before any of it is overwritten. If the disk has filled up
-//! meanwhile, the change is given up, so that a start does not depend on free room.
+//! meanwhile, the change is given up, so that a start does not depend on free room. A file system
+//! that copies on write needs room even to overwrite. Until it has that, [`open`] reads the file through its patch.
+
+mod view;
 
 use std::sync::Arc;
 
@@ -50,7 +53,7 @@ impl Patch {
         Ok(())
     }
 
-    /// After an error the file may be missing until [`resume`] succeeds.
+    /// After an error only [`open`] may find the file, until [`resume`] succeeds.
     pub fn apply(self, disk: &Arc<dyn Disk>, name: &str) -> Result<()> {
         // Only a full disk is patched, and puts are refused until that is done.
         let _io = Io::Awaited.enter();
@@ -81,9 +84,43 @@ pub(crate) fn resume(disk: &Arc<dyn Disk>, names: &[String]) -> Result<()> {
             Err(StorageError::Damaged { .. }) => None,
             read => read?,
         };
-        finish(&**disk, name, &encoded.unwrap_or_default())?;
+        match finish(&**disk, name, &encoded.unwrap_or_default()) {
+            Err(StorageError::Full(_)) => {
+                tracing::warn!(
+                    "{name} is read through its patch until there is room to apply that"
+                );
+            }
+            finished => _ = finished?,
+        }
     }
     Ok(())
+}
+
+/// Opens a file for reading, also if a patch of it is unfinished.
+pub(crate) fn open(disk: &dyn Disk, name: &str) -> Result<Arc<dyn DiskFile>> {
+    let missing = match disk.open(name) {
+        Err(missing @ StorageError::NotFound(_)) => missing,
+        opened => return opened,
+    };
+    let file = disk.open(&format!("{name}{PATCHING_SUFFIX}"));
+    let patch = disk.open(&format!("{name}{PATCH_SUFFIX}"));
+    let encoded = patch.and_then(|patch| files::contents_of_small_file(&*patch));
+    let view =
+        (file.ok().zip(encoded.ok())).and_then(|(file, it)| view::PatchedFile::new(file, &it));
+    Ok(Arc::new(view.ok_or(missing)?))
+}
+
+/// The name by which [`open`] finds a file that is listed as `listed`.
+pub(crate) fn own_name(listed: &str) -> &str {
+    listed.strip_suffix(PATCHING_SUFFIX).unwrap_or(listed)
+}
+
+/// Fails while an earlier patch of this file has no room to be finished.
+pub(crate) fn require_finished(disk: &dyn Disk, name: &str) -> Result<()> {
+    match disk.list()?.contains(&format!("{name}{PATCHING_SUFFIX}")) {
+        true => Err(StorageError::Full(name.into())),
+        false => Ok(()),
+    }
 }
 
 /// The files whose patches have left something among a folder's sorted `names`.

@@ -273,6 +273,46 @@ fn a_start_needs_no_room_for_a_run_that_was_shrinking() {
 }
 
 #[test]
+fn a_start_needs_no_room_for_such_a_run_on_a_disk_that_copies_on_write() {
+    let (whole, all) = disk_with_a_run();
+    let mut unfinished = 0;
+    for live in [&all[1..], &all[30..]] {
+        for (seed, killed) in (0..).zip(killed_while_shrinking(&whole, live)) {
+            for free in [0, 10_000] {
+                let disk = killed.image();
+                cut_power(&disk, seed / 2);
+                disk.copy_on_write();
+                disk.set_capacity(Some(disk.used_bytes() + free));
+                let folder = Checkpoints::open(disk.disk()).unwrap();
+                assert_run_holds(&folder, live);
+                if disk.files().len() > 1 {
+                    unfinished += 1;
+                    assert!(matches!(shrink(&folder, live), Err(StorageError::Full(_))));
+                    assert_run_holds(&folder, live);
+                }
+                disk.set_capacity(None);
+                assert_eq!(shrink(&folder, live).unwrap(), disk.used_bytes());
+                assert_run_holds(&folder, live);
+            }
+        }
+    }
+    assert!(unfinished > 20, "{unfinished}");
+}
+
+#[test]
+fn a_bad_sector_at_the_end_of_a_step_does_not_stop_shrinking() {
+    let (whole, all) = disk_with_a_run();
+    let live = &all[1..];
+    for offset in (13..100).map(|page| page * 4096 - 1) {
+        let disk = whole.image();
+        disk.make_unreadable(&disk.files()[0].0, offset);
+        let folder = Checkpoints::open(disk.disk()).unwrap();
+        shrink(&folder, live).unwrap_or_else(|error| panic!("at {offset}: {error}"));
+        assert_run_holds(&folder, live);
+    }
+}
+
+#[test]
 fn shrinking_destroys_no_value_that_cannot_be_read_for_a_while() {
     let (whole, all) = disk_with_a_run();
     let live = &all[1..];

@@ -112,20 +112,24 @@ async fn a_failed_read_only_puts_off_shrinking_in_place() {
     let mut whole = Manual::filled(1).await;
     whole.delete_a_sixth();
     let (path, bytes) = whole.runs().into_iter().max_by_key(|run| run.1).unwrap();
-    let mut put_off = 0;
-    for offset in (4096..bytes / 4).step_by(512 * 3) {
+    let offsets = (4096..bytes / 4).step_by(512 * 3);
+    // A longer step passes over one bad sector, but not over so many.
+    let cases = offsets.map(|at| (at, 1)).chain([(4096, 200 << 10)]);
+    for (offset, len) in cases {
         let mut node = whole.on_a_full_disk(150 << 10);
-        node.disk.make_unreadable(&path, offset);
+        for sector in (offset..offset + len).step_by(512) {
+            node.disk.make_unreadable(&path, sector);
+        }
         for _ in 0..10 {
             node.step_after(10);
         }
-        put_off += usize::from(node.run_bytes() >= whole.run_bytes());
+        let is_put_off = node.run_bytes() >= whole.run_bytes();
+        assert_eq!(is_put_off, len > 1, "at {offset}");
         node.disk.make_readable();
         node.checkpoint().unwrap();
         assert!(node.run_bytes() < whole.run_bytes() * 6 / 7, "at {offset}");
         node.restarted(0).assert_equals(&whole);
     }
-    assert!(put_off > 0);
 }
 
 #[tokio::test]

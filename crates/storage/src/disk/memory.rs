@@ -43,6 +43,7 @@ struct Volume {
     locks: BTreeMap<String, Weak<()>>,
     capacity: Option<u64>,
     overstated_bytes: u64,
+    copies_on_write: bool,
     steps_until_crash: Option<u64>,
     fail_next_sync: bool,
     /// Syncs of files wait for as long as this guard lives.
@@ -260,6 +261,11 @@ impl MemDisk {
     /// Makes writes fail that would take the files past this size in all.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.volume.lock().capacity = bytes;
+    }
+
+    /// Makes even a write over a file's own bytes need free room, as on btrfs.
+    pub fn copy_on_write(&self) {
+        self.volume.lock().copies_on_write = true;
     }
 
     /// Reports this much more free space than writes get.
@@ -484,12 +490,13 @@ impl DiskFile for MemFile {
         let mut volume = self.volume.lock();
         volume.step(&self.path)?;
         volume.spend(Work::Write(bytes.len() as u64), 0);
-        let available = volume.available_bytes();
+        let (available, copies) = (volume.available_bytes(), volume.copies_on_write);
         let inode = volume.inode(self.id);
         let (start, size) = (offset as usize, inode.visible.len());
         let wanted_end = start + bytes.len();
         // Like a real disk, a full one takes the part that fits.
-        let end = wanted_end.min(size.saturating_add(available as usize));
+        let needs_room_from = if copies { start.min(size) } else { size };
+        let end = wanted_end.min(needs_room_from.saturating_add(available as usize));
         if start < end {
             inode.visible.resize(size.max(end), 0);
             inode.visible[start..end].copy_from_slice(&bytes[..end - start]);

@@ -27,7 +27,9 @@ impl Lenders {
         let mut has_failed = false;
         // A merge leaves out what has been replaced, so a later run of these revisions may lack it.
         let names = folder.list()?;
-        let names = names.iter().filter_map(|file| RunName::of_file(file));
+        let names = names
+            .iter()
+            .filter_map(|file| RunName::of_file(crate::patch::own_name(file)));
         for name in names.filter(|name| name.holds(first)) {
             let run = match self.open(&**folder, name) {
                 Ok(Some(run)) if first.is_cold() => run,

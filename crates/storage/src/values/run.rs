@@ -83,7 +83,7 @@ pub struct Run {
 
 impl Run {
     pub(crate) fn open(disk: &dyn Disk, name: RunName) -> Result<Self> {
-        let file = match disk.open(&name.file()) {
+        let file = match crate::patch::open(disk, &name.file()) {
             Err(StorageError::NotFound(file)) => Err(StorageError::damaged(&file, "it is missing")),
             opened => opened,
         }?;

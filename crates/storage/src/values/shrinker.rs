@@ -104,7 +104,13 @@ impl RunShrinker {
         let mut patch = Patch::to_size(&*self.old.file, blocks_end + footer.len() as u64)?;
         // The footer goes first, since its first page may hold bytes that the new blocks replace.
         patch.write(&*self.old.file, blocks_end, &footer, 0)?;
-        patch.write(&*self.old.file, self.offset, &self.pending, blocks_end)?;
+        match patch.write(&*self.old.file, self.offset, &self.pending, blocks_end) {
+            // The step ends in a sector that cannot be read. A longer one overwrites that.
+            Err(StorageError::Damaged { .. }) if self.pending.len() < 2 * self.step_bytes => {
+                return Ok(());
+            }
+            written => written?,
+        }
         patch.apply(&self.disk, &self.name.file())?;
         self.offset = self.end();
         self.pending.clear();
