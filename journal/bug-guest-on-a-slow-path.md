@@ -13,8 +13,11 @@ at a follower, that path turns slow, and every follower's link has a queue from 
 | If no source has two | Failed |
 | If every other replica serves | Failed, at 18.6 s against 10.8 s |
 | The same, and a replica that is told to wait does not count its feed as slow | Failed |
+| If it has asked for four source timeouts, alone or not | Failed |
 | **If it has been the only one at its source for four source timeouts** | Passes |
 
-**Cost.** Such a guest is out of service for that long before it moves. Two at one follower that do not serve pass for a crowd, and wait until the queues or the paths clear.
+**Cost.** Such a guest is out of service for that long before it moves.
+
+**What is left.** Two at one follower that do not serve pass for a crowd, and wait until the queues or the paths clear. `two_guests_whose_paths_turn_slow_do_so_too` is expected to fail.
 
 **Test.** `a_guest_whose_path_turns_slow_finds_another_follower_although_all_have_queues`. It has not run on real processes.
