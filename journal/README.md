@@ -525,3 +525,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A silent node without clients gave no grace](bug-idle-node-gave-no-grace.md)
 - [A cut-off replica took new clients for 3 s](bug-cut-off-replica-took-clients.md)
 - [A rebooted voter copied a distant log at 1 MiB for each round trip](bug-slow-copy-of-a-distant-log.md)
+- [A slow checkpoint could run a full node out of memory](bug-checkpoint-kept-replaced-values.md)
+- [A node did not start in the middle of shrinking a run on btrfs](bug-shrinking-on-a-copy-on-write-disk.md)
+- [A guest on a slow path was never moved while the followers had queues](bug-guest-on-a-slow-path.md)
+- [A node with less memory than the others can run out of it](bug-node-with-less-memory.md)

@@ -10,7 +10,7 @@ The node on btrfs now serves. The same holds if the room runs out in mid-step wh
 
 **Not built.** A spare file for the start to delete: a second stop would find it spent. No shrinking in place on such file systems: it works there while a step fits.
 
-**Cost.** Each reader of such a run holds the patch, of about 8 MiB.
+**Cost.** Each reader of such a run holds the patch, of about 8 MiB. A sync that fails on a full disk still stops the node, as the manual says.
 
 **A bad sector.** A step saves the rest of its last page, so an unreadable sector there put off every try. The step now goes on to a later block, and overwrites
 the sector. Only a stretch that is unreadable for a whole step still puts shrinking off, and such a disk must be replaced.
