@@ -44,7 +44,8 @@ pub const CLAIMS: Target = Target {
         for claim in &claims {
             drop(claim.turn(&state, &Caller::Anonymous));
             if let Ok(worker) = Worker::new(claim.clone(), Bytes::new())
-                && let Ok(assignment) = worker.assignment(&state, &Caller::Anonymous)
+                && let Ok(assignment) =
+                    worker.assignment(&state, &Caller::Anonymous, Default::default())
             {
                 let before = state.key_count();
                 apply(

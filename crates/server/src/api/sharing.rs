@@ -106,7 +106,13 @@ pub(super) async fn assign(
             revision,
             keys,
             lease_clock,
-        } = look(call, &claim, worker.clone(), Worker::assignment).await?;
+        } = look(
+            call,
+            &claim,
+            (worker.clone(), call.node().terms()),
+            |(worker, terms), state, caller| worker.assignment(state, caller, *terms),
+        )
+        .await?;
         let digest = found.digest();
         let has_news = digest != request.known_digest;
         let is_gathering = !found.has_begun && Instant::now() < gathered_at;

@@ -137,7 +137,8 @@ impl World {
 
     fn step_worker(&mut self, machine: usize, state: &State, claim: Claim, it: &mut Contender) {
         let worker = Worker::new(claim, Bytes::new()).expect("it claims partitions");
-        let Ok(assignment) = worker.assignment(state, &Caller::Anonymous) else {
+        let Ok(assignment) = worker.assignment(state, &Caller::Anonymous, Default::default())
+        else {
             return self.refuse_sharer(it);
         };
         for partition in assignment.partitions {

@@ -24,7 +24,10 @@ use super::{
     balance::quotas_without_idle,
     idleness::{Progress, is_idle},
 };
-use crate::{Caller, Limits, Op, Record, State, has, keys::cost, validate::require};
+use crate::{
+    Caller, Limits, Op, Record, State, Terms, deletions::Deletions, has, keys::cost,
+    validate::require,
+};
 
 /// The most partitions that one transaction takes.
 const BATCH: usize = 64;
@@ -75,6 +78,15 @@ struct Share {
     comeback: Option<Progress>,
 }
 
+/// What the limits on one caller, and the quota, leave for its worker's partitions.
+#[derive(Clone, Copy)]
+struct Room<'a> {
+    worker: &'a Worker,
+    state: &'a State,
+    caller: &'a Caller,
+    terms: Terms,
+}
+
 /// A leased key under `NAME/NUMBER/`.
 struct Occupant<'a> {
     number: u32,
@@ -97,8 +109,22 @@ impl Worker {
     }
 
     /// Fails where [`Claim::turn`] does, and for a caller who may not write every key under the name.
-    pub fn assignment(&self, state: &State, caller: &Caller) -> Result<Assignment, Status> {
-        let claim = &self.claim;
+    /// `terms` are those that a write would have now.
+    pub fn assignment(
+        &self,
+        state: &State,
+        caller: &Caller,
+        terms: Terms,
+    ) -> Result<Assignment, Status> {
+        let (claim, room) = (
+            &self.claim,
+            Room {
+                worker: self,
+                state,
+                caller,
+                terms,
+            },
+        );
         state.auth().may_write(caller, &claim.queue())?;
         let mut standing = claim.turn(state, caller)?.standing();
         let occupant = |record| Occupant::of(record, &claim.prefix);
@@ -110,7 +136,7 @@ impl Worker {
             standing = Standing::Waiting;
         }
         let mut share = match standing {
-            Standing::Holding => self.share(state, caller, &occupants),
+            Standing::Holding => self.share(room, &occupants),
             Standing::Waiting | Standing::Gone => Share::default(),
         };
         let rival = self.first_rival(state);
@@ -126,6 +152,12 @@ impl Worker {
         };
         let mut own: Vec<&Occupant> = occupants.iter().filter(is_own).collect();
         own.sort_by_key(|it| it.number);
+        // In a full store, nobody could take what is released only to even the shares.
+        if standing == Standing::Holding
+            && !room.allows_handing_over(own.iter().skip(share.quota).map(|it| it.bytes()).sum())
+        {
+            share.quota = own.len();
+        }
         let partitions = own.iter().enumerate().map(|(rank, it)| Partition {
             number: it.number,
             key: Bytes::copy_from_slice(it.record.key()),
@@ -145,14 +177,16 @@ impl Worker {
 
     /// Deals the free partitions in runs, oldest worker first, so workers that take theirs at the same
     /// time do not collide. The claim must hold.
-    fn share(&self, state: &State, caller: &Caller, occupants: &[Occupant]) -> Share {
-        let (workers, claims): (Vec<_>, Vec<_>) = self.workers(state).into_iter().unzip();
+    fn share(&self, room: Room, occupants: &[Occupant]) -> Share {
+        let (workers, claims): (Vec<_>, Vec<_>) = self.workers(room.state).into_iter().unzip();
         let ranks: BTreeMap<(&[u8], i64), usize> = workers.iter().copied().zip(0..).collect();
         let (mut held, mut is_free) = (vec![0; workers.len()], vec![true; self.count as usize]);
+        let mut bytes_each = vec![0; workers.len()];
         for occupant in occupants.iter().filter(|it| it.number < self.count) {
             is_free[occupant.number as usize] = false;
             if let Some(&rank) = occupant.owner().and_then(|owner| ranks.get(&owner)) {
                 held[rank] += 1;
+                bytes_each[rank] = occupant.bytes();
             }
         }
         let idle: Vec<bool> = claims.iter().map(|it| is_idle(it)).collect();
@@ -172,42 +206,25 @@ impl Worker {
             undealt = rest;
             if rank == own {
                 // One stays even if it does not fit, so that the worker hears of the limit.
-                let fitting = self.fitting(state, caller, dealt).max(1);
+                let fitting = room.fitting(dealt).max(1);
                 share.due = dealt.iter().copied().take(fitting).collect();
             } else if !(dealt.is_empty() || idle[rank] || idle[own]) {
                 share.lagging.push(progress(rank));
             }
         }
-        // A limit counts every worker's partitions. If all would not fit, the others would release this
-        // one's share in vain.
-        // What they would release is not counted as room, since it may be under other limits.
+        // If all of its share would not fit, the others would release that in vain.
         let has_room = || {
             let mut idle = idle.clone();
             idle[own] = false;
-            let quota = quotas_without_idle(self.count as usize, &held, &idle)[own];
-            let lack = quota.saturating_sub(held[own]).max(free.len());
+            let quotas = quotas_without_idle(self.count as usize, &held, &idle);
+            let lack = quotas[own].saturating_sub(held[own]).max(free.len());
+            let released =
+                |rank: usize| held[rank].saturating_sub(quotas[rank]) as u64 * bytes_each[rank];
             let longest = Vec::from_iter((0..self.count).rev().take(lack));
-            self.fitting(state, caller, &longest) == lack && self.fits(state, caller, 1)
+            room.fits_after(&longest, (0..workers.len()).map(released).sum())
         };
         share.comeback = (idle[own] && has_room()).then(|| progress(own));
         share
-    }
-
-    /// How many of `numbers`, from the first on, the limits on `caller` leave room for.
-    fn fitting(&self, state: &State, caller: &Caller, numbers: &[u32]) -> usize {
-        let mut bytes = 0;
-        let fits = |number: &&u32| {
-            bytes += cost(&self.owner_key(**number, u64::MAX), self.value.len());
-            self.fits(state, caller, bytes)
-        };
-        match state.auth().limits().is_empty() {
-            true => numbers.len(),
-            false => numbers.iter().take_while(fits).count(),
-        }
-    }
-
-    fn fits(&self, state: &State, caller: &Caller, bytes: u64) -> bool {
-        state.limits_leave_room(caller, &self.claim.key, bytes, 0)
     }
 
     /// The ID and lease of each worker whose claim holds, with that claim, oldest first.
@@ -241,11 +258,16 @@ impl Worker {
             .into()
     }
 
-    fn owner_key(&self, number: u32, nonce: u64) -> Bytes {
+    /// The put of the key by which this worker owns a partition.
+    fn put(&self, number: u32, nonce: u64) -> pb::PutRequest {
         let suffix = owner_suffix(self.count, nonce);
-        [&self.lock_of(number), &self.claim.id, suffix.as_bytes()]
-            .concat()
-            .into()
+        let key = [&self.lock_of(number), &self.claim.id, suffix.as_bytes()];
+        pb::PutRequest {
+            key: key.concat().into(),
+            value: self.value.clone(),
+            lease: self.claim.lease.0,
+            ..Default::default()
+        }
     }
 
     /// The transaction that takes the first of `due`, each only if it is still free and the claim is still
@@ -256,12 +278,7 @@ impl Worker {
             request: Some(request),
         };
         let take_one = |number: &u32| {
-            let put = pb::PutRequest {
-                key: self.owner_key(*number, nonce),
-                value: self.value.clone(),
-                lease: claim.lease.0,
-                ..Default::default()
-            };
+            let put = self.put(*number, nonce);
             op(Request::RequestTxn(pb::TxnRequest {
                 compare: vec![all_have_lease(KeyRange::prefix(self.lock_of(*number)), 0)],
                 success: vec![op(Request::RequestPut(put))],
@@ -282,6 +299,55 @@ impl Worker {
             failure: Vec::new(),
         })
     }
+}
+
+impl Room<'_> {
+    /// How many of `numbers`, from the first on, to try. The quota is asked only about the first batch.
+    fn fitting(self, numbers: &[u32]) -> usize {
+        let puts = self.puts(&numbers[..numbers.len().min(BATCH)]);
+        let fits = |count: &usize| {
+            self.is_within_limits(bytes_of(&puts[..*count]))
+                && self.is_within_quota(&puts[..*count])
+        };
+        match (1..=puts.len()).rev().find(fits).unwrap_or(0) {
+            BATCH => numbers.len(),
+            fewer => fewer,
+        }
+    }
+
+    /// Whether all of `numbers` fit once others have `released` some bytes. A limit counts the keys
+    /// of every worker, but room under the quota may go to any other writer.
+    fn fits_after(self, numbers: &[u32], released: u64) -> bool {
+        let puts = self.puts(numbers);
+        self.is_within_limits(bytes_of(&puts).saturating_sub(released).max(1))
+            && self.is_within_quota(&puts)
+    }
+
+    /// Whether keys of this many bytes could be put again after their release.
+    fn allows_handing_over(self, bytes: u64) -> bool {
+        let quota = self.terms.quota_bytes;
+        self.is_within_limits(1) && (quota == 0 || self.state.live_bytes() + bytes <= quota)
+    }
+
+    fn puts(self, numbers: &[u32]) -> Vec<pb::PutRequest> {
+        (numbers.iter().map(|&it| self.worker.put(it, u64::MAX))).collect()
+    }
+
+    fn is_within_limits(self, bytes: u64) -> bool {
+        (self.state).limits_leave_room(self.caller, &self.worker.claim.key, bytes, 0)
+    }
+
+    fn is_within_quota(self, puts: &[pb::PutRequest]) -> bool {
+        let (puts, none) = (Vec::from_iter(puts), Deletions::default());
+        (self
+            .state
+            .check_room_for_puts(self.caller, &puts, &none, self.terms))
+        .is_ok()
+    }
+}
+
+fn bytes_of(puts: &[pb::PutRequest]) -> u64 {
+    puts.iter().map(|it| cost(&it.key, it.value.len())).sum()
 }
 
 impl Assignment {
@@ -306,6 +372,10 @@ impl<'a> Occupant<'a> {
             record,
             worker: partition_owner(text),
         })
+    }
+
+    fn bytes(&self) -> u64 {
+        cost(self.record.key(), self.record.value_len())
     }
 
     /// Its worker's ID and lease.

@@ -70,7 +70,7 @@ impl Name {
     }
 
     fn assignment(&self, worker: &Worker) -> Assignment {
-        (worker.assignment(&self.store.state, &Caller::Anonymous)).unwrap()
+        (worker.assignment(&self.store.state, &Caller::Anonymous, self.store.terms)).unwrap()
     }
 
     /// The writes that the worker and its node would make now.
@@ -438,6 +438,69 @@ fn an_idle_worker_comes_back_only_when_its_share_fits() {
         name.apply(tenants::set(&[limit]));
         assert_eq!(name.assignment(&large).comeback.is_some(), fits);
     }
+}
+
+/// One worker owns all 8 partitions, and another is idle.
+fn name_with_an_idle_worker() -> (Name, [Worker; 2]) {
+    let mut name = Name::default();
+    let workers = [name.worker(8), name.worker(8)];
+    name.apply(name.assignment(&workers[0]).lagging[0].toggle_idleness());
+    name.settle(&workers[..1]);
+    (name, workers)
+}
+
+#[test]
+fn what_the_others_would_release_is_room_for_a_comeback() {
+    let (mut name, workers) = name_with_an_idle_worker();
+    let bytes = name.store.state.live_bytes() + 100;
+    let limit = tenants::on_prefix("job/", Resource::Bytes, bytes);
+    name.apply(tenants::set(&[limit]));
+    name.apply(
+        name.assignment(&workers[1])
+            .comeback
+            .unwrap()
+            .toggle_idleness(),
+    );
+    name.settle(&workers);
+    name.assert_even(&workers, 8);
+}
+
+#[test]
+fn no_worker_comes_back_in_a_full_store() {
+    let (mut name, [_, idle]) = name_with_an_idle_worker();
+    name.store.terms.quota_bytes = name.store.state.live_bytes();
+    assert_eq!(name.assignment(&idle).comeback, None);
+    name.store.terms.quota_bytes *= 2;
+    assert!(name.assignment(&idle).comeback.is_some());
+}
+
+#[test]
+fn nothing_is_recalled_that_nobody_could_take() {
+    for is_quota in [true, false] {
+        let mut name = Name::default();
+        let first = name.worker(8);
+        name.settle(std::slice::from_ref(&first));
+        let workers = [first, name.worker(8)];
+        for (bytes, released) in [(1, 0), (1 << 20, 4)] {
+            let limit = tenants::on_prefix("job/", Resource::Bytes, bytes);
+            match is_quota {
+                true => name.store.terms.quota_bytes = bytes,
+                false => drop(name.apply(tenants::set(&[limit]))),
+            }
+            assert_eq!(name.settle(&workers), released);
+        }
+        name.assert_even(&workers, 8);
+    }
+}
+
+#[test]
+fn a_worker_in_a_full_store_takes_what_its_sessions_reserve_allows() {
+    let mut name = Name::default();
+    let worker = name.worker(200);
+    (name.store.terms.quota_bytes, name.store.terms.reserve_bytes) = (1, 1 << 20);
+    let take = name.steps(&worker).remove(0);
+    name.apply(take);
+    assert_eq!(name.assignment(&worker).partitions.len(), 63);
 }
 
 #[test]
