@@ -46,6 +46,8 @@ pub struct Pending {
     checked_at: Duration,
     /// How often it has begun to send again.
     attempt: u64,
+    /// The leader lacks them, and sending them again is no progress.
+    are_missing: bool,
     limits: Limits,
 }
 
@@ -63,6 +65,7 @@ impl Pending {
             progress_at: Duration::ZERO,
             checked_at: Duration::ZERO,
             attempt: 0,
+            are_missing: false,
             limits,
         }
     }
@@ -122,7 +125,9 @@ impl Pending {
         for_leader: impl Fn(Duration) -> Option<Duration>,
     ) -> Run {
         let deadline = for_leader(self.batches[self.sent].deadline);
-        if self.sent == 0 {
+        if std::mem::take(&mut self.are_missing) {
+            self.checked_at = now;
+        } else if self.sent == 0 {
             self.progress_at = now;
         }
         let full_at = self.sent_bytes + self.limits.message;
@@ -154,7 +159,7 @@ impl Pending {
     }
 
     pub fn send_again(&mut self) {
-        (self.sent, self.sent_bytes) = (0, 0);
+        (self.sent, self.sent_bytes, self.are_missing) = (0, 0, false);
         self.attempt += 1;
     }
 
@@ -173,6 +178,7 @@ impl Pending {
     pub fn saw_missing(&mut self, check: &Check) {
         if (check.origin, check.attempt) == (self.origin, self.attempt) {
             self.send_again();
+            self.are_missing = !self.batches.is_empty();
         }
     }
 
@@ -217,6 +223,7 @@ impl Pending {
         };
         self.bytes -= batch.encoded_len();
         self.tagged = self.tagged.saturating_sub(1);
+        self.are_missing &= !self.batches.is_empty();
         if self.sent > 0 {
             self.sent -= 1;
             self.sent_bytes -= batch.encoded_len();

@@ -8,7 +8,6 @@ use tidewater_wire::NodeId;
 use super::Core;
 use crate::health::{Report, Symptom, WAIT_UNIT};
 use crate::proto::{Headway, Load};
-use crate::timing::LINK_BLOCKED_AFTER;
 
 /// A member this many entries behind the commit index is still current.
 const CAUGHT_UP_ENTRIES: u64 = 1000;
@@ -160,8 +159,7 @@ impl Core {
                 .div_duration_f64(WAIT_UNIT) as u32,
             gets_nothing: now
                 >= monitors.bulk_lane.fed_at + self.timing.health.entries_blocked_after,
-            awaits_commit: health.has(Symptom::WritesBlocked)
-                || self.upstream.pending.stall(now) >= LINK_BLOCKED_AFTER,
+            awaits_commit: health.has(Symptom::WritesBlocked) || self.has_stalled_batches(),
         };
         Load {
             recovering: health.has(Symptom::Recovering),

@@ -132,12 +132,10 @@ impl Core {
 
     /// The upstream says that this node's batches do not arrive.
     pub(super) fn note_writes_missed_by(&mut self, upstream: NodeId) {
-        let (pending, lane) = (&self.upstream.pending, &mut self.monitors.bulk_lane);
         // The news may have crossed the commit.
-        if let Some(lost) = pending.oldest()
-            && pending.stall(self.now) >= LINK_BLOCKED_AFTER
-            && !lane.are_own_writes_blocked()
-        {
+        if self.has_stalled_batches() && !self.monitors.bulk_lane.are_own_writes_blocked() {
+            let (pending, lane) = (&self.upstream.pending, &mut self.monitors.bulk_lane);
+            let lost = (pending.oldest()).filter(|_| pending.stall(self.now) >= LINK_BLOCKED_AFTER);
             tracing::warn!(peer = %upstream, "this node's writes do not get through: is its link dropping large packets?");
             lane.note_own_writes_blocked(self.now, lost);
         }

@@ -20,6 +20,7 @@ use crate::health::WAITING_REPORT_GAP;
 use crate::leader_clock::LeaderClock;
 use crate::proto::{Body, Check, Content, Forward, Load, Run};
 use crate::tiers::MAX_TIERS;
+use crate::timing::LINK_BLOCKED_AFTER;
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 
 /// Batches that have seen no progress for this many heartbeats are overdue.
@@ -113,11 +114,12 @@ impl Core {
     }
 
     pub(super) fn handle_forward(&mut self, from: NodeId, forward: Forward) {
-        self.monitors.bulk_lane.note_forwarded(self.now, from);
         if !forward.padding.is_empty() {
+            self.monitors.bulk_lane.note_forwarded(self.now, from);
             self.send(from, Body::Passed(()));
         }
         for mut run in forward.runs {
+            self.monitors.bulk_lane.note_run(self.now, from, &run);
             if let Some(leading) = self.role.leading_mut() {
                 leading.last_forwarder = Some(from);
                 self.take_run(run);
@@ -128,6 +130,7 @@ impl Core {
             }
         }
         for mut check in forward.checks {
+            self.monitors.bulk_lane.note_check(self.now, from, &check);
             if let Some(leading) = self.role.leading() {
                 if check.term == self.term().0 && !leading.intake.has_taken(&check) {
                     self.send(from, Body::Missing(check));
@@ -138,6 +141,12 @@ impl Core {
                 self.upstream.checks.push(check);
             }
         }
+    }
+
+    /// Whether batches that this node has sent, its own or its replicas', have long been overdue.
+    pub(super) fn has_stalled_batches(&self) -> bool {
+        let relayed = self.monitors.bulk_lane.relay_stall().unwrap_or_default();
+        self.upstream.pending.stall(self.now).max(relayed) >= LINK_BLOCKED_AFTER
     }
 
     fn may_relay(&self, hops: usize) -> bool {
@@ -210,8 +219,10 @@ impl Core {
             self.role.is_recovering(),
             self.now - self.upstream.reported_at,
         );
-        let is_waiting =
-            self.upstream.pending.in_flight() || self.monitors.bulk_lane.are_own_writes_blocked();
+        let lane = &self.monitors.bulk_lane;
+        let is_waiting = self.upstream.pending.in_flight()
+            || lane.relay_stall().is_some()
+            || lane.are_own_writes_blocked();
         if is_waiting {
             self.deadline = self.deadline.min(self.now + WAITING_REPORT_GAP / 2);
         }

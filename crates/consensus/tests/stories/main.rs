@@ -14,6 +14,7 @@ mod large_packets;
 mod lease_clock;
 mod links;
 mod log_fetch;
+mod lost_writes;
 mod mass_expiry;
 mod members;
 mod messages;

@@ -21,6 +21,8 @@ pub enum Pipe {
     Late(Duration),
     /// A message of more bytes blocks the connection, and is lost with all that follows it.
     Narrow(usize),
+    /// A message of more bytes resets the connection, which is dialled again at once.
+    Resetting(usize),
 }
 
 #[derive(Default)]
@@ -78,7 +80,8 @@ impl<F: Fn(u64, u64) -> Pipe> Pipes<F> {
             Pipe::Narrow(most) if bytes.len() > most => {
                 return connection.blocked_until = now + REDIAL;
             }
-            Pipe::Perfect | Pipe::Narrow(_) => (now, now),
+            Pipe::Resetting(most) if bytes.len() > most => return,
+            Pipe::Perfect | Pipe::Narrow(_) | Pipe::Resetting(_) => (now, now),
             Pipe::Shared(_) if lane == Lane::Control => (now, now),
             Pipe::Shared(rate) => (
                 free_at,
