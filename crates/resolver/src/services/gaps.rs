@@ -54,6 +54,12 @@ impl Clock {
         clock
     }
 
+    /// Returns where the replay was, if it has moved. A change without a date does not move it.
+    fn advance_to(&mut self, time: u64) -> Option<Instant> {
+        let next = (time != 0).then(|| self.instant_of(time))?;
+        (next > self.at).then(|| std::mem::replace(&mut self.at, next))
+    }
+
     fn instant_of(&self, time: u64) -> Instant {
         self.now - Duration::from_secs(self.store_now.saturating_sub(time))
     }
@@ -94,8 +100,13 @@ impl ServiceLists {
             found => found?,
         };
         let mut clock = Clock::starting_at(&found);
-        let start = history::start_of(&found).min(listing.revision);
-        let is_history_short = found.earliest < found.oldest || found.earliest == EMPTY_STORE;
+        let mut start = history::start_of(&found).min(listing.revision);
+        let mut is_history_short = found.earliest < found.oldest || found.earliest == EMPTY_STORE;
+        // Changes without dates, such as those from etcd, may be of any age.
+        let latest = Revision(found.latest).min(listing.revision);
+        if start < latest && history::time_after(client, start, latest).await?.is_none() {
+            (start, is_history_short) = (latest, true);
+        }
         // A file of 0.4.0 has no revision. Its lists count only if the history may lack something.
         let is_dated = self.revision != Revision::default();
         let saved = if is_dated { self.revision } else { start };
@@ -148,12 +159,8 @@ impl ServiceLists {
             confirmed: now,
         };
         let apply = |step: Step| {
-            let next = match step.time {
-                0 => clock.now,
-                time => clock.instant_of(time),
-            };
-            if next > clock.at {
-                self.settle_quietly(times(std::mem::replace(&mut clock.at, next)));
+            if let Some(before) = clock.advance_to(step.time) {
+                self.settle_quietly(times(before));
             }
             self.apply(&step, clock.at);
         };
@@ -165,5 +172,24 @@ impl ServiceLists {
     fn move_to(&mut self, source: &Listing, revision: Revision) {
         (self.cluster, self.revision) = (Some(source.cluster), revision);
         self.sees_records = source.prefixes.iter().any(|it| it.starts_with(RECORDS));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_after_one_without_a_date_keep_their_distance() {
+        let mut clock = Clock::starting_at(&FindTimeResponse {
+            time: 900,
+            now: 1000,
+            ..Default::default()
+        });
+        let ages = [0, 910, 0, 980].map(|time| {
+            clock.advance_to(time);
+            (clock.now - clock.at).as_secs()
+        });
+        assert_eq!(ages, [100, 90, 90, 20]);
     }
 }

@@ -197,6 +197,28 @@ async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
 }
 
 #[tokio::test]
+async fn servers_that_left_etcd_at_unknown_times_are_not_held_after_an_import() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    let snapshot = fixture("retired.db".into()).display().to_string();
+    found(&cluster, &["import", &snapshot, "--keep-sessions"]);
+    cluster.start_all().await;
+    let [template, output] = ["in", "out"].map(|name| cluster.dir().join(name));
+    fs::write(
+        &template,
+        "{{ service('api') | join(',', attribute='id') }}",
+    )
+    .unwrap();
+    fs::write(&output, "old").unwrap();
+    let files = format!("{}:{}", template.display(), output.display());
+    cluster.run(&["render", &files]);
+    assert_eq!(fs::read_to_string(&output).unwrap(), "1");
+
+    cluster.expire("/services/").await;
+    cluster.run(&["render", &files]);
+    assert_eq!(fs::read_to_string(&output).unwrap(), "1");
+}
+
+#[tokio::test]
 async fn an_import_ends_sessions_and_tokens_and_keeps_history() {
     let mut cluster = TestCluster::stopped(spec(3));
     let snapshot = fixture("3.7.db".into()).display().to_string();
