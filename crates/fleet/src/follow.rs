@@ -46,14 +46,14 @@ impl Follower {
         }
         let apply = |step: Step| apply(&mut self.ledger, &step);
         (self.history.catch_up(head_of(&present), patience, apply)).await?;
-        self.ledger.note_lease_lag(present.lease_lag);
+        self.ledger.note_lease_lag(present.lease_lag, present.now);
         Ok(present.now)
     }
 }
 
 fn apply(ledger: &mut Ledger, step: &Step) {
     ledger.advance_to(step.time, step.revision.0);
-    ledger.note_lease_lag(step.lease_lag);
+    ledger.note_lease_lag(step.lease_lag, step.time);
     for event in step.events {
         let change = match event.r#type() {
             EventType::Put => Change::Put,

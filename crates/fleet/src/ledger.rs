@@ -20,6 +20,8 @@ pub const CRASHED: &str = "the command crashed: ";
 const DEFAULT_TTL_SECONDS: u64 = 10;
 /// Beside slow or dead nodes a lease lasts up to 5.3 s longer than its TTL.
 const EXPIRY_DELAY_SECONDS: u64 = 6;
+/// The store gives each lag to within 2 s, and each time in whole seconds.
+const LAG_ERROR_SECONDS: u64 = 5;
 /// A low estimate of how fast an overloaded cluster ends a whole fleet's leases.
 const EXPIRIES_PER_SECOND: usize = 5_000;
 /// Instances that stopped this shortly before their service became empty were no scale-down.
@@ -31,8 +33,8 @@ pub struct Ledger {
     elections: BTreeMap<Vec<u8>, Election>,
     /// When the change that is being applied was committed. It is zero for the first listing.
     moment: Moment,
-    /// The store's latest `lease_lag`, once it is known.
-    lease_lag: Option<i64>,
+    /// The store's latest `lease_lag`, once it is known, and the Unix time at which it held.
+    lease_lag: Option<(i64, u64)>,
 }
 
 #[derive(Default)]
@@ -75,13 +77,16 @@ impl Ledger {
         self.moment.revision = revision;
     }
 
-    /// Takes the store's `lease_lag` for the changes that follow.
-    pub fn note_lease_lag(&mut self, lag: i64) {
+    /// Takes the store's `lease_lag` at a Unix time, for the changes that follow.
+    pub fn note_lease_lag(&mut self, lag: i64, seconds: u64) {
         if lag != 0
-            && let Some(former) = self.lease_lag.replace(lag)
+            && let Some((former, then)) = self.lease_lag.replace((lag, seconds))
         {
             let growth = lag.saturating_sub(former).max(0).cast_unsigned();
-            self.moment.standstill = self.moment.standstill.saturating_add(growth);
+            // No standstill is longer than the time that has passed. A takeover has restarted the clock.
+            if growth <= seconds.saturating_sub(then) + LAG_ERROR_SECONDS {
+                self.moment.standstill = self.moment.standstill.saturating_add(growth);
+            }
         }
     }
 

@@ -315,11 +315,13 @@ fn an_outage_of_the_store_parts_no_instance_from_its_replacement() {
     for (outage, while_silent, later) in [
         (60, "10 back of 10", "10 back of 10"),
         (0, "10 back, 10 silent of 20", "10 back, 10 lost of 20"),
+        // A takeover starts the lease clock again, so the lag grows by more than the time.
+        (900, "10 back, 10 silent of 20", "10 back, 10 lost of 20"),
     ] {
         let mut story = Story::default();
-        story.ledger.note_lease_lag(1000);
+        story.ledger.note_lease_lag(1000, 0);
         story.at(100, Put, 1..11).at(500, Put, 11..21);
-        story.ledger.note_lease_lag(1000 + outage);
+        story.ledger.note_lease_lag(1000 + outage, 564);
         story.change(564, Put, "other", 0);
         story.reads(11..21, while_silent);
         story.at(568, Expired, 1..11).reads(11..21, later);

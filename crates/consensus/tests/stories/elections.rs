@@ -123,6 +123,19 @@ fn a_leader_whose_log_begins_a_segment_on_a_disk_like_the_others_stays() {
 }
 
 #[test]
+fn a_leader_stays_if_the_other_disks_stall_one_entry_after_its_own() {
+    let mut cluster = Cluster::new(5);
+    cluster.node(1).disk_stalled = true;
+    cluster.write(3, "a");
+    (2..=5).for_each(|id| cluster.node(id).disk_stalled = true);
+    cluster.propose(3, "b");
+    cluster.run(3 * SECOND);
+    (1..=5).for_each(|id| cluster.node(id).disk_stalled = false);
+    cluster.write(3, "c");
+    assert_eq!((cluster.leader(), cluster.status(3).term.0), (Some(1), 1));
+}
+
+#[test]
 fn a_leader_whose_disk_alone_is_slow_gives_way() {
     let mut cluster = Cluster::new(5);
     cluster.node(1).sync_time = 1200 * MS;

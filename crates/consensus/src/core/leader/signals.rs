@@ -98,9 +98,11 @@ impl Core {
     /// help, and the election would stop writes for several syncs.
     pub(in crate::core) fn is_log_outrun(&self) -> bool {
         let stall = self.durability.stall(self.now);
+        // The other disks may have stalled just after the last commit.
+        let others_time = (self.role.leading()).map(|it| it.commit_time.max(self.commit_stall()));
         stall >= self.timing.health.log_stalled_after
             && self.committed() > self.synced()
-            && (self.role.leading()).is_some_and(|it| it.commit_time * LOG_OUTRUN_FACTOR <= stall)
+            && others_time.is_some_and(|time| time * LOG_OUTRUN_FACTOR <= stall)
     }
 
     /// Whether a fit voter has applied what this node is stuck at, and has not lately waited nearly as long.
