@@ -127,11 +127,13 @@ fn a_leader_stays_if_the_other_disks_stall_one_entry_after_its_own() {
     let mut cluster = Cluster::new(5);
     cluster.node(1).disk_stalled = true;
     cluster.write(3, "a");
+    cluster.run(150 * MS);
     (2..=5).for_each(|id| cluster.node(id).disk_stalled = true);
     cluster.propose(3, "b");
     cluster.run(3 * SECOND);
     (1..=5).for_each(|id| cluster.node(id).disk_stalled = false);
     cluster.write(3, "c");
+    assert!(!cluster.saw(1, Event::DiskStalled));
     assert_eq!((cluster.leader(), cluster.status(3).term.0), (Some(1), 1));
 }
 
