@@ -20,3 +20,5 @@ It needs no new command. A new certificate passes, and so does the old one once 
 **Left.** While a member at a host that the certificate names has yet to catch up, the holder is just what that member would be, and must be let in. A restore or takeover forgets the records. A certificate that others share, or that of a member removed before format 6, cannot be told from a rightful one. The control lane can still be used to disturb elections, and a call to announce a successor. Revocation ends all of these. The script now adds a learner at the same host, which never starts.
 
 **Tests.** `a_removed_members_certificate_gets_no_data_until_it_is_a_members_again`, `a_member_that_is_added_at_another_host_lifts_no_bar`, `only_what_nobody_present_has_shown_is_barred`.
+
+**A barred replica waited without a word (`0.4/tools6-11`,** from the check of the operator's tools**).** Only the control lane logged a refusal, and that lane stays open. The others now log this one. The test is `a_replica_with_a_barred_certificate_logs_why_it_gets_no_data`.

@@ -13,7 +13,7 @@ use tidewater_x509::Certificate;
 use super::Lane;
 use crate::PeerTls;
 
-const BARRED: &str = "that peer certificate was a removed member's: issue a new one, or add a member at a host that it names";
+pub(super) const BARRED: &str = "that peer certificate was a removed member's: issue a new one, or add a member at a host that it names";
 
 /// A copy of what the state and consensus know, so that no handshake waits for either.
 #[derive(Clone, Default)]

@@ -386,6 +386,15 @@ impl Tasks {
         let metrics = member.map(|member| self.metrics.peer(member));
         let mut pause = FIRST_REDIAL;
         let mut complained: HashMap<String, Instant> = HashMap::new();
+        let mut complain = |url: &Url, error: &io::Error| {
+            complained.retain(|_, at| at.elapsed() < COMPLAINT_INTERVAL);
+            complained
+                .entry(format!("{url} {error}"))
+                .or_insert_with(|| {
+                    tracing::warn!(address = %url, %error, "cannot connect to a peer");
+                    Instant::now()
+                });
+        };
         for url in urls.iter().cycle() {
             match self.credentials.dial(url, peer, lane).await {
                 Ok(connection) => {
@@ -414,13 +423,11 @@ impl Tasks {
                     if let Some((peer, by)) = peer.zip(refusal.and_then(|refusal| refusal.by)) {
                         self.tell(Event::Occupied(peer, by)).await;
                     }
-                    complained.retain(|_, at| at.elapsed() < COMPLAINT_INTERVAL);
-                    complained
-                        .entry(format!("{url} {error}"))
-                        .or_insert_with(|| {
-                            tracing::warn!(address = %url, %error, "cannot connect to a peer");
-                            Instant::now()
-                        });
+                    complain(url, &error);
+                }
+                // The control lane stays open to a barred certificate.
+                Err(error) if error.to_string().contains(super::certificate_bar::BARRED) => {
+                    complain(url, &error)
                 }
                 Err(_) => {}
             }

@@ -259,11 +259,16 @@ async fn a_removed_member_is_refused_on_an_empty_folder_instead_of_waiting() {
     assert!(refusal.contains("has no member with"), "{refusal}");
 }
 
-async fn assert_replica_gets_no_data(cluster: &Cluster, own: &PeerTls) {
+fn start_replica(cluster: &Cluster, own: &PeerTls) -> Member {
     let mut replica = Member::new("replica");
     replica.config.replica_of = cluster.members[0].urls();
     secure(&mut replica.config, own);
     replica.start();
+    replica
+}
+
+async fn assert_replica_gets_no_data(cluster: &Cluster, own: &PeerTls) {
+    let mut replica = start_replica(cluster, own);
     sleep(Duration::from_secs(2)).await;
     assert!(replica.node().state().get(b"secret").is_none());
     replica.stop().await;
@@ -324,4 +329,19 @@ async fn entries_larger_than_a_sockets_buffer_arrive_whole() {
         cluster.converge().await;
         assert!(cluster.running().all(|node| node.state().key_count() == 8));
     }
+}
+
+#[tokio::test]
+async fn a_replica_with_a_barred_certificate_logs_why_it_gets_no_data() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let warnings = tracing_subscriber::fmt().with_max_level(tracing::Level::WARN);
+    warnings.with_writer(Arc::new(log.reopen().unwrap())).init();
+    let (cluster, _, own) = after_a_removal().await;
+    let _replica = start_replica(&cluster, &own);
+    eventually("it says why", || {
+        let text = std::fs::read(&log).unwrap();
+        (String::from_utf8_lossy(&text).lines())
+            .any(|it| it.contains("cannot connect") && it.contains("a removed member's"))
+    })
+    .await;
 }
