@@ -8,4 +8,6 @@
 | RUSTSEC-2024-0437, recursion as protobuf 2.28 parses unknown fields | It cannot be reached. raft 0.7 parses bytes in two places, both in `step_leader`, for a proposed entry whose type is a change of members. Consensus proposes only normal entries, sets no entry's type, and builds no proposal from a peer's message. It applies changes of members as values, and peers' messages are parsed by prost |
 | Go 1.26.8's standard library | The project ships no Go program. The module is compiled by its user's toolchain, and only a newer one cures this |
 
+Cargo refuses protobuf 3.7.2, which has the fix: raft 0.7.0, the newest release, needs version 2. `tests/known-bugs/tools/protobuf_has_an_advisory.py` shows that it is still there.
+
 The step still fails on the last two, and on `humantime`, which is unmaintained and has no vulnerability.

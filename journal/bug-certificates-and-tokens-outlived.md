@@ -27,8 +27,10 @@ not come back with a good certificate doubles the wait before the next, and each
 
 **A bound.** With pacing alone, enough connections outlived their certificate for as long as the node ran. Now all are closed 24 hours
 after expiry, by the date and by a monotonic deadline that is fixed at the handshake, so a clock that jumps does not bring it forward.
-An hour was considered, but is too short to repair a fleet's renewal. Counting any new name as a return would ease core-68, and was
-not built: a healthy fleet's arrivals would then speed the closing of an unrenewed one.
+An hour was considered, but is too short to repair a fleet's renewal. Counting any new name as a return was tried for core-68, where renewed
+clients come back at other nodes. `renewed_clients_count_as_lost.py` then passed. But one operator's handshake a second closed all 1,000
+connections of an unrenewed fleet within a minute, in place of 6, in `a_fleet_is_sent_away_only_as_fast_as_it_comes_back`. So it was dropped.
+Telling the two apart needs the other nodes' arrivals, which no node knows.
 
 **What cannot be fixed.** Within those 24 hours, many expired connections that do not come back are closed slowly, a dozen an hour on each node: they
 are just what that fleet looks like. Links between nodes are left open, since members' certificates expire together and closing
