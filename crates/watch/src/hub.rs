@@ -73,6 +73,15 @@ struct Stream<T> {
     extra_weight: usize,
     due: Option<Lane>,
     progress_requested: bool,
+    passing: Option<Box<Passing>>,
+}
+
+/// A watch that is sent only the past.
+#[derive(Debug)]
+struct Passing {
+    slot: usize,
+    last: Revision,
+    reason: String,
 }
 
 #[derive(Debug)]
@@ -145,6 +154,7 @@ impl<T> Hub<T> {
             extra_weight: 0,
             due: None,
             progress_requested: false,
+            passing: None,
         }))
     }
 
@@ -234,6 +244,13 @@ impl<T> Hub<T> {
         stream.owed.push_back(slot);
     }
 
+    /// Has the stream's only watch cancelled for `reason`, once it has reached the present head.
+    pub fn end_at_head(&mut self, stream: StreamId, reason: String) {
+        let (stream, last) = (&mut self.streams[stream.0], self.head);
+        let only = stream.by_id.values().next();
+        stream.passing = only.map(|&slot| Box::new(Passing { slot, last, reason }));
+    }
+
     /// Spares the stream's newest watch a read of history, if it is on one key that has not changed
     /// since. `unchanged` gives the revisions `(after, through]` in which a key did not change.
     pub fn skip_unchanged(
@@ -296,6 +313,7 @@ impl<T> Hub<T> {
         self.guards.remove(&slot);
         let watch = &mut self.watches[slot];
         let group = watch.group;
+        (self.streams[watch.stream.0].passing).take_if(|it| it.slot == slot);
         self.streams[watch.stream.0].extra_weight -= extra_weight(&self.groups[group].range);
         if let Position::Waiting(index) = watch.position {
             self.watches.remove(slot);

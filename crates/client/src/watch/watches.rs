@@ -105,6 +105,7 @@ impl Client {
     }
 
     /// As [`Self::watch`], for an operator's brief look. If root asks, it counts against no tenant's limit.
+    /// A tenant that is at its limit gets the past, and then the limit's error.
     pub async fn watch_unlimited(&self, range: KeyRange, options: WatchOptions) -> Result<Watch> {
         self.watch_as(range, options, true).await
     }

@@ -153,8 +153,13 @@ impl Subscription {
         (self.connection.credentials).may_read(caller, &spec.range, &auth)?;
         let is_exempt = spec.is_unlimited && auth.require_root(caller).is_ok();
         let permit = match is_limited && !is_exempt && !auth.limits().is_empty() {
-            true => (self.shard().server.tenants).admit_watch(node, caller, &spec.range)?,
-            false => None,
+            true => (self.shard().server.tenants).admit_watch(node, caller, &spec.range),
+            false => Ok(None),
+        };
+        // A tenant may still read its past, by one watch on a stream, which the limit then ends.
+        let (permit, refusal) = match permit {
+            Err(refusal) if spec.is_unlimited && self.watch_count() == 0 => (None, Some(refusal)),
+            permit => (permit?, None),
         };
         let mut oldest = node.history().oldest();
         if let Some(start) = spec.start
@@ -175,6 +180,9 @@ impl Subscription {
         let head = hub.head();
         let guard = permit.map(|permit| Box::new(permit) as _);
         hub.create_guarded(self.id, spec, oldest, guard, out);
+        if let Some(refusal) = refusal {
+            hub.end_at_head(self.id, reason(&refusal));
+        }
         hub.skip_unchanged(self.id, |key| {
             // To wait for apply is cheaper than the disk, but not than the newest history.
             let is_old = spec

@@ -7,11 +7,11 @@ use serde_json::Value;
 use tidewater_client::{
     Client, Error, Event, EventType, Revision, Watch, WatchOptions,
     wire::{
-        Method,
+        Code, Method,
         operatorpb::{Cause, Date, DateRevisionsRequest, DateRevisionsResponse},
     },
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Keys,
@@ -53,14 +53,10 @@ pub struct HistoryArgs {
 pub async fn run(args: HistoryArgs) -> anyhow::Result<ExitCode> {
     let client = args.connect.client()?;
     let (first, last) = args.span(&client).await?;
-    let options = WatchOptions {
-        from: Some(first),
-        previous_values: args.prev,
-    };
-    let mut watch = client.watch_unlimited(args.keys.range(), options).await?;
+    let mut watch = args.watch(&client, first).await?;
     let (mut printer, mut is_empty) = (args.format.printer(), true);
     while watch.through() < last {
-        let mut events = next_events(&mut watch, args.connect.timeout()).await?;
+        let mut events = args.next_events(&client, &mut watch).await?;
         events.retain(|event| revision_of(event) <= last);
         is_empty &= events.is_empty();
         print(&client, &events, &mut printer).await?;
@@ -98,19 +94,33 @@ impl HistoryArgs {
         end.warn_of_doubt();
         Ok((first, last))
     }
-}
 
-/// There are none if the node only says how far it has looked.
-async fn next_events(watch: &mut Watch, patience: Duration) -> anyhow::Result<Vec<Event>> {
-    let started = Instant::now();
-    while started.elapsed() < patience {
-        watch.ask_for_progress();
-        if let Ok(changes) = timeout(ASK_AGAIN_AFTER, watch.next()).await {
-            return Ok(changes?.events);
-        }
+    async fn watch(&self, client: &Client, from: Revision) -> Result<Watch, Error> {
+        let options = WatchOptions {
+            from: Some(from),
+            previous_values: self.prev,
+        };
+        client.watch_unlimited(self.keys.range(), options).await
     }
-    let through = watch.through();
-    bail!("no node sent the changes after revision {through} in time: try a longer --timeout")
+
+    /// There are none if the node only says how far it has looked.
+    async fn next_events(&self, client: &Client, watch: &mut Watch) -> anyhow::Result<Vec<Event>> {
+        let started = Instant::now();
+        while started.elapsed() < self.connect.timeout() {
+            watch.ask_for_progress();
+            match timeout(ASK_AGAIN_AFTER, watch.next()).await {
+                // A limit has ended the watch at the head of a node that lags.
+                Ok(Err(Error::Rejected(status))) if status.code == Code::ResourceExhausted => {
+                    sleep(ASK_AGAIN_AFTER).await;
+                    *watch = self.watch(client, watch.through().next()).await?;
+                }
+                Ok(changes) => return Ok(changes?.events),
+                Err(_) => {}
+            }
+        }
+        let through = watch.through();
+        bail!("no node sent the changes after revision {through} in time: try a longer --timeout")
+    }
 }
 
 async fn print(client: &Client, events: &[Event], printer: &mut Printer) -> anyhow::Result<()> {

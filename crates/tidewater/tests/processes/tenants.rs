@@ -207,7 +207,7 @@ async fn a_tenant_out_of_writes_can_let_go_and_holds_up_nobody_on_its_connection
 }
 
 #[tokio::test]
-async fn a_limit_on_watches_stops_neither_roots_history_nor_a_plain_discover() {
+async fn a_limit_on_watches_stops_neither_history_nor_a_plain_discover() {
     let (cluster, _) = shared_cluster(1).await;
     for line in [
         "put /batch/key old",
@@ -219,13 +219,25 @@ async fn a_limit_on_watches_stops_neither_roots_history_nor_a_plain_discover() {
     }
     assert!(as_root(&cluster, "history /batch/key").contains("old"));
     assert_eq!(as_root(&cluster, "discover api"), "a\t10.0.0.7:80\n");
-    for (user, line) in [
-        ("batch", "history /batch/key"),
-        ("root", "watch /batch/key"),
-    ] {
-        let complaint = fail(&mut command(&cluster, user, line), 1);
+    assert!(succeed(&mut command(&cluster, "batch", "history /batch/key")).contains("old"));
+    for user in ["batch", "root"] {
+        let complaint = fail(&mut command(&cluster, user, "watch /batch/key"), 1);
         assert!(complaint.contains("over the limit"), "{complaint}");
     }
+
+    // Asking as `history` does brings a tenant the past, and no watch of the future.
+    let tenant = Caller::at(&cluster, 0).await.log_in("batch").await;
+    let request = json!({"key": base64("/batch/key"), "start_revision": 1, "unlimited": true});
+    let mut replies = (tenant.open(Method::Watch, &json!({"create_request": request}))).unwrap();
+    let mut events = 0;
+    let reason = loop {
+        let mut reply = replies.next().await.unwrap();
+        events += reply["events"].as_array().map_or(0, Vec::len);
+        if reply["canceled"] == true {
+            break reply["cancel_reason"].take().to_string();
+        }
+    };
+    assert!(events == 1 && reason.contains("over the limit"), "{reason}");
 }
 
 #[tokio::test]

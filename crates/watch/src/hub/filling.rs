@@ -162,7 +162,14 @@ impl<T> Hub<T> {
             self.write_page(slot, &page, out);
         }
         let watch = &mut self.watches[slot];
-        if watch.sent < self.head {
+        let passing = &mut self.streams[stream.0].passing;
+        if let Some(passed) = passing.take_if(|it| it.slot == slot && it.last <= watch.sent) {
+            let id = watch.id;
+            watch.notify(watch.sent.min(self.head), out);
+            // An ended watch is freed from the queue.
+            self.streams[stream.0].owed.push_back(slot);
+            self.cancel(stream, id, &passed.reason, out);
+        } else if watch.sent < self.head {
             self.streams[stream.0].owed.push_back(slot);
         } else {
             if watch.needs_reminder(self.horizon) {
