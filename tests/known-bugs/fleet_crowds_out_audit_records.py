@@ -1,34 +1,26 @@
-"""100 hosts of one user are denied again and again, and another of its hosts once a second.
+"""Thousands of hosts of one user are each denied once, and another of its hosts now and then.
 
 Each denial of the quiet host should be recorded. Control: the flood comes from one host.
 """
 
-import time
+import signal
 
-from rig import CONTROL, NET, b64, background, cluster, verdict
+from rig import CONTROL, b64, cluster, verdict
 
 [node] = cluster(1, f"--audit-max-bytes={4 << 20}")
 node.enable_auth(fleet=None)
-token, end = node.login("fleet"), time.monotonic() + 25
+token = node.login("fleet")
 
 
 def be_denied(key, host):
-    link = node.connect(source_address=(f"{NET}.{host}", 0))
+    link = node.connect(source_address=(host, 0))
     assert not node.call("kv/range", {"key": b64(key), "serializable": True}, token, on=link)
 
 
-def flood():
-    while time.monotonic() < end:
-        for host in range(100, 200):
-            be_denied("/flood", 100 if CONTROL else host)
-        time.sleep(0.3)
-
-
-flooder = background(flood)
-time.sleep(9)
-for _ in range(15):
-    be_denied("/quiet", 200)
-    time.sleep(1)
-flooder.join()
+for wave in range(8):
+    for host in range(1, 251):
+        be_denied("/flood", "127.202.0.1" if CONTROL else f"127.202.{wave}.{host}")
+    be_denied("/quiet", "127.203.0.1")
+node.stop(signal.SIGTERM)
 kept = sum(file.read_text().count('"/quiet"') for file in node.data.glob("audit/denials.jsonl*"))
-verdict(kept < 15, f"{kept} of the quiet host's 15 denials were recorded")
+verdict(kept < 8, f"{kept} of the quiet host's 8 denials were recorded")
