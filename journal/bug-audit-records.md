@@ -15,7 +15,7 @@ which are counted.
 
 None of this costs anything.
 
-**A quiet host of a flooding user (`0.4/M32`).** Beside 100 flooding hosts, none of its 15 denials was recorded, since all hosts drew on one part of the reserve. Half of that part is now for hosts that asked at most 10 times before the last tally, and only half of what it holds is given out until the next. The script now has 14 of 15. The one is lost before the flooders are known, when nothing tells them from it. A flood from over 1,024 hosts, or from hosts that each stay under the rate, still hides it. A flooding host now loses its ten records a little sooner. Counting what a crash loses would need a write before each call's answer, and no call may wait for the stream. Test: `an_hour_of_flood_from_many_hosts_hides_no_quiet_host_of_the_same_user`.
+**A quiet host of a flooding user (`0.4/M32`).** Beside 100 flooding hosts, none of its 15 denials was recorded, since all hosts drew on one part of the reserve. Half of that part is now for hosts that asked at most 10 times before the last tally, and only half of what it holds is given out until the next. The script now has 14 of 15. The one is lost before the flooders are known, when nothing tells them from it. A flood from over 1,024 hosts, or from hosts that each stay under the rate, still hides it, and the script now floods from 2,000 hosts, since the former one had stopped showing any loss. A flooding host now loses its ten records a little sooner. Counting what a crash loses would need a write before each call's answer, and no call may wait for the stream. Test: `an_hour_of_flood_from_many_hosts_hides_no_quiet_host_of_the_same_user`.
 
 **Tests:** `audit::a_stranger_is_not_taken_for_a_user_and_an_unknown_alarm_is_no_change`,
 `a_certificate_that_names_no_user_is_not_recorded_as_a_login`, `an_hour_of_flood_from_a_whole_fleet_hides_no_quiet_user`.
