@@ -18,6 +18,7 @@
 //! and writers publish it after, so a view always has everything up to the head read with it.
 
 mod borrowing;
+mod cut;
 mod holdings;
 mod indexing;
 mod key_index;

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | A half-written or half-removed file | Removed | `a_crash_at_any_step_loses_nothing_sealed` |
 //! | A merged segment beside its parts | The parts are removed | the same |
-//! | Segments later than the checkpoint | Kept; replay does not seal them again | the same |
+//! | Segments later than the checkpoint | Kept; replay does not seal them again. [Cut](super::cut) if the log may be old | the same |
 //! | Revisions that no segment has | A gap, fetched from peers | `a_jump_leaves_a_gap_that_a_peer_fills` |
 //! | A bad checksum, when read or scrubbed | What is intact is written again, and the rest is a gap | `damage_to_any_byte_is_never_served` |
 //! | The same, in revisions that are still in memory | They are written again from there, and only then is the file removed | `a_damaged_segment_is_written_again_from_memory` |

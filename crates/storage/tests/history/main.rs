@@ -605,3 +605,26 @@ fn a_failed_read_costs_history_only_once_it_has_lasted() {
         }
     }
 }
+
+#[test]
+fn a_cut_keeps_all_up_to_the_head_and_lets_other_changes_follow() {
+    for kept in [10, 250, 490] {
+        let (mut lost, mut model) = (Model::new(0, 100), Model::new(0, 100));
+        let (disk, _) = sealed(&mut lost, 500);
+        (0..kept / 10).for_each(|_| drop(model.write(10)));
+        let history = open(&disk, OPTIONS, model.head);
+        history.cut_at_head().unwrap();
+        model.rng.random::<u64>();
+        grow(&history, &mut model, 500);
+        history.seal_through(model.head).unwrap();
+        history.remove_what_was_cut().unwrap();
+        drop(history);
+        disk.power_loss(0);
+        assert_complete(&open(&disk, OPTIONS, model.head), &model);
+        assert!(
+            disk.files()
+                .iter()
+                .all(|(name, _)| name.ends_with(".history"))
+        );
+    }
+}

@@ -2,6 +2,8 @@
 
 use std::{fs, path::Path, process::Command};
 
+use tidewater_client::wire::{Method, pb};
+
 use crate::{support::*, web_client::get};
 
 /// Waits until the node's `/readyz` has this text in it.
@@ -421,4 +423,59 @@ async fn a_loss_can_be_accepted_after_all_data_folders_and_one_log_were_copied()
         succeed(vouch(&cluster.data_dir(node)).args(["--timeout=60s", "--accept-loss"]));
     }
     assert_has_the_write(&cluster, 2).await;
+}
+
+/// The last revision in the files of one of the node's folders, which are named `FIRST-LAST…`.
+fn last_revision_in(folder: &Path, suffix: &str) -> i64 {
+    let names = fs::read_dir(folder)
+        .unwrap()
+        .flatten()
+        .map(|it| it.file_name());
+    let last_of = |name: &str| name.strip_suffix(suffix)?.split('-').nth(1)?.parse().ok();
+    (names.filter_map(|name| last_of(name.to_str()?)).max()).unwrap_or(0)
+}
+
+#[tokio::test]
+async fn history_of_lost_writes_does_not_stand_in_for_those_made_after_the_loss() {
+    async fn write_until_checkpointed(cluster: &TestCluster, value: &str) -> i64 {
+        let (client, folder) = (cluster.client(), cluster.data_dir(0).join("checkpoints"));
+        client.put("key", value).await.unwrap();
+        let first = client.get("key").await.unwrap().unwrap().mod_revision;
+        eventually(async || {
+            client.put("key", value).await.unwrap();
+            last_revision_in(&folder, ".run") > first
+        })
+        .await;
+        first
+    }
+    let mut cluster = TestCluster::stopped(spec(1));
+    cluster.extra_flags_mut().push("--snapshot-count=5".into());
+    let (folder, copy) = (cluster.data_dir(0), cluster.dir().join("copy"));
+    cluster.start_all().await;
+    write_until_checkpointed(&cluster, "early").await;
+    assert!(cluster.terminate(0).unwrap().success());
+    copy_in_place(&folder, &copy);
+    cluster.start_all().await;
+    write_until_checkpointed(&cluster, "lost").await;
+    cluster.cut_power(&[0]).unwrap();
+    copy_in_place(&folder.join("history"), &copy.join("history"));
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&copy, &folder).unwrap();
+    start(&mut cluster, &[0]);
+    says(&cluster, 0, "--accept-loss").await;
+    succeed(vouch(&folder).args(["--timeout=60s", "--accept-loss"]));
+    let revision = write_until_checkpointed(&cluster, "new").await;
+    assert!(cluster.terminate(0).unwrap().success());
+    cluster.start_all().await;
+    let request = pb::RangeRequest {
+        key: "key".into(),
+        revision,
+        ..Default::default()
+    };
+    let (connection, metadata) = (cluster.connection(0).await, Default::default());
+    let read: pb::RangeResponse = connection
+        .unary(Method::Range, &request, &metadata)
+        .await
+        .unwrap();
+    assert_eq!(read.kvs[0].value, "new");
 }

@@ -79,7 +79,10 @@ impl Notary {
             // The reach comes first, since a copy's note of its log may be from later than the log.
             self.note_reach(store)?;
             adopt_copy(store)?;
-            store.log_facts.set_may_be_old(false);
+            if store.log_facts.may_be_old() {
+                store.history.remove_what_was_cut()?;
+                store.log_facts.set_may_be_old(false);
+            }
         }
         let is_current = status.is_some_and(|status| status.serving);
         store.save_identity(|identity| {

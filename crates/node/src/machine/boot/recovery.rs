@@ -43,7 +43,7 @@ use crate::{
             folders::{Disks, HISTORY_FOLDER},
             identity::Identity,
             log_identity::{LogIdentity, LogOwner},
-            log_reach::is_note_original,
+            log_reach::{is_note_copied, is_note_original},
         },
         membership::view::ClusterView,
         store::Store,
@@ -123,7 +123,12 @@ pub(super) fn open(
         let has_a_say = !identity.is_alone() && !identity.replica;
         enrolled.is_saved && has_a_say && log.term(index) == Some(term)
     };
-    let deferred = (footer.clone()).filter(|point| options.log_first && is_ordinary(point));
+    // History is then cut at the checkpoint's revision, which only its state tells.
+    let is_doubtful = enrolled.tenure == Tenure::KeptByCopy
+        || is_rolled_back(&disks, &log, &identity)?
+        || is_note_copied(&disks.data, enrolled.stamp.names.incarnation)?;
+    let deferred =
+        (footer.clone()).filter(|point| options.log_first && !is_doubtful && is_ordinary(point));
     let is_deferred = deferred.is_some();
     let Loaded {
         image: Image { point, state },
@@ -256,6 +261,10 @@ pub(super) fn open(
     };
     if is_examined {
         weigh_folders(&recovery.store, &recovery.log, &mut recovery.recovered)?;
+        // Without a checkpoint to replay from, history may be all that there is of those revisions.
+        if recovery.recovered.copied && !is_deferred && recovery.log.base().index <= applied.index {
+            recovery.store.history.cut_at_head()?;
+        }
         recovery.store.disks.pair(id, is_copy)?;
         recovery.store.disks.mark_log_in_use()?;
     }
