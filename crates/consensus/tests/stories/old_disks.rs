@@ -240,13 +240,41 @@ fn elect(cluster: &mut Cluster) -> Option<bool> {
 /// The quick check takes only the starts in which the write is gone, on the oldest and the newest
 /// of the old disks. Of the many in a change among three voters or more, it takes an even sample.
 fn check(voters: u64, kind: Change, is_quick: bool) {
-    let (mut starts, mut losses) = (0, Vec::new());
-    let stride = match is_quick && kind != Change::None {
-        true => [1, 1, 7, 23, 47][voters as usize - 1],
-        false => 1,
+    let cores = std::thread::available_parallelism().unwrap().get();
+    let (threads, stride) = match (is_quick, kind) {
+        (false, _) => (cores, cores),
+        (true, Change::None) => (1, 1),
+        (true, _) => (1, [1, 1, 7, 23, 47][voters as usize - 1]),
     };
+    let pasts = &pasts(voters, kind);
+    let (starts, losses): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
+        let play = |turn| scope.spawn(move || play(pasts, kind, is_quick, turn, stride));
+        let shares = Vec::from_iter((0..threads).map(play));
+        shares.into_iter().map(|it| it.join().unwrap()).unzip()
+    });
+    let (starts, losses): (usize, _) = (starts.iter().sum(), losses.concat());
+    println!(
+        "{kind:?} among {voters}: {starts} starts, {} lose the write",
+        losses.len()
+    );
+    assert!(
+        starts > 0 && losses.is_empty(),
+        "{:#?}",
+        &losses[..losses.len().min(8)]
+    );
+}
+
+/// Plays one start in every `stride`. Returns how many it played, and those that lost the write.
+fn play(
+    pasts: &[Past],
+    kind: Change,
+    is_quick: bool,
+    turn: usize,
+    stride: usize,
+) -> (usize, Vec<String>) {
+    let (mut starts, mut losses) = (0, Vec::new());
     let mut turns = (0..stride).cycle();
-    for past in pasts(voters, kind) {
+    for past in pasts {
         for states in past.states() {
             let is_any = |state| states.contains(&state);
             let is_whole =
@@ -261,7 +289,7 @@ fn check(voters: u64, kind: Change, is_quick: bool) {
                 for (age, old) in past.old.iter().enumerate() {
                     let is_wanted =
                         age == 0 || (uses_age && (!is_quick || age + 1 == past.old.len()));
-                    if !is_wanted || turns.next() != Some(0) {
+                    if !is_wanted || turns.next() != Some(turn) {
                         continue;
                     }
                     let Some(mut cluster) = past.start(&states, old, *evidence) else {
@@ -281,15 +309,7 @@ fn check(voters: u64, kind: Change, is_quick: bool) {
             }
         }
     }
-    println!(
-        "{kind:?} among {voters}: {starts} starts, {} lose the write",
-        losses.len()
-    );
-    assert!(
-        starts > 0 && losses.is_empty(),
-        "{:#?}",
-        &losses[..losses.len().min(8)]
-    );
+    (starts, losses)
 }
 
 /// With every disk whole and running, only two voters in mid-change may wait.
