@@ -28,6 +28,8 @@ const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 const SAME_OUTAGE_WITHIN: Duration = Duration::from_millis(300);
 /// Outages that follow each other sooner are how the node runs, and its rounds must allow for them.
 const OUTAGES_RECUR_WITHIN: Duration = Duration::from_secs(10);
+/// Quicker syncs leave a client the time for a second round after the first.
+const SLOW_SYNC: Duration = Duration::from_secs(1);
 /// A node counts as current for this long after it proposed a write that it has since applied.
 const CURRENT_FOR: Duration = Duration::from_millis(50);
 
@@ -99,6 +101,15 @@ impl Slack {
 impl AckDeadline {
     pub fn is_fresh(self, now: Duration) -> bool {
         now <= self.proposed + self.slack
+    }
+
+    /// The round to make at once in place of this one, which is still out, while a sync takes `sync`.
+    /// Made only after this one, it would wait for two more syncs.
+    pub fn repeat_for_slow_sync(self, sync: Duration, now: Duration) -> Option<Self> {
+        (sync >= SLOW_SYNC && !self.is_fresh(now) && self.may_repeat()).then(|| Self {
+            proposed: now,
+            slack: (4 * sync).min(MOST_SLACK),
+        })
     }
 
     /// Whether a round that came too late is worth another. One that had the most slack is not: each
@@ -184,6 +195,15 @@ mod tests {
         assert_eq!(slack_after_outage_at(0), 200 * MS);
         assert_eq!(slack_after_outage_at(4000), MOST_SLACK);
         assert_eq!(slack_after_outage_at(20_000), 200 * MS);
+    }
+
+    #[test]
+    fn only_a_stale_round_beside_a_slow_sync_is_repeated_early() {
+        let round = Slack::default().begin_round(Duration::ZERO);
+        assert!(round.repeat_for_slow_sync(5000 * MS, 100 * MS).is_none());
+        assert!(round.repeat_for_slow_sync(900 * MS, 3000 * MS).is_none());
+        let repeat = round.repeat_for_slow_sync(1000 * MS, 1000 * MS).unwrap();
+        assert!(repeat.is_fresh(5000 * MS));
     }
 
     #[test]

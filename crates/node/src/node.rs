@@ -440,6 +440,11 @@ impl Node {
         Duration::from_micros(self.shared.consensus.round_trip_micros.load(Relaxed))
     }
 
+    /// See [`Core::sync_delay`](tidewater_consensus::Core::sync_delay).
+    pub fn sync_delay(&self) -> Duration {
+        Duration::from_micros(self.shared.consensus.sync_delay_micros.load(Relaxed))
+    }
+
     /// How long this machine's packets now stand in a queue, beyond the network's usual delay.
     pub fn network_queue(&self) -> Duration {
         self.shared.metrics.queueing.standing(Instant::now())

@@ -54,6 +54,22 @@ func TestLeaderWhoseDiskHangsExitsOnSIGTERM(t *testing.T) {
 	s.must(s.AwaitCommit(leader))
 }
 
+// Repeated only after its first round, a renewal would wait for four syncs in all.
+func TestRenewalIsRepeatedWhileItsSyncIsStillUnderWay(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 1})
+	node := s.Voters[0]
+	grant, err := s.On(node).Etcd.Grant(s.ctx, 600)
+	s.must(err)
+	s.must(s.SetDisk(disk.State{Mode: disk.Stalled}, node))
+	go s.On(node).Etcd.KeepAliveOnce(s.ctx, grant.ID)
+	s.await(trial.Patience, "two rounds at once", func() bool {
+		pending, _ := node.Metric("etcd_server_proposals_pending")
+		return pending >= 2
+	})
+	s.must(s.SetDisk(disk.State{}, node))
+}
+
 func TestLeaderWhoseLinkLosesLargePacketsStopsNobody(t *testing.T) {
 	t.Parallel()
 	narrow := cluster.Link{LargestPacket: 1400}

@@ -200,6 +200,12 @@ impl Core {
         self.raft.synced()
     }
 
+    /// How long a sync takes at least, by the one under way and the last. Zero if none is under way.
+    pub fn sync_delay(&self) -> Duration {
+        let durability = &self.durability;
+        (durability.stall(self.now).max(durability.sync_time)) * u32::from(!durability.is_idle())
+    }
+
     pub(super) fn disk_is_backed_up(&self) -> bool {
         self.durability.bytes >= self.config.limits.queue
     }

@@ -18,6 +18,7 @@ pub struct ConsensusGauges {
     pub committed: AtomicU64,
     pub apply_lag_micros: AtomicU64,
     pub round_trip_micros: AtomicU64,
+    pub sync_delay_micros: AtomicU64,
     /// Everything that was committed before this [uptime](tidewater_host::uptime) has been applied.
     pub complete_at_millis: AtomicU64,
     /// See [`Core::missed_time`].
@@ -37,6 +38,8 @@ impl ConsensusGauges {
         self.missed_micros.store(missed, Relaxed);
         let round_trip = core.round_trip().as_micros() as u64;
         self.round_trip_micros.store(round_trip, Relaxed);
+        let sync_delay = core.sync_delay().as_micros() as u64;
+        self.sync_delay_micros.store(sync_delay, Relaxed);
         let apply_lag = core.apply_lag().as_micros() as u64;
         self.apply_lag_micros.store(apply_lag, Relaxed);
     }

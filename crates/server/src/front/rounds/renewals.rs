@@ -76,12 +76,17 @@ impl Rounds {
         if leases.is_empty() {
             return Ok((Vec::new(), Duration::ZERO));
         }
-        let proposal = Proposal {
-            renewals: leases.clone(),
-            slack: window.slack,
-            ..Proposal::default()
+        let propose = |window: AckDeadline| {
+            self.node.write(Proposal {
+                renewals: leases.clone(),
+                slack: window.slack,
+                ..Proposal::default()
+            })
         };
-        let applied = self.watch_over(self.node.write(proposal)).await?;
+        let (applied, window) = match self.watch_over(propose(window), window).await {
+            Ok(applied) => (applied?, window),
+            Err(repeat) => (propose(repeat).await?, repeat),
+        };
         let outcomes = (applied.ttls.into_iter()).map(|value| Some(Fresh { value, window }));
         Ok((
             leases.into_iter().zip(outcomes).collect(),
@@ -89,8 +94,12 @@ impl Rounds {
         ))
     }
 
-    /// Awaits the `write`, and notes any outage meanwhile.
-    async fn watch_over<T>(&self, write: impl Future<Output = T>) -> T {
+    /// Awaits the `write` of `window`, and notes any outage meanwhile. The error is a round to make instead.
+    async fn watch_over<T>(
+        &self,
+        write: impl Future<Output = T>,
+        window: AckDeadline,
+    ) -> Result<T, AckDeadline> {
         let (mut write, mut looked_at) = (pin!(write), uptime());
         loop {
             let outcome = tokio::time::timeout(LOOK_EVERY, &mut write).await;
@@ -100,7 +109,10 @@ impl Rounds {
                 self.slack.borrow_mut().note_outage(now);
             }
             if let Ok(outcome) = outcome {
-                return outcome;
+                return Ok(outcome);
+            }
+            if let Some(repeat) = window.repeat_for_slow_sync(self.node.sync_delay(), now) {
+                return Err(repeat);
             }
         }
     }
