@@ -628,7 +628,7 @@ impl Node {
             Some(Fatal::PledgedToTakeover(_))
         );
         let left = tokio::task::spawn_blocking(move || {
-            (shared.store).leave_withdrawals((!is_pledged).then_some(&shared.peers))
+            (shared.store).leave_withdrawals((!is_pledged).then(|| shared.peers.clone()))
         });
         if let Err(error) = left.await.expect("leaving them does not panic") {
             tracing::warn!(%error, "the keys of Lock calls that this stop ended may stay in line");

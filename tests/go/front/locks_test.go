@@ -122,6 +122,16 @@ func TestWaiterLeavesTheLineThoughItsNodeWasTheLastToStop(t *testing.T) {
 	r.awaitLine(r.client(r.first), 1)
 }
 
+func TestStopBesidePausedVotersEndsBeforeItsDeadline(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 5})
+	r.queueBehindHolder(r.first)
+	for _, other := range cluster.Except(r.Nodes(), r.first) {
+		other.Pause()
+	}
+	r.must(r.first.Stop(r.ctx))
+	require.Contains(t, r.first.LogTail(), `"message":"stopped"`)
+}
+
 func TestJSONWaiterLeavesTheLineWhateverFollowedItsRequest(t *testing.T) {
 	r := newRig(t, cluster.Config{Size: 1})
 	client := r.client(r.first)
