@@ -534,3 +534,8 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [History without dates passed for crashes of the present](bug-holds-from-undated-history.md)
 - [After a takeover, `fleet` said that all were back](bug-fleet-after-a-takeover.md)
 - [The leader gave way when every disk stalled at once](bug-election-when-every-disk-stalls.md)
+- [After an accepted loss, history gave the lost writes in place of new ones](bug-lost-history-shadowed-new-writes.md)
+- [Sessions of 8 s were lost when every sync began to take 1.5 s](bug-renewal-waited-for-four-syncs.md)
+- [A stop beside paused voters took 20 s, and blamed the disk](bug-stop-beside-paused-voters.md)
+- [Data volumes that are mounted after 2 GiB of writes leave no node serving (open)](bug-late-volumes-after-2-gib.md)
+- [Where inode numbers change at a mount, a reboot passes for a copy (open)](bug-reboot-passes-for-a-copy.md)
