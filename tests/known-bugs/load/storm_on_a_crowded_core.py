@@ -1,0 +1,21 @@
+"""Runs TestStormIsServedAFewAtATime up to 20 times, on one core beside seven busy programs.
+
+It should pass each time. Needs Go. Control: no busy programs.
+"""
+
+import os
+from pathlib import Path
+
+import rig
+
+faults, test = Path(__file__).resolve().parents[2] / "go/faults", rig.DIR / "faults.test"
+rig.run("go", "test", "-C", faults, "-c", "-o", test)
+os.environ["TIDEWATER_BIN"] = str(rig.TIDEWATER)
+os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+for _ in range(0 if rig.CONTROL else 7):
+    rig.spawn(["sh", "-c", "while :; do :; done"], "busy.log")
+only = ["-test.run=^TestStormIsServedAFewAtATime$", "-test.count=20", "-test.failfast"]
+done = rig.run(test, *only, check=False)
+has_waited = "a running client waited behind new ones" in done.stdout
+assert done.returncode == 0 or has_waited, done.stdout
+rig.verdict(has_waited, "a running client waited" if has_waited else "it passed 20 times")
