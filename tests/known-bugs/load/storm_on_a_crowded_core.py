@@ -10,12 +10,11 @@ import rig
 
 faults, test = Path(__file__).resolve().parents[2] / "go/faults", rig.DIR / "faults.test"
 rig.run("go", "test", "-C", faults, "-c", "-o", test)
-os.environ["TIDEWATER_BIN"] = str(rig.TIDEWATER)
 os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
 for _ in range(0 if rig.CONTROL else 7):
     rig.spawn(["sh", "-c", "while :; do :; done"], "busy.log")
 only = ["-test.run=^TestStormIsServedAFewAtATime$", "-test.count=20", "-test.failfast"]
-done = rig.run(test, *only, check=False)
+done = rig.run("env", f"TIDEWATER_BIN={rig.TIDEWATER}", test, *only, check=False)
 has_waited = "a running client waited behind new ones" in done.stdout
 assert done.returncode == 0 or has_waited, done.stdout
 rig.verdict(has_waited, "a running client waited" if has_waited else "it passed 20 times")
