@@ -7,7 +7,7 @@ use std::{
 };
 
 use tidewater_flow::long_work::{Lane, Path, Tenure, is_quick, patience};
-use tidewater_state::{Body, Caller, Reply, State};
+use tidewater_state::{Body, Caller, Op, Reply, State};
 use tidewater_wire::{Revision, Status, errors};
 use tokio::{
     sync::SemaphorePermit,
@@ -15,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Call, Outbound, unshared::REVIEW_INTERVAL};
+use super::{Answer, Call, Outbound, unshared::REVIEW_INTERVAL};
 use crate::{
     front::connection::Connection,
     resources::{gate::Place, read_workers::Length},
@@ -36,6 +36,7 @@ pub(super) struct WorkerTurn<'a> {
 pub(crate) struct LinkTurn<'a> {
     connection: &'a Rc<Connection>,
     place: Option<Place>,
+    _of_connection: Option<SemaphorePermit<'a>>,
     weight: usize,
     began: Instant,
     is_over: bool,
@@ -71,6 +72,26 @@ impl Call {
             place: gate.enter(&connection.to_workers, 1, left).await,
         })
         .await
+    }
+
+    /// Whether `op` is valid and allowed, as far as this node knows.
+    pub fn may_write(&self, op: &Op) -> bool {
+        let limits = &self.server().config.limits.requests;
+        tidewater_state::validate(op, limits).is_ok() && self.authorize(op).is_ok()
+    }
+
+    /// As [`Call::commit`], for a write whose reply is left to a worker. It cannot be refused once it is
+    /// proposed, so it takes its turn before. Such writes have a line of their own, or a stall of
+    /// commits would hold reads up.
+    pub async fn commit_in_turn(&self, op: Op) -> Result<Answer, Status> {
+        let (approach, gate) = (
+            &self.connection.to_workers_by_log,
+            &self.server().long_reads_in_writes,
+        );
+        let place = (self.in_time(async |left| gate.enter(approach, 1, left).await)).await?;
+        let answer = self.commit(op).await?;
+        place.finish();
+        Ok(answer)
     }
 
     /// As [`Call::read`], for a reply that may be left to a worker. It is then read again at its turn.
@@ -133,16 +154,18 @@ impl Call {
         mut review: impl FnMut() -> Result<(), Status>,
     ) -> Result<LinkTurn<'_>, Status> {
         let enter = async |left| {
-            tokio::select! {
+            let of_connection = self.turn_on_connection().await;
+            let place = tokio::select! {
                 biased;
                 place = self.enter_lane(Lane::Usual, weight, left) => place,
                 place = self.enter_lane(Lane::Light, weight, left) => place,
                 place = self.enter_lane(Lane::Quick, weight, left) => place,
                 place = self.enter_lane(Lane::Near, weight, left) => place,
-            }
+            };
+            (place, of_connection)
         };
         let mut entering = pin!(self.in_time(enter));
-        let place = loop {
+        let (place, of_connection) = loop {
             review()?;
             if let Ok(place) = timeout(REVIEW_INTERVAL, &mut entering).await {
                 break place?;
@@ -151,10 +174,27 @@ impl Call {
         Ok(LinkTurn {
             connection: &self.connection,
             place: Some(place),
+            _of_connection: of_connection,
             weight,
             began: Instant::now(),
             is_over: false,
         })
+    }
+
+    /// Waits until few long replies share the connection, or they leave it idle, as paused streams do.
+    async fn turn_on_connection(&self) -> Option<SemaphorePermit<'_>> {
+        let connection = &self.connection;
+        let _first_in_line = connection.to_long_replies.lock().await;
+        let idle = async {
+            while connection.backlogs.replies.awaits_connection() || connection.has_unsent() {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            permit = connection.long_replies.acquire() => permit.ok(),
+            () = idle => None,
+        }
     }
 
     async fn enter_lane(&self, lane: Lane, weight: usize, time_left: Duration) -> Place {

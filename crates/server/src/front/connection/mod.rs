@@ -61,6 +61,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const MAX_STREAMS: u32 = 32_768;
 /// Reads that one connection may have on the workers.
 const HEAVY_READS: usize = 4;
+/// So many long replies may share a connection that is backed up. More would only all be late.
+const LONG_REPLIES: usize = 4;
 
 pub(crate) struct Connection {
     pub shard: Rc<Shard>,
@@ -79,6 +81,10 @@ pub(crate) struct Connection {
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
     pub to_workers: Approach,
+    pub to_workers_by_log: Approach,
+    pub long_replies: Semaphore,
+    /// Held by the one call that waits for those.
+    pub to_long_replies: tokio::sync::Mutex<()>,
     pub to_link: [Approach; Lane::ALL.len()],
     /// Whether its last long reply was not held up on its way.
     pub was_sent_quickly: Cell<bool>,
@@ -143,6 +149,9 @@ impl Connection {
             backlogs: Backlogs::new(&memory),
             heavy_reads: Semaphore::new(HEAVY_READS),
             to_workers: Approach::default(),
+            to_workers_by_log: Approach::default(),
+            long_replies: Semaphore::new(LONG_REPLIES),
+            to_long_replies: Default::default(),
             to_link: Default::default(),
             was_sent_quickly: Cell::default(),
             uploads: Grants::new(&memory, &shard.lines),

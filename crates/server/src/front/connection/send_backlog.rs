@@ -121,6 +121,11 @@ impl Backlog {
         }
     }
 
+    /// Whether any bytes wait for the connection, and not for their own stream's window.
+    pub fn awaits_connection(&self) -> bool {
+        self.bytes.get() > self.shut.get()
+    }
+
     /// Other threads can shrink the share at any moment, but cannot take back a yes: a lease or a
     /// lock that was found fit to grant must not then wait for room, and go stale.
     pub fn has_room(&self) -> bool {

@@ -258,6 +258,10 @@ impl Connection {
         tcp_state::packets(self.descriptor.get()?)
     }
 
+    pub fn has_unsent(&self) -> bool {
+        (self.descriptor.get()).is_some_and(tcp_state::has_unsent)
+    }
+
     pub fn round_trip(&self) -> Option<Duration> {
         tcp_state::round_trip(self.descriptor.get()?)
     }

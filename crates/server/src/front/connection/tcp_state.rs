@@ -39,6 +39,10 @@ pub(super) fn has_undelivered(socket: RawFd) -> bool {
     tcp_info(socket).is_some_and(|info| info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0)
 }
 
+pub(super) fn has_unsent(socket: RawFd) -> bool {
+    tcp_info(socket).is_some_and(|info| info.tcpi_notsent_bytes > 0)
+}
+
 pub(super) fn age_of_input(socket: RawFd) -> Duration {
     Duration::from_millis(tcp_info(socket).map_or(0, |info| info.tcpi_last_data_recv.into()))
 }
