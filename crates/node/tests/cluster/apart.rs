@@ -15,7 +15,7 @@ use tidewater_node::{
         salvage_what_is_intact,
     },
 };
-use tidewater_storage::{Disk, Entry, HardState, Log, MemDisk, read_small_file};
+use tidewater_storage::{Disk, Entry, HardState, Log, MemDisk, read_small_file, write_small_file};
 use tidewater_wire::Term;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -98,6 +98,27 @@ fn a_log_that_alone_was_rolled_back_is_in_doubt_until_the_node_is_sound_again() 
         "once it has come as far, it may still lack more"
     );
     assert!(!is_in_doubt(disk, disk), "the right log is back");
+}
+
+#[test]
+fn a_log_that_moves_off_a_full_disk_is_not_used_until_the_move_is_recorded() {
+    let (disk, config) = (&MemDisk::new(), lone_config());
+    advance(disk, &config);
+    let (moved, moves) = (disk.noticed_copy(), || {
+        read_small_file(&disk.disk(), "log-moves").unwrap()
+    });
+    let before = moves();
+    disk.set_capacity(Some(disk.used_bytes()));
+    for _ in 0..2 {
+        let error = start(disk, &moved, &config).err().expect("it started");
+        assert!(error.to_string().contains("no space"), "{error}");
+    }
+
+    disk.set_capacity(None);
+    write_small_file(&disk.disk(), "ballast", &[0; 10_000]).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    start(disk, &moved, &config).unwrap();
+    assert_ne!(moves(), before);
 }
 
 /// Adds a frame to the log, and damages it. Returns what the survey must then know of that log.

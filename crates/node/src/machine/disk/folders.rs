@@ -102,7 +102,8 @@ impl Disks {
     }
 
     /// Notes that the node runs with this log from now on, which `supersedes` the others if it is a
-    /// copy that keeps its incarnation.
+    /// copy that keeps its incarnation. A move that finds no room for that fails the start, or the log
+    /// that was left behind could later pass for current.
     pub(crate) fn pair(&self, incarnation: NodeId, supersedes: bool) -> Result<(), StorageError> {
         let [in_log, in_data] = [Moves::load(&self.log)?, Moves::load(&self.data)?];
         let birthmark = self.log.birthmark()?;
@@ -113,6 +114,8 @@ impl Disks {
             return Ok(());
         }
         let [in_log, in_data] = [in_log, in_data].map(Option::unwrap_or_default);
+        let has_moved =
+            supersedes || (in_data != Moves::default() && !in_data.birthmark.matches(birthmark));
         let count = in_log.count.max(in_data.count) + 1;
         let least_count = if supersedes {
             count
@@ -129,7 +132,11 @@ impl Disks {
         .map(u64::to_le_bytes);
         // The log's first, so that a crash does not make it look left behind.
         let write = |disk| write_small_file(disk, MOVES_FILE, bytes.as_flattened());
-        match [&self.log, &self.data].into_iter().try_for_each(write) {
+        let write_both = || [&self.log, &self.data].into_iter().try_for_each(write);
+        match write_both() {
+            Err(StorageError::Full(_)) if has_moved => {
+                self.drop_ballast().and_then(|()| write_both())
+            }
             Err(StorageError::Full(_)) => Ok(()),
             written => written,
         }

@@ -7,7 +7,7 @@
 
 use tidewater_storage::{StorageError, write_small_file};
 
-use crate::machine::store::Store;
+use crate::machine::{disk::folders::Disks, store::Store};
 
 const NAME: &str = "ballast";
 /// The ballast's size is the reserve divided by this, unless a checkpoint's index needs more.
@@ -59,9 +59,15 @@ impl Store {
     }
 
     pub(crate) fn drop_ballast(&self) -> Result<(), StorageError> {
-        match self.disks.data.remove(NAME) {
+        self.disks.drop_ballast()
+    }
+}
+
+impl Disks {
+    pub(crate) fn drop_ballast(&self) -> Result<(), StorageError> {
+        match self.data.remove(NAME) {
             Err(StorageError::NotFound(_)) => Ok(()),
-            removed => removed.and_then(|()| self.disks.data.sync_folder()),
+            removed => removed.and_then(|()| self.data.sync_folder()),
         }
     }
 }
