@@ -30,8 +30,7 @@ The test is `heavy_replies_that_are_given_up_hold_no_light_ones_back_unless_the_
 **Cost.** A long read is looked up twice. A reply of 16 KiB or more takes locks that all shards share, a timer, and a system call every 10 ms; throughput was not measured.
 A call that might have been served in the second half of its time is refused. While the link looks full, two replies to clients with slow paths can hold others' long replies up for 5 s at a time.
 
-**What is left.** A transaction that writes cannot be refused afterwards, and its snapshot is fixed. So its long reads and replies wait as before.
-A full link behind a proxy looks like slow readers. So does a client that is short of CPU, and its lists then all begin: one with 1,000 lists of 2 MB at a time
+**What is left.** [Some lists passed the gate](bug-lists-that-passed-the-gate.md). One client that was short of CPU, with 1,000 lists of 2 MB at a time,
 finished 399 in a minute on crowded cores, and 1,967 otherwise. Two replies are always let through, so a deadline must allow for twice a reply's time on the link, and as long again in line.
 
 **Tests.** `crates/storm/tests/lists.rs` plays twenty fleets with and without the gate. On real processes, `TestListsThatWaitForAWorkerAreNotAllLate`,
