@@ -81,6 +81,8 @@ pub struct Instance {
     /// The step's calls are out. Otherwise it waits for a connection.
     has_sent: bool,
     lists_left: u32,
+    /// The moment from which its watches are to begin.
+    watches_from: Duration,
     has_timer: bool,
     is_ready: bool,
     watch_stream: Option<usize>,
@@ -210,6 +212,9 @@ impl World {
         instance.checking_since = None;
         let lost_watches = instance.watch_stream.take_if(|it| *it == connection);
         if lost_watches.is_some() {
+            if instance.step >= CAMPAIGN {
+                instance.watches_from = self.now;
+            }
             instance.step = FIRST_WATCH;
             instance.moving_since = instance.moving_since.or(Some(self.now));
         }
@@ -347,7 +352,15 @@ impl World {
             }
             Kind::Health => return instance.checking_since = None,
             _ if call.attempt != instance.attempt => return,
+            Kind::Watch if self.now - instance.watches_from > self.setting.history => {
+                self.outcome.lists_repeated += 1;
+                (instance.step, instance.lists_left) = (LISTS, WATCHES);
+                return self.attempt(id);
+            }
             Kind::Lists(count) if instance.step == LISTS => {
+                if instance.lists_left == WATCHES {
+                    instance.watches_from = instance.attempted;
+                }
                 instance.lists_left -= count;
                 if instance.lists_left > 0 {
                     return;

@@ -2,16 +2,25 @@
 
 mod calls;
 mod events;
+mod replies;
 
 use std::{
+    collections::VecDeque,
     net::IpAddr,
+    rc::Rc,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 pub use calls::{Call, Kind, Stage};
 pub use events::Topic;
 use rand::RngExt;
-use tidewater_flow::{Scheduler, Ticket, Tuning, Turn, freshness::Slack, starts::Waiting};
+use tidewater_flow::{
+    Scheduler, Ticket, Tuning, Turn,
+    freshness::Slack,
+    memory::{Account, Budget, Held, Purse},
+    starts::Waiting,
+};
 
 use crate::{
     client::Act,
@@ -36,15 +45,17 @@ pub struct Shard {
     /// `None` stands for a stranger.
     scheduler: Scheduler<Option<usize>, usize>,
     slack: Slack,
+    purse: Option<Rc<Purse>>,
     ticked: Duration,
     /// `None` while a pass is in the queue.
     rests_until: Option<Duration>,
 }
 
 impl Shard {
-    pub fn new(node: usize, tuning: Tuning, now: Instant) -> Self {
+    pub fn new(node: usize, tuning: Tuning, memory: Option<Arc<Budget>>, now: Instant) -> Self {
         Self {
             node,
+            purse: memory.map(Purse::new),
             cpu: Queue::default(),
             entrance: Entrance::default(),
             last_renewal: Duration::ZERO,
@@ -72,6 +83,9 @@ pub struct Connection {
     heard: Duration,
     unanswered: u32,
     held: Vec<Call>,
+    memory: Option<Rc<Account>>,
+    /// The memory of each list that has yet to leave, oldest first.
+    replies: VecDeque<Held>,
     watches: usize,
     /// For each [`Topic`], whether its next event is on the agenda.
     awaits: [bool; 2],
@@ -199,6 +213,7 @@ impl World {
         if std::mem::replace(&mut connection.is_closed, true) {
             return;
         }
+        connection.replies.clear();
         let scheduler = &mut self.shards[connection.shard].scheduler;
         if let Some(ticket) = connection.handshake {
             scheduler.handshakes.leave(connection.address(), ticket);

@@ -11,6 +11,10 @@ pub struct Outcome {
     /// From the start of the run.
     pub all_ready: Duration,
     pub calls_timed_out: usize,
+    /// For lack of memory.
+    pub replies_refused: usize,
+    /// For lack of history.
+    pub lists_repeated: usize,
     /// By the client's own clock, which runs out before the store's.
     pub sessions_lost: usize,
     pub renewal_p99: Duration,

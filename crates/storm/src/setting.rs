@@ -75,6 +75,10 @@ pub struct Setting {
     pub sync: Duration,
     /// The CPU that a connection's handshake takes.
     pub handshake: Duration,
+    /// Each node's budget for its clients, in bytes. A step's lists count as one reply.
+    pub memory: Option<usize>,
+    /// A watch from further back is told "compacted", and its client lists again.
+    pub history: Duration,
 
     /// Dials are refused until then.
     pub store_starts: Duration,
@@ -118,6 +122,8 @@ impl Setting {
         stall: Duration::from_millis(8),
         sync: Duration::from_millis(2),
         handshake: Duration::from_micros(500),
+        memory: None,
+        history: Duration::MAX,
         store_starts: Duration::ZERO,
         node_dies: None,
         node_restarts: false,

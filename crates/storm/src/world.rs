@@ -4,11 +4,15 @@ use std::{
     cmp::Reverse,
     collections::BinaryHeap,
     net::IpAddr,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_flow::Ticket;
+use tidewater_flow::{
+    Ticket,
+    memory::{self, Budget},
+};
 
 use crate::{
     Outcome, Policy, Setting,
@@ -35,6 +39,7 @@ pub enum Event {
     Accept(usize),
     Handshaken(usize),
     HandshakeTimeout(usize),
+    ReplyLeft(usize),
     Owed(usize, Topic),
     /// These name a shard. A wake-up puts a pass at the back of its queue.
     Wake(usize),
@@ -93,6 +98,13 @@ pub fn play(setting: Setting, policy: Policy) -> Outcome {
 impl World {
     fn new(setting: Setting, policy: Policy) -> Self {
         let epoch = Instant::now();
+        let budget = |total_bytes| {
+            Arc::new(Budget::new(memory::Tuning {
+                total_bytes,
+                ..memory::Tuning::DEFAULT
+            }))
+        };
+        let budgets = [(); NODES].map(|()| setting.memory.map(budget));
         Self {
             setting,
             policy,
@@ -105,7 +117,8 @@ impl World {
             instances: Vec::new(),
             connections: Vec::new(),
             shards: (0..NODES * setting.shards)
-                .map(|shard| Shard::new(shard / setting.shards, policy.flow, epoch))
+                .map(|shard| shard / setting.shards)
+                .map(|node| Shard::new(node, policy.flow, budgets[node].clone(), epoch))
                 .collect(),
             nodes: setting
                 .speeds
@@ -155,6 +168,7 @@ impl World {
                 self.drop_stranger(shard, address, ticket)
             }
             Event::Owed(connection, topic) => self.event_came(connection, topic),
+            Event::ReplyLeft(connection) => self.release_reply(connection),
             Event::GlobalKey => self.change_global_key(),
             Event::Wake(shard) => self.timer_fired(shard),
             Event::Pass(shard) => self.pass(shard),

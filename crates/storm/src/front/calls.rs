@@ -84,6 +84,9 @@ impl World {
             Stage::Applied(_) => self.answer(call),
             Stage::Written(bytes) => {
                 let arrives = self.now + self.transmit(node, bytes, call.kind == Kind::Renewal);
+                if matches!(call.kind, Kind::Lists(_)) && self.setting.memory.is_some() {
+                    self.at(arrives, Event::ReplyLeft(id));
+                }
                 self.at(arrives, Event::Client(instance, Act::Answered(call)));
             }
         }
@@ -166,6 +169,9 @@ impl World {
             _ => (US, 100.0),
         };
         let written = self.compute(shard, work + WRITE);
+        if matches!(call.kind, Kind::Lists(_)) && !self.hold_reply(call, bytes as usize) {
+            return;
+        }
         self.at(written, Event::Call(call, Stage::Written(bytes)));
     }
 }
