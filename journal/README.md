@@ -540,3 +540,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Data volumes that are mounted after 2 GiB of writes leave no node serving (open)](bug-late-volumes-after-2-gib.md)
 - [Where inode numbers change at a mount, a reboot passes for a copy (open)](bug-reboot-passes-for-a-copy.md)
 - [A leader stays on a slow uplink with a short queue (open)](bug-leader-on-a-slow-uplink.md)
+- [A log that was moved off a full disk left no trace](bug-move-off-a-full-disk-left-no-trace.md)
+- [Some long lists still all began at once](bug-lists-that-passed-the-gate.md)
+- [Storms with memory or history short](storms-short-of-memory-or-history.md)
