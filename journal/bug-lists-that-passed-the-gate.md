@@ -30,3 +30,7 @@ windows leave it idle, so they hold up no other client of a proxy. The rest wait
 The reply to a write does not wait for the link: its size is known only once it can no longer be refused.
 
 A full link beyond a proxy looks like slow readers, each on a connection of its own. In `tests/known-bugs/load/full_link_beyond_a_proxy.py`, 100 clients get no list in 15 s.
+
+**Tried, and not kept.** Once replies had been abandoned, one that waited for its client kept its place. Those 100 clients then got 91 lists. But slow clients
+behind a proxy then [held the others up](bug-slow-path-starved-lists.md). Beside 20 on a link of 200 kB/s, 40 new clients with the same address had 14 lists time out, and waited
+for up to 2.9 s where they had waited for 4 ms. Until a new connection's reply is under way, the node cannot tell which side of the slow link it is on.

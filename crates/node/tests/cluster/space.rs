@@ -296,8 +296,8 @@ async fn puts_stop_before_they_fill_the_log_of_the_smallest_disk() {
 #[tokio::test]
 async fn sessions_start_on_every_node_while_the_voters_with_room_are_a_majority() {
     // A disk that is smaller than the reserve is full whatever it frees, and its log still has room.
-    let cluster = start_with_reserve(3, None, 1100 * MIB).await;
-    let (roomy, small, other) = (cluster.node(0), &cluster.members[1], &cluster.members[2]);
+    let cluster = start_with_reserve(5, None, 1100 * MIB).await;
+    let (roomy, small) = (cluster.node(0), &cluster.members[1]);
     let repeat_until = async |node, op: Op, wanted: Result<(), Status>| {
         let began = Instant::now();
         while run(node, op.clone()).await.map(drop) != wanted {
@@ -327,7 +327,9 @@ async fn sessions_start_on_every_node_while_the_voters_with_room_are_a_majority(
         assert_eq!(run(small.node(), op).await, Err(errors::NO_SPACE));
     }
 
-    other.disk.set_capacity(Some(1024 * MIB));
+    for other in &cluster.members[3..] {
+        other.disk.set_capacity(Some(1024 * MIB));
+    }
     let session = leased_put_op("instance1", 1);
     repeat_until(roomy, session, Err(errors::NO_SPACE)).await;
 }

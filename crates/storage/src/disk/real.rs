@@ -20,7 +20,7 @@ use rustix::{
 use super::{
     Birthmark, Disk, DiskFile, FolderLock, Io,
     budget::{Budget, Work},
-    learned_size::LearnedSize,
+    learned_size::{LearnedSize, Limit},
 };
 use crate::error::{Result, StorageError};
 
@@ -312,15 +312,14 @@ impl DiskFile for RealFile {
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let write = || self.file.write_all_at(bytes, offset);
         let written = self.pacer.perform(Work::Write(bytes.len() as u64), write);
-        let is_unforeseen = |error: &io::Error| match error.kind() {
-            io::ErrorKind::QuotaExceeded => true,
-            io::ErrorKind::StorageFull => {
-                rustix::fs::fstatvfs(&self.file).is_ok_and(|stats| stats.f_blocks == 0)
+        let has_no_size =
+            || rustix::fs::fstatvfs(&self.file).is_ok_and(|stats| stats.f_blocks == 0);
+        match written.as_ref().map_err(io::Error::kind) {
+            Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) if has_no_size() => {
+                self.size.note_full(Limit::Size, Instant::now());
             }
-            _ => false,
-        };
-        if written.as_ref().is_err_and(is_unforeseen) {
-            self.size.note_full(Instant::now());
+            Err(io::ErrorKind::QuotaExceeded) => self.size.note_full(Limit::Quota, Instant::now()),
+            _ => {}
         }
         at(&self.path, written)
     }

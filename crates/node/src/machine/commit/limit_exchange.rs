@@ -50,11 +50,11 @@ impl LimitExchange {
         mut send: impl FnMut(NodeId, FullDiskNotice),
     ) {
         let (disks, is_full) = (&mut self.full_disks, store.is_short_of_space());
-        let elsewhere = disks.elsewhere(now, (store.id, is_full), &self.voters);
+        let elsewhere = disks.elsewhere(now, (store.id, store.space.room()), &self.voters);
         if is_full && disks.is_notice_due(now) {
             let notice = FullDiskNotice {
                 is_outgrown: self.admission.is_outgrown(),
-                majority_has_room: elsewhere.allows_sessions
+                allows_sessions: elsewhere.allows_sessions
                     && self.admission.rules() >= Rules::Format6,
             };
             for &peer in &disks.linked {

@@ -8,10 +8,14 @@ use std::sync::{
 use parking_lot::Mutex;
 use tidewater_wire::Revision;
 
+use super::full_disks::Room;
+
 #[derive(Default)]
 pub(crate) struct DiskSpace {
     /// Whether puts must be refused. Every proposal reads it, so it takes no lock.
     pub(super) is_short: AtomicBool,
+    /// Whether the log is about to lose its room too.
+    pub(super) is_spent: AtomicBool,
     /// The sum of every [`KeptRoom`](super::needs::KeptRoom).
     pub(super) kept_bytes: Arc<AtomicU64>,
     pub(super) usage: Mutex<Usage>,
@@ -42,6 +46,14 @@ pub(super) struct Usage {
 impl DiskSpace {
     pub fn is_short(&self) -> bool {
         self.is_short.load(Relaxed)
+    }
+
+    pub fn room(&self) -> Room {
+        match self.is_short() {
+            false => Room::Enough,
+            true if self.is_spent.load(Relaxed) || self.is_log_waiting() => Room::Spent,
+            true => Room::Little,
+        }
     }
 
     pub fn log_room_bytes(&self) -> u64 {

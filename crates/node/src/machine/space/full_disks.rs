@@ -10,6 +10,7 @@
 //! | Something else | Only if they are no majority without it |
 //!
 //! Instances must still start. So while a majority has room, every node takes sessions, as at the quota.
+//! They may use up an outgrown voter's last room only if the others could then still lose one more.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,15 +29,15 @@ const NOTICE_LASTS: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub struct FullDiskNotice {
     pub is_outgrown: bool,
-    /// For replicas, which do not hear from every voter. Only from format 6 on.
-    pub majority_has_room: bool,
+    /// The sender's own [`Elsewhere::allows_sessions`]. Only from format 6 on.
+    pub allows_sessions: bool,
 }
 
 impl FullDiskNotice {
     pub fn encode(self, out: &mut impl bytes::BufMut) {
         out.put_slice(&NOTICE_PREFIX);
         out.put_u8(self.is_outgrown.into());
-        if self.majority_has_room {
+        if self.allows_sessions {
             out.put_u8(1);
         }
     }
@@ -46,16 +47,25 @@ impl FullDiskNotice {
         let (&is_outgrown, rest) = message.strip_prefix(&NOTICE_PREFIX)?.split_first()?;
         Some(Self {
             is_outgrown: is_outgrown != 0,
-            majority_has_room: rest.first() == Some(&1),
+            allows_sessions: rest.first() == Some(&1),
         })
     }
+}
+
+/// What a node's own disks have left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Room {
+    Enough,
+    /// Puts are refused, and the log and the next checkpoint have some to spare.
+    Little,
+    Spent,
 }
 
 /// What the other voters' disks mean for this node's writes.
 #[derive(Clone, Copy)]
 pub struct Elsewhere {
     pub forbids_puts: bool,
-    /// Whether the voters with room are a majority.
+    /// Whether sessions may go on although a disk is full.
     pub allows_sessions: bool,
 }
 
@@ -82,11 +92,10 @@ impl FullDisks {
         self.notices.insert(peer, (notice, now + NOTICE_LASTS));
     }
 
-    /// `is_full` is about this node's `own` disk.
     pub fn elsewhere(
         &mut self,
         now: Duration,
-        (own, is_full): (NodeId, bool),
+        (own, own_room): (NodeId, Room),
         voters: &[NodeId],
     ) -> Elsewhere {
         self.notices.retain(|_, (_, until)| now < *until);
@@ -94,14 +103,21 @@ impl FullDisks {
         let others = (voters.iter().filter(|id| **id != own))
             .filter(has_room)
             .count();
-        let with_own = others + usize::from(voters.contains(&own));
+        let (votes, majority) = (voters.contains(&own), voters.len() / 2 + 1);
+        let with_own = others + usize::from(votes);
+        let roomy = if own_room == Room::Enough {
+            with_own
+        } else {
+            others
+        };
         let notices = || voters.iter().filter_map(|id| Some(self.notices.get(id)?.0));
-        let is_told_of_room = !voters.contains(&own)
-            && notices().map(|notice| notice.majority_has_room).min() == Some(true);
+        let all_keep_up =
+            own_room != Room::Spent && notices().all(|it| it.allows_sessions || !it.is_outgrown);
+        // A replica does not hear from every voter.
+        let is_told = !votes && notices().map(|it| it.allows_sessions).min() == Some(true);
         Elsewhere {
-            forbids_puts: notices().any(|it| it.is_outgrown || with_own <= voters.len() / 2),
-            allows_sessions: is_told_of_room
-                || (if is_full { others } else { with_own }) > voters.len() / 2,
+            forbids_puts: notices().any(|it| it.is_outgrown || with_own < majority),
+            allows_sessions: is_told || roomy > majority || (roomy == majority && all_keep_up),
         }
     }
 }
@@ -110,14 +126,30 @@ impl FullDisks {
 mod tests {
     use super::*;
 
-    fn notice(is_outgrown: bool, majority_has_room: bool) -> FullDiskNotice {
+    fn notice(is_outgrown: bool, allows_sessions: bool) -> FullDiskNotice {
         let mut bytes = Vec::new();
         FullDiskNotice {
             is_outgrown,
-            majority_has_room,
+            allows_sessions,
         }
         .encode(&mut bytes);
         FullDiskNotice::decode(&bytes).unwrap()
+    }
+
+    #[test]
+    fn sessions_take_a_voters_last_room_only_if_the_rest_could_lose_another() {
+        for (count, may_take_it) in [(3, false), (4, false), (5, true)] {
+            let (now, voters) = (Duration::ZERO, Vec::from_iter((1..=count).map(NodeId)));
+            let [mut full, mut other] = [(); 2].map(|()| FullDisks::default());
+            full.linked.extend(&voters[1..]);
+            other.linked.extend(&voters);
+            for (room, expected) in [(Room::Little, true), (Room::Spent, may_take_it)] {
+                let own = full.elsewhere(now, (voters[0], room), &voters);
+                other.handle_notice(now, voters[0], notice(true, own.allows_sessions));
+                let others = other.elsewhere(now, (voters[1], Room::Enough), &voters);
+                assert_eq!([own.allows_sessions, others.allows_sessions], [expected; 2]);
+            }
+        }
     }
 
     #[test]
@@ -127,7 +159,7 @@ mod tests {
         disks.linked.insert(voters[0]);
         for has_room in [true, false] {
             disks.handle_notice(now, voters[0], notice(true, has_room));
-            let elsewhere = disks.elsewhere(now, (NodeId(4), false), &voters);
+            let elsewhere = disks.elsewhere(now, (NodeId(4), Room::Enough), &voters);
             assert!(elsewhere.forbids_puts);
             assert_eq!(elsewhere.allows_sessions, has_room);
         }
@@ -140,17 +172,17 @@ mod tests {
         disks.linked.extend(&voters[1..]);
         for is_outgrown in [true, false] {
             disks.handle_notice(now, voters[1], notice(is_outgrown, true));
-            let elsewhere = disks.elsewhere(now, (voters[0], false), &voters);
+            let elsewhere = disks.elsewhere(now, (voters[0], Room::Enough), &voters);
             assert_eq!(elsewhere.forbids_puts, is_outgrown);
             assert!(elsewhere.allows_sessions);
             assert!(
                 !disks
-                    .elsewhere(now, (voters[0], true), &voters)
+                    .elsewhere(now, (voters[0], Room::Little), &voters)
                     .allows_sessions
             );
         }
         disks.handle_notice(now, voters[2], notice(false, true));
-        let elsewhere = disks.elsewhere(now, (voters[0], false), &voters);
+        let elsewhere = disks.elsewhere(now, (voters[0], Room::Enough), &voters);
         assert!(elsewhere.forbids_puts && !elsewhere.allows_sessions);
     }
 }

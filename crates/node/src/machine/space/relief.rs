@@ -25,6 +25,8 @@ impl Store {
         self.space.usage.lock().free_bytes = Some(for_data);
         let claimed = self.claim_room()?;
         let short = for_data < claimed || free < self.tuning.reserve_bytes;
+        let least = self.needs().left_by_log() + self.tuning.reserve_bytes / 4;
+        self.space.is_spent.store(free < least, Relaxed);
         let kept_from_log = match self.has_one_disk()? {
             true => claimed,
             false => self.tuning.reserve_bytes,
