@@ -29,7 +29,7 @@ def starts(instance):
 
 
 started = 0
-while started < 200 and rig.until(lambda: starts(started), 10):
+while started < 200 and rig.until(lambda number=started: starts(number), 10):
     started += 1
 assert started == 200 or "space exceeded" in leader.error, leader.error
 rig.verdict(started < 200, f"after {number} MiB of data, {started} of 200 instances started")
