@@ -7,6 +7,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `rejectattr('stie', …)` kept every instance (0.4/discovery-5) | A mistyped attribute passed for a missing one | An instance's fields are fixed. `selectattr`, `rejectattr`, `sort`, `unique` and `groupby` refuse any other name | `templates_read_keys_services_and_leaders_and_an_id_adds_no_line` |
+| So did an undefined name in a filter's test, and `map` and `sum` took any attribute (0.4/fix13-6) | Only the attribute of five filters was checked | Nine filters check their attribute and their arguments | The same |
 | A saved list stayed too young after the clock was set (0.4/M30) | Its age was worked out once, at the start | The date is read at each answer, and the greater age counts | `the_age_is_corrected_once_a_clock_that_was_behind_is_set` |
 
 ## Tried, and failed

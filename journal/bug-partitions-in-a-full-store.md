@@ -8,6 +8,8 @@
 | clients6-2 | A refused worker came back at once, and its partitions had no owner for 81% of the time | A comeback asked only the tenant's limits | It asks the quota too |
 | clients6-1 | Under a limit with a quarter to spare, a worker that had been paused never got its share back | What the others would release was not counted as room | It is. A limit counts keys whoever wrote them |
 
+A test of that fix found that it went by the quota at the owner's node (0.4/fix13-4). An owner at a full disk or a small replica never handed anything over. It now goes by the voters' quota, and by disks only where those stop every node. `a_worker_at_a_replica_that_alone_is_full_hands_partitions_over` shows it.
+
 **Cost.** In a full store, or while an owner is at its limit, the shares can stay uneven. Every partition keeps its owner.
 
 **Tests.** `nothing_is_recalled_that_nobody_could_take`, `a_worker_in_a_full_store_takes_what_its_sessions_reserve_allows`, `no_worker_comes_back_in_a_full_store` and `what_the_others_would_release_is_room_for_a_comeback`.

@@ -10,7 +10,7 @@ use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::MemberChange;
 use tidewater_flow::credit::Grant;
-use tidewater_state::{Auth, NodeRun, Proposal, Record, Rules, State, Terms, Withdrawal};
+use tidewater_state::{Auth, Capacity, NodeRun, Proposal, Record, Rules, State, Withdrawal};
 use tidewater_storage::History;
 use tidewater_wire::{
     Ancestry, ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors,
@@ -323,9 +323,9 @@ impl Node {
         self.shared.admission.half_retention()
     }
 
-    /// The quota, the reserve and the rules that a proposal would get now.
-    pub fn terms(&self) -> Terms {
-        self.shared.admission.terms()
+    /// How much the store takes now.
+    pub fn capacity(&self) -> Capacity {
+        self.shared.admission.capacity()
     }
 
     /// The newest rules that every member and connected replica knows. They never go back.

@@ -39,19 +39,42 @@ pub fn refuse_in_filters(environment: &mut Environment) {
             },
         );
     }
-    for (name, filter) in [
-        ("selectattr", Value::from_function(filters::selectattr)),
-        ("rejectattr", Value::from_function(filters::rejectattr)),
-        ("groupby", Value::from_function(filters::groupby)),
-        ("sort", Value::from_function(filters::sort)),
-        ("unique", Value::from_function(filters::unique)),
+    // With whether the first argument may name an attribute, as the option `attribute` does.
+    for (name, filter, takes_attribute) in [
+        (
+            "selectattr",
+            Value::from_function(filters::selectattr),
+            true,
+        ),
+        (
+            "rejectattr",
+            Value::from_function(filters::rejectattr),
+            true,
+        ),
+        ("groupby", Value::from_function(filters::groupby), true),
+        ("sum", Value::from_function(filters::sum), true),
+        ("sort", Value::from_function(filters::sort), false),
+        ("unique", Value::from_function(filters::unique), false),
+        ("map", Value::from_function(filters::map), false),
+        ("select", Value::from_function(filters::select), false),
+        ("reject", Value::from_function(filters::reject), false),
     ] {
         environment.add_filter(
             name,
             move |state: &mut State, arguments: Rest<ValueOrKwargs>| {
                 let arguments = arguments.into_values();
-                if let [items, choice, ..] = &arguments[..] {
-                    refuse_unknown_fields(items, choice)?;
+                if let [items, choices @ ..] = &arguments[..]
+                    && let Some(first) = choices.first()
+                {
+                    choices
+                        .iter()
+                        .try_for_each(|it| refuse_within(it, usize::from(it.is_kwargs())))?;
+                    let option = first.get_attr("attribute")?;
+                    let paths = first
+                        .as_str()
+                        .filter(|_| takes_attribute)
+                        .or(option.as_str());
+                    refuse_unknown_fields(items, paths.unwrap_or_default())?;
                 }
                 filter.call(state, &arguments)
             },
@@ -60,10 +83,8 @@ pub fn refuse_in_filters(environment: &mut Environment) {
     environment.add_filter("join", join);
 }
 
-/// `choice` is a list of paths such as `site, tags.0`, or options whose `attribute` is one.
-fn refuse_unknown_fields(items: &Value, choice: &Value) -> Result<(), Error> {
-    let option = choice.get_attr("attribute")?;
-    let paths = choice.as_str().or(option.as_str()).unwrap_or_default();
+/// `paths` is a list such as `site, tags.0`.
+fn refuse_unknown_fields(items: &Value, paths: &str) -> Result<(), Error> {
     let items = items.try_iter()?;
     for instance in items.filter_map(|item| item.downcast_object::<InstanceFields>()) {
         for path in paths.split_terminator(',').map(str::trim) {

@@ -91,7 +91,7 @@ pub use queue::{
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use sessions::renamed_lease;
-pub use sharing::{Assignment, Claim, Laggards, Progress, Turn, Worker};
+pub use sharing::{Assignment, Capacity, Claim, Laggards, Progress, Turn, Worker};
 pub use state::{Effort, State};
 pub use sweep::Sweep;
 pub use tenants::{LimitList, TenantLimits};

@@ -18,7 +18,7 @@ use tidewater_wire::{
 };
 
 pub use self::{
-    assignment::{Assignment, Worker},
+    assignment::{Assignment, Capacity, Worker},
     idleness::{Laggards, Progress},
 };
 use crate::{Caller, Limits, Op, Record, State, has, validate::require};

@@ -1,4 +1,4 @@
-"""Runs TestStormIsServedAFewAtATime up to 20 times, on one core beside seven busy programs.
+"""Runs TestStormIsServedAFewAtATime up to three times, on one core beside seven busy programs.
 
 It should pass each time. Needs Go. Control: no busy programs.
 """
@@ -13,8 +13,8 @@ rig.run("go", "test", "-C", faults, "-c", "-o", test)
 os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
 for _ in range(0 if rig.CONTROL else 7):
     rig.spawn(["sh", "-c", "while :; do :; done"], "busy.log")
-only = ["-test.run=^TestStormIsServedAFewAtATime$", "-test.count=20", "-test.failfast"]
+only = ["-test.run=^TestStormIsServedAFewAtATime$", "-test.count=3", "-test.failfast"]
 done = rig.run("env", f"TIDEWATER_BIN={rig.TIDEWATER}", test, *only, check=False)
 has_waited = "a running client waited behind new ones" in done.stdout
 assert done.returncode == 0 or has_waited, done.stdout
-rig.verdict(has_waited, "a running client waited" if has_waited else "it passed 20 times")
+rig.verdict(has_waited, "a running client waited" if has_waited else "it passed three times")

@@ -109,8 +109,8 @@ pub(super) async fn assign(
         } = look(
             call,
             &claim,
-            (worker.clone(), call.node().terms()),
-            |(worker, terms), state, caller| worker.assignment(state, caller, *terms),
+            (worker.clone(), call.node().capacity()),
+            |(worker, capacity), state, caller| worker.assignment(state, caller, *capacity),
         )
         .await?;
         let digest = found.digest();

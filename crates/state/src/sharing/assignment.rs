@@ -50,6 +50,15 @@ pub struct Worker {
     value: Bytes,
 }
 
+/// How much the store takes now. By default there is no quota.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Capacity {
+    /// Those of a write at this node.
+    pub own_terms: Terms,
+    /// The quota at other nodes, which this node's own disk or memory may not lower. Zero is none.
+    pub shared_quota_bytes: u64,
+}
+
 /// What a [`Worker`] has, and what it should take.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Assignment {
@@ -84,7 +93,7 @@ struct Room<'a> {
     worker: &'a Worker,
     state: &'a State,
     caller: &'a Caller,
-    terms: Terms,
+    capacity: Capacity,
 }
 
 /// A leased key under `NAME/NUMBER/`.
@@ -109,12 +118,11 @@ impl Worker {
     }
 
     /// Fails where [`Claim::turn`] does, and for a caller who may not write every key under the name.
-    /// `terms` are those that a write would have now.
     pub fn assignment(
         &self,
         state: &State,
         caller: &Caller,
-        terms: Terms,
+        capacity: Capacity,
     ) -> Result<Assignment, Status> {
         let (claim, room) = (
             &self.claim,
@@ -122,7 +130,7 @@ impl Worker {
                 worker: self,
                 state,
                 caller,
-                terms,
+                capacity,
             },
         );
         state.auth().may_write(caller, &claim.queue())?;
@@ -325,7 +333,7 @@ impl Room<'_> {
 
     /// Whether keys of this many bytes could be put again after their release.
     fn allows_handing_over(self, bytes: u64) -> bool {
-        let quota = self.terms.quota_bytes;
+        let quota = self.capacity.shared_quota_bytes;
         self.is_within_limits(1) && (quota == 0 || self.state.live_bytes() + bytes <= quota)
     }
 
@@ -341,7 +349,7 @@ impl Room<'_> {
         let (puts, none) = (Vec::from_iter(puts), Deletions::default());
         (self
             .state
-            .check_room_for_puts(self.caller, &puts, &none, self.terms))
+            .check_room_for_puts(self.caller, &puts, &none, self.capacity.own_terms))
         .is_ok()
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_state::{Assignment, Caller, Claim, Laggards, Limits, Op, Turn, Worker};
+use tidewater_state::{Assignment, Caller, Capacity, Claim, Laggards, Limits, Op, Turn, Worker};
 use tidewater_wire::{
     Code, KeyRange, Status,
     operatorpb::Resource,
@@ -70,7 +70,11 @@ impl Name {
     }
 
     fn assignment(&self, worker: &Worker) -> Assignment {
-        (worker.assignment(&self.store.state, &Caller::Anonymous, self.store.terms)).unwrap()
+        let capacity = Capacity {
+            own_terms: self.store.terms,
+            shared_quota_bytes: self.store.terms.quota_bytes,
+        };
+        (worker.assignment(&self.store.state, &Caller::Anonymous, capacity)).unwrap()
     }
 
     /// The writes that the worker and its node would make now.

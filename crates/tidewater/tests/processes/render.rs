@@ -89,6 +89,11 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
         ),
         ("{{ service('api') | groupby('state') | length }}", "1"),
         ("{{ (service('api')[1] | tojson | fromjson).port }}", "2"),
+        ("{{ service('api') | sum(attribute='weight') }}", "2"),
+        (
+            "{{ service('api') | map('length') | select('gt', 0) | length }}",
+            "2",
+        ),
         ("{{ [{'a': 1}, {}] | rejectattr('a') | length }}", "1"),
         (
             "{% for name in services() %}{{ name }}={{ service(name) | length }} {% endfor %}",
@@ -127,6 +132,16 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
             "stie",
         ),
         ("\n{{ service('api') | groupby('stie.0') }}", "stie"),
+        ("\n{{ service('api') | sum(attribute='stie') }}", "stie"),
+        (
+            "\n{{ service('api') | map(attribute='stie') | list }}",
+            "stie",
+        ),
+        (
+            "\n{{ service('api') | selectattr('site', 'eq', typo) }}",
+            "undefined",
+        ),
+        ("\n{{ [1] | reject('eq', typo) }}", "undefined"),
         ("\n{{ {'limit': typo} | tojson }}", "undefined"),
         ("\n{% for %}", "syntax error"),
     ] {

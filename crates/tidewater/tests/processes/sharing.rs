@@ -262,6 +262,27 @@ async fn a_worker_that_never_asks_leaves_no_partition_without_an_owner() {
 }
 
 #[tokio::test]
+async fn a_worker_at_a_replica_that_alone_is_full_hands_partitions_over() {
+    let mut cluster = TestCluster::stopped(tidewater_cluster::Spec {
+        replicas: 1,
+        ..spec(1)
+    });
+    let mut replica = cluster.command(1);
+    replica.arg("--quota-backend-bytes=200000");
+    cluster.restart(0).unwrap();
+    cluster.restart_as(1, replica).unwrap();
+    cluster.wait_for(1).await;
+    let [roomy, full] = [0, 1].map(|node| cluster.client_of(&[node]));
+    let first = full.session(LONG_TTL).await.unwrap();
+    let mut owner = join(&first, 4, Duration::ZERO).await;
+    let owned = take(&mut owner, 4).await;
+    roomy.put("data", vec![0; 300_000]).await.unwrap();
+    let second = roomy.session(LONG_TTL).await.unwrap();
+    let _newcomer = join(&second, 4, Duration::ZERO).await;
+    eventually(async || owned.iter().filter(|it| it.is_recalled()).count() == 2).await;
+}
+
+#[tokio::test]
 async fn the_commands_share_a_lock_and_show_who_holds_it() {
     let cluster = TestCluster::start(1).await;
     let start = || Background::start(cluster.tidewater(&["lock", "s", "--limit=2"]));

@@ -9,7 +9,7 @@ use std::sync::{
 };
 
 use tidewater_consensus::Bounds;
-use tidewater_state::{Op, Proposal, Reply, Rules, Terms};
+use tidewater_state::{Capacity, Op, Proposal, Reply, Rules, Terms};
 use tidewater_storage::StorageError;
 use tidewater_wire::{NodeId, Revision, Status, errors};
 
@@ -125,9 +125,17 @@ impl WriteAdmission {
         refused
     }
 
-    /// The quota, the reserve and the rules that a proposal would get now.
-    pub fn terms(&self) -> Terms {
-        self.terms_for(self.takes_only_sessions.load(Relaxed))
+    /// What a proposal would get now, here and at a node that has room of its own.
+    pub fn capacity(&self) -> Capacity {
+        let is_store_full = self.is_outgrown() || self.is_full_elsewhere.load(Relaxed);
+        Capacity {
+            own_terms: self.terms_for(self.takes_only_sessions.load(Relaxed)),
+            shared_quota_bytes: match self.config.replica_of.is_empty() {
+                _ if is_store_full => 1,
+                true => self.quota_bytes(),
+                false => self.voters_quota_bytes.load(Relaxed),
+            },
+        }
     }
 
     fn terms_for(&self, takes_only_sessions: bool) -> Terms {
