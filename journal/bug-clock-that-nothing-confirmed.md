@@ -9,13 +9,24 @@ A leader logged only the steps that it saw while it led. A clock that was wrong 
 ## Fix
 
 - A sole voter's first entry in a term, and each entry that marks a step, says when its machine booted by that clock. A restart leaves that the same, and a step or a reboot changes it. If such a clock came and went between two readings, and dated an entry, the span is in doubt.
-- A leader of several voters compares clocks once in each term, when it knows most voters'. Unless most of those share its date, it logs the mark of a step. Later in the term a dispute comes either of its own step, which is logged, or of a follower's, which harms nothing.
+- A leader of several voters compares clocks once in each term, when it knows most voters'. Unless most of those share its date, it logs a dispute, and it logs again if they come to share it in that term. A segment with a dispute that has not ended is in doubt. Later in the term a dispute comes either of its own step, which is logged, or of a follower's, which harms nothing.
 
 Keeping the last boot's date in the data folder was not built. It would show a step between two processes, but not a boot with a wrong clock that another boot follows.
 
 ## Cost
 
-Six bytes in a sole voter's first entry, from format 6 on. Sound seconds between two readings are refused if a sole voter reboots twice between them, or restarts and then reboots before the archive has seen any of its starts. So they are if one of two voters begins to lead while the other's clock is wrong.
+Six bytes in a sole voter's first entry, from format 6 on. Sound seconds between two readings are refused if a sole voter reboots twice between them. Read only through a replica, a restart and then a reboot do that too, until the archive has seen one of its starts. So they are if a leader begins a term beside one other voter whose clock is wrong, and no third confirms its own within that term and segment.
+
+## Two regressions
+
+The check of this fix found sound spans refused, before its release.
+
+| Find | How it showed | Cause | Fix |
+|---|---|---|---|
+| `0.4/fix12-4` | A sole voter was restarted, and later rebooted once | A new archive did not know the boot's date, so the restart counted as a change | A reading of a sole voter gives it |
+| `0.4/fix12-5` | After a restart of three voters, the leader first heard the one whose clock was wrong | The dispute was logged as a step, which nothing could withdraw | It has its own mark, and an end |
+
+Their tests are `a_restart_and_one_reboot_leave_no_clock_unread`, `a_sole_voter_tells_an_uploader_of_the_clock_that_a_restart_logs`, `a_dispute_is_ended_only_by_a_confirmation_in_its_term` and `a_leader_logs_that_the_third_voter_has_confirmed_its_disputed_clock`.
 
 ## What has no fix
 

@@ -66,7 +66,11 @@ impl SoleClock {
             }
             self.has_dated |= entry.date_seconds.is_some();
         }
-        self.is_unread &= segment.log.state_hash.is_none();
+        if segment.log.state_hash.is_some() {
+            self.is_unread = false;
+            // The entry that named it may be from before the archive.
+            self.boot_seconds = segment.log.sole_clock.unwrap_or(self.boot_seconds);
+        }
         went_unread
     }
 }
@@ -74,6 +78,12 @@ impl SoleClock {
 /// Whether a time that should be no earlier than `former` is.
 pub(crate) fn runs_backwards(former: u64, seconds: u64) -> bool {
     seconds < former.saturating_sub(SKEW_SECONDS)
+}
+
+/// Whether a leader's clock was disputed, and the other voters did not come to confirm it.
+fn has_open_dispute(segment: &Segment) -> bool {
+    let mut terms = segment.log.entries.chunk_by(|a, b| a.term == b.term);
+    terms.any(|term| term.iter().rev().find_map(|it| it.date_is_disputed) == Some(true))
 }
 
 impl Timeline {
@@ -114,7 +124,11 @@ impl Timeline {
     fn place(&mut self, segment: &Segment) -> Option<Vec<u64>> {
         let read = segment.ended_seconds()?;
         let has_stepped = segment.log.entries.iter().any(|it| it.date_has_stepped);
-        if self.sound_from_seconds == u64::MAX || self.is_past(read) || has_stepped {
+        if self.sound_from_seconds == u64::MAX
+            || self.is_past(read)
+            || has_stepped
+            || has_open_dispute(segment)
+        {
             return None;
         }
         let earliest = self.open_seconds.saturating_sub(COMMIT_SECONDS);
@@ -167,4 +181,58 @@ pub(crate) fn misdated_spans(times: &[u64]) -> Vec<RangeInclusive<u64>> {
         }
     }
     spans
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_wire::operatorpb::{LogEntry, ReadLogResponse};
+
+    use super::*;
+
+    /// Whether entries of these terms, sole clocks and disputes have times, after a reading of the clock 7.
+    fn is_placed(entries: &[(u64, Option<i64>, Option<bool>)]) -> bool {
+        let reading = |seconds, entries| {
+            let log = ReadLogResponse {
+                entries,
+                state_hash: Some(0),
+                began_seconds: seconds,
+                ended_seconds: seconds,
+                sole_clock: Some(7),
+                ..ReadLogResponse::default()
+            };
+            Segment::new(None, log)
+        };
+        let entries = entries
+            .iter()
+            .map(|&(term, sole_clock, date_is_disputed)| LogEntry {
+                term,
+                sole_clock,
+                date_is_disputed,
+                date_seconds: Some(150),
+                ..LogEntry::default()
+            });
+        let mut timeline = Timeline::default();
+        timeline.note(&reading(100, Vec::new()));
+        timeline.note(&reading(200, entries.collect())).is_some()
+    }
+
+    #[test]
+    fn a_restart_and_one_reboot_leave_no_clock_unread() {
+        assert!(is_placed(&[(2, Some(7), None), (3, Some(90), None)]));
+        assert!(!is_placed(&[(2, Some(50), None), (3, Some(90), None)]));
+    }
+
+    #[test]
+    fn a_dispute_is_ended_only_by_a_confirmation_in_its_term() {
+        for (term, verdict, expected) in [
+            (2, Some(false), true),
+            (2, None, false),
+            (3, Some(false), false),
+        ] {
+            assert_eq!(
+                is_placed(&[(2, None, Some(true)), (term, None, verdict)]),
+                expected
+            );
+        }
+    }
 }

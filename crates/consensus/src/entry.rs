@@ -15,9 +15,10 @@ pub struct Committed {
     pub advance: Duration,
     /// Since 1970 by the leader's wall clock, in whole seconds. Only for people to read.
     pub date: Option<Duration>,
-    /// Whether the leader has just seen that clock step, or found it disputed, so that nearby dates
-    /// may be wrong.
+    /// Whether the leader has just seen that clock step, so that nearby dates may be wrong.
     pub date_has_stepped: bool,
+    /// True if most voters' clocks did not share that one's date early in the term. False once they do.
+    pub date_is_disputed: Option<bool>,
     /// In a sole voter's first entry, and after a step: the second, since 1970, in which its machine
     /// booted by that clock. It changes only with a step or a reboot.
     pub sole_clock: Option<i64>,
@@ -87,6 +88,7 @@ impl Committed {
             date: (body.date_s > 0).then(|| Duration::from_secs(body.date_s)),
             date_has_stepped: body.date_has_stepped,
             sole_clock: body.sole_clock,
+            date_is_disputed: body.date_is_disputed,
             batches,
             nonce: body.nonce,
             seed: seed.map_err(|_| DecodeError::Invalid("seed"))?,

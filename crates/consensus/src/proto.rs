@@ -23,12 +23,15 @@ pub struct EntryBody {
     /// The leader's wall clock. Entries of format 1 have none.
     #[prost(uint64, tag = "6")]
     pub date_s: u64,
-    /// Whether the leader has just seen that clock step, or found it disputed. From format 6 on.
+    /// Whether the leader has just seen that clock step. From format 6 on.
     #[prost(bool, tag = "7")]
     pub date_has_stepped: bool,
     /// See [`Committed::sole_clock`](crate::Committed::sole_clock). From format 6 on.
     #[prost(sint64, optional, tag = "8")]
     pub sole_clock: Option<i64>,
+    /// See [`Committed::date_is_disputed`](crate::Committed::date_is_disputed). From format 6 on.
+    #[prost(bool, optional, tag = "20")]
+    pub date_is_disputed: Option<bool>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -48,6 +48,7 @@ fn sample_segment() -> Segment {
         date_seconds: Some(101),
         date_has_stepped: false,
         sole_clock: None,
+        date_is_disputed: None,
         founded_micros: Some(1),
         steps: vec![LogStep {
             proposal: sample_proposal().encode(),
@@ -62,6 +63,7 @@ fn sample_segment() -> Segment {
             taken_over_from: None,
             earlier_predecessors: Vec::new(),
             places: Vec::new(),
+            sole_clock: None,
             steady_seconds: None,
             other_voters: Vec::new(),
             last: Some(LogPosition { index: 1, ..after }),

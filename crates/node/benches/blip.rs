@@ -321,6 +321,7 @@ impl<'a> Log<'a> {
             date: None,
             date_has_stepped: false,
             sole_clock: None,
+            date_is_disputed: None,
         };
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let (before, began) = (cpu(), Instant::now());

@@ -11,7 +11,7 @@ use std::{
 use tidewater_consensus::{Core, Membership};
 use tidewater_wire::NodeId;
 
-use crate::runtime::Shared;
+use crate::{Node, runtime::Shared};
 
 /// NTP slews the uptime too, so only a step moves an origin this far.
 const LEAST_STEP_MS: u64 = 2000;
@@ -48,6 +48,11 @@ impl Now {
             uptime_ms: tidewater_host::uptime().as_millis() as i64,
             date_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64,
         }
+    }
+
+    /// When this machine booted by its wall clock, since 1970.
+    fn boot_seconds(self) -> i64 {
+        self.origin_ms() / 1000
     }
 
     fn origin_ms(self) -> i64 {
@@ -159,13 +164,22 @@ impl Shared {
             (clocks.date_for_entries(now, it), clocks.is_disputed(it))
         });
         core.set_date(date);
-        core.set_boot_date(now.origin_ms() / 1000);
+        core.set_boot_date(now.boot_seconds());
         if has_stepped {
             core.note_step_of_date();
         }
         if let Some(is_disputed) = is_disputed {
             core.note_comparison_of_date(is_disputed);
         }
+    }
+}
+
+impl Node {
+    /// If this node is the only voter: when its machine booted by its wall clock, since 1970.
+    pub fn sole_clock(&self) -> Option<i64> {
+        let store = &self.shared.store;
+        let is_sole = store.view.with_membership(|it| it.voters().eq([store.id]));
+        is_sole.then(|| Now::read().boot_seconds())
     }
 }
 

@@ -202,6 +202,7 @@ impl Source for Node {
             taken_over_from: None,
             earlier_predecessors: Vec::new(),
             places: Vec::new(),
+            sole_clock: None,
             other_voters: other_voters.collect(),
             steady_seconds: is_new.then(|| self.0.steady_seconds(self.1) + 1),
         })

@@ -135,6 +135,7 @@ fn export(entry: Committed) -> Result<LogEntry, Status> {
         date_seconds: entry.date.map(|date| date.as_secs()),
         date_has_stepped: entry.date_has_stepped,
         sole_clock: entry.sole_clock,
+        date_is_disputed: entry.date_is_disputed,
         founded_micros: entry.seed.map(|seed| seed.time.as_micros() as u64),
         steps,
     })

@@ -164,6 +164,7 @@ impl Manual {
             advance: Duration::ZERO,
             date_has_stepped: false,
             sole_clock: None,
+            date_is_disputed: None,
             nonce: 0,
             seed: None,
             date: None,

@@ -30,11 +30,13 @@ impl Core {
     /// Call while most voters' clocks are known. A clock that is disputed at the start of a term
     /// may have stepped before it. A later dispute comes of a follower's step, or is logged anyway.
     pub fn note_comparison_of_date(&mut self, is_disputed: bool) {
-        let term = self.term();
-        if self.role.is_leader() && self.date_compared_in.replace(term) != Some(term) && is_disputed
-        {
-            self.note_step_of_date();
+        if !self.role.is_leader() || self.members.current.format < 6 {
+            return;
         }
+        let term = self.term();
+        let is_first = self.date_compared_in.replace(term) != Some(term);
+        let leading = self.lead();
+        leading.is_date_disputed = is_disputed && (is_first || leading.is_date_disputed);
     }
 
     /// The second, since 1970, in which this machine booted by that clock.
@@ -59,6 +61,7 @@ impl Core {
         if leading.intake.bytes() >= 2 * FULL_ROUND_BYTES {
             leading.pacer.hurry();
         }
+        let has_news_of_dispute = leading.is_date_disputed != leading.is_dispute_logged;
         let start_at = if own_change.is_some() {
             now
         } else if leading.intake.front().is_some() {
@@ -66,7 +69,10 @@ impl Core {
                 .pacer
                 .next_round(unfinished && !leading.pacer.allows_a_pair(now))
                 .max(leading.pacer.next_round_for_apply(apply_lag, is_paced))
-        } else if self.needs_entry_to_settle() || self.date_stepped_in == Some(self.term()) {
+        } else if self.needs_entry_to_settle()
+            || self.date_stepped_in == Some(self.term())
+            || has_news_of_dispute
+        {
             now
         } else if self.delivery.needs_ticks && !stalled {
             self.next_tick(health)
@@ -99,6 +105,11 @@ impl Core {
             body.advance_ms = self.lead().lease_clock.stamp(now, hold);
             body.date_s = self.date.as_secs();
             body.date_has_stepped = self.date_stepped_in.take() == Some(self.term());
+            let leading = self.lead();
+            if leading.is_date_disputed != leading.is_dispute_logged {
+                leading.is_dispute_logged = leading.is_date_disputed;
+                body.date_is_disputed = Some(leading.is_date_disputed);
+            }
             if body.date_has_stepped {
                 body.sole_clock = self.sole_clock();
             }

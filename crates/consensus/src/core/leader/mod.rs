@@ -44,6 +44,9 @@ pub struct Leading {
     /// The follower that last forwarded batches, and so is the likeliest to wait for a commit.
     pub last_forwarder: Option<NodeId>,
     pub lease_clock: LeaseClock,
+    /// Whether its date has been disputed at each comparison in this term, and whether the log says so.
+    is_date_disputed: bool,
+    is_dispute_logged: bool,
     pacer: Pacer,
     spares: Spares,
     followers: BTreeMap<NodeId, Follower>,
@@ -135,6 +138,8 @@ impl Core {
                 inherited: self.other_members(),
                 intake: Intake::default(),
                 last_forwarder: None,
+                is_date_disputed: false,
+                is_dispute_logged: false,
                 lease_clock,
                 pacer: Pacer::default(),
                 spares: Spares::default(),

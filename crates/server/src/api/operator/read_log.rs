@@ -65,6 +65,7 @@ pub(super) async fn read(call: &Call, request: ReadLogRequest) -> Result<Answer,
         steady_seconds: Some(steady.as_secs() + 1),
         other_voters: other_voters.filter(|_| request.after.is_none()).collect(),
         places: places.unwrap_or_default(),
+        sole_clock: node.sole_clock(),
         ..log
     };
     Ok(response.into())

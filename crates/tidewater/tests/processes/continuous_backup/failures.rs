@@ -281,6 +281,46 @@ async fn a_sole_voters_clock_that_no_run_has_read_names_no_second() {
 }
 
 #[tokio::test]
+async fn a_sole_voter_tells_an_uploader_of_the_clock_that_a_restart_logs() {
+    let mut cluster = TestCluster::start(1).await;
+    let start = read_log(&cluster.client(), None).await;
+    cluster.restart(0).unwrap();
+    cluster.wait_for(0).await;
+    let entries = read_log(&cluster.client(), start.last).await.entries;
+    let logged = entries.iter().find_map(|it| it.sole_clock).unwrap();
+    assert!(logged.abs_diff(start.sole_clock.unwrap()) <= 1);
+}
+
+#[tokio::test]
+async fn a_leader_logs_that_the_third_voter_has_confirmed_its_disputed_clock() {
+    let mut cluster = TestCluster::start(3).await;
+    let start = read_log(&cluster.client(), None).await.last;
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    cluster.restart(0).unwrap();
+    restart_with_own_clock(&mut cluster, 1, -3600).await;
+    let clients = [0, 1].map(|node| cluster.client_of(&[node]));
+    let last_verdict = async || {
+        let entries = read_log(&clients[0], start).await.entries;
+        let last = entries.iter().rfind(|it| it.date_is_disputed.is_some())?;
+        (last.date_is_disputed).filter(|_| last.date_seconds > Some(now_seconds() - 1800))
+    };
+    let target_id = member_id(&clients[0]).await;
+    eventually(async || {
+        let request = pb::MoveLeaderRequest { target_id };
+        let _: Result<(), _> = clients[1].write(Method::MoveLeader, &request).await;
+        last_verdict().await == Some(true)
+    })
+    .await;
+    cluster.restart(2).unwrap();
+    let term = read_log(&clients[0], None).await.last.unwrap().term;
+    // Another term would begin undisputed.
+    eventually(async || {
+        last_verdict().await == Some(false) || status(&clients[0]).await.raft_term > term
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_leader_whose_clock_the_only_other_voter_disputes_says_so_in_the_log() {
     let mut cluster = TestCluster::start(2).await;
     let start = read_log(&cluster.client(), None).await.last;
@@ -292,7 +332,8 @@ async fn a_leader_whose_clock_the_only_other_voter_disputes_says_so_in_the_log()
         let _: Result<(), _> = clients[1].write(Method::MoveLeader, &request).await;
         let entries = read_log(&clients[1], start).await.entries;
         let is_behind = |date| date < now_seconds() - 1800;
-        (entries.iter()).any(|it| it.date_has_stepped && it.date_seconds.is_some_and(is_behind))
+        (entries.iter())
+            .any(|it| it.date_is_disputed == Some(true) && it.date_seconds.is_some_and(is_behind))
     })
     .await;
 }
