@@ -21,6 +21,7 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId};
 
 use super::Core;
+use crate::log::weight;
 use crate::proto::{self, Body, LogPiece, LogRequest};
 use crate::{Event, Position};
 
@@ -84,13 +85,18 @@ impl Core {
         let (log, through) = (self.raft.log(), self.synced().max(self.committed()));
         let after = LogIndex(request.after).clamp(log.base().index, through);
         let limits = self.config.limits;
-        let mut entries = Vec::new();
+        let (mut entries, mut bytes) = (Vec::new(), 0);
         for _ in 0..(limits.window / limits.message).clamp(1, MOST_READS_PER_PIECE) {
             let next = LogIndex(after.0 + entries.len() as u64).next();
             let Ok(read) = log.read(next, through) else {
                 self.durability.log_requests.insert(from, request);
                 return;
             };
+            // One entry may be larger than a window, and several would not fit in a frame.
+            bytes += read.iter().map(|entry| weight(&entry.data)).sum::<usize>();
+            if bytes > limits.window && !entries.is_empty() {
+                break;
+            }
             entries.extend(read);
         }
         self.durability.log_requests.remove(&from);

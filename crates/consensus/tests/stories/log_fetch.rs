@@ -307,3 +307,21 @@ fn a_distant_log_is_copied_a_window_at_a_time() {
     pipes.run(&mut cluster, 6 * SECOND);
     assert_eq!(cluster.payloads(4).len(), 65);
 }
+
+#[test]
+fn entries_that_are_larger_than_a_window_are_copied_one_at_a_time() {
+    let limits = Limits {
+        message: 1000,
+        window: 8000,
+        ..Limits::default()
+    };
+    let mut cluster = Cluster::with_limits(5, limits);
+    cluster.stop(3);
+    for number in 0..8 {
+        cluster.write(1, &format!("{number:20000}"));
+    }
+    strand_an_entry_on_node_2(&mut cluster, "unknown");
+    let mut pipes = Pipes::new(|_, _| Pipe::Narrow(30_000));
+    pipes.run(&mut cluster, 6 * SECOND);
+    assert_eq!(cluster.payloads(4).len(), 9);
+}
