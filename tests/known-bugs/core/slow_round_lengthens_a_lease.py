@@ -1,0 +1,45 @@
+"""A lease of 8 s is renewed as one sync takes 1.2 s on every voter. A voter then keeps pausing.
+
+Abandoned, it should end within 13.3 s of that answer. Control: the sync is quick.
+"""
+
+import signal
+import struct
+import time
+from pathlib import Path
+
+import rig
+
+shim = Path(__file__).resolve().parents[2] / "go/internal/disk/shim/shim.c"
+library, control = rig.DIR / "faulty-disk.so", rig.DIR / "disk-control"
+rig.run("cc", "-O2", "-shared", "-fPIC", "-o", library, shim, "-ldl")
+control.write_bytes(bytes(32))
+rig.ENV.update(
+    LD_PRELOAD=str(library),
+    FAULTY_DISK_CONTROL=str(control),
+    FAULTY_DISK_JOURNAL=str(rig.DIR / "disk-journal"),
+)
+
+
+def delay_syncs(microseconds):
+    with control.open("r+b") as file:
+        file.write(struct.pack("qq", 0, microseconds))
+
+
+leader, follower, _ = rig.cluster(3, "--freeze-guard=false")
+leader.lead()
+lease = leader.grant(8)
+leader.put("key", lease=lease)
+delay_syncs(0 if rig.CONTROL else 1_200_000)
+renewal = leader.send("lease/keepalive", {"ID": lease})
+time.sleep(0 if rig.CONTROL else 0.5)
+delay_syncs(0)
+assert b'"TTL":"8"' in renewal.getresponse().read()
+answered = time.monotonic()
+while leader.has("key"):
+    follower.process.send_signal(signal.SIGSTOP)
+    rig.until(lambda: not leader.has("key"), 0.8)
+    follower.process.send_signal(signal.SIGCONT)
+    follower.call("kv/range", {"key": rig.b64("key")})
+lasted = time.monotonic() - answered
+rig.verdict(lasted > 14, f"the lease lasted {lasted:.1f} s")
