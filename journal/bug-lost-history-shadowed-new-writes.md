@@ -8,8 +8,8 @@
 
 **Fix.** A node whose log is a copy or was rolled back cuts its history at the checkpoint before replay. A segment that spans that revision is written again up to it. The files are set aside until the log has caught up. If the right log is put back, replay seals those revisions again.
 
-**Cost.** Such a node reads its checkpoint before it votes.
+The doubt may come from the folders or from the restart note. The cut needs a checkpoint that the log follows.
 
-**Left.** The cut needs a checkpoint that the log follows, and a doubt that the folders show. A rollback of the log alone that only a restart note or a peer reveals does not cause it.
+**Cost.** Such a start seals those revisions again.
 
-**Tests.** `history_of_lost_writes_does_not_stand_in_for_those_made_after_the_loss`, and `a_cut_keeps_all_up_to_the_head_and_lets_other_changes_follow` for spanning segments.
+**Tests.** `history_of_lost_writes_does_not_stand_in_for_those_made_after_the_loss`, its twin for the restart note, and `a_cut_keeps_all_up_to_the_head_and_lets_other_changes_follow` for spanning segments.

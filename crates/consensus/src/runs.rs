@@ -131,6 +131,13 @@ impl SurveyState {
         false
     }
 
+    /// Whether a restart note, this one or an earlier one, has seen more of the log than its `writes`.
+    pub fn is_short_of(&self, note: Option<RestartNote>, writes: u64) -> bool {
+        let mut resumed = self.clone();
+        resumed.resume(note, writes, LogDoubt::None, 0);
+        resumed.doubt == LogDoubt::RolledBack
+    }
+
     pub(crate) fn begin_run_after(&mut self, latest: RunId, doubt: LogDoubt, random: u32) {
         self.own_run = latest.next(random);
         self.doubt = self.doubt.max(doubt);

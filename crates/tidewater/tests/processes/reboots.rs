@@ -437,6 +437,15 @@ fn last_revision_in(folder: &Path, suffix: &str) -> i64 {
 
 #[tokio::test]
 async fn history_of_lost_writes_does_not_stand_in_for_those_made_after_the_loss() {
+    write_anew_beside_lost_history(false).await;
+}
+
+#[tokio::test]
+async fn history_of_lost_writes_is_cut_even_if_only_the_restart_note_shows_the_loss() {
+    write_anew_beside_lost_history(true).await;
+}
+
+async fn write_anew_beside_lost_history(is_snapshot: bool) {
     async fn write_until_checkpointed(cluster: &TestCluster, value: &str) -> i64 {
         let (client, folder) = (cluster.client(), cluster.data_dir(0).join("checkpoints"));
         client.put("key", value).await.unwrap();
@@ -454,13 +463,20 @@ async fn history_of_lost_writes_does_not_stand_in_for_those_made_after_the_loss(
     cluster.start_all().await;
     write_until_checkpointed(&cluster, "early").await;
     assert!(cluster.terminate(0).unwrap().success());
-    copy_in_place(&folder, &copy);
+    take_block_snapshot(&folder, &copy);
     cluster.start_all().await;
     write_until_checkpointed(&cluster, "lost").await;
-    cluster.cut_power(&[0]).unwrap();
+    match is_snapshot {
+        true => cluster.kill_together(&[0]).unwrap(),
+        false => cluster.cut_power(&[0]).unwrap(),
+    }
     copy_in_place(&folder.join("history"), &copy.join("history"));
-    fs::remove_dir_all(&folder).unwrap();
-    fs::rename(&copy, &folder).unwrap();
+    if is_snapshot {
+        put_back_block_snapshot(&copy, &folder);
+    } else {
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(&copy, &folder).unwrap();
+    }
     start(&mut cluster, &[0]);
     says(&cluster, 0, "--accept-loss").await;
     succeed(vouch(&folder).args(["--timeout=60s", "--accept-loss"]));
@@ -478,4 +494,23 @@ async fn history_of_lost_writes_does_not_stand_in_for_those_made_after_the_loss(
         .await
         .unwrap();
     assert_eq!(read.kvs[0].value, "new");
+}
+
+#[tokio::test]
+async fn a_moved_voter_keeps_its_vote_beside_a_log_that_was_rolled_back() {
+    let mut cluster = after_an_old_image_of_a_log().await;
+    // Alone, it waits in its enrolment.
+    cluster.kill_together(&[2]).unwrap();
+    start(&mut cluster, &[1]);
+    let log = |cluster: &TestCluster| fs::read_to_string(cluster.log_path(1)).unwrap();
+    eventually(async || log(&cluster).contains("waits for more voters with whole logs")).await;
+    let (folder, original) = (cluster.data_dir(0), cluster.dir().join("original"));
+    fs::rename(&folder, &original).unwrap();
+    copy_in_place(&original, &folder);
+    start(&mut cluster, &[0, 2]);
+    for node in [0, 1] {
+        says(&cluster, node, "3 of 3 answer").await;
+        succeed(vouch(&cluster.data_dir(node)).args(["--timeout=60s", "--accept-loss"]));
+    }
+    assert_has_the_write(&cluster, 2).await;
 }

@@ -42,7 +42,16 @@ impl Recovery {
         run: RunOptions,
         now: Duration,
     ) -> Launched<W, R> {
-        let store = self.store;
+        let (store, recovered) = (self.store, &self.recovered);
+        if (recovered.survey_state).is_short_of(recovered.restart_note, recovered.state.writes) {
+            store.log_facts.set_may_be_old(true);
+            store.log_facts.set_marked_as_behind(true);
+            if self.is_loaded
+                && let Err(error) = store.cut_history_of_old_log()
+            {
+                tracing::warn!(%error, "cannot set aside the history that this log may lack");
+            }
+        }
         store.view.set_unopened(config.starts_unopened);
         super::notary::compare_whereabouts(&store, config);
         let core_config = Config {

@@ -43,7 +43,7 @@ use crate::{
             folders::{Disks, HISTORY_FOLDER},
             identity::Identity,
             log_identity::{LogIdentity, LogOwner},
-            log_reach::{is_note_copied, is_note_original},
+            log_reach::is_note_original,
         },
         membership::view::ClusterView,
         store::Store,
@@ -59,6 +59,8 @@ pub struct Recovery {
     pub log: Log,
     /// For [`Core::new`](tidewater_consensus::Core::new), which replays the log.
     pub recovered: Recovered,
+    /// False beside an [`Unloaded`].
+    pub(super) is_loaded: bool,
 }
 
 /// A store whose state is still empty. Consensus may run, and nothing else may use it.
@@ -79,6 +81,17 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
     open(disks, tuning, enrolled, OpenOptions::default()).map(|(recovery, _)| recovery)
 }
 
+impl Store {
+    /// Call once the state is loaded, and before replay. Without a checkpoint to replay from, history is
+    /// left alone: it may be all that there is of those revisions.
+    pub(super) fn cut_history_of_old_log(&self) -> Result<(), StorageError> {
+        match self.log_facts.may_be_old() && self.log.base().index <= self.applied() {
+            true => self.history.cut_at_head(),
+            false => Ok(()),
+        }
+    }
+}
+
 impl Unloaded {
     pub(super) fn load(self) -> Result<(), Fatal> {
         let store = self.0;
@@ -92,6 +105,7 @@ impl Unloaded {
         let point = store.apply.point.lock().clone();
         image.point = point.clone();
         store.replace_state(image, loading);
+        store.cut_history_of_old_log()?;
         // Only now may the log be trimmed.
         store.checkpoint.adopt(&point, contents);
         Ok(())
@@ -123,12 +137,7 @@ pub(super) fn open(
         let has_a_say = !identity.is_alone() && !identity.replica;
         enrolled.is_saved && has_a_say && log.term(index) == Some(term)
     };
-    // History is then cut at the checkpoint's revision, which only its state tells.
-    let is_doubtful = enrolled.tenure == Tenure::KeptByCopy
-        || is_rolled_back(&disks, &log, &identity)?
-        || is_note_copied(&disks.data, enrolled.stamp.names.incarnation)?;
-    let deferred =
-        (footer.clone()).filter(|point| options.log_first && !is_doubtful && is_ordinary(point));
+    let deferred = (footer.clone()).filter(|point| options.log_first && is_ordinary(point));
     let is_deferred = deferred.is_some();
     let Loaded {
         image: Image { point, state },
@@ -258,12 +267,12 @@ pub(super) fn open(
         store,
         log,
         recovered,
+        is_loaded: !is_deferred,
     };
     if is_examined {
         weigh_folders(&recovery.store, &recovery.log, &mut recovery.recovered)?;
-        // Without a checkpoint to replay from, history may be all that there is of those revisions.
-        if recovery.recovered.copied && !is_deferred && recovery.log.base().index <= applied.index {
-            recovery.store.history.cut_at_head()?;
+        if recovery.is_loaded {
+            recovery.store.cut_history_of_old_log()?;
         }
         recovery.store.disks.pair(id, is_copy)?;
         recovery.store.disks.mark_log_in_use()?;

@@ -288,7 +288,7 @@ impl Enrolment {
             identity: record.unwrap_or(&self.identity).clone(),
             incarnation: self.incarnation(),
             stage,
-            copied: self.copied || self.is_note_copied,
+            copied: self.copied || self.is_note_copied || self.is_rolled_back,
             has_whole_log: self.goal == Goal::Resume
                 && !self.is_outrun
                 && !self.identity.incomplete,
