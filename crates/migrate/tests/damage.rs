@@ -148,6 +148,36 @@ fn a_folder_founds_nothing_long_after_its_epoch() {
 }
 
 #[test]
+fn an_empty_log_folder_may_be_inside_the_data_folder() {
+    for (name, is_named) in [("log", false), ("disk/wal", true)] {
+        let mut attempt = Attempt::new(SNAPSHOT);
+        let log = attempt.config.data_dir.join(name);
+        attempt.config.wal_dir = is_named.then(|| log.clone());
+        fs::create_dir_all(log.join("lost+found")).unwrap();
+        let (file, config) = (&attempt.file, &attempt.config);
+        let run = |goes_on| import(file, config, IMPORT, at(NOW), &move |_, _, _| goes_on);
+        fs::write(log.join("entries"), "").unwrap();
+        assert!(run(true).unwrap_err().to_string().contains("holds data"));
+        fs::remove_file(log.join("entries")).unwrap();
+        run(false).unwrap_err();
+        run(true).unwrap();
+        assert_eq!(names(&log), ["lost+found"]);
+    }
+}
+
+#[test]
+fn a_start_removes_the_mark_that_a_crash_has_left_in_a_complete_folder() {
+    let mut attempt = Attempt::new(SNAPSHOT);
+    attempt.import().unwrap();
+    let mark = attempt.config.data_dir.join("tidewater-unfinished");
+    fs::create_dir(&mark).unwrap();
+    // This ends the start, once it has opened the folders.
+    attempt.config.advertise_peer_urls = vec!["no URL".into()];
+    assert!(Node::start(attempt.config).is_err());
+    assert!(!mark.exists());
+}
+
+#[test]
 fn each_mistake_is_named() {
     let mut flipped = SNAPSHOT.to_vec();
     flipped[20_000] ^= 1;

@@ -1,6 +1,6 @@
 //! Opens the folders that a node's settings name.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
 use tidewater_storage::RealDisk;
 
@@ -20,6 +20,7 @@ impl NodeConfig {
 
     pub(crate) fn open_disks(&self) -> Result<Disks, StartError> {
         refuse_unfinished(&self.data_dir)?;
+        remove_side_folder(&self.data_dir);
         let data = RealDisk::open(&self.data_dir)?;
         Ok(match self.separate_wal_dir() {
             Some(dir) => Disks {
@@ -33,6 +34,13 @@ impl NodeConfig {
 
 pub(crate) fn is_unfinished(path: &Path) -> bool {
     path.join(SIDE_FOLDER).exists() && !path.join(IDENTITY_FILE).exists()
+}
+
+/// For a complete folder, where a crash may have left it. It would mislead whenever the identity is
+/// missing later, as in a takeover.
+pub(crate) fn remove_side_folder(path: &Path) {
+    // It is empty by then, and mostly gone.
+    let _ = fs::remove_dir(path.join(SIDE_FOLDER));
 }
 
 /// A node would take an unfinished restore for an empty folder, and offer an empty store.

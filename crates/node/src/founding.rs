@@ -23,10 +23,10 @@ use tidewater_wire::{Ancestry, ClusterId, Revision};
 
 use crate::{
     BackupHeader, NodeConfig, StartError,
-    data_dir::{SIDE_FOLDER, is_unfinished},
+    data_dir::{SIDE_FOLDER, is_unfinished, remove_side_folder},
     machine::{
         CHECKPOINT_FOLDER, Draft, HISTORY_FOLDER, IDENTITY_FILE, Identity, Point, Tuning,
-        checkpoint::image::FIRST_ENTRY, takeover::Plan,
+        checkpoint::image::FIRST_ENTRY, disk::folders::LOG_FOLDER, takeover::Plan,
     },
 };
 
@@ -50,6 +50,8 @@ pub struct Founding {
 /// A folder that was empty, and that is put back as it was unless it is kept.
 struct Claim {
     path: PathBuf,
+    /// The log's folder. It may be inside, as a mount point or a link, and is then left alone.
+    log: PathBuf,
     disk: Arc<dyn Disk>,
     /// The folder and those of its parents that had to be made.
     made: Vec<PathBuf>,
@@ -68,8 +70,11 @@ impl Founding {
             ));
         }
         let identity = Identity::founder(config, origin)?;
-        config.wal_dir.as_deref().map_or(Ok(()), ensure_empty)?;
-        let data = Claim::new(&config.data_dir)?;
+        let inner_log = config.data_dir.join(LOG_FOLDER);
+        let data = Claim::new(
+            &config.data_dir,
+            config.separate_wal_dir().unwrap_or(&inner_log),
+        )?;
         let (side, tuning) = (data.disk.folder(SIDE_FOLDER)?, Tuning::default());
         // With the head at the end of time, every revision is a gap that may be filled.
         let (head, oldest) = (Revision::MAX, Revision::default());
@@ -160,24 +165,26 @@ impl Founding {
         }
         disk.sync_folder()?;
         self.identity.save(disk)?;
-        let side = self.data.path.join(SIDE_FOLDER);
-        fs::remove_dir(&side).map_err(at(&side))?;
+        remove_side_folder(&self.data.path);
         self.data.kept = true;
         Ok(())
     }
 }
 
 impl Claim {
-    fn new(path: &Path) -> Result<Self, StartError> {
+    fn new(path: &Path, log: &Path) -> Result<Self, StartError> {
         let path = std::path::absolute(path).map_err(at(path))?;
+        let log = std::path::absolute(log).map_err(at(log))?;
+        ensure_empty(&log, &log)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists());
         let made = missing.map(Path::to_owned).collect();
         let disk = RealDisk::open(&path)?;
         let _lock = disk.lock()?;
-        ensure_empty(&path)?;
-        empty(&path).map_err(at(&path))?;
+        ensure_empty(&path, &log)?;
+        empty(&path, &log).map_err(at(&path))?;
         Ok(Self {
             path,
+            log,
             disk,
             made,
             kept: false,
@@ -191,39 +198,40 @@ impl Drop for Claim {
         if self.kept {
             return;
         }
-        let removed =
-            empty(&self.path).and_then(|()| self.made.iter().try_for_each(fs::remove_dir));
+        let removed = empty(&self.path, &self.log)
+            .and_then(|()| self.made.iter().try_for_each(fs::remove_dir));
         if let Err(error) = removed {
             tracing::warn!(%error, folder = %self.path.display(), "cannot remove an unfinished folder");
         }
     }
 }
 
-fn contents(path: &Path) -> io::Result<Vec<fs::DirEntry>> {
+/// All but the entry that leads to `log`.
+fn contents(path: &Path, log: &Path) -> io::Result<Vec<fs::DirEntry>> {
     let mut entries = match fs::read_dir(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         entries => entries?.collect::<Result<_, _>>()?,
     };
-    entries.retain(|entry| entry.file_name() != HARMLESS);
+    entries.retain(|entry| entry.file_name() != HARMLESS && !log.starts_with(entry.path()));
     Ok(entries)
 }
 
 /// What an interrupted attempt left does not count.
-fn ensure_empty(path: &Path) -> Result<(), StartError> {
+fn ensure_empty(path: &Path, log: &Path) -> Result<(), StartError> {
     let is_leftover = |entry: &fs::DirEntry| {
         let name = entry.file_name().to_string_lossy().into_owned();
         [SIDE_FOLDER, HISTORY_FOLDER, CHECKPOINT_FOLDER].contains(&name.as_str())
             || name.starts_with(IDENTITY_FILE)
     };
-    let entries = contents(path).map_err(at(path))?;
+    let entries = contents(path, log).map_err(at(path))?;
     if !(entries.is_empty() || is_unfinished(path) && entries.iter().all(is_leftover)) {
         return Err(StartError::NotEmpty(path.display().to_string()));
     }
     Ok(())
 }
 
-fn empty(path: &Path) -> io::Result<()> {
-    contents(path)?.iter().try_for_each(|entry| {
+fn empty(path: &Path, log: &Path) -> io::Result<()> {
+    contents(path, log)?.iter().try_for_each(|entry| {
         if entry.file_type()?.is_dir() {
             fs::remove_dir_all(entry.path())
         } else {
