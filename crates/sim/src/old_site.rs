@@ -6,6 +6,7 @@
 use std::mem::{replace, swap};
 use std::time::Duration;
 
+use crate::Scenario;
 use crate::clients::Clients;
 use crate::dice::{MS, SECOND};
 use crate::machine::Task;
@@ -52,12 +53,14 @@ impl World {
         self.old_site.returns_at.is_some_and(|at| at <= self.now)
     }
 
-    /// Call when the successor begins. The sessions stay with the old site.
+    /// Call when the successor begins. The sessions go on with both clusters.
     pub fn leave_the_old_site(&mut self) {
         self.oracle.begin_successor();
-        let mut none = Clients::default();
-        none.stop();
-        self.old_site.other_clients = Some(replace(&mut self.clients, none));
+        let mut carried = self.carry_sessions_over();
+        if self.scenario != Scenario::Takeover {
+            carried.stop();
+        }
+        self.old_site.other_clients = Some(replace(&mut self.clients, carried));
     }
 
     pub fn in_the_old_site(&mut self, act: impl FnOnce(&mut Self)) {

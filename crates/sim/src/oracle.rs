@@ -158,6 +158,12 @@ impl Oracle {
             self.restored
                 .take_if(|cluster| *cluster != recovery.store.cluster);
             self.first_state = self.state.clone();
+            if self.predecessor.is_some() {
+                let leased = self.state.records_from(0).filter(|it| it.lease().0 != 0);
+                let versions =
+                    leased.map(|it| (Bytes::copy_from_slice(it.key()), vec![it.clone()]));
+                self.versions.extend(versions);
+            }
             if self.restored.is_some() || self.predecessor.is_some() {
                 let Position { term, index } = RESTORED_ENTRY;
                 let data = Bytes::new();
@@ -333,6 +339,12 @@ impl Oracle {
         promised.retain(|&(other_until, other_sent)| other_until > until || other_sent > sent);
         promised.push((until, sent));
         self.check_lease(lease);
+    }
+
+    /// Until when any holder may count on its lease.
+    pub fn last_promise(&self) -> Duration {
+        let promises = self.promised.values().flatten();
+        promises.map(|(until, _)| *until).max().unwrap_or_default()
     }
 
     fn check_lease(&self, lease: LeaseId) {

@@ -142,6 +142,7 @@ impl World {
                 writer,
                 self.was_synced(lease, &logs).then_some(unopened_at + ttl),
             );
+            self.demand_a_holder_in_the_successor();
             self.run_until(self.now + ttl);
         }
         self.demand("P7: an inherited lease did not expire", |world| {
@@ -438,7 +439,7 @@ impl World {
 
         let oldest = store.history.oldest();
         assert!(
-            oldest <= old.compacted().max(self.oracle.compacted()) || oldest == jump,
+            oldest <= old.compacted().max(self.oracle.compacted()),
             "P5: a takeover dropped history"
         );
         let oldest = oldest.max(Revision(1));

@@ -281,6 +281,8 @@ fn takeover() {
         "takeover: the old cluster went on",
         "takeover: the founder gave way",
         "takeover: a known holder was waited out",
+        "takeover: a session was held back",
+        "takeover: an old token was turned away",
         "takeover: the power failed as folders were changed",
     ];
     assert_reaches(Scenario::Takeover, &goals);

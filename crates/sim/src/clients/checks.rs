@@ -79,6 +79,9 @@ impl World {
                     "P1: the put answered at {at} is not in history"
                 );
             }
+            Intent::Grant(..) if !succeeded && self.oracle.predecessor.is_some() => {
+                self.count("takeover: a session was held back");
+            }
             Intent::Grant(session, lease) => {
                 self.acknowledge(machine, session, lease, round);
                 self.clients.sessions[session] = Session {
@@ -108,6 +111,9 @@ impl World {
                     "P6: token {token} followed {last_token}"
                 );
                 self.clients.last_fenced = self.clients.last_fenced.max((at, token));
+            }
+            Intent::Fenced(token) if token < self.oracle.first_state.revision() => {
+                self.count("takeover: an old token was turned away");
             }
             Intent::Fenced(_) => self.count("client: fenced write turned away"),
             Intent::LockCall(step) => {
@@ -187,6 +193,7 @@ impl World {
                 if let Some(holder) = holder.filter(|holder| Some(holder.lease()) == session.lease)
                 {
                     session.token = Some(holder.create_revision());
+                    self.check_against_the_old_holders(holder.create_revision());
                 }
             }
         }

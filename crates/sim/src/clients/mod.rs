@@ -7,6 +7,7 @@ mod dead_waiters;
 mod lock_calls;
 mod renewals;
 mod sharing;
+mod successor;
 mod tenant;
 
 use std::time::Duration;
@@ -31,6 +32,8 @@ pub const TTL: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Clients {
     stopped: bool,
+    /// Only the sessions run, since a successor's oracle knows no inherited keys but the leased ones.
+    are_only_sessions: bool,
     ballast_due: bool,
     requests: u64,
     sessions: [Session; SESSIONS],
@@ -141,7 +144,7 @@ impl World {
     }
 
     pub fn run_client(&mut self) {
-        if self.clients.stopped {
+        if self.clients.stopped || self.clients.are_only_sessions {
             return;
         }
         let pause = self.dice.time(MS..=200 * MS);
@@ -351,7 +354,11 @@ impl World {
             return;
         }
         let pause = self.dice.time(TTL / 8..=TTL / 3);
-        self.schedule(self.now + pause, Event::Renew(index));
+        let next = match self.clients.are_only_sessions {
+            true => Event::RenewInSuccessor(index),
+            false => Event::Renew(index),
+        };
+        self.schedule(self.now + pause, next);
         // Like a real client, it stays with a node that is paused or cut off, and so puts its lease at risk.
         let home = self.clients.homes[index]
             .filter(|home| self.old_site.is_in_view(*home))
