@@ -270,6 +270,15 @@ pub struct Status {
     pub shedding: Shedding,
     /// For five election timeouts its log has not synced, or, if it leads, nothing has committed.
     pub stalled: bool,
+    /// This replica does not serve, and no leader has confirmed a read of its for two election timeouts.
+    /// It hears of a lost leader only from its sources, so `leader` may be long gone.
+    pub out_of_touch: bool,
+}
+
+impl Status {
+    pub fn has_leader(&self) -> bool {
+        self.leader.is_some() && !self.out_of_touch
+    }
 }
 
 /// Which clients a node asks to use another node, if they know one.

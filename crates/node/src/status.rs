@@ -24,6 +24,8 @@ pub struct Health {
     pub shedding: Shedding,
     /// Its log has long not synced, or, if it leads, nothing has committed.
     pub stalled: bool,
+    /// It names a `leader`, and is not a replica that has long had no word from one.
+    pub has_leader: bool,
 }
 
 /// A node's positions and sizes at one moment.

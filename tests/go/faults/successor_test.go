@@ -417,6 +417,28 @@ func TestNoMemberIsGivenTheAddressOfARunningSuccessor(t *testing.T) {
 	s.serve(rest...)
 }
 
+func TestReplicaThatLosesEverySourceAtOnceReportsNoLeaderAndStopsForASuccessor(t *testing.T) {
+	s := openSite(t, 1)
+	voter, replica, backup := s.nodes[0], s.addReplica(), s.backUp()
+	reports := func(expected float64) {
+		s.eventually(replica, func() error {
+			has, err := replica.Metric("etcd_server_has_leader")
+			if err == nil && has != expected {
+				err = fmt.Errorf("etcd_server_has_leader is %v", has)
+			}
+			return err
+		})
+	}
+	voter.Kill()
+	reports(0)
+	s.start(voter)
+	reports(1)
+	voter.Kill()
+	s.restoreAsCluster(backup, voter)
+	s.start(voter)
+	s.awaitLog(replica, "has been superseded by cluster "+s.clusterID(voter))
+}
+
 func TestIgnoredSuccessorAtAMembersAddressIsReported(t *testing.T) {
 	s := openSite(t, 3)
 	rest, restored, backup := s.nodes[:2], s.nodes[2], s.backUp()

@@ -464,6 +464,9 @@ impl Core {
             cut_off,
             recovering,
             stalled: health.has(Symptom::LongStall),
+            out_of_touch: self.config.replica
+                && health.serves() <= Serve::StaleReads
+                && self.now >= self.reads.confirmed_at + self.timing.replica.source_timeout,
             badly_linked: health.sheds_sessions(),
             shedding: health.shedding(),
         }

@@ -312,6 +312,7 @@ impl Consensus {
             badly_linked: status.badly_linked,
             shedding: status.shedding,
             stalled: status.stalled,
+            has_leader: status.has_leader(),
             cut_off: status.cut_off,
             serving,
         });

@@ -75,7 +75,9 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
         header: call.current_header(),
         version: API_VERSION.into(),
         db_size: size,
-        leader: status.health.leader.unwrap_or_default().0,
+        leader: (status.health.leader.filter(|_| status.health.has_leader))
+            .unwrap_or_default()
+            .0,
         raft_index: status.committed.0,
         raft_term: status.term.0,
         raft_applied_index: status.applied.0,
@@ -123,7 +125,7 @@ fn problems(status: &NodeStatus, staleness: Option<Duration>) -> impl Iterator<I
     };
     let has_no_vote_yet = health.recovering && health.serving;
     let problems = [
-        (health.leader.is_none()).then(|| errors::NO_LEADER.message.into_owned()),
+        (!health.has_leader).then(|| errors::NO_LEADER.message.into_owned()),
         (status.disk_full).then(|| errors::NO_SPACE.message.into_owned()),
         reads,
         (status.values_damaged)

@@ -87,7 +87,7 @@ impl Readings {
     fn of_node(&mut self, server: &Server, summary: &Summary) {
         let status = server.node.status();
         let role = status.health.role;
-        self.flag("etcd_server_has_leader", "Whether this node knows of a leader", status.health.leader.is_some());
+        self.flag("etcd_server_has_leader", "Whether this node knows of a leader", status.health.has_leader);
         self.flag("etcd_server_is_leader", "Whether this node leads", role == Role::Leader);
         self.flag("etcd_server_is_learner", "Whether this node is a member without a vote", role == Role::Learner);
         self.counter("etcd_server_proposals_committed", "Log entries committed", status.committed.0);

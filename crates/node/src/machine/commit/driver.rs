@@ -342,10 +342,10 @@ impl<W, R> Driver<W, R> {
                 Effect::Peers(membership)
             }
             Output::Status(status) => {
-                if self.has_leader && status.leader.is_none() {
+                if self.has_leader && !status.has_leader() {
                     self.store.view.strangers().note_lost_leader(now);
                 }
-                self.has_leader = status.leader.is_some();
+                self.has_leader = status.has_leader();
                 self.store.view.set_status(status);
                 let announced = self.for_clients(status);
                 self.is_status_withheld = announced != status;

@@ -192,7 +192,7 @@ impl Store {
         now: Duration,
         describe: impl Fn(&[String]) -> Vec<Description>,
     ) -> Result<(), Fatal> {
-        let has_leader = self.view.status().is_some_and(|it| it.leader.is_some());
+        let has_leader = self.view.status().is_some_and(|it| it.has_leader());
         if has_leader || !self.view.strangers().begin_replica_poll(now) {
             return Ok(());
         }
