@@ -29,7 +29,8 @@ use crate::{
     Fatal, NodeConfig, Priority, StartError,
     machine::{
         Checkpointer, Disks, Launched, LoadOutcome, PeerSession, Recovery, RunOptions, StartStep,
-        Startup, Tuning, Unloaded, disk::folders::LOG_FOLDER, takeover::config_after_takeover,
+        Startup, Tuning, Unloaded, checkpoint::image::FIRST_ENTRY, disk::folders::LOG_FOLDER,
+        takeover::config_after_takeover,
     },
     peer::{self, Caller, Connection, Credentials, Mesh, Poller, new_runtime},
 };
@@ -145,6 +146,7 @@ fn start_once(
     let stranger = stranger_credentials(&config);
     let (mut recovery, unloaded) = outside_runtime(|| recover(startup, &config, &stranger))?;
     let store = recovery.store.clone();
+    let has_run_before = store.log.last().index > FIRST_ENTRY.index;
 
     let caller = Caller::new(Credentials {
         cluster: store.cluster,
@@ -255,6 +257,9 @@ fn start_once(
         vouching::answer_requests(shared, &*data)
     })?;
     call_slots.add_permits(MAX_CALLS);
+    if has_run_before && !shared.store.is_replica() {
+        shared.store.view.strangers().note_callable(shared.now());
+    }
     let applying = spawn(&shared, "apply", Priority::Commit, move |shared| {
         apply::run(shared, applier, &apply_queue)
     })?;

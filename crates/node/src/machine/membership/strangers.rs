@@ -5,6 +5,7 @@
 //!
 //! A site that was paused still has its leader, and may have been replaced meanwhile. So after a long
 //! pause a node holds its clients' new calls back, until its dials have had time to find any stranger.
+//! After a restart it does so until a successor's call has had time to arrive.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -26,6 +27,8 @@ const REPLICA_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const LONG_PAUSE: Duration = Duration::from_secs(2);
 /// After such a pause, the time for a dial to a distant site, or for a successor's call to arrive.
 const LOOK_AROUND: Duration = Duration::from_millis(500);
+/// A successor calls every 100 ms, and a node takes calls only once it has loaded its checkpoint.
+const CALL_AWAITED: Duration = Duration::from_millis(200);
 /// After such a pause, a stranger that does not say what it is holds clients up for this long.
 const LONGEST_LOOK: Duration = Duration::from_secs(3);
 
@@ -40,6 +43,8 @@ pub(crate) struct Strangers {
     last_ran_at: Option<Duration>,
     /// When the last long pause ended.
     resumed_at: Option<Duration>,
+    /// When a member that has restarted began to take calls.
+    callable_at: Option<Duration>,
     /// How many claims to have superseded this cluster are being checked, or have been upheld.
     open_claims: usize,
 }
@@ -65,6 +70,10 @@ impl Strangers {
             cleared_at: None,
         };
         self.found.entry(dialled).or_insert(new).last_seen = now;
+    }
+
+    pub fn note_callable(&mut self, now: Duration) {
+        self.callable_at = Some(now);
     }
 
     pub fn note_lost_leader(&mut self, now: Duration) {
@@ -107,7 +116,9 @@ impl Strangers {
         self.last_ran_at = self.last_ran_at.max(Some(now));
         let has_suspect = || self.present(now).any(|(_, it)| it.cleared_at.is_none());
         let is_looking = |at| now < at + LOOK_AROUND || (now < at + LONGEST_LOOK && has_suspect());
-        self.open_claims > 0 || self.resumed_at.is_some_and(is_looking)
+        self.open_claims > 0
+            || self.resumed_at.is_some_and(is_looking)
+            || self.callable_at.is_some_and(|at| now < at + CALL_AWAITED)
     }
 
     pub fn open_claim(&mut self) {
@@ -154,6 +165,14 @@ mod tests {
         assert!(strangers.hold_clients(at(8000)));
         strangers.clear(7, at(8100));
         assert!(!strangers.hold_clients(at(8100)));
+    }
+
+    #[test]
+    fn after_a_restart_clients_wait_for_a_successors_call() {
+        let (mut strangers, at) = (Strangers::default(), Duration::from_millis);
+        strangers.note_callable(at(1000));
+        let held = [1000, 1199, 1200].map(|now| strangers.hold_clients(at(now)));
+        assert_eq!(held, [true, true, false]);
     }
 
     #[test]
