@@ -217,3 +217,32 @@ pub(super) fn remove_files(folder: &Arc<dyn Disk>, files: Vec<String>) -> Result
     files.iter().try_for_each(|file| folder.remove(file))?;
     folder.sync_folder()
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_storage::{MemDisk, write_small_file};
+
+    use super::*;
+
+    #[test]
+    fn files_are_set_aside_and_put_back_whenever_the_power_fails() {
+        for steps in 0..150 {
+            let memory = MemDisk::new();
+            let disks = || Disks::new(memory.disk()).unwrap();
+            for name in CLUSTER_FOLDERS {
+                write_small_file(&disks().data.folder(name).unwrap(), "file", b"old").unwrap();
+            }
+            write_small_file(&disks().data, identity::FILE, b"old").unwrap();
+            let before = memory.files();
+            for step in [set_aside, put_back] {
+                let interrupted = disks();
+                memory.crash_after(Some(steps));
+                let outcome = step(&interrupted, 7);
+                memory.power_loss(steps);
+                memory.crash_after(None);
+                outcome.or_else(|_| step(&disks(), 7)).unwrap();
+            }
+            assert_eq!(memory.files(), before, "after {steps} steps");
+        }
+    }
+}
