@@ -6,8 +6,8 @@
 
 **What had one.** Only replicas had survived, every link was up, and the voters started just as their machines stopped dropping packets. They acknowledged writes in 4 runs of 6, up to 147 of them. Each call to a dark machine took a second to fail, and the next waited for it.
 
-**Fix.** A call begins every tenth of a second, whatever has become of the last. Writes were then acknowledged in 2 runs of 18, up to 30.
+**Fix.** A call begins every tenth of a second, whatever has become of the last. Writes were then acknowledged in 2 runs of 18, up to 30, between the start and the next call. So a member that restarts also holds its clients' reads and writes back for 0.2 s after it has loaded its checkpoint. None was acknowledged in 30 runs.
 
-**Cost.** Up to 12 open calls to each lost member, for 30 days.
+**Cost.** Up to 12 open calls to each lost member, for 30 days. Every restarted member answers its first read or write up to 0.3 s later.
 
-**Test.** `a_lost_member_is_called_again_while_earlier_calls_hang`.
+**Tests.** `a_lost_member_is_called_again_while_earlier_calls_hang` and `after_a_restart_clients_wait_for_a_successors_call`.

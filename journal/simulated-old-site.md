@@ -11,4 +11,6 @@ The old site is now dead, paused or cut off, and in three runs of four it return
 | A takeover that never opened leaves the old cluster serving, and one that opened stops it for good | Not tried |
 | The successor's first keys are the old ones, whatever became of history | Not tried |
 
-**Left.** The successor has no sessions, since the oracle's reads know nothing of inherited keys. The operators give up at the first refusal once the old site is back.
+The sessions go on with both clusters. Each tries its old lease and token on the successor, and asks for a lease throughout the hold. A new holder's token must be above every old revision, and come after the last promise to any old holder. A takeover that drops all history is no longer excused for that alone.
+
+**Left.** The successor has no lists or watches, since its oracle knows only the leased keys that it inherited. The operators give up at the first refusal once the old site is back.

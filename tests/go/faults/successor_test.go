@@ -418,8 +418,8 @@ func TestNoMemberIsGivenTheAddressOfARunningSuccessor(t *testing.T) {
 }
 
 func TestReplicaThatLosesEverySourceAtOnceReportsNoLeaderAndStopsForASuccessor(t *testing.T) {
-	s := openSite(t, 1)
-	voter, replica, backup := s.nodes[0], s.addReplica(), s.backUp()
+	s := openSite(t, 3)
+	restored, replica, backup := s.nodes[2], s.addReplica(), s.backUp()
 	reports := func(expected float64) {
 		s.eventually(replica, func() error {
 			has, err := replica.Metric("etcd_server_has_leader")
@@ -429,14 +429,15 @@ func TestReplicaThatLosesEverySourceAtOnceReportsNoLeaderAndStopsForASuccessor(t
 			return err
 		})
 	}
-	voter.Kill()
+	cluster.Kill(s.nodes...)
 	reports(0)
-	s.start(voter)
+	s.start(s.nodes...)
 	reports(1)
-	voter.Kill()
-	s.restoreAsCluster(backup, voter)
-	s.start(voter)
-	s.awaitLog(replica, "has been superseded by cluster "+s.clusterID(voter))
+	cluster.Kill(s.nodes...)
+	reports(0)
+	s.restoreAsCluster(backup, restored)
+	s.start(restored)
+	s.awaitLog(replica, "has been superseded by cluster "+s.clusterID(restored))
 }
 
 func TestIgnoredSuccessorAtAMembersAddressIsReported(t *testing.T) {
