@@ -12,6 +12,14 @@ It has logged nothing in the successor, so no write counted on it. The successor
 
 **Cost.** None on the usual path. A stranded node still exits after looking for 20 s, and must be started again for the command.
 
+**A tester's scripts then found three faults.**
+
+| Find | How it showed | Fix |
+|---|---|---|
+| `0.4/fix12-1` | An abandoned rehearsal's survivors are production's clones again, and `--no-rehearsal` stopped production | That flag is refused with `--abandon` of a rehearsal. `TestAbandonedRehearsalStaysARehearsal` |
+| `0.4/fix12-2` | A stranded node with the better log ran unlisted. It shows no identity, and was overlooked | Any answer at a planned survivor's URL counts. `TestTakeoverIsNotAbandonedBesideAStrandedSurvivorThatIsNotListed` |
+| `0.4/fix12-3` | Revisions fell, since a survivor that was only pledged forgot the plan's floor | The command inherits from every plan that it abandons. `TestTakeoverKeepsTheFloorAndTheHoldOfOneThatItAbandons` |
+
 **Script.** A copy of it follows the refusal's advice. It passed 18 runs of 18, with the founder killed at random moments.
 
 **Test.** `TestSurvivorTakesOverAgainIfTheFounderDiesBeforeItHasCopiedTheData`.

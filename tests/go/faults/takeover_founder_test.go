@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -14,10 +15,13 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-// outrun stops the other survivor, and has the founder log an entry that takes no revision.
-func (s *site) outrun(founder, other *cluster.Node) {
-	s.serve(founder, other)
-	s.must(other.Stop(s.ctx))
+// outrun stops the other survivors, and has the founder log an entry that takes no revision.
+func (s *site) outrun(founder *cluster.Node, others ...*cluster.Node) {
+	s.serve(founder)
+	for _, other := range others {
+		s.serve(other)
+		s.must(other.Stop(s.ctx))
+	}
 	s.insist(founder, func(ctx context.Context, client *clientv3.Client) error {
 		_, err := client.Grant(ctx, 60)
 		return err
@@ -108,30 +112,42 @@ func TestSurvivorStartsWithADamagedRecordOfItsTakeover(t *testing.T) {
 	s.serve(survivor)
 }
 
+// strand has the founder of a takeover die before the others have copied anything.
+func (s *site) strand(purpose string, others ...*cluster.Node) (founder *cluster.Node) {
+	founder = s.addReplica()
+	s.write(s.nodes[0], "before", 10)
+	aside := "superseded-" + s.clusterID(founder)
+	s.outrun(founder, others...)
+	cluster.Kill(cluster.Except(s.nodes, others...)...)
+	for _, other := range others {
+		// It exits on a file in the place of the folder for its old files.
+		s.must(os.WriteFile(filepath.Join(other.DataDir, aside), nil, 0o600))
+	}
+	s.start(others...)
+	command := s.takeoverCommand(append(others, founder), purpose)
+	s.must(s.StartBeside(founder, command))
+	for _, other := range others {
+		s.awaitLog(other, "Joining")
+		s.stops(other)
+	}
+	_ = command.Process.Kill()
+	_ = command.Wait()
+	founder.Kill()
+	for _, other := range others {
+		s.must(os.Remove(filepath.Join(other.DataDir, aside)))
+		s.start(other)
+		s.awaitLog(other, "Done")
+	}
+	return founder
+}
+
 func TestSurvivorTakesOverAgainIfTheFounderDiesBeforeItHasCopiedTheData(t *testing.T) {
 	layouts := map[string]func(*cluster.Node){"one folder": shortLog, "a separate log": separateLog, "a linked log": linkedLog(t)}
 	for name, option := range layouts {
 		t.Run(name, func(t *testing.T) {
 			s := openSite(t, 3, option)
-			founder, other := s.addReplica(), s.nodes[2]
-			s.write(s.nodes[0], "before", 10)
-			// The other exits on a file in the place of the folder for its old files.
-			obstacle := filepath.Join(other.DataDir, "superseded-"+s.clusterID(other))
-			s.outrun(founder, other)
-			cluster.Kill(s.nodes[:2]...)
-			s.must(os.WriteFile(obstacle, nil, 0o600))
-			s.start(other)
-			command := s.takeoverCommand([]*cluster.Node{founder, other})
-			s.must(s.StartBeside(founder, command))
-			s.awaitLog(other, "Joining")
-			s.stops(other)
-			_ = command.Process.Kill()
-			_ = command.Wait()
-			founder.Kill()
-			s.must(os.Remove(obstacle))
-			s.start(other)
-			s.awaitLog(other, "Done")
-
+			other := s.nodes[2]
+			founder := s.strand("--no-rehearsal", other)
 			result, err := s.takeOver([]*cluster.Node{other}, "--abandon="+s.unfinishedTakeover(other))
 			s.must(err)
 			s.write(other, "after", 10)
@@ -141,4 +157,38 @@ func TestSurvivorTakesOverAgainIfTheFounderDiesBeforeItHasCopiedTheData(t *testi
 			s.awaitSuperseded(result.Cluster, founder)
 		})
 	}
+}
+
+func TestAbandonedRehearsalStaysARehearsal(t *testing.T) {
+	s := openSite(t, 3)
+	others := s.nodes[2:]
+	s.strand("--rehearsal", others...)
+	abandon := "--abandon=" + s.unfinishedTakeover(others[0])
+	_, err := s.takeOver(others, abandon)
+	require.ErrorContains(t, err, "has begun as a rehearsal")
+	result, err := s.takeOver(others, abandon, noPurpose)
+	s.must(err)
+	require.True(t, result.Rehearsal)
+}
+
+func TestTakeoverIsNotAbandonedBesideAStrandedSurvivorThatIsNotListed(t *testing.T) {
+	s := openSite(t, 1)
+	others := []*cluster.Node{s.addReplica(), s.addReplica()}
+	s.strand("--no-rehearsal", others...)
+	_, err := s.takeOver(others[:1], "--abandon="+s.unfinishedTakeover(others[0]))
+	require.ErrorContains(t, err, "has survived too")
+}
+
+func TestTakeoverKeepsTheFloorAndTheHoldOfOneThatItAbandons(t *testing.T) {
+	const floor = 50_000_000_000_000
+	s := openSite(t, 1)
+	founder, other := s.addReplica(), s.addReplica()
+	s.outrun(founder, other)
+	s.nodes[0].Kill()
+	s.start(other)
+	s.interruptTakeover(founder, []*cluster.Node{founder, other}, fmt.Sprint("--min-revision=", floor), "--hold-grants=5m")
+	result, err := s.takeOver([]*cluster.Node{other}, defaultHold, "--abandon="+s.unfinishedTakeover(other))
+	s.must(err)
+	require.Greater(t, result.FirstRevision, int64(floor))
+	require.Equal(t, 300, result.HeldSeconds)
 }

@@ -181,11 +181,11 @@ func TestTakeoverStopsAnOldSiteThatHasReplacedItsFounder(t *testing.T) {
 }
 
 // interruptTakeover runs the command until the founder, which has been told to found, exits.
-func (s *site) interruptTakeover(founder *cluster.Node, survivors []*cluster.Node) {
+func (s *site) interruptTakeover(founder *cluster.Node, survivors []*cluster.Node, flags ...string) {
 	// The founder fails on a file in the place of its staging folder.
 	obstacle := filepath.Join(founder.DataDir, "checkpoints", "takeover")
 	s.must(os.WriteFile(obstacle, nil, 0o600))
-	command := s.takeoverCommand(survivors)
+	command := s.takeoverCommand(survivors, flags...)
 	s.must(s.StartBeside(s.nodes[0], command))
 	s.stops(founder)
 	_ = command.Process.Kill()

@@ -39,19 +39,14 @@ type takeoverResult struct {
 	HeldSeconds          int   `json:"grants_held_seconds"`
 }
 
-func (s *site) takeoverCommand(survivors []*cluster.Node) *exec.Cmd {
+// takeoverCommand takes flags that replace the usual ones.
+func (s *site) takeoverCommand(survivors []*cluster.Node, flags ...string) *exec.Cmd {
 	var urls []string
 	for _, node := range survivors {
 		urls = append(urls, node.PeerURL)
 	}
 	arguments := []string{"takeover", "--json", "--no-rehearsal", "--timeout=1m", "--hold-grants=" + lockTTL.String(), "--survivors=" + strings.Join(urls, ",")}
-	return exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv), arguments...)
-}
-
-// takeOver runs the command, with flags that replace the usual ones. Its error holds what the command printed.
-func (s *site) takeOver(survivors []*cluster.Node, flags ...string) (result takeoverResult, err error) {
-	var output, complaint bytes.Buffer
-	command := s.takeoverCommand(survivors)
+	command := exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv), arguments...)
 	for _, flag := range flags {
 		name, _, _ := strings.Cut(flag, "=")
 		command.Args = slices.DeleteFunc(command.Args, func(given string) bool {
@@ -61,6 +56,13 @@ func (s *site) takeOver(survivors []*cluster.Node, flags ...string) (result take
 			command.Args = append(command.Args, flag)
 		}
 	}
+	return command
+}
+
+// takeOver runs the command. Its error holds what the command printed.
+func (s *site) takeOver(survivors []*cluster.Node, flags ...string) (result takeoverResult, err error) {
+	var output, complaint bytes.Buffer
+	command := s.takeoverCommand(survivors, flags...)
 	command.Stdout, command.Stderr = &output, &complaint
 	s.must(s.StartBeside(survivors[0], command))
 	if command.Wait() != nil {

@@ -277,6 +277,17 @@ impl Coordinator {
         if let Some(late) = contacts.iter().find(is_leaving) {
             return Ok(self.wait(&contacts, format!("{}: it has yet to restart", late.url)));
         }
+        // Such survivors are still clones of production's nodes.
+        let mut plans = contacts.iter().flat_map(|it| &it.record).map(|it| &it.plan);
+        if self.options.is_rehearsal == Some(false)
+            && let Some(plan) =
+                plans.find(|it| it.is_rehearsal && Some(it.successor()) == self.options.abandon)
+        {
+            return Err(TakeoverRefusal::OtherPurpose(
+                plan.successor(),
+                "a rehearsal",
+            ));
+        }
         if let Some(plan) = plan_of_the_stranded(&contacts) {
             return self.turn_back(dial, &mut contacts, &plan);
         }
@@ -389,11 +400,9 @@ impl Coordinator {
         let urls = Vec::from_iter(others.flat_map(|it| it.peer_urls.clone()));
         for (url, call) in urls.iter().zip(dial(&urls)) {
             match call.and_then(|mut it| describe(&mut *it)).into() {
-                Sighting::Answered(peer) if peer.identity.cluster == id => {
-                    return Err(TakeoverRefusal::Unlisted(url.clone()));
-                }
+                Sighting::Answered(_) => return Err(TakeoverRefusal::Unlisted(url.clone())),
                 Sighting::Rejected(why) => return Err(TakeoverRefusal::Rejected(url.clone(), why)),
-                _ => {}
+                Sighting::Silent => {}
             }
         }
         let mut reason = "the survivors are returning to their old files".into();
@@ -478,11 +487,12 @@ impl Coordinator {
         }
         let survivors = Vec::from_iter(contacts.iter().map(|it| it.survivor.clone()));
         let founder = best_of(&survivors).ok_or(TakeoverRefusal::NoData)?;
-        let Beginning { jump, hold } = inheritance(&survivors).settle(
-            now,
-            self.options.min_revision,
-            self.options.hold_grants,
-        )?;
+        let abandoned = (contacts.iter().filter(|it| it.is_pledged())).flat_map(|it| &it.record);
+        let inherited = abandoned.fold(inheritance(&survivors), |all, it| {
+            all.merge(it.plan.bequest())
+        });
+        let Beginning { jump, hold } =
+            inherited.settle(now, self.options.min_revision, self.options.hold_grants)?;
 
         let earlier_plans = Vec::from_iter(contacts.iter().flat_map(|it| &it.record));
         // The successor must also supersede the cluster of an abandoned takeover.
@@ -698,7 +708,9 @@ fn check_majority_is_gone(
                 .iter()
                 .all(|it| it.survivor.id != peer.identity.id.0);
         let is_left_out = other.map_or(is_unlisted, |other| {
-            !old.is_foreign_to(other.identity())
+            let has_old_files = other.is_stranded
+                && (other.record.as_ref()).is_some_and(|it| it.plan.predecessor == old.cluster.0);
+            (has_old_files || !old.is_foreign_to(other.identity()))
                 && contacts
                     .iter()
                     .all(|it| it.survivor.id != other.survivor.id)

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use prost::Message;
 use tidewater_consensus::Membership;
-use tidewater_state::Inheritance;
+use tidewater_state::{Inheritance, RevisionClock};
 use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file};
 use tidewater_wire::{Ancestry, ClusterId, Generation, Revision};
 
@@ -166,6 +166,16 @@ impl Plan {
     /// When the takeover began, since 1970.
     pub(super) fn epoch(&self) -> Duration {
         Duration::from_micros(self.epoch_micros)
+    }
+
+    /// What a plan that replaces this one must allow for, since its successor may have served out of sight.
+    pub(super) fn bequest(&self) -> Inheritance {
+        let clock = RevisionClock::after(inheritance(&self.survivors).reached);
+        Inheritance {
+            lead: self.first_revision - clock.revision_at(self.epoch()).0,
+            grants_held: self.hold(),
+            ..Inheritance::default()
+        }
     }
 
     /// How long the successor grants nothing.

@@ -3,8 +3,7 @@
 //! Such a survivor is *stranded*. It has logged nothing in the successor, so no write counts on it. It
 //! returns to its pledge, which the operator can then abandon as usual.
 
-use tidewater_state::RevisionClock;
-use tidewater_wire::{ClusterId, Revision};
+use tidewater_wire::ClusterId;
 
 use super::{
     folders,
@@ -29,11 +28,6 @@ pub(super) fn turn_back(
 ) -> Result<ClusterId, String> {
     let mut record = (stranded.filter(|it| it.plan.cluster == abandoned))
         .ok_or("it has data of the new cluster, or none of the old")?;
-    // The successor may have served without this node, so the next one must allow for it too.
-    let own = &mut record.own;
-    let count = RevisionClock::after(Revision(own.revision)).revision_at(record.plan.epoch());
-    own.revision_lead = own.revision_lead.max(record.plan.first_revision - count.0);
-    own.grants_held_millis = own.grants_held_millis.max(record.plan.hold_grants_millis);
     (record.advance(Phase::Leaving, &disks.data)).map_err(|it| it.to_string())?;
     Ok(ClusterId(abandoned))
 }
