@@ -147,8 +147,7 @@ fn adopt_copy(store: &Store) -> Result<(), StorageError> {
 /// Call before consensus starts. Leaves the node's whereabouts for the notary to save, if they are new.
 pub(super) fn compare_whereabouts(store: &Store, config: &NodeConfig) {
     let saved = Whereabouts::load(&store.disks.data);
-    let current = saved.next(store.id, config);
-    // A mere reboot holds no client up, since every start after a power cut would pay for the sync.
+    let current = Whereabouts::of(store.id, config);
     let has_moved = match saved.incarnation == current.incarnation {
         true => saved.peer_urls != current.peer_urls,
         false => store.identity().replica,

@@ -25,7 +25,7 @@ pub(crate) struct Whereabouts {
 }
 
 impl Whereabouts {
-    pub fn next(&self, incarnation: NodeId, config: &NodeConfig) -> Self {
+    pub fn of(incarnation: NodeId, config: &NodeConfig) -> Self {
         Self {
             incarnation: incarnation.0,
             peer_urls: config.advertise_peer_urls.clone(),
