@@ -544,3 +544,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Some long lists still all began at once](bug-lists-that-passed-the-gate.md)
 - [Storms with memory or history short](storms-short-of-memory-or-history.md)
 - [Paths that grow by 20 ms make an idle cluster start a fleet slowly](bug-longer-path-stalls-a-fleet.md)
+- [A replica without sources reported a leader, and ignored a successor](bug-replica-kept-its-leader.md)
+- [A restore refused an inner log disk, and left its mark behind](bug-restores-folder.md)
