@@ -11,7 +11,3 @@ Python's `View._apply` also moved its revision with each event. It now decodes t
 **Cost.** A Java view that lists again keeps its old keys until the new ones are sorted. Python holds a decoded batch.
 
 **Tests.** `ViewTest.changeWhoseDeliveryFailedComesAgain`, `MirrorTest.failureHalfWayLeavesOneRevisionsKeys` and `test_a_view_takes_no_half_of_a_revision` plant the error. Each failed before the fix.
-
-**Still open,** from the same tests, with scripts in `tests/known-bugs`:
-
-- 0.4/clients5-3: Java's `Loop.schedule` drops a step that throws, and nothing restarts its chain of renewals or confirmations.

@@ -198,20 +198,37 @@ public final class Claim {
   }
 
   private final class Wait {
-    private final Scope scope;
+    private final Scope whole;
+    /** Ends with that, or when the wait begins afresh. */
+    private Scope scope;
     private final Scope patience;
     private final Consumer<Tenure> onTurn;
     private final Consumer<TidewaterException> onFailure;
 
     Wait(Scope scope, Scope patience, Consumer<Tenure> onTurn,
         Consumer<TidewaterException> onFailure) {
-      this.scope = scope;
+      whole = scope;
+      this.scope = scope.child();
       this.patience = patience;
       this.onTurn = onTurn;
       this.onFailure = onFailure;
     }
 
     void begin() {
+      whole.afterFailures(this::restart);
+      proceedFromEntry();
+    }
+
+    private void restart() {
+      scope.end();
+      scope = whole.child();
+      if (entering != null) {
+        finishEntry();
+      }
+      proceedFromEntry();
+    }
+
+    private void proceedFromEntry() {
       scope.onOutliving(life, () -> fail(fenced()));
       enter(scope, this::proceed, this::fail);
     }
@@ -290,7 +307,7 @@ public final class Claim {
       } else if (!ahead.isEmpty()) {
         waitBehind(ahead.get(0), place);
       } else if (place.untilDoubt() > 0) {
-        scope.end();
+        whole.end();
         lease.addHolder(Claim.this);
         onTurn.accept(new Tenure(Claim.this, place));
       } else if (lease.isSafe()) {
@@ -338,13 +355,13 @@ public final class Claim {
     }
 
     private void giveUp() {
-      scope.end();
+      whole.end();
       onTurn.accept(null);
     }
 
     private void fail(TidewaterException failure) {
-      if (!scope.hasEnded()) {
-        scope.end();
+      if (!whole.hasEnded()) {
+        whole.end();
         onFailure.accept(failure);
       }
     }

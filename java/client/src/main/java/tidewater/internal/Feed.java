@@ -71,6 +71,9 @@ public final class Feed {
    */
   public Watch watch(Scope scope, ByteString key, ByteString end, Origin from,
       Consumer<List<Event>> onEvents, Runnable onGap) {
+    if (lastId == 0) {
+      router.loop.root.afterFailures(() -> reopenAfter(0));
+    }
     long id = ++lastId;
     var watch = new Watch();
     watch.request = WatchCreateRequest.newBuilder().setWatchId(id).setKey(key).setRangeEnd(end);

@@ -19,17 +19,20 @@ public final class Follower {
 
   private final Router router;
   private final Feed feed;
-  private final Scope scope;
   private final List<Mirror> mirrors;
   private final long staleAfter;
   /** A little under half of the time until stale, so that one check may fail. */
   private final long checkEvery;
+  private final Scope lifetime;
+  /** Ends with that, or when the work begins afresh. */
+  private Scope scope;
   private Scope ageing;
 
   public Follower(Router router, Feed feed, Scope scope, List<Mirror> mirrors, long staleAfter) {
     this.router = router;
     this.feed = feed;
-    this.scope = scope;
+    lifetime = scope;
+    this.scope = scope.child();
     this.mirrors = mirrors;
     this.staleAfter = staleAfter;
     checkEvery = staleAfter / 5 * 2;
@@ -37,6 +40,11 @@ public final class Follower {
     if (mirrors.isEmpty()) {
       listed.complete(null);
     } else {
+      scope.afterFailures(() -> {
+        this.scope.end();
+        this.scope = scope.child();
+        list();
+      });
       list();
     }
   }
@@ -57,7 +65,7 @@ public final class Follower {
   private void ageFrom(long currentAt) {
     ageing.end();
     ageing =
-        scope.after(staleAfter - Time.since(currentAt), () -> mirrors.forEach(Mirror::checkAge));
+        lifetime.after(staleAfter - Time.since(currentAt), () -> mirrors.forEach(Mirror::checkAge));
   }
 
   /** The watches that go on from one list. */

@@ -50,6 +50,7 @@ public final class Lease {
   private final Set<Claim> holders = new HashSet<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Map<ByteString, RequestOp> unconfirmed = new ConcurrentHashMap<>();
+  private Scope renewing;
   private volatile Run run;
   private long roundTrip;
 
@@ -63,7 +64,9 @@ public final class Lease {
     run =
         new Run(ttl, granted.link(), granted.reply().getHeader().getClusterId(), granted.sentAt());
     roll = new Roll(this, feed);
+    renewing = life.child();
     awaitRenewal();
+    life.afterFailures(this::restart);
   }
 
   /**
@@ -218,19 +221,27 @@ public final class Lease {
         cause -> removal.retry("delete a key", cause, () -> delete(removal, stray, deletion)));
   }
 
+  private void restart() {
+    renewing.end();
+    renewing = life.child();
+    renew();
+    roll.restart();
+  }
+
   private void awaitRenewal() {
-    var rest = life.after(Time.jitter(ttl / 4) - Time.since(run.renewedAt), this::renew);
+    var rest = renewing.after(Time.jitter(ttl / 4) - Time.since(run.renewedAt), this::renew);
     rest.onOutliving(run.link.use, () -> {
       rest.end();
-      life.after(0, this::renew);
+      renewing.after(0, this::renew);
     });
   }
 
   private void renew() {
     // Not even a rejection shows that the lease is gone. It recovers if the cause is put right.
-    new Call<>(router, life, Methods.RENEW, LeaseKeepAliveRequest.newBuilder().setID(id).build())
+    new Call<>(
+        router, renewing, Methods.RENEW, LeaseKeepAliveRequest.newBuilder().setID(id).build())
         .patience(this::patience)
-        .start(this::count, cause -> life.retry("renew the session", cause, this::renew));
+        .start(this::count, cause -> renewing.retry("renew the session", cause, this::renew));
   }
 
   /** Shrinks as doubt comes near, unless the path is slow. */

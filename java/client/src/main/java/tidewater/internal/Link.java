@@ -79,9 +79,12 @@ public final class Link {
                       .disableRetry()
                       .initialFlowControlWindow(FIRST_WINDOW)
                       .maxInboundMessageSize(Integer.MAX_VALUE);
+    var open = router.loop.root.child();
+    if (router.hasRestarted) {
+      NetworkThread.give(builder, open);
+    }
     var tls = router.settings.tls();
     channel = (tls == null ? builder.usePlaintext() : builder.sslContext(tls.context())).build();
-    var open = router.loop.root.child();
     open.onEnd(channel::shutdownNow);
     use = open.child();
     use.onEnd(() -> {

@@ -34,8 +34,9 @@ public final class Loop implements Executor {
   /** Ends when the client is closed. */
   public final Scope root = new Scope(this);
 
-  final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
-      1, daemons("tidewater-client"), new ThreadPoolExecutor.DiscardPolicy());
+  final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(1, this::newThread, new ThreadPoolExecutor.DiscardPolicy());
+  final Recovery recovery = new Recovery(thread);
 
   private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -57,6 +58,7 @@ public final class Loop implements Executor {
       try {
         step.run();
       } catch (RuntimeException | Error bug) {
+        recovery.noteFailure();
         LOG.log(Level.SEVERE, "a step of the client failed", bug);
       }
     }, Math.min(delay, LONGEST_DELAY), TimeUnit.NANOSECONDS);
@@ -133,6 +135,16 @@ public final class Loop implements Executor {
 
   public static TidewaterException closed() {
     return new TidewaterException(Kind.CLOSED, "the client is closed");
+  }
+
+  private Thread newThread(Runnable worker) {
+    return daemons("tidewater-client").newThread(() -> {
+      try {
+        worker.run();
+      } catch (OutOfMemoryError betweenSteps) {
+        recovery.replaceThread();
+      }
+    });
   }
 
   private static ThreadFactory daemons(String name) {

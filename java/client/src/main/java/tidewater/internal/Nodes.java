@@ -24,6 +24,7 @@ final class Nodes {
   private final List<Node> line = new ArrayList<>();
   /** The endpoints that have a name, and no look-up in progress. */
   private final Set<URI> idleNames = new HashSet<>();
+  private final Set<URI> names;
 
   Nodes(Loop loop, List<URI> endpoints) {
     this.loop = loop;
@@ -34,6 +35,11 @@ final class Nodes {
         idleNames.add(endpoint);
       }
     }
+    names = Set.copyOf(idleNames);
+  }
+
+  void forgetLookUps() {
+    idleNames.addAll(names);
   }
 
   /** The node that was dialled longest ago, or null if no name has an address yet. */

@@ -31,6 +31,9 @@ public final class Registrar {
   private final Map<ByteString, Claim> entered = new HashMap<>();
   /** For each key, the last listing that found out whose it is. */
   private final Map<ByteString, Listing> settled = new HashMap<>();
+  private CompletableFuture<Void> viewsListed;
+  /** Ends with the scope, or when the work begins afresh. */
+  private Scope attempt;
   private Lease lease;
   /** That lease's term. */
   private Term latest;
@@ -49,14 +52,41 @@ public final class Registrar {
 
   /** The keys wait for the views, so that nobody is sent to an instance that knows nothing yet. */
   public void start(CompletableFuture<Void> viewsListed) {
+    this.viewsListed = viewsListed;
+    attempt = scope.child();
+    scope.afterFailures(this::restart);
+    takeLease();
+  }
+
+  private void takeLease() {
     Consumer<Lease> granted = next -> {
       lease = next;
-      var begun = latest = new Term();
-      begun.lasting.onEnd(() -> scope.after(0, () -> start(viewsListed)));
-      viewsListed.thenRunAsync(begun::put, begun.lasting);
+      beginTerm();
     };
-    Lease.grant(router, feed, scope, ttlSeconds, granted,
-        cause -> rejected(scope, cause, () -> start(viewsListed)));
+    Lease.grant(router, feed, attempt, ttlSeconds, granted,
+        cause -> rejected(attempt, cause, this::takeLease));
+  }
+
+  private void beginTerm() {
+    var begun = latest = new Term();
+    var within = attempt;
+    begun.lasting.onEnd(() -> within.after(0, this::takeLease));
+    viewsListed.thenRun(() -> begun.lasting.execute(begun::put));
+  }
+
+  private void restart() {
+    attempt.end();
+    attempt = scope.child();
+    // A start may have taken places in elections, which nobody would give up.
+    if (lease != null && !announced.isDone()) {
+      lease.close();
+    }
+    if (lease == null || lease.life.hasEnded()) {
+      takeLease();
+    } else {
+      beginTerm();
+      latest.hasLooseCopy = true;
+    }
   }
 
   /** May be called from any thread. */
@@ -141,7 +171,7 @@ public final class Registrar {
    */
   private final class Term {
     private final Lease held = lease;
-    private final Scope lasting = scope.child().endingWith(held.life);
+    private final Scope lasting = attempt.child().endingWith(held.life);
     private final List<Listing> listings = new ArrayList<>();
     private final Map<ByteString, Claim> claims = new LinkedHashMap<>();
     private final boolean isStart = !announced.isDone();

@@ -71,6 +71,7 @@ final class Roll {
   private final Lease lease;
   private final Feed feed;
   private final Set<Vigil> vigils = new LinkedHashSet<>();
+  private Scope calling;
   /** Null during a call. */
   private Scope rest;
   private boolean callsAgain;
@@ -78,7 +79,15 @@ final class Roll {
   Roll(Lease lease, Feed feed) {
     this.lease = lease;
     this.feed = feed;
-    rest = lease.life.after(Time.jitter(lease.ttl), this::call);
+    calling = lease.life.child();
+    rest = calling.after(Time.jitter(lease.ttl), this::call);
+  }
+
+  void restart() {
+    calling.end();
+    calling = lease.life.child();
+    rest = null;
+    read();
   }
 
   Vigil keep(
@@ -115,16 +124,16 @@ final class Roll {
   private void read() {
     callsAgain = false;
     var called = List.copyOf(vigils);
-    lease.transact(lease.life, called.stream().map(vigil -> Ops.get(vigil.key)).toList(),
+    lease.transact(calling, called.stream().map(vigil -> Ops.get(vigil.key)).toList(),
         sightings
         -> finish(called, sightings),
-        cause -> lease.life.retry("read the session's keys", cause, this::read));
+        cause -> calling.retry("read the session's keys", cause, this::read));
   }
 
   private void finish(List<Vigil> called, List<Sighting> sightings) {
     for (int place = 0; place < called.size(); place++) {
       called.get(place).see(sightings.get(place));
     }
-    rest = lease.life.after(callsAgain ? 0 : Time.jitter(lease.ttl), this::call);
+    rest = calling.after(callsAgain ? 0 : Time.jitter(lease.ttl), this::call);
   }
 }

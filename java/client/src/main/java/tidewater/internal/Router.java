@@ -24,6 +24,7 @@ public final class Router {
   final Settings settings;
   final Headers headers = new Headers();
   boolean hasLoggedIn;
+  boolean hasRestarted;
   /** The waiters whose answers the node is putting off. Each takes a stream. */
   int longPolls;
 
@@ -31,6 +32,7 @@ public final class Router {
   private final List<Complaint> complaints = new ArrayList<>();
   private Link current;
   private Search search;
+  private boolean hasSearched;
   private int recentSearches;
   private String lastTrouble = "none";
   private long warnedAt = Time.now() - Time.SECOND;
@@ -99,7 +101,24 @@ public final class Router {
     return lastTrouble;
   }
 
+  /** The connection may have lost replies, or its thread. */
+  private void restart() {
+    hasRestarted = true;
+    if (search != null) {
+      search.finish();
+    }
+    if (current != null) {
+      leave(current, "a step of the client failed");
+    }
+    nodes.forgetLookUps();
+    beginSearch();
+  }
+
   private void beginSearch() {
+    if (!hasSearched) {
+      loop.root.afterFailures(this::restart);
+      hasSearched = true;
+    }
     if (search == null) {
       search = new Search();
       search.dialNext();

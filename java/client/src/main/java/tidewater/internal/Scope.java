@@ -1,7 +1,6 @@
 package tidewater.internal;
 
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import tidewater.TidewaterException;
@@ -13,6 +12,8 @@ public final class Scope implements Executor {
   private final Loop loop;
   private final Set<Runnable> endings = new LinkedHashSet<>();
   private volatile boolean hasEnded;
+  /** The next in the list of {@link Recovery#halfEnded}. */
+  private Scope nextHalfEnded;
 
   Scope(Loop loop) {
     this.loop = loop;
@@ -71,6 +72,11 @@ public final class Scope implements Executor {
     return timer;
   }
 
+  /** Runs a step soon after any has failed, to begin this scope's work afresh. */
+  void afterFailures(Runnable restart) {
+    loop.recovery.add(this, restart);
+  }
+
   /** Logs that the cluster rejected background work, and tries it again in about a second. */
   public void retry(String what, TidewaterException cause, Runnable again) {
     if (!hasEnded) {
@@ -87,9 +93,29 @@ public final class Scope implements Executor {
   public void end() {
     if (!hasEnded) {
       hasEnded = true;
-      var due = List.copyOf(endings);
-      endings.clear();
-      due.forEach(Runnable::run);
+      runEndings();
+    }
+  }
+
+  /** Takes this scope off the head of the list of those that are half ended. */
+  void resumeEnding() {
+    loop.recovery.halfEnded = nextHalfEnded;
+    runEndings();
+  }
+
+  private void runEndings() {
+    try {
+      while (!endings.isEmpty()) {
+        var due = endings.iterator();
+        var ending = due.next();
+        due.remove();
+        ending.run();
+      }
+    } catch (RuntimeException | Error failure) {
+      nextHalfEnded = loop.recovery.halfEnded;
+      loop.recovery.halfEnded = this;
+      loop.recovery.noteFailure();
+      throw failure;
     }
   }
 }

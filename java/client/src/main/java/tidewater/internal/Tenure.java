@@ -9,6 +9,7 @@ public final class Tenure {
 
   private final Scope scope;
   private final Roll.Vigil vigil;
+  private Scope timer;
 
   Tenure(Claim claim, Sighting place) {
     this.claim = claim;
@@ -16,6 +17,7 @@ public final class Tenure {
     scope.onEnd(() -> ended.complete(null));
     vigil = claim.lease.roll.keepOwn(scope, claim.key, place,
         kv -> claim.lease.owns(kv) && kv.getCreateRevision() == claim.token(), claim::withdraw);
+    scope.afterFailures(this::endOnDoubt);
     endOnDoubt();
   }
 
@@ -37,7 +39,10 @@ public final class Tenure {
   private void endOnDoubt() {
     if (isHeld()) {
       // Timers do not count a suspend.
-      scope.after(Math.min(vigil.untilDoubt(), Time.SECOND), this::endOnDoubt);
+      if (timer != null) {
+        timer.end();
+      }
+      timer = scope.after(Math.min(vigil.untilDoubt(), Time.SECOND), this::endOnDoubt);
     }
   }
 }

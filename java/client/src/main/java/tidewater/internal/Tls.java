@@ -48,13 +48,22 @@ public final class Tls {
 
   /** Reads the files every second. Files that fail to load leave the last good ones in use. */
   void keepCurrent(Loop loop) {
-    loop.root.after(Time.SECOND, () -> Loop.CALLBACKS.execute(() -> {
+    var reading = loop.root.child();
+    reading.afterFailures(() -> {
+      keepCurrent(loop);
+      reading.end();
+    });
+    readLater(reading);
+  }
+
+  private void readLater(Scope reading) {
+    reading.after(Time.SECOND, () -> Loop.CALLBACKS.execute(() -> {
       try {
         load();
       } catch (IllegalArgumentException bad) {
         Loop.LOG.warning(bad.getMessage());
       }
-      loop.execute(() -> keepCurrent(loop));
+      reading.execute(() -> readLater(reading));
     }));
   }
 

@@ -49,6 +49,7 @@ public final class Worker {
 
   public void start() {
     serving.onEnd(() -> claim.withdraw().thenRun(this::releaseUnseen));
+    serving.afterFailures(serving::end);
     claim.enter(serving, () -> {
       enteredAt = Time.now();
       poll();
