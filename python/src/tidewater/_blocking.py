@@ -67,6 +67,14 @@ class Grant:
         self._loop.clean_up(self._inner.release)
 
 
+class _Partition(Grant):
+    """A grant whose thread may be one of hundreds."""
+
+    def is_held(self) -> bool:
+        self._loop.starvation.make_way()
+        return super().is_held()
+
+
 class View:
     """One key or prefix, kept current in the background."""
 
@@ -301,7 +309,7 @@ class Session:
         with WorkThreads(loop, stop) as threads, suppress(Stopped, Closed):
 
             async def on_thread(number: int, grant: aio.Grant) -> None:
-                await threads.run(lambda stopping: work(number, Grant(loop, grant), stopping))
+                await threads.run(lambda stopping: work(number, _Partition(loop, grant), stopping))
 
             loop.run(
                 lambda: inner.assign(name, partitions, on_thread, value=value, gather=gather), stop

@@ -13,6 +13,7 @@ from queue import Empty, SimpleQueue
 from typing import Any, Generic, TypeVar
 
 from ._errands import Errands
+from ._starvation import Starvation
 from ._waiting import Tasks
 from .errors import Closed, Stopped
 
@@ -84,6 +85,7 @@ class Loop:
         self.is_closed = False
         self._jobs: set[_Job[Any]] = set()
         self._unawaited = Tasks()
+        self.starvation = Starvation(self._soon_unless_closed)
         self._thread = threading.Thread(target=self._serve, name="tidewater", daemon=True)
         self._thread.start()
 
@@ -116,8 +118,7 @@ class Loop:
 
     def start(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Begins work, and does not wait for it."""
-        with suppress(Closed):
-            self._soon(lambda: self.is_closed or self._unawaited.start(work()))
+        self._soon_unless_closed(lambda: self.is_closed or self._unawaited.start(work()))
 
     def clean_up(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Is `run` for work that must go on after a KeyboardInterrupt, which ends only the wait."""
@@ -142,6 +143,10 @@ class Loop:
         with suppress(Closed):
             self._soon(stop)
             self._thread.join()
+
+    def _soon_unless_closed(self, function: Callable[[], object]) -> None:
+        with suppress(Closed):
+            self._soon(function)
 
     def _soon(self, function: Callable[[], object]) -> None:
         if os.getpid() != self._process:

@@ -5,6 +5,7 @@ import signal
 import sys
 import threading
 from queue import Queue
+from unittest.mock import Mock, patch
 
 from rig import LONG_TTL, PATIENCE, NodeTest
 from tidewater import Client, Closed, Grant, Snapshot, Stopped
@@ -136,3 +137,17 @@ class BlockingTest(NodeTest):
     async def test_a_forked_child_is_told_to_make_its_own_client(self) -> None:
         parent = await self.script("os.wait() if os.fork() else client.get('k')")
         self.assertIn(b"does not survive a fork", (await parent.communicate())[1])
+
+    async def test_a_partitions_thread_makes_way_for_a_starved_client(self) -> None:
+        made_way = threading.Event()
+
+        def work(_number: int, grant: Grant, _stopping: threading.Event) -> None:
+            self.blocking._loop._soon(made_way.wait)
+            while not made_way.is_set():
+                self.assertTrue(grant.is_held())
+
+        with (
+            patch("tidewater._starvation.time", Mock(sleep=lambda _: made_way.set())),
+            patch("tidewater._starvation.LONGEST_WAIT", PATIENCE),
+        ):
+            self.session.assign("p", 1, work, gather=0)
