@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"tidewater/tests/internal/cluster"
 )
 
@@ -45,6 +47,20 @@ const anyKind = ""
 
 // gate allows the usual number of streams on a connection if streams is 0.
 func (r *rig) gate(streams int) *gate {
+	g := r.unstartedGate(streams)
+	g.Start()
+	return g
+}
+
+// gateForOneConnection greets no second connection while the first is open, so a client cannot move.
+func (r *rig) gateForOneConnection() *gate {
+	g := r.unstartedGate(0)
+	g.Listener = netutil.LimitListener(g.Listener, 1)
+	g.Start()
+	return g
+}
+
+func (r *rig) unstartedGate(streams int) *gate {
 	g := &gate{node: r.Nodes()[0], faults: map[string]fault{}, seen: map[string]int{}}
 	grpc, both := new(http.Protocols), new(http.Protocols)
 	grpc.SetUnencryptedHTTP2(true)
@@ -73,7 +89,6 @@ func (r *rig) gate(streams int) *gate {
 		}
 	}))
 	g.Config.Protocols, g.Config.HTTP2 = both, &http.HTTP2Config{MaxConcurrentStreams: streams}
-	g.Start()
 	r.t.Cleanup(func() { g.Config.Close() })
 	return g
 }

@@ -56,6 +56,16 @@ func (c client) knownProxySite(t *testing.T) *memberSite {
 	return s
 }
 
+// steadySite is for scenarios that count calls. A client that moved after a moment's silence would
+// repeat some. Python has a connection for each call, and does not move from a lone address.
+func (c client) steadySite(t *testing.T) *memberSite {
+	s := c.site(t)
+	if c != "python" {
+		s.front = s.gateForOneConnection()
+	}
+	return s
+}
+
 func (s *memberSite) join(settings ...string) { s.joinAt(s.front.URL, settings...) }
 
 func (s *memberSite) joinAt(endpoints string, settings ...string) {

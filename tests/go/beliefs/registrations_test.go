@@ -82,21 +82,14 @@ func TestRuleOfRegistrations(t *testing.T) {
 		s.requireLeftAlone(newer)
 	})
 	scenario(t, "older instance wakes during the start", func(t *testing.T, member client) {
-		s := member.site(t)
+		s := member.steadySite(t)
 		s.front.set("grant", beforeTheAnswer(func() {
 			_, err := s.admin.Put(s.ctx, "instance", "older")
 			assert.NoError(t, err)
 		}))
-		// A start whose write is so slow that it is repeated may yield.
-		for range 5 {
-			s.join("KEY=instance")
-			s.state()
-			if s.leaseOf("instance") != 0 {
-				return
-			}
-			s.member.ask("leave")
-		}
-		require.Fail(t, "no start took the key")
+		s.join("KEY=instance")
+		s.state()
+		require.NotZero(t, s.leaseOf("instance"), "the start did not take the key")
 	})
 	scenario(t, "restored key is taken back", func(t *testing.T, member client) {
 		s := registered(t, member)
