@@ -247,7 +247,8 @@ impl Reconciler {
                 () = sleep(session.ttl()) => {}
             }
             // The view may be behind this task's own write, so only a read can settle a difference.
-            if self.shown_by(&view) != stored {
+            // One that is stale, as when it can get no watch, may hide one.
+            if view.is_stale() || self.shown_by(&view) != stored {
                 stored = Stored::read(&self.client, &self.keys).await?;
             }
         }

@@ -60,6 +60,22 @@ async fn a_replaced_record_with_the_same_address_stays_replaced_in_a_new_session
 }
 
 #[tokio::test]
+async fn a_record_that_can_get_no_watch_still_lists_itself_again() {
+    let mut cluster = TestCluster::start(1).await;
+    let (client, record) = (cluster.client(), Record::at("127.0.0.1:80").unwrap());
+    let _registration = client
+        .register_record("api", "a", record, Duration::from_secs(3))
+        .unwrap();
+    let is_listed = async || client.get("/services/api/a").await.unwrap().is_some();
+    eventually(is_listed).await;
+    cluster.run(&["limit", "set", "--prefix=/services/", "--watches=0"]);
+    cluster.kill(0).unwrap();
+    cluster.start_all().await;
+    cluster.run(&["del", "/services/", "--prefix"]);
+    eventually(is_listed).await;
+}
+
+#[tokio::test]
 async fn an_instance_that_sleeps_through_a_restore_leaves_its_id_to_a_newer_one() {
     let (mut old, mut successor) = (TestCluster::start(1).await, TestCluster::stopped(spec(1)));
     let path = TcpListener::bind("127.0.0.1:0").await.unwrap();
