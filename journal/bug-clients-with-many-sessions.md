@@ -48,9 +48,19 @@ The line in the nginx file has no test of its own.
 
 **Fix.** A link carries at most eight repeats of reads that no renewal has overtaken. In one run each, the Rust client then lost no session, and pace-1 stayed fixed in both.
 
-**Left.** 67 of the Go client's holders still stopped for a while, where none did before `4d8f9f3`. That change stays, since a paused node is commoner than so thin a link.
+**The rest.** 67 of the Go client's holders still stopped for a while. Renewals and watches were repeated too, after 1 s, though they only waited in the same queue.
+A late request now waits on while the connection shows a queue: eight answers within its patience and still coming, a backlog of 0.9 s, and none answered that was sent clearly later.
 
-**Tests.** `only_a_few_reads_are_repeated_until_a_renewal_overtakes_them`, `TestOnlyAFewReadsAreRepeatedUntilARenewalOvertakesThem`.
+| One reset, with a TTL of 10 s, behind a proxy on 25 kB/s | Holders that stopped before | After |
+|---|---|---|
+| Go, 300 and 400 sessions | 300, 394 | 0, 0 |
+| Rust, 200 and 300 sessions | 200, 300 | 0, 0 |
+
+400 Rust sessions are too many for that link, even if nothing is repeated.
+
+Without the condition on the backlog, a client that was short of CPU put its repeats off. With a third of its streams silent, up to 10 of 200 Rust holders then stopped in 5 of 103 runs. With it, one holder did in 2 of 64 runs, and before the change in 2 of 116.
+
+**Tests.** `only_a_few_reads_are_repeated_until_a_renewal_overtakes_them`, `TestOnlyAFewReadsAreRepeatedUntilARenewalOvertakesThem`, `a_request_is_in_a_queue_only_while_earlier_ones_are_being_answered` and its namesake in Go. They test the rule; the runs above are not in CI.
 
 ## Rust's `leave` takes two round trips (libs-3)
 

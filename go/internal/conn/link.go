@@ -39,6 +39,7 @@ type Link struct {
 	// renewed is when the latest renewal to have been answered was sent, by any session.
 	renewed clock.Latest
 	repeats atomic.Int32
+	answers answers
 	socket  net.Conn
 	conn    *grpc.ClientConn
 	// ctx ends when the client leaves the node.

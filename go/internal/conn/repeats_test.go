@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"tidewater/internal/clock"
 )
 
 func TestOnlyAFewReadsAreRepeatedUntilARenewalOvertakesThem(t *testing.T) {
@@ -25,5 +27,26 @@ func TestOnlyAFewReadsAreRepeatedUntilARenewalOvertakesThem(t *testing.T) {
 		if time.Now().After(end) {
 			t.Fatal("repeats that have ended still count")
 		}
+	}
+}
+
+func TestARequestIsInAQueueOnlyWhileEarlierOnesAreBeingAnswered(t *testing.T) {
+	var seen answers
+	const span = time.Hour
+	sent := clock.Now() - clock.Moment(leastBacklog)
+	for range queueAnswers {
+		if seen.showQueue(sent, 0, span) {
+			t.Fatal("a few answers made a queue")
+		}
+		seen.note(sent)
+	}
+	if !seen.showQueue(sent, 0, span) {
+		t.Fatal("many answers made no queue")
+	}
+	if seen.showQueue(sent, 0, 0) {
+		t.Fatal("answers that have stopped made a queue")
+	}
+	if seen.note(sent + clock.Moment(span)); seen.showQueue(sent, 0, span) {
+		t.Fatal("a request that was overtaken is in a queue")
 	}
 }

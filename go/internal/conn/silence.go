@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -70,19 +71,52 @@ func Patience(silences int) time.Duration {
 	return time.Duration(float64(proxiedPatience) * math.Pow(patienceGrowth, float64(min(silences, mostGrowths))))
 }
 
-// AfterSilence calls giveUp unless the result is called within span, or far longer if there is no proxy.
+// answers tells a request that waits behind the client's own traffic from one that a node ignores.
+type answers struct {
+	count atomic.Int64
+	// last is when the last one came, and upTo is when the latest of their requests was sent.
+	last, upTo clock.Latest
+}
+
+const (
+	// So many answers to earlier requests make a queue.
+	queueAnswers = 8
+	// A shorter one, as when the client is short of CPU for a moment, must not put off a repeat.
+	leastBacklog = 900 * time.Millisecond
+)
+
+func (a *answers) note(sent clock.Moment) {
+	a.count.Add(1)
+	a.last.Raise(clock.Now())
+	a.upTo.Raise(sent)
+}
+
+// showQueue reports whether many have come since the count was known and are still coming, but none
+// for a request that was sent clearly later.
+func (a *answers) showQueue(sent clock.Moment, known int64, span time.Duration) bool {
+	areComing := a.count.Load()-known >= queueAnswers && a.last.Load().Elapsed() < span/4
+	return areComing && a.upTo.Load().Elapsed() >= leastBacklog && a.upTo.Load() < sent+clock.Moment(span/8)
+}
+
+// AfterSilence calls giveUp unless the result is called within span, or far longer if there is no proxy
+// or the request is in a queue.
 func (l *Link) AfterSilence(span time.Duration, giveUp func()) (answered func()) {
 	waiting, stop := context.WithCancel(context.Background())
+	began, known := clock.Now(), l.answers.count.Load()
+	isQueued := func() bool { return l.answers.showQueue(began, known, span) }
 	timer := time.AfterFunc(span, func() {
 		// The proxy may show itself only meanwhile.
-		for spans := 1; spans < directTimesAsLong && !l.isProxied.Load() && clock.Sleep(waiting, span); spans++ {
+		for spans := 1; spans < directTimesAsLong && (!l.isProxied.Load() || isQueued()) && clock.Sleep(waiting, span); spans++ {
 		}
 		if waiting.Err() == nil {
+			stop()
 			giveUp()
 		}
 	})
 	return func() {
-		timer.Stop()
+		if timer.Stop(); waiting.Err() == nil {
+			l.answers.note(began)
+		}
 		stop()
 	}
 }

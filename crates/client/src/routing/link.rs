@@ -25,6 +25,7 @@ use tokio::{
 
 use crate::{
     routing::{
+        answers::Answers,
         dial::{Dialler, Peer},
         probe::probe,
     },
@@ -72,6 +73,7 @@ pub(crate) struct Link {
     renewed: Mutex<Option<Instant>>,
     /// Each repeat of a read that is out holds a clone.
     repeats: Arc<()>,
+    answers: Mutex<Answers>,
 }
 
 /// More repeats than this could fill a thin link, and keep the renewals waiting.
@@ -94,6 +96,7 @@ impl Link {
             next_probe: Mutex::new(Some(Instant::now())),
             renewed: Mutex::default(),
             repeats: Arc::default(),
+            answers: Mutex::default(),
         })
     }
 
@@ -118,6 +121,17 @@ impl Link {
     /// only because of the node that its stream was sent to.
     pub fn has_overtaken(&self, since: Instant) -> bool {
         self.connection.is_proxied() && *self.renewed.lock().unwrap() > Some(since)
+    }
+
+    pub fn note_answer(&self, sent: Instant) {
+        if self.connection.is_proxied() {
+            self.answers.lock().unwrap().note(sent);
+        }
+    }
+
+    /// Whether a request that a proxy has not answered in time only waits behind earlier ones.
+    pub fn is_queued(&self, sent: Instant, patience: Duration) -> bool {
+        self.answers.lock().unwrap().show_queue(sent, patience)
     }
 
     /// Whether a read that was `sent` and is late may be repeated. Unless it has been overtaken, it may

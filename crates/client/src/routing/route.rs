@@ -314,10 +314,15 @@ impl Route {
         patience: Option<Duration>,
     ) -> Result<Bytes, Status> {
         let mut replies = self.connection().request(method, framed, &self.metadata)?;
-        match patience {
-            Some(patience) => self.probing(replies.only_within(patience)).await,
+        let sent = Instant::now();
+        let reply = match patience {
+            Some(patience) => {
+                let is_queued = || self.is_queued(sent, patience);
+                self.probing(replies.only_within(patience, is_queued)).await
+            }
             None => self.probing(replies.only()).await,
-        }
+        };
+        reply.inspect(|_| self.note_answer(sent))
     }
 
     pub fn expire_login(&self) {

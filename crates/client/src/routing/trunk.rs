@@ -37,6 +37,7 @@ pub(crate) type Reply = (Option<usize>, pb::WatchResponse);
 pub(crate) struct Line {
     source: Source,
     pub vigil: Vigil,
+    route: Arc<Route>,
 }
 
 enum Source {
@@ -102,7 +103,11 @@ impl Line {
         };
         // A shared stream has only one asker, and its other watches are backed by the roll call.
         let vigil = Vigil::new(limits, trunks.is_none());
-        Ok(Self { source, vigil })
+        Ok(Self {
+            source,
+            vigil,
+            route: route.clone(),
+        })
     }
 
     /// Fails if the stream proves to be silent. Cancelling the wait loses nothing.
@@ -111,12 +116,17 @@ impl Line {
             tokio::select! {
                 biased;
                 reply = self.source.next() => {
+                    if let Some(asked) = self.vigil.asked() {
+                        self.route.note_answer(asked);
+                    }
                     self.vigil.answered();
                     return reply;
                 }
                 () = self.vigil.due() => {}
             }
-            match self.vigil.judge(self.source.heard()) {
+            let is_queued = |asked| self.route.is_queued(asked, self.vigil.patience());
+            let is_queued = self.vigil.asked().is_some_and(is_queued);
+            match self.vigil.judge(self.source.heard(), is_queued) {
                 Verdict::Wait => {}
                 Verdict::Ask => self.ask_for_progress(),
                 Verdict::GiveUp => {

@@ -43,6 +43,8 @@ pub(crate) struct Vigil {
     since: Instant,
     /// While an answer is owed: how much the stream had brought at `since`.
     owed: Option<u64>,
+    /// When that answer was asked for.
+    asked: Instant,
 }
 
 pub(crate) enum Verdict {
@@ -109,13 +111,20 @@ impl Vigil {
             asks,
             since: Instant::now(),
             owed: None,
+            asked: Instant::now(),
         }
     }
 
     pub fn expect_answer(&mut self, heard: u64) {
         if self.owed.is_none() {
+            self.asked = Instant::now();
             (self.since, self.owed) = (Instant::now(), Some(heard));
         }
+    }
+
+    /// `None` unless an answer is owed.
+    pub fn asked(&self) -> Option<Instant> {
+        self.owed.map(|_| self.asked)
     }
 
     pub fn patience(&self) -> Duration {
@@ -139,11 +148,11 @@ impl Vigil {
         }
     }
 
-    pub fn judge(&mut self, heard: u64) -> Verdict {
+    pub fn judge(&mut self, heard: u64, is_queued: bool) -> Verdict {
         match self.owed {
             None => Verdict::Ask,
-            Some(known) if known == heard => Verdict::GiveUp,
-            // A long message is on its way.
+            Some(known) if known == heard && !is_queued => Verdict::GiveUp,
+            // A long message is on its way, or other answers are.
             Some(_) => {
                 (self.since, self.owed) = (Instant::now(), Some(heard));
                 Verdict::Wait

@@ -390,7 +390,9 @@ impl Lease {
             let began = Instant::now();
             if let Ok(answer) = timeout(self.ttl / LATE_DIVISOR, &mut answer).await {
                 return answer.inspect(|answer| {
-                    route.note_renewal(answer.sent.instant_after(Duration::ZERO))
+                    let sent = answer.sent.instant_after(Duration::ZERO);
+                    route.note_renewal(sent);
+                    route.note_answer(sent);
                 });
             }
             // A node can be alive and still unable to renew. Leave it while there is time. But

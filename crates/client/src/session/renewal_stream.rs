@@ -58,7 +58,7 @@ impl RenewalStream {
         if !connection.is_proxied() {
             return self.ask(lease).await;
         }
-        let (mut attempts, mut silences) = (JoinSet::new(), 0);
+        let (mut attempts, mut silences, mut last_sent) = (JoinSet::new(), 0, Instant::now());
         let mut unanswered = VecDeque::from([(Instant::now(), attempts.spawn(self.ask(lease)))]);
         loop {
             let patience = hurried_patience(connection, silences, time_left());
@@ -66,7 +66,8 @@ impl RenewalStream {
                 // It was given up to make room.
                 Ok(Some(Err(error))) if error.is_cancelled() => {}
                 Ok(first) => return first.and_then(Result::ok).unwrap_or(Err(ENDED)),
-                Err(_) => silences += 1,
+                Err(_) if route.is_queued(last_sent, patience) => continue,
+                Err(_) => (silences, last_sent) = (silences + 1, Instant::now()),
             }
             match Self::open(route) {
                 Ok(another) => {

@@ -173,13 +173,11 @@ impl Follower {
     async fn until_read_is_late(&self, client: &Client, silences: u32) -> Arc<()> {
         let sent = Instant::now();
         while let Some(route) = self.route_to_hurry_on(client).await {
-            sleep(hurried_patience(
-                route.connection(),
-                silences,
-                self.time_left(),
-            ))
-            .await;
-            if let Some(repeat) = self.time_left().and_then(|_| route.admit_repeat(sent)) {
+            let patience = hurried_patience(route.connection(), silences, self.time_left());
+            sleep(patience).await;
+            if !route.is_queued(sent, patience)
+                && let Some(repeat) = self.time_left().and_then(|_| route.admit_repeat(sent))
+            {
                 return repeat;
             }
         }

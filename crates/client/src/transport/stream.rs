@@ -106,21 +106,30 @@ impl Receiver {
         sole(self.next_raw().await?, self.next_raw().await?)
     }
 
-    /// As [`Self::only`], but fails if not a byte comes for as long as `patience`.
-    pub(crate) async fn only_within(&mut self, patience: Duration) -> Result<Bytes, Status> {
+    /// As [`Self::only`], but fails if not a byte comes for as long as `patience`, unless the
+    /// request `is_queued`.
+    pub(crate) async fn only_within(
+        &mut self,
+        patience: Duration,
+        is_queued: impl Fn() -> bool,
+    ) -> Result<Bytes, Status> {
         let (first, second) = (
-            self.next_within(patience).await?,
-            self.next_within(patience).await?,
+            self.next_within(patience, &is_queued).await?,
+            self.next_within(patience, &is_queued).await?,
         );
         sole(first, second)
     }
 
-    async fn next_within(&mut self, patience: Duration) -> Result<Option<Bytes>, Status> {
+    async fn next_within(
+        &mut self,
+        patience: Duration,
+        is_queued: &impl Fn() -> bool,
+    ) -> Result<Option<Bytes>, Status> {
         loop {
             let heard = self.heard;
             match timeout(patience, self.next_raw()).await {
                 Ok(reply) => return reply,
-                Err(_) if heard == self.heard => return Err(SILENT_STREAM),
+                Err(_) if heard == self.heard && !is_queued() => return Err(SILENT_STREAM),
                 Err(_) => {}
             }
         }
