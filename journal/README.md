@@ -546,3 +546,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Paths that grow by 20 ms make an idle cluster start a fleet slowly](bug-longer-path-stalls-a-fleet.md)
 - [A replica without sources reported a leader, and ignored a successor](bug-replica-kept-its-leader.md)
 - [A restore refused an inner log disk, and left its mark behind](bug-restores-folder.md)
+- [After a full heap, a Java instance stayed unlisted or stale for good](bug-java-stuck-after-a-full-heap.md)
+- [Hundreds of busy partitions starved a blocking Python client](bug-busy-partitions-starved-python.md)
+- [A record that could get no watch never saw that its listing was gone](bug-record-trusted-a-stale-view.md)
