@@ -6,7 +6,7 @@
 
 **Fix.** From format 6 on, each member logs the SHA-256 of the certificate that it dials with. A replica does so only if it shares a member's. A certificate that only former members have shown is refused on every lane that carries data, at the handshake and on open links. The control lane stays open, since that is how a member that was away learns of its removal. Calls are judged [one by one](bug-bar-kept-a-successor-out.md).
 
-It needs no new command. A new certificate passes, and so does the old one once a member has joined with it. To let that member join, a member that has shown no certificate lifts the bar on those that name its host, or no host at all. At first it lifted every bar, so one learner that never started left the cluster open. No node bars its own, or a cluster that was restarted with a barred one could never commit the record that lifts the bar.
+It needs no new command. A new certificate passes, and so does the old one once a member has joined with it. To let that member join, a member that has shown no certificate lifts the bar on those that name its host, and on those that never named their member's. The record says which, since a certificate that is only for dialling need not. Without that, such a machine could not be added again (`0.4/fix12-7`, from the check of this change; `a_member_joins_again_with_a_certificate_that_is_only_for_dialling`). At first it lifted every bar, so one learner that never started left the cluster open. No node bars its own, or a cluster that was restarted with a barred one could never commit the record that lifts the bar.
 
 | Option | Outcome |
 |---|---|
@@ -15,7 +15,7 @@ It needs no new command. A new certificate passes, and so does the old one once 
 | Copy the records to the peer port once a second | The script got in within that second. Apply now copies them |
 | **Log digests** | Chosen |
 
-**Cost.** To make a removed member's machine a replica, issue it a new certificate. So must a replica that shared only that member's, and has not run in format 6, and a new member whose certificate for dialling was a removed one's and names only other hosts. The state keeps the last 1,024 records.
+**Cost.** To make a removed member's machine a replica, issue it a new certificate. So must a replica that shared only that member's, and has not run in format 6, and a new member whose certificate for dialling names a removed one's host and not its own. The state keeps the last 1,024 records.
 
 **Left.** While a member at a host that the certificate names has yet to catch up, the holder is just what that member would be, and must be let in. A restore or takeover forgets the records. A certificate that others share, or that of a member removed before format 6, cannot be told from a rightful one. The control lane can still be used to disturb elections, and a call to announce a successor. Revocation ends all of these. The script now adds a learner at the same host, which never starts.
 

@@ -18,6 +18,9 @@ pub struct ShownCertificate {
     digest: Vec<u8>,
     #[prost(fixed64, tag = "2")]
     member: u64,
+    /// Whether it names a host of that member's peer URLs. One that is only for dialling need not.
+    #[prost(bool, tag = "3")]
+    names_its_host: bool,
 }
 
 /// All those records, oldest first.
@@ -33,14 +36,24 @@ impl State {
 impl Certificates {
     /// What the node that shows this certificate has yet to propose. A replica records only one that it
     /// shares with one of the `members`.
-    pub fn due(&self, digest: Vec<u8>, node: NodeId, members: &BTreeSet<NodeId>) -> Option<Op> {
+    pub fn due(
+        &self,
+        digest: Vec<u8>,
+        names_its_host: bool,
+        node: NodeId,
+        members: &BTreeSet<NodeId>,
+    ) -> Option<Op> {
         let is_shared =
             |it: &ShownCertificate| it.digest == digest && members.contains(&NodeId(it.member));
         let member = match members.contains(&node) {
             true => node.0,
             false => self.0.iter().any(is_shared).then_some(REPLICAS.0)?,
         };
-        let shown = ShownCertificate { digest, member };
+        let shown = ShownCertificate {
+            digest,
+            member,
+            names_its_host: names_its_host && member != REPLICAS.0,
+        };
         (!self.0.contains(&shown)).then_some(Op::ShowCertificate(shown))
     }
 
@@ -52,6 +65,11 @@ impl Certificates {
         users.peek().is_some()
             && users.all(|id| id != REPLICAS && !members.contains(&id))
             && members.iter().all(|id| self.has_any_of(*id))
+    }
+
+    /// Whether this certificate named the host of each member that has shown it.
+    pub fn is_tied_to_hosts(&self, digest: &[u8]) -> bool {
+        (self.0.iter()).all(|it| it.digest != digest || it.names_its_host)
     }
 
     pub fn has_any_of(&self, member: NodeId) -> bool {
@@ -73,7 +91,9 @@ mod tests {
 
     fn show(all: &mut Certificates, digest: &str, node: u64, members: &[u64]) {
         let members = members.iter().copied().map(NodeId).collect();
-        if let Some(Op::ShowCertificate(shown)) = all.due(digest.into(), NodeId(node), &members) {
+        if let Some(Op::ShowCertificate(shown)) =
+            all.due(digest.into(), true, NodeId(node), &members)
+        {
             all.note(shown);
         }
     }

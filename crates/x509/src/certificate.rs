@@ -145,12 +145,6 @@ impl<'a> Certificate<'a> {
         &self.extensions.alt_names.dns
     }
 
-    /// Whether `subjectAltName` has any DNS name or IP address.
-    pub fn names_a_host(&self) -> bool {
-        let names = &self.extensions.alt_names;
-        !names.dns.is_empty() || !names.addresses.is_empty()
-    }
-
     /// Whether `subjectAltName` covers a DNS name or IP address. The common name does not count.
     pub fn is_valid_for(&self, host: &str) -> bool {
         self.extensions.alt_names.cover(host)

@@ -57,7 +57,11 @@ impl CertificateBar {
         let (digest, (certificates, members)) = (digest_of(leaf), self.0.lock().clone());
         // A member that has shown no certificate lifts the bar only on those that it could join with.
         let members = (members.iter())
-            .filter(|(id, urls)| certificates.has_any_of(**id) || may_be_for(leaf, urls))
+            .filter(|(id, urls)| {
+                certificates.has_any_of(**id)
+                    || !certificates.is_tied_to_hosts(&digest)
+                    || names_a_host_of(leaf, urls)
+            })
             .map(|(id, _)| *id)
             .collect();
         // Nodes that have all been given a barred certificate must link up before any can record it.
@@ -69,10 +73,19 @@ impl CertificateBar {
 }
 
 impl PeerTls {
-    /// The digest of the certificate with which this node now dials.
-    pub(crate) fn own_digest(&self) -> Option<Vec<u8>> {
+    /// The certificate with which this node now dials.
+    fn own_leaf(&self) -> Option<CertificateDer<'static>> {
         let shown = self.client.client_auth_cert_resolver.resolve(&[], &[])?;
-        shown.cert.first().map(digest_of)
+        shown.cert.first().cloned()
+    }
+
+    fn own_digest(&self) -> Option<Vec<u8>> {
+        self.own_leaf().as_ref().map(digest_of)
+    }
+
+    /// Its digest, and whether it names a host of these `urls`.
+    pub(crate) fn to_record(&self, urls: &[String]) -> Option<(Vec<u8>, bool)> {
+        (self.own_leaf()).map(|leaf| (digest_of(&leaf), names_a_host_of(&leaf, urls)))
     }
 }
 
@@ -80,9 +93,7 @@ fn digest_of(certificate: &CertificateDer) -> Vec<u8> {
     digest(&SHA256, certificate).as_ref().to_vec()
 }
 
-/// Whether the certificate names a host of these `urls`, or none at all.
-fn may_be_for(certificate: &CertificateDer, urls: &[String]) -> bool {
+fn names_a_host_of(certificate: &CertificateDer, urls: &[String]) -> bool {
     let mut urls = urls.iter().filter_map(|url| url.parse::<Url>().ok());
-    Certificate::parse(certificate)
-        .is_ok_and(|it| !it.names_a_host() || urls.any(|url| it.is_valid_for(&url.host)))
+    Certificate::parse(certificate).is_ok_and(|it| urls.any(|url| it.is_valid_for(&url.host)))
 }

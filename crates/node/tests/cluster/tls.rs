@@ -33,9 +33,15 @@ fn shared_certificate() -> PeerTls {
 
 /// Self-signed certificates for this process's address, of which each trusts all.
 fn certificates<const N: usize>() -> [PeerTls; N] {
+    certificates_for([None; N])
+}
+
+/// The same, but for these other hosts.
+fn certificates_for<const N: usize>(hosts: [Option<&str>; N]) -> [PeerTls; N] {
     let url = fresh_url();
     let host = url.split(['/', ':']).nth(3).unwrap();
     let all = std::array::from_fn(|number| {
+        let host = hosts[number].unwrap_or(host);
         let mut params = rcgen::CertificateParams::new([host.to_owned()]).unwrap();
         (params.distinguished_name).push(rcgen::DnType::CommonName, number.to_string());
         let signing_key = rcgen::KeyPair::generate().unwrap();
@@ -130,6 +136,10 @@ async fn a_certificate_that_is_not_a_peers_gets_no_data() {
 /// Two members, a stopped third that has been removed, and the certificate that only it had.
 async fn after_a_removal() -> (Cluster, Member, PeerTls) {
     let [common, own] = certificates();
+    after_the_removal_of(common, own).await
+}
+
+async fn after_the_removal_of(common: PeerTls, own: PeerTls) -> (Cluster, Member, PeerTls) {
     let adjust = |it: &mut NodeConfig| secure(it, if it.name == "n2" { &own } else { &common });
     let mut cluster = Cluster::start_with(3, adjust).await;
     let is_at_n2 = |it: &tidewater_wire::pb::Member| it.peer_ur_ls == cluster.members[2].urls();
@@ -295,8 +305,27 @@ async fn a_removed_members_certificate_gets_no_data_until_it_is_a_members_again(
     removed.start();
     assert!(matches!(*removed.failure().await, Fatal::Removed(_)));
 
-    let mut newcomer = joiner(&cluster, "newcomer");
-    secure(&mut newcomer.config, &own);
+    assert_a_member_joins_with(&cluster, &own).await;
+}
+
+#[tokio::test]
+async fn a_member_joins_again_with_a_certificate_that_is_only_for_dialling() {
+    let [common, dialling] = certificates_for([None, Some("outward.test")]);
+    let own = PeerTls {
+        client: dialling.client,
+        ..common.clone()
+    };
+    let (cluster, _, own) = after_the_removal_of(common, own).await;
+    // So that it needs a snapshot, for which it must dial.
+    while cluster.running().any(|it| it.status().trimmed.0 == 0) {
+        put(cluster.node(0), "filler").await;
+    }
+    assert_a_member_joins_with(&cluster, &own).await;
+}
+
+async fn assert_a_member_joins_with(cluster: &Cluster, own: &PeerTls) {
+    let mut newcomer = joiner(cluster, "newcomer");
+    secure(&mut newcomer.config, own);
     put(cluster.node(0), "key").await;
     let started = Instant::now();
     while cluster.node(0).members().len() < 3 {

@@ -6,7 +6,7 @@ use tidewater_storage::StorageError;
 use tidewater_wire::pb;
 
 use crate::{
-    NodeConfig, PeerTls,
+    NodeConfig,
     machine::{
         history::compaction::{Compaction, compaction_due},
         store::Store,
@@ -42,13 +42,15 @@ impl OwnCommands {
             due.ops.push(Op::PublishMember(own));
         }
         if store.view.with_membership(|members| members.format >= 6)
-            && let Some(digest) = config.peer_tls.as_ref().and_then(PeerTls::own_digest)
+            && let Some(tls) = &config.peer_tls
+            && let Some((digest, names_its_host)) = tls.to_record(&config.advertise_peer_urls)
         {
             let members = store.membership().by_member().into_keys().collect();
-            let note = store
-                .state()
-                .certificates()
-                .due(digest, store.member, &members);
+            let note =
+                store
+                    .state()
+                    .certificates()
+                    .due(digest, names_its_host, store.member, &members);
             due.ops.extend(note);
         }
         due.ops.extend(store.due_withdrawals());
