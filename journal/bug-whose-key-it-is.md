@@ -24,6 +24,10 @@ Its lease tells them apart. A cluster numbers the leases that it grants in order
 One inherited lease in four million is so near, and its instance is `Replaced` until it expires. Matching the 20 bits that a renamed lease keeps was weighed: it fails for a backup from before the instance's last session. The cost is one more read in Rust after a restore.
 The tests are `newer instance after a restore` and `an_instance_that_sleeps_through_a_restore_leaves_its_id_to_a_newer_one`.
 
+**0.4/fix13-7 is open.** An instance that first meets a restored cluster as it leaves deletes a newer one's key with the same value. It has no lease there to compare with.
+The attempt was to delete only during the hold, when no newer instance can start, and to know the hold by an inherited lease having more than its TTL left. It spared the newer key, but `leaving after a restore` then failed in Rust, Go and Python under a real hold: a node never reports more than the TTL.
+Going by the 20 bits that a renamed lease keeps would leave a stopped instance listed through the hold whenever the backup is older than its session, which is worse than a moment's absence. The node would have to say that it holds grants.
+
 **0.4/clients6-4.** A session that had lived through `import --keep-sessions` kept etcd's cluster id for life. Rust, Go and Java then took any later replacement for a restore, and ended the session. It now has the id of the cluster that last renewed it. Python ends its lease in any other cluster. The test is `newer instance beside a kept session`.
 
 ## Tests
