@@ -12,6 +12,7 @@ The wait ends with the checkpoint, whether that is written or fails, so a node t
 **Not built.** Refusing puts on every node, as for a full disk: one slow disk would stop them all. Giving the checkpoint up: under the same load the next would end alike,
 and the log would never be trimmed.
 
-**Cost.** On such a node, writes and renewals wait for the rest of one checkpoint. Its merges may be put off for as long as the flood lasts.
+**Cost.** On such a node, writes and renewals wait for the rest of one checkpoint. With every voter's checkpoints slowed to 8 to 15 MB/s that was 5 to 11 s, which can
+cost sessions. Without the wait a node crashed in one of two such runs. Its merges may be put off for as long as the flood lasts.
 
 **Test.** `writes_wait_for_a_checkpoint_that_keeps_too_many_replaced_values`, on a real process with a quota that is too large for it. No test gives a merge up.

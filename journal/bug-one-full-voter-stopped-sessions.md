@@ -14,16 +14,15 @@ A replica does not hear from every voter, so from format 6 on a full voter's not
 
 **Not built.** Letting all puts pass was tried before, and undone. A replica whose own disk is full still refuses its clients' sessions.
 
-**A bug that it caused** (0.4/fix13-2, found by the check of this change). The reserve is larger than the room that a full voter has left, and rewritten keys have no bound.
-Sessions drove one voter of three to its last byte. When another then died, nothing committed, not even the deletion that would have freed the disk.
-Sessions may now take an outgrown voter's last room only if the voters with room are more than a bare majority. Otherwise they stop when that voter's notice says so,
-while its log and its next checkpoint still have half of the reserve.
+**Two bugs that it caused** (0.4/fix13-2 and 0.4/fix13-3, found by the check of this change). The reserve is larger than the room that a full voter has left, and rewritten
+keys have no bound. So sessions drove that voter to its last byte. If another of three then died, nothing committed. And with no failure at all, the voter's next checkpoint no longer
+fitted, so deleting the data freed nothing, and every node refused puts for good. Allowing that only among five voters mended the first, and not the second.
 
-**Cost.** Of five voters, the full one can fall behind, as one does that another program has filled. The cluster can then lose one more, and not two.
+Sessions now stop when the full voter's notice says so, while its log and its next checkpoint still have half of the reserve to spare. In the check's script they got 0 to 16 MB.
 
-**What is left, and why no fix exists.** With three or four voters, or with a second one down or full, sessions stop once that room is used, which may be at once. A voter with no room
-cannot log another write. So either it falls behind, and the next failure stops renewals and deletions too, or the writes stop. The first was tried, as above, and is worse.
-`tests/known-bugs/disks/one_full_voter_stops_puts.py` shows this case.
+**What is left, and why no fix exists.** That is most of the bug: once that room is used, which may be at once, no instance can start. A voter with no room cannot log
+another write. So either it is given up, and no deletion brings it back, or the writes stop. The first has now been tried twice, and was worse. An operator can choose it by stopping that voter.
+`tests/known-bugs/disks/one_full_voter_stops_puts.py` shows it.
 
-**Tests.** `sessions_take_a_voters_last_room_only_if_the_rest_could_lose_another`, `a_replica_takes_sessions_on_the_word_of_its_full_source`, and `sessions_start_on_every_node_while_the_voters_with_room_are_a_majority`. The simulator's check that a full node proposes no put now
+**Tests.** `sessions_leave_a_voter_its_last_room`, `a_replica_takes_sessions_on_the_word_of_its_full_source`, and `sessions_start_on_every_node_while_the_voters_with_room_are_a_majority`. The simulator's check that a full node proposes no put now
 allows one that has a lease and carries a quota which admits only sessions.

@@ -22,6 +22,10 @@ Puts are refused meanwhile, so it does not wait for the disk's budget.
 
 The script deletes 80 MiB of a 400 MiB run, and wants puts to get 60. It passed 3 of 8 runs on four busy cores, so storage-5 stays listed. I first blamed slowness. But the run had shrunk to 320 MiB in all four runs that listed their files, and the three misses among them got 53, 54 and 59 MiB. In the one that I read, a fourth log segment and 11 MiB of history held the rest.
 
+**Dropping the newest history too was tried, and not kept.** A full node keeps one segment of history. Without it puts got 73 to 101 MiB in 25 runs. With it they got 52 to 94 in 17, and under 60 twice. In the miss that
+listed its files, history held 26 MiB. So the missing room is retained history, and the only way to give it to puts is to delete it. All disks tend to fill together, so a watch
+that had been away for a moment could then find its revision on no member. The store is full again a few megabytes later either way.
+
 ## A snapshot builds on the node's own runs
 
 A record that is live in the snapshot, and no newer than the node's checkpoint, is already in one of its runs. So after a snapshot has failed for room, the next is written as an ordinary checkpoint is: an index, and a run of what has changed. The dead values then go as above.

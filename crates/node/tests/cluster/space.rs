@@ -295,7 +295,7 @@ async fn puts_stop_before_they_fill_the_log_of_the_smallest_disk() {
 
 #[tokio::test]
 async fn sessions_start_on_every_node_while_the_voters_with_room_are_a_majority() {
-    // A disk that is smaller than the reserve is full whatever it frees, and its log still has room.
+    // A disk that is smaller than the reserve is full whatever it frees, and has room for sessions.
     let cluster = start_with_reserve(5, None, 1100 * MIB).await;
     let (roomy, small) = (cluster.node(0), &cluster.members[1]);
     let repeat_until = async |node, op: Op, wanted: Result<(), Status>| {
@@ -308,7 +308,7 @@ async fn sessions_start_on_every_node_while_the_voters_with_room_are_a_majority(
     let lasting = 100;
     run(roomy, grant_op(lasting, 100_000)).await.unwrap();
     small.disk.set_capacity(Some(1024 * MIB));
-    fill_until_refused(roomy).await;
+    eventually("it is full", || small.node().status().disk_full).await;
     for (lease, node) in (1..).zip(cluster.running()) {
         repeat_until(node, grant_op(lease, 600), Ok(())).await;
         repeat_until(

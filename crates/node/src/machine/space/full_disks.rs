@@ -10,7 +10,7 @@
 //! | Something else | Only if they are no majority without it |
 //!
 //! Instances must still start. So while a majority has room, every node takes sessions, as at the quota.
-//! They may use up an outgrown voter's last room only if the others could then still lose one more.
+//! They stop before an outgrown voter's next checkpoint loses its room, or no deletion could free it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -117,7 +117,7 @@ impl FullDisks {
         let is_told = !votes && notices().map(|it| it.allows_sessions).min() == Some(true);
         Elsewhere {
             forbids_puts: notices().any(|it| it.is_outgrown || with_own < majority),
-            allows_sessions: is_told || roomy > majority || (roomy == majority && all_keep_up),
+            allows_sessions: is_told || (roomy >= majority && all_keep_up),
         }
     }
 }
@@ -137,13 +137,13 @@ mod tests {
     }
 
     #[test]
-    fn sessions_take_a_voters_last_room_only_if_the_rest_could_lose_another() {
-        for (count, may_take_it) in [(3, false), (4, false), (5, true)] {
+    fn sessions_leave_a_voter_its_last_room() {
+        for count in 3..=5 {
             let (now, voters) = (Duration::ZERO, Vec::from_iter((1..=count).map(NodeId)));
             let [mut full, mut other] = [(); 2].map(|()| FullDisks::default());
             full.linked.extend(&voters[1..]);
             other.linked.extend(&voters);
-            for (room, expected) in [(Room::Little, true), (Room::Spent, may_take_it)] {
+            for (room, expected) in [(Room::Little, true), (Room::Spent, false)] {
                 let own = full.elsewhere(now, (voters[0], room), &voters);
                 other.handle_notice(now, voters[0], notice(true, own.allows_sessions));
                 let others = other.elsewhere(now, (voters[1], Room::Enough), &voters);
