@@ -14,10 +14,12 @@
 - Sending a missing batch again is no progress.
 - A check carries its origin's count of attempts. If that has risen and the oldest batch has not come, it was lost below. Such a check neither vouches for the link that it came by, nor makes a relay wait. So each link is judged alone.
 
-The three scripts now commit again within 4 s. No message or stored byte changed.
+A test of that fix found that another origin's small writes still vouched for such a link (0.4/fix11-3). While any origin's batches are lost on their way from a node, only large messages from it count.
+
+The scripts now commit again within 4 s. No message or stored byte changed.
 
 **Rejected.** Summing the replicas' own reports would blame a source for its replica's link. Ignoring every check of a batch that the leader lacks would depose it under overload, when its answer to that check is slow.
 
-**Cost.** One more lookup for each run of batches, in a map that is empty unless some are overdue.
+**Cost.** A look for each run of batches through a map that is empty unless some are overdue.
 
 **Tests.** `stories/lost_writes.rs`. All three fail without the fix.

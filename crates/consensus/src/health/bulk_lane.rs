@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use prost::Message as _;
 use tidewater_wire::NodeId;
 
 use crate::Seq;
@@ -19,6 +20,8 @@ use crate::timing::LINK_BLOCKED_AFTER;
 pub const WAITING_REPORT_GAP: Duration = Duration::from_millis(250);
 /// A run of reports has ended once three are missing.
 const REPORTING_ENDS_AFTER: Duration = WAITING_REPORT_GAP.saturating_mul(3);
+/// A longer message needs a full-sized packet.
+const PACKET_BYTES: usize = 1500;
 /// The gap between the large messages with which a blocked node tries its link.
 const PADDING_GAP: Duration = Duration::from_millis(500);
 
@@ -40,6 +43,7 @@ pub struct BulkLaneMonitor {
 /// Where large packets reset a connection, small messages get through between the resets. Only the
 /// count of attempts then shows that the batches are sent again and again, and do not come.
 struct Checking {
+    from: NodeId,
     at: Duration,
     attempt: u64,
     /// Whether its oldest batch has come since that check.
@@ -65,11 +69,17 @@ impl BulkLaneMonitor {
             && let Some(checking) = self.checking.get_mut(&first.origin)
         {
             checking.has_oldest_come |= first.seq == run.oldest;
-            if checking.is_lost_below && !checking.has_oldest_come {
-                return;
-            }
         }
-        self.note_forwarded(now, from);
+        if !self.loses_batches_by(from) || run.encoded_len() > PACKET_BYTES {
+            self.note_forwarded(now, from);
+        }
+    }
+
+    /// Whether some origin's checks come from that node, and its batches do not. Small messages of
+    /// other origins then say nothing about the link.
+    fn loses_batches_by(&self, from: NodeId) -> bool {
+        (self.checking.values())
+            .any(|it| it.from == from && it.is_lost_below && !it.has_oldest_come)
     }
 
     pub fn note_check(&mut self, now: Duration, from: NodeId, check: &Check) {
@@ -78,6 +88,7 @@ impl BulkLaneMonitor {
             !last.has_oldest_come && (last.is_lost_below || last.attempt < check.attempt)
         });
         let checking = Checking {
+            from,
             at: now,
             // A check may come late, by way of a former source.
             attempt: check.attempt.max(last.map_or(0, |last| last.attempt)),
@@ -85,8 +96,10 @@ impl BulkLaneMonitor {
             is_lost_below,
         };
         self.checking.insert(check.origin, checking);
-        if !is_lost_below {
+        if !self.loses_batches_by(from) {
             self.note_forwarded(now, from);
+        }
+        if !is_lost_below {
             self.relaying_checks = Some(extend(self.relaying_checks.as_ref(), now));
         }
     }

@@ -25,11 +25,12 @@ fn with_replicas(count: u64) -> Cluster {
     cluster
 }
 
-/// Each of `writers` puts a large value every 3 s and a small one in the other seconds. Returns how
-/// long it takes until each has committed a large one, and whether any other node stopped serving.
+/// Each of `writers` puts a large value every 3 s and a small one in the other seconds, and `renewers`
+/// only small ones. Returns how long it takes until each writer has committed a large one, and whether
+/// any other node stopped serving.
 fn time_to_write(
     cluster: &mut Cluster,
-    writers: &[u64],
+    (writers, renewers): (&[u64], &[u64]),
     (fault, is_faulty): (Pipe, impl Fn(u64, u64) -> bool),
 ) -> (Duration, bool) {
     let mut pipes = Pipes::new(|from, to| match is_faulty(from, to) {
@@ -51,8 +52,8 @@ fn time_to_write(
         for (id, node) in &mut cluster.nodes {
             let (writes, serves) = (writers.contains(id), node.core.status().serving);
             is_bystander_hit |= !writes && !serves;
-            if writes && serves && tenth % 10 == 0 {
-                let payload = vec![0; if tenth % 30 == 0 { 3000 } else { 10 }];
+            if (writes || renewers.contains(id)) && serves && tenth % 10 == 0 {
+                let payload = vec![0; if writes && tenth % 30 == 0 { 3000 } else { 10 }];
                 let _ = node.core.propose(payload.into(), cluster.now);
             }
         }
@@ -66,7 +67,7 @@ fn a_leader_gives_way_if_its_followers_writes_or_only_their_replicas_are_lost() 
     for fault in FAULTS {
         for writers in [[2, 3, 4], [REPLICA, REPLICA + 1, REPLICA + 2]] {
             let mut cluster = with_replicas(3);
-            let (time, _) = time_to_write(&mut cluster, &writers, (fault, |_, to| to == 1));
+            let (time, _) = time_to_write(&mut cluster, (&writers, &[]), (fault, |_, to| to == 1));
             assert!(time < 7 * SECOND, "{time:?} for {writers:?}");
             assert_ne!(cluster.leader(), Some(1));
         }
@@ -74,13 +75,15 @@ fn a_leader_gives_way_if_its_followers_writes_or_only_their_replicas_are_lost() 
 }
 
 #[test]
-fn a_replica_leaves_an_idle_source_that_cannot_pass_its_writes_on() {
+fn a_replica_leaves_a_source_that_cannot_pass_its_writes_on_though_small_ones_pass() {
     for fault in FAULTS {
-        let mut cluster = with_replicas(1);
-        let link = |from, to| (from, to) == (2, 1);
-        let (time, _) = time_to_write(&mut cluster, &[REPLICA], (fault, link));
-        assert!(time < 7 * SECOND, "{time:?}");
-        assert_eq!(cluster.leader(), Some(1));
+        for renewers in [&[][..], &[2]] {
+            let mut cluster = with_replicas(1);
+            let link = |from, to| (from, to) == (2, 1);
+            let (time, _) = time_to_write(&mut cluster, (&[REPLICA], renewers), (fault, link));
+            assert!(time < 7 * SECOND, "{time:?} beside {renewers:?}");
+            assert_eq!(cluster.leader(), Some(1));
+        }
     }
 }
 
@@ -89,7 +92,8 @@ fn a_source_is_not_blamed_for_the_link_of_its_replica() {
     for fault in FAULTS {
         let mut cluster = with_replicas(1);
         let link = |from, to| (from, to) == (REPLICA, 2);
-        let (time, is_bystander_hit) = time_to_write(&mut cluster, &[REPLICA], (fault, link));
+        let (time, is_bystander_hit) =
+            time_to_write(&mut cluster, (&[REPLICA], &[2]), (fault, link));
         assert!(time < 7 * SECOND && !is_bystander_hit, "{time:?}");
     }
 }
