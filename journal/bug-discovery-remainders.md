@@ -1,6 +1,6 @@
 # What was left of the bugs in discovery and `fleet`
 
-**Found by** the tests of discovery with real consumers (0.4/discovery-3, 0.4/discovery-5, 0.4/discovery-14), a trial of the fleet's page (0.4/page-4) and a reading of the manual's caveats (0.4/M11, 0.4/M30). fleet-1, fleet-2 and fleet-3 were known issues.
+**Found by** the tests of discovery with real consumers (0.4/discovery-3, 0.4/discovery-5, 0.4/discovery-14, 0.4/discovery-18), a trial of the fleet's page (0.4/page-4) and a reading of the manual's caveats (0.4/M11, 0.4/M30). fleet-1, fleet-2 and fleet-3 were known issues.
 
 ## Fixed
 
@@ -24,6 +24,7 @@ Each of these is two cases that need different answers, and that leave the same 
 | 0.4/M30 | A machine reboots in 10 s, with its clock right | It is off for an hour, and its clock is an hour behind | The same file, date and uptime, and no store to ask |
 | 0.4/M11 | An etcd client revokes its lease to stop | It revokes its lease to register again | One revocation. The hold must be decided before any new registration |
 | 0.4/M11 | An instance stops cleanly | It restarts | For a reader of `/services/` alone, one deletion |
+| 0.4/discovery-18 | The resolver's user is deleted | Its password is changed, and traffic must go on | One error, so that a login does not tell strangers which users exist |
 | 0.4/page-4 | An instance is added, and then another crashes | One crashes, and returns under a new id before its lease expires | A put, and an expiry within a TTL of it. The history has no renewals |
 | fleet-1, fleet-2, fleet-3 | A service is scaled down or retired | It is shut down cleanly by accident | The same deletions |
 
