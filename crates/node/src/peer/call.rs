@@ -7,7 +7,7 @@ use std::{
 
 use rustls::StreamOwned;
 use tidewater_wire::{NodeId, Url};
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, runtime::Runtime};
 use tokio_rustls::TlsStream;
 
 use super::{
@@ -59,7 +59,16 @@ impl Caller {
     }
 
     pub fn open_url(&self, url: &Url, peer: Option<NodeId>) -> io::Result<Box<dyn Call>> {
-        let runtime = super::new_runtime()?;
+        self.open_on(&super::new_runtime()?, url, peer)
+    }
+
+    /// A runtime takes several open files, so calls that overlap should share one.
+    pub fn open_on(
+        &self,
+        runtime: &Runtime,
+        url: &Url,
+        peer: Option<NodeId>,
+    ) -> io::Result<Box<dyn Call>> {
         let connection = runtime.block_on(self.credentials.dial(url, peer, Lane::Calls))?;
         Ok(Box::new(Blocking::new(connection.stream, ANSWER_TIMEOUT)?))
     }

@@ -24,12 +24,14 @@ use crate::{
             TakeoverProgress, TakeoverRefusal,
         },
     },
-    peer::{Caller, Credentials, Lobby},
+    peer::{Caller, Credentials, Lobby, new_runtime},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// To one lost member. It is more than begin while a dial times out.
 const MAX_OPEN_CALLS: usize = 12;
+/// To all lost members together, though each gets one. They come out of the reserve of open files.
+const MAX_OPEN_CALLS_IN_ALL: usize = 96;
 /// How often a member of a takeover before format 6 looks whether its notice has been shared.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a survivor fetches history for one call, which must be answered in time.
@@ -122,8 +124,19 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
     let Some(fence) = Fence::load(&shared.store)? else {
         return Ok(());
     };
+    let most_calls =
+        (MAX_OPEN_CALLS_IN_ALL / fence.lost_urls().len().max(1)).clamp(1, MAX_OPEN_CALLS);
+    let runtime = loop {
+        match new_runtime() {
+            Ok(runtime) => break runtime,
+            Err(_) if shared.pause(POLL_INTERVAL) => {}
+            Err(_) => return Ok(()),
+        }
+    };
     let call = |url: &String| {
-        if let Ok(mut call) = dial(&caller, url) {
+        if let Ok(url) = url.parse()
+            && let Ok(mut call) = caller.open_on(&runtime, &url, None)
+        {
             fence.announce(&shared.store, &mut *call);
         }
     };
@@ -133,7 +146,7 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
             let mut calls: Vec<ScopedJoinHandle<()>> = Vec::new();
             while fence.covers(&shared.store, url, now()) && shared.pause(POLL_INTERVAL) {
                 calls.retain(|it| !it.is_finished());
-                if calls.len() < MAX_OPEN_CALLS {
+                if calls.len() < most_calls {
                     calls.extend(std::thread::Builder::new().spawn_scoped(scope, || call(url)));
                 }
             }
