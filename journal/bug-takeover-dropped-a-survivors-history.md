@@ -11,3 +11,7 @@
 **Cost.** The takeover waits for that, for up to 30 s. What has not arrived by then is dropped as before, since an outage costs more than a list.
 
 **Test.** `TestFounderFetchesTheHistoryThatOnlyAnotherSurvivorHas`.
+
+**Left** (`0.4/fix12-8`, from a tester's check of this fix). A member that waits to start on a copy of its folders neither lends nor borrows. Nor does a pledged survivor, so no takeover with `--abandon` borrows. `tests/known-bugs/takeover/history_is_dropped.py` shows all three cases.
+
+**Tried.** A waiting copy kept the store that it had inspected, and answered questions about history from it. The founder's call was refused, since such a node names no cluster yet. With an anonymous call the copy did lend, and history was whole. That was not kept: a node that has not started knows of no [barred certificate](bug-removed-member-read-everything.md), so by reading it would give its history to a removed member. Nor did it help a founder that is a copy, or a takeover with `--abandon`.
