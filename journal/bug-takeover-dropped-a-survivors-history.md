@@ -15,3 +15,5 @@
 **Left** (`0.4/fix12-8`, from a tester's check of this fix). A member that waits to start on a copy of its folders neither lends nor borrows. Nor does a pledged survivor, so no takeover with `--abandon` borrows. `tests/known-bugs/takeover/history_is_dropped.py` shows all three cases.
 
 **Tried.** A waiting copy kept the store that it had inspected, and answered questions about history from it. The founder's call was refused, since such a node names no cluster yet. With an anonymous call the copy did lend, and history was whole. That was not kept: a node that has not started knows of no [barred certificate](bug-removed-member-read-everything.md), so by reading it would give its history to a removed member. Nor did it help a founder that is a copy, or a takeover with `--abandon`.
+
+A second trial moved the fetching to after the pledges. The founder opened its store just before it committed, and each pledged survivor lent from a read-only view of its folders. History was whole in all three cases, in three runs of each. So a fix exists, but this one was not kept: it too answers before the node knows of any barred certificate. It also needs a time limit, a session for each connection, and tests of crashes and full disks.
