@@ -549,3 +549,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [After a full heap, a Java instance stayed unlisted or stale for good](bug-java-stuck-after-a-full-heap.md)
 - [Hundreds of busy partitions starved a blocking Python client](bug-busy-partitions-starved-python.md)
 - [A record that could get no watch never saw that its listing was gone](bug-record-trusted-a-stale-view.md)
+- [Tests for the last open bugs that had none](tests-for-the-last-open-bugs.md)

@@ -4,7 +4,7 @@ use tidewater_storm::{
     Policy,
     replicas::{
         APPLY_RENEWAL_AS_FITTED, Relief, Setting, play,
-        scenarios::{BLIP, FAILOVER, STARVED, TENFOLD_ALL_SLOW, TENFOLD_FAILOVER},
+        scenarios::{BLIP, FAILOVER, STARVED, TENFOLD_ALL_SLOW, TENFOLD_BLIP, TENFOLD_FAILOVER},
     },
 };
 
@@ -55,6 +55,21 @@ fn the_real_collapse_comes_from_logging_every_repeated_renewal() {
 fn a_fleet_behind_starved_replicas_gets_through() {
     let outcome = play(STARVED.setting, Policy::SHIPPING);
     assert!(STARVED.is_met_by(&outcome), "{outcome}");
+}
+
+/// The tests above pass with half of this fleet, and with all of it on replicas that are not starved.
+#[test]
+#[should_panic = "the open bug scale-1"]
+fn a_fleet_of_400_000_behind_starved_replicas_gets_through() {
+    let setting = Setting {
+        withheld: STARVED.setting.withheld,
+        ..TENFOLD_BLIP.setting
+    };
+    let outcome = play(setting, Policy::SHIPPING);
+    assert!(
+        STARVED.is_met_by(&outcome),
+        "the open bug scale-1: {outcome}"
+    );
 }
 
 /// The real runs of `journal/starved-replicas.md`.

@@ -77,6 +77,30 @@ fn two_nodes_cut_off_in_a_blip_cost_no_session_with_any_seed() {
     });
 }
 
+/// The starts are spread over 30 s.
+const READY_ON_FIVE: Duration = Duration::from_secs(35);
+
+#[test]
+fn five_voters_with_little_margin_start_a_fleet_about_as_fast_as_it_comes() {
+    let setting = Setting {
+        two_cut_off: None,
+        ..TWO_CUT_OFF.setting
+    };
+    let it = play(setting, Policy::SHIPPING);
+    assert!(it.never_ready == 0 && it.all_ready <= READY_ON_FIVE, "{it}");
+}
+
+#[test]
+#[should_panic = "the open bug 0.4/M36"]
+fn two_nodes_cut_off_slow_a_start_by_no_more_than_their_share() {
+    let it = play(TWO_CUT_OFF.setting, Policy::SHIPPING);
+    assert_eq!(it.never_ready, 0, "{it}");
+    assert!(
+        it.all_ready <= READY_ON_FIVE * 5 / 3,
+        "the open bug 0.4/M36: {it}"
+    );
+}
+
 /// So late in a blip, the sessions that move make the lines of handshakes over a second long.
 #[test]
 fn sessions_that_move_are_not_passed_over_in_the_line_of_handshakes() {

@@ -4,36 +4,20 @@ Abandoned, it should end within 13.3 s of that answer. Control: the sync is quic
 """
 
 import signal
-import struct
 import time
-from pathlib import Path
 
 import rig
+import slow_disk
 
-shim = Path(__file__).resolve().parents[2] / "go/internal/disk/shim/shim.c"
-library, control = rig.DIR / "faulty-disk.so", rig.DIR / "disk-control"
-rig.run("cc", "-O2", "-shared", "-fPIC", "-o", library, shim, "-ldl")
-control.write_bytes(bytes(32))
-rig.ENV.update(
-    LD_PRELOAD=str(library),
-    FAULTY_DISK_CONTROL=str(control),
-    FAULTY_DISK_JOURNAL=str(rig.DIR / "disk-journal"),
-)
-
-
-def delay_syncs(microseconds):
-    with control.open("r+b") as file:
-        file.write(struct.pack("qq", 0, microseconds))
-
-
+slow_disk.mount()
 leader, follower, _ = rig.cluster(3, "--freeze-guard=false")
 leader.lead()
 lease = leader.grant(8)
 leader.put("key", lease=lease)
-delay_syncs(0 if rig.CONTROL else 1_200_000)
+slow_disk.delay(syncs=0 if rig.CONTROL else 1_200_000)
 renewal = leader.send("lease/keepalive", {"ID": lease})
 time.sleep(0 if rig.CONTROL else 0.5)
-delay_syncs(0)
+slow_disk.delay()
 assert b'"TTL":"8"' in renewal.getresponse().read()
 answered = time.monotonic()
 while leader.has("key"):

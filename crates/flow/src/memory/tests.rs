@@ -296,3 +296,37 @@ fn one_claim_changes_the_pace_of_a_new_reader_and_of_no_settled_one() {
     assert_eq!(pace_after(&[2, 0]), Pace::Slow);
     assert_eq!(pace_after(&[2, 2, 2, 0, 0, 0]), Pace::Prompt);
 }
+
+/// A new watch holds its first claim for `held`, and asks for its next among slow readers.
+/// In each turn those that have room read their revisions, and ask again.
+fn turns_that_a_new_watch_waits(held: Duration) -> usize {
+    let (budget, mut now) = (Arc::new(Budget::new(TUNING)), Instant::now());
+    let mut line = Line::new(&budget);
+    let mut slow = crowd(&mut line, Pace::Slow, now);
+    let mut standing = Standing::default();
+    standing.note_claim(REVISION_BYTES, held);
+    let new = Reader::join(&mut line, standing.pace(), REVISION_BYTES, now);
+    line.serve(now);
+    let mut turns = 0;
+    while new.has_room().is_none() {
+        (turns, now) = (turns + 1, now + Duration::from_secs(5));
+        for reader in slow.iter_mut().filter(|it| it.has_room().is_some()) {
+            *reader = Reader::join(&mut line, Pace::Slow, REVISION_BYTES, now);
+        }
+        line.serve(now);
+    }
+    assert_eq!(new.has_room(), Some(true));
+    turns
+}
+
+#[test]
+fn a_new_watch_does_not_wait_behind_slow_readers() {
+    assert_eq!(turns_that_a_new_watch_waits(Duration::ZERO), 0);
+}
+
+#[test]
+#[should_panic = "the open bug core-67"]
+fn a_new_watch_that_paused_once_does_not_wait_behind_slow_readers() {
+    let turns = turns_that_a_new_watch_waits(Duration::from_secs(1));
+    assert_eq!(turns, 0, "the open bug core-67");
+}
