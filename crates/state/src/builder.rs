@@ -31,6 +31,7 @@ impl From<State> for Builder {
     /// Starts from a backup's state.
     fn from(mut old: State) -> Self {
         old.forget_token_secret();
+        let certificates = old.barred_certificates();
         Self {
             ttls: old
                 .leases
@@ -46,6 +47,7 @@ impl From<State> for Builder {
                 revision: old.revision,
                 compacted: old.compacted,
                 longest_lock_ttl: old.longest_lock_ttl,
+                certificates,
                 ..State::default()
             },
         }

@@ -10,6 +10,8 @@ use crate::{Op, State};
 const KEPT: usize = 1024;
 /// Stands for every replica. No member has this id.
 const REPLICAS: NodeId = NodeId(0);
+/// Stands for the members that a predecessor removed, whose ids a restore may give out again.
+const REMOVED_EARLIER: NodeId = NodeId(u64::MAX);
 
 /// The command by which a node records the certificate that it dials with, and that record.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -30,6 +32,22 @@ pub struct Certificates(pub(crate) Arc<Vec<ShownCertificate>>);
 impl State {
     pub fn certificates(&self) -> &Certificates {
         &self.certificates
+    }
+
+    /// The records that a successor inherits: those of certificates that only removed members have
+    /// shown. With any other, a machine of this cluster may yet follow the successor.
+    pub(crate) fn barred_certificates(&self) -> Certificates {
+        let all = &self.certificates;
+        let published = self.members().iter().map(|it| NodeId(it.id));
+        let members = published.filter(|id| all.has_any_of(*id)).collect();
+        let mut barred = Certificates::default();
+        for shown in all.0.iter().filter(|it| all.bars(&it.digest, &members)) {
+            barred.note(ShownCertificate {
+                member: REMOVED_EARLIER.0,
+                ..shown.clone()
+            });
+        }
+        barred
     }
 }
 
@@ -110,6 +128,31 @@ mod tests {
         show(&mut state.certificates, "own", 1, &[1]);
         assert_eq!(state.certificates.0.len(), 1);
         assert_eq!(state.hash(), State::default().hash());
+    }
+
+    #[test]
+    fn a_successor_inherits_the_bar_and_adds_nobody_to_it() {
+        let mut old = State::default();
+        for (digest, member) in [("old", 1), ("own", 2), ("site", 3), ("site", 9)] {
+            show(&mut old.certificates, digest, member, &[1, 2, 3]);
+        }
+        // Members 2 and 3 were removed, and 4 has shown nothing.
+        let member = |id| tidewater_wire::pb::Member {
+            id,
+            ..Default::default()
+        };
+        old.members = Arc::new(vec![member(1), member(4)]);
+
+        let successor = crate::Builder::from(old).finish();
+        for state in [successor.clone(), crate::Builder::from(successor).finish()] {
+            let mut all = state.certificates;
+            // A founder may have the removed member's id, and its machine or another.
+            assert!(barred(&all, &[2]).is_empty());
+            show(&mut all, "new", 2, &[2]);
+            assert_eq!(barred(&all, &[2]), ["own"]);
+            show(&mut all, "own", 5, &[2, 5]);
+            assert!(barred(&all, &[2, 5]).is_empty());
+        }
     }
 
     #[test]
