@@ -2,6 +2,7 @@
 
 mod access;
 mod consumers;
+mod odd_bytes;
 mod outages;
 
 use std::{
