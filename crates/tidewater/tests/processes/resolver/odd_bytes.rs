@@ -113,7 +113,7 @@ async fn pester(to: SocketAddr, sample: &[u8], wrap: impl Fn(&[u8]) -> Vec<u8>, 
         let mut stream = send(to, &input).await;
         _ = timeout(PATIENCE, copy(&mut stream, &mut sink())).await;
     };
-    (stream::iter(inputs).for_each_concurrent(4, |it| exchange(it))).await;
+    (stream::iter(inputs).for_each_concurrent(4, exchange)).await;
     assert_answers(to, &wrap(sample), wanted).await;
 }
 
