@@ -11,6 +11,7 @@ package beliefs
 // "written", and answers "done", "unknown" or "failed". At "leave" it leaves, and answers likewise.
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -56,14 +57,45 @@ func (c client) knownProxySite(t *testing.T) *memberSite {
 	return s
 }
 
-// steadySite is for scenarios that count calls. A client that moved after a moment's silence would
-// repeat some. Python has a connection for each call, and does not move from a lone address.
-func (c client) steadySite(t *testing.T) *memberSite {
-	s := c.site(t)
-	if c != "python" {
-		s.front = s.gateForOneConnection()
+// requireOnASteadyLink is for scenarios in which a moment's silence would rightly make a client repeat
+// a call. Each try has a new gate, and one that fails is repeated only if the gate or the node stalled.
+func (s *memberSite) requireOnASteadyLink(failure string, play func(try int) (holds bool)) {
+	const tries, stall = 5, 500 * time.Millisecond
+	for try := range tries {
+		// Python has a connection for each call, and does not move from a lone address.
+		if s.client == "python" {
+			s.front = s.gate(0)
+		} else {
+			s.front = s.gateForOneConnection()
+		}
+		var holds bool
+		pause := s.longestPause(func() { holds = play(try) })
+		if holds {
+			return
+		}
+		require.Greater(s.t, pause, stall, failure)
+		s.t.Log("a stall of", pause, "spoilt a try")
 	}
-	return s
+	require.Fail(s.t, failure)
+}
+
+// longestPause is the longest time for which this process got no write through the node during play.
+func (s *memberSite) longestPause(play func()) time.Duration {
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	result := make(chan time.Duration, 1)
+	go func() {
+		var longest time.Duration
+		for last := time.Now(); ctx.Err() == nil; {
+			time.Sleep(50 * time.Millisecond)
+			_, _ = s.admin.Delete(ctx, "absent")
+			longest, last = max(longest, time.Since(last)), time.Now()
+		}
+		result <- longest
+	}()
+	play()
+	stop()
+	return <-result
 }
 
 func (s *memberSite) join(settings ...string) { s.joinAt(s.front.URL, settings...) }

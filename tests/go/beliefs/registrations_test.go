@@ -3,6 +3,7 @@
 package beliefs
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -82,14 +83,17 @@ func TestRuleOfRegistrations(t *testing.T) {
 		s.requireLeftAlone(newer)
 	})
 	scenario(t, "older instance wakes during the start", func(t *testing.T, member client) {
-		s := member.steadySite(t)
-		s.front.set("grant", beforeTheAnswer(func() {
-			_, err := s.admin.Put(s.ctx, "instance", "older")
-			assert.NoError(t, err)
-		}))
-		s.join("KEY=instance")
-		s.state()
-		require.NotZero(t, s.leaseOf("instance"), "the start did not take the key")
+		s := member.site(t)
+		s.requireOnASteadyLink("the start did not take the key", func(try int) bool {
+			key := fmt.Sprint(try, "/instance")
+			s.front.set("grant", beforeTheAnswer(func() {
+				_, err := s.admin.Put(s.ctx, key, "older")
+				assert.NoError(t, err)
+			}))
+			s.join("KEY=" + key)
+			s.state()
+			return s.leaseOf(key) != 0
+		})
 	})
 	scenario(t, "restored key is taken back", func(t *testing.T, member client) {
 		s := registered(t, member)

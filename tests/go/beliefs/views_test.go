@@ -83,27 +83,30 @@ func TestRuleOfViews(t *testing.T) {
 		s.join("VIEWS=v/")
 		s.untilKeys(1)
 	})
-	narrowLink := func(name string, needed int64, play func(s *memberSite, fill func())) {
+	narrowLink := func(name string, needed int64, play func(s *memberSite, view string, fill func())) {
 		scenario(t, name, func(t *testing.T, member client) {
-			s := member.steadySite(t)
-			var lists atomic.Int64
-			s.front.set(anyKind, trickled(func() { lists.Add(1) }))
-			s.front.set("watch", trickled(func() {}))
-			play(s, func() {
-				for key := range 8 {
-					s.do(clientv3.OpPut(fmt.Sprint("v/", key), strings.Repeat("x", 100_000)))
-				}
+			s := member.site(t)
+			s.requireOnASteadyLink("it began again while data was coming", func(try int) bool {
+				var lists atomic.Int64
+				s.front.set(anyKind, trickled(func() { lists.Add(1) }))
+				s.front.set("watch", trickled(func() {}))
+				view := fmt.Sprint("v", try, "/")
+				play(s, view, func() {
+					for key := range 8 {
+						s.do(clientv3.OpPut(fmt.Sprint(view, key), strings.Repeat("x", 100_000)))
+					}
+				})
+				s.untilKeys(8)
+				return lists.Load() == needed
 			})
-			s.untilKeys(8)
-			require.Equal(t, needed, lists.Load(), "it began again while data was coming")
 		})
 	}
-	narrowLink("list on a narrow link", 1, func(s *memberSite, fill func()) {
+	narrowLink("list on a narrow link", 1, func(s *memberSite, view string, fill func()) {
 		fill()
-		s.join("VIEWS=v/")
+		s.join("VIEWS=" + view)
 	})
-	narrowLink("changes on a narrow link", 0, func(s *memberSite, fill func()) {
-		s.join("VIEWS=v/")
+	narrowLink("changes on a narrow link", 0, func(s *memberSite, view string, fill func()) {
+		s.join("VIEWS=" + view)
 		s.untilKeys(0)
 		fill()
 	})
