@@ -87,35 +87,50 @@ func (n *node) check(ctx context.Context, othersProbed time.Time, patience time.
 	// Calls come here again if the other nodes are lost, so the verdict is repeated for each new witness.
 	for ctx.Err() == nil {
 		n.awaitWitness(ctx, othersProbed)
-		var uploading time.Duration
 		after(patience+2*min(time.Since(othersProbed), longestRoundTrip), func() {
 			if n.standing != silent && len(n.calls) > 0 {
 				p.moves, p.lastMove = p.recentMoves()+1, time.Now()
 			}
 			n.standing = silent
 			n.endCalls(false)
-			uploading = n.uploadTime()
 		})
 		// A draining connection has had no probe, so its silence says too little to give up a write.
-		after(writeGrace+uploading, func() { n.endCalls(!n.isRetired) })
+		after(writeGrace, func() {
+			n.endCalls(!n.isRetired)
+			if uploads, span := n.uploads(); len(uploads) > 0 {
+				go after(span, func() { n.endUploads(uploads) })
+			}
+		})
 		othersProbed = time.Now()
 	}
 }
 
-func (n *node) uploadTime() (span time.Duration) {
+func (c *call) isUpload() bool { return c.mayWrite && c.requestBytes > longRequestBytes }
+
+// uploads returns the long writes, and the time that they may need together.
+func (n *node) uploads() (uploads []*call, span time.Duration) {
 	for c := range n.calls {
-		if c.mayWrite && c.requestBytes > longRequestBytes {
+		if c.isUpload() {
+			uploads = append(uploads, c)
 			span += time.Duration(c.requestBytes) * time.Second / leastBytesPerSecond
 		}
 	}
-	return span
+	return uploads, span
 }
 
-func (n *node) endCalls(evenWrites bool) {
+func (n *node) endUploads(uploads []*call) {
+	for _, c := range uploads {
+		if _, isStillHere := n.calls[c]; isStillHere && !n.isRetired {
+			c.cancel(errSilent)
+		}
+	}
+}
+
+func (n *node) endCalls(evenShortWrites bool) {
 	for c := range n.calls {
 		if c.onSilence != nil {
 			c.onSilence()
-		} else if evenWrites || !c.mayWrite {
+		} else if evenShortWrites && !c.isUpload() || !c.mayWrite {
 			c.cancel(errSilent)
 		}
 	}

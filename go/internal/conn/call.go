@@ -85,7 +85,9 @@ func (c *Call) attempt(ctx context.Context, method string, request, reply any, o
 	lifetime, repeats := c.Link.ctx, &c.retry
 	if !c.repeat {
 		lifetime, repeats = c.router.ctx, nil
-		defer c.Link.beginWrite(request)()
+		var end func()
+		ctx, end = c.Link.beginWrite(ctx, request)
+		defer end()
 	}
 	// The node is not told the deadline. Its timeout could come just before ours, and look like a fault.
 	ctx, cancel := wake.Either(lifetime, ctx)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/wake"
 )
 
 // writeGrace lets a write finish on a node that the client has left, so that its outcome is known.
@@ -48,7 +49,10 @@ type Link struct {
 	writes atomic.Int64
 	// uploading is the time that the long ones among those may need.
 	uploading atomic.Int64
-	login     login
+	// shortWrites ends when the link stays open only for the long ones.
+	shortWrites    context.Context
+	endShortWrites context.CancelCauseFunc
+	login          login
 	// complaints ask the router to look for a better node.
 	complaints chan complaint
 }
@@ -57,6 +61,7 @@ func newLink(r *Router, address, host string, socket net.Conn) *Link {
 	l := &Link{liveness: newLiveness(), router: r, address: address, host: host, streams: newStreamLimit(), complaints: make(chan complaint, 1)}
 	l.socket = listeningSocket{socket, l.liveness}
 	l.ctx, l.leave = context.WithCancelCause(r.ctx)
+	l.shortWrites, l.endShortWrites = context.WithCancelCause(context.Background())
 	return l
 }
 
@@ -66,25 +71,38 @@ func (l *Link) Usable() bool { return l.ctx.Err() == nil }
 // Left is closed once it is not.
 func (l *Link) Left() <-chan struct{} { return l.ctx.Done() }
 
-func (l *Link) beginWrite(request any) (end func()) {
+// beginWrite counts a write until end is called, and returns the context in which to send it.
+func (l *Link) beginWrite(ctx context.Context, request any) (_ context.Context, end func()) {
 	var upload int64
 	if message, ok := request.(proto.Message); ok {
 		if size := int64(proto.Size(message)); size > longWriteBytes {
 			upload = size * int64(time.Second) / leastBytesPerSecond
 		}
 	}
+	cancel := func() {}
+	if upload == 0 {
+		ctx, cancel = wake.Either(ctx, l.shortWrites)
+	}
 	l.writes.Add(1)
 	l.uploading.Add(upload)
-	return func() {
+	return ctx, func() {
+		cancel()
 		l.writes.Add(-1)
 		l.uploading.Add(-upload)
 	}
 }
 
-func (l *Link) close() {
-	grace := writeGrace + time.Duration(l.uploading.Load())
-	for began := clock.Now(); l.writes.Load() > 0 && began.Elapsed() < grace; {
+func (l *Link) awaitWrites(limit time.Duration) {
+	for began := clock.Now(); l.writes.Load() > 0 && began.Elapsed() < limit; {
 		clock.Sleep(context.Background(), firstPause)
+	}
+}
+
+func (l *Link) close() {
+	l.awaitWrites(writeGrace)
+	if uploading := time.Duration(l.uploading.Load()); uploading > 0 {
+		l.endShortWrites(errSilentStream)
+		l.awaitWrites(uploading)
 	}
 	// The socket goes first, since gRPC would wait to say goodbye to a node that does not read.
 	_ = l.socket.Close()
