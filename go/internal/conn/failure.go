@@ -88,6 +88,11 @@ func isReplyTooLong(err error) bool {
 	return false
 }
 
+// isReset is true if HTTP/2 ended the stream. gRPC gives some such ends the code of a rejection.
+func isReset(err error) bool {
+	return strings.HasPrefix(rpctypes.ErrorDesc(err), "stream terminated by RST_STREAM")
+}
+
 func classify(err error, trailer metadata.MD) *failure {
 	f := &failure{err: rpctypes.Error(err), unsent: errors.Is(err, errDraining), replyTooLong: isReplyTooLong(err)}
 	if hints := trailer.Get(hintTrailer); len(hints) > 0 {
@@ -108,7 +113,7 @@ func classify(err error, trailer metadata.MD) *failure {
 		f.kind = loginExpired
 	case slices.Contains([]codes.Code{
 		codes.Unavailable, codes.Unknown, codes.Internal, codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.DataLoss,
-	}, code):
+	}, code), isReset(err):
 		f.kind = broken
 	}
 	return f

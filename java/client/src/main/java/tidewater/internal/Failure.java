@@ -53,7 +53,8 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
     if (canLogIn && EXPIRED_LOGINS.contains(text)) {
       return new Failure(Meaning.LOGIN_EXPIRED, status, 0, false);
     }
-    if (BREAKS.contains(status.getCode())) {
+    // gRPC gives some of HTTP/2's resets the code of a rejection.
+    if (BREAKS.contains(status.getCode()) || text.contains("HTTP/2 error code: ")) {
       return new Failure(Meaning.NODE_FAILED, status, 0, true);
     }
     boolean wasApplied = text.startsWith("tidewater: the request was applied");
