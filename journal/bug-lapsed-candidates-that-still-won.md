@@ -21,6 +21,6 @@ Now the state remembers one revision: the last at which anything but a `Mutex` p
 
 A `Mutex` and an `Election` send the same deciding read, and their keys can be the same. It must fail for the `Election`, or that wins wrongly. It must pass for the `Mutex`, since no error from a server equals `ErrSessionExpired`.
 Only the transaction that made the key tells them apart, and a waiter may send the read any time after its key has gone. So the node would have to remember every ended token for good. With bounded memory some lapsed `Mutex` must get the safe answer, which is the error.
-The one revision that it does remember could be saved in checkpoints, which would spare more of them after a restart. That was not tried.
+The one revision that it does remember could be saved in checkpoints, which would spare more of them after a restart. That was not tried. It takes more than a field: a state that an import or a restore builds has no such revision, and relies on the load to assume the worst. A value that is too low would let a lapsed candidate win.
 
 A reply that is ended half-way [cannot have a better code](bug-deadline-inside-a-reply.md).
