@@ -16,3 +16,4 @@
 
 - In Python, a try for a lock straight after a `lead` that raised got nothing in 12 of 100 rounds. `lead` begins the deletion of its key, and does not wait for it.
 - In Python, an error that a partition's work raises after it was told to stop is only logged, and `assign` returns `None`. Only work that fails unasked is documented to raise.
+- `history --prev` prints the change at the compaction point with no previous value, as etcd's watches do. In text that looks like a creation; `--json` has its version.
