@@ -52,12 +52,14 @@ func (r *rig) gate(streams int) *gate {
 	return g
 }
 
-// gateForOneConnection greets no second connection while the first is open, so a client cannot move.
-func (r *rig) gateForOneConnection() *gate {
-	g := r.unstartedGate(0)
-	g.Listener = netutil.LimitListener(g.Listener, 1)
+// gateForOneConnection greets no second connection while the first is open, so a client cannot move
+// until widen is called.
+func (r *rig) gateForOneConnection() (g *gate, widen func()) {
+	g = r.unstartedGate(0)
+	unlimited := g.Listener
+	g.Listener = netutil.LimitListener(unlimited, 1)
 	g.Start()
-	return g
+	return g, sync.OnceFunc(func() { go func() { _ = g.Config.Serve(unlimited) }() })
 }
 
 func (r *rig) unstartedGate(streams int) *gate {

@@ -13,6 +13,8 @@ package beliefs
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,42 +62,49 @@ func (c client) knownProxySite(t *testing.T) *memberSite {
 // requireOnASteadyLink is for scenarios in which a moment's silence would rightly make a client repeat
 // a call. Each try has a new gate, and one that fails is repeated only if the gate or the node stalled.
 func (s *memberSite) requireOnASteadyLink(failure string, play func(try int) (holds bool)) {
-	const tries, stall = 5, 500 * time.Millisecond
-	for try := range tries {
+	for try := range 5 {
+		var hasStalled atomic.Bool
+		var widen func()
+		s.front, widen = s.gateForOneConnection()
 		// Python has a connection for each call, and does not move from a lone address.
 		if s.client == "python" {
-			s.front = s.gate(0)
-		} else {
-			s.front = s.gateForOneConnection()
+			widen()
 		}
-		var holds bool
-		pause := s.longestPause(func() { holds = play(try) })
+		stop := s.onStall(func(pause time.Duration) {
+			s.t.Log("a stall of", pause)
+			hasStalled.Store(true)
+			// A client that has given its connection up may keep it open until it has another.
+			widen()
+		})
+		holds := func() bool {
+			defer stop()
+			return play(try)
+		}()
 		if holds {
 			return
 		}
-		require.Greater(s.t, pause, stall, failure)
-		s.t.Log("a stall of", pause, "spoilt a try")
+		require.True(s.t, hasStalled.Load(), failure)
 	}
 	require.Fail(s.t, failure)
 }
 
-// longestPause is the longest time for which this process got no write through the node during play.
-func (s *memberSite) longestPause(play func()) time.Duration {
-	ctx, stop := context.WithCancel(s.ctx)
-	defer stop()
-	result := make(chan time.Duration, 1)
-	go func() {
-		var longest time.Duration
-		for last := time.Now(); ctx.Err() == nil; {
+// onStall tells of each time that this process gets no write through the node for half a second.
+func (s *memberSite) onStall(tell func(pause time.Duration)) (stop func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for last := time.Now(); ctx.Err() == nil; last = time.Now() {
 			time.Sleep(50 * time.Millisecond)
 			_, _ = s.admin.Delete(ctx, "absent")
-			longest, last = max(longest, time.Since(last)), time.Now()
+			if pause := time.Since(last); pause > 500*time.Millisecond {
+				tell(pause)
+			}
 		}
-		result <- longest
-	}()
-	play()
-	stop()
-	return <-result
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+	}
 }
 
 func (s *memberSite) join(settings ...string) { s.joinAt(s.front.URL, settings...) }
