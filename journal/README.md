@@ -550,3 +550,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Hundreds of busy partitions starved a blocking Python client](bug-busy-partitions-starved-python.md)
 - [A record that could get no watch never saw that its listing was gone](bug-record-trusted-a-stale-view.md)
 - [Tests for the last open bugs that had none](tests-for-the-last-open-bugs.md)
+- [Go and Java took a reset stream for a rejection](bug-reset-counted-as-rejection.md)
+- [Tidewater's own watches end at an import (open)](bug-watches-end-at-an-import.md)
