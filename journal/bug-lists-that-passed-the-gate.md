@@ -19,11 +19,12 @@ windows leave it idle, so they hold up no other client of a proxy. The rest wait
 
 **Cause.** A write cannot be refused once it is proposed, so all were committed at once, and their replies were made after their callers had left.
 
-**Fix.** One with a read that would need a worker takes a turn before it is proposed. These have a gate of their own, or a stall of commits would hold up serializable reads.
+**Tried, and undone.** One with a read that would need a worker took a turn before it was proposed, at a gate of its own. A test of that on real nodes found two outages that were worse:
 
-**Cost.** Such a write can be refused with a hint. A transaction that writes and has ranges takes one more look at the state.
+- a tenant that slept for its write rate held every place, and another caller got 1 such transaction done in 15 s, against 140 (0.4/fix14-1);
+- with syncs of 0.7 s the gate shrank to its least, and 87% were refused beside idle workers (0.4/fix14-2).
 
-**Test.** `TestWritesWithLongListsWaitForAWorkerBeforeTheyAreProposed`.
+A place must be held through the commit, so the gate measures commits and not workers.
 
 ## What is left
 

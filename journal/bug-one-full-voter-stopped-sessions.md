@@ -26,3 +26,5 @@ another write. So either it is given up, and no deletion brings it back, or the 
 
 **Tests.** `sessions_leave_a_voter_its_last_room`, `a_replica_takes_sessions_on_the_word_of_its_full_source`, and `sessions_start_on_every_node_while_the_voters_with_room_are_a_majority`. The simulator's check that a full node proposes no put now
 allows one that has a lease and carries a quota which admits only sessions.
+
+A test of that bound found that it also stopped sessions at a follower whose disk other files had filled, so a fifth of instances failed to start (0.4/fix14-3). The bound now holds only for a voter that the store has outgrown. Test: `a_follower_that_other_files_have_left_almost_no_room_takes_sessions`.

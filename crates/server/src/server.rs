@@ -54,7 +54,6 @@ pub(crate) struct Server {
     pub seen_replicas: SeenReplicas,
     pub workers: Arc<Workers>,
     pub long_reads: Gate,
-    pub long_reads_in_writes: Gate,
     long_replies: [Gate; Lane::ALL.len()],
     pub congestion: Mutex<Congestion>,
     pub credit: Arc<SharedCredit>,
@@ -94,7 +93,6 @@ impl Server {
             seen_replicas: SeenReplicas::default(),
             workers,
             long_reads: Gate::new(long_work::Gate::for_reads(shards, Instant::now())),
-            long_reads_in_writes: Gate::new(long_work::Gate::for_reads(shards, Instant::now())),
             long_replies: Lane::ALL
                 .map(|lane| Gate::new(long_work::Gate::for_replies(lane, Instant::now()))),
             congestion: Mutex::default(),

@@ -283,29 +283,6 @@ func TestListThatWaitsForAWorkerHoldsNoSnapshot(t *testing.T) {
 	t.Fatal("the lists show the store as it was when they came")
 }
 
-// All would be committed at once, and their replies would then be made after their callers had left.
-func TestWritesWithLongListsWaitForAWorkerBeforeTheyAreProposed(t *testing.T) {
-	const writes = 1000
-	_, node := stocked(t, 1, 200_000, 100)
-	client := listers(t, node, 1)[0]
-	txn := &pb.TxnRequest{Success: []*pb.RequestOp{
-		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("written")}}},
-		{Request: &pb.RequestOp_RequestRange{RequestRange: slowList()}},
-	}}
-	var answered atomic.Int64
-	for range writes {
-		go func() {
-			if _, err := client.Txn(t.Context(), txn); err == nil {
-				answered.Add(1)
-			}
-		}()
-	}
-	require.Eventually(t, func() bool { return answered.Load() >= 10 }, trial.Patience, pause)
-	reply, err := client.Range(t.Context(), &pb.RangeRequest{Key: []byte("written")})
-	require.NoError(t, err)
-	require.Less(t, reply.Kvs[0].Version-answered.Load(), int64(writes/2))
-}
-
 // If all began, they would share the connection, and none would be refused while it could still be repeated.
 func TestBackedUpConnectionCarriesFewListsAtATime(t *testing.T) {
 	_, node := stocked(t, 1, 1000, 2000)

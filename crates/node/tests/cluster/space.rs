@@ -335,6 +335,23 @@ async fn sessions_start_on_every_node_while_the_voters_with_room_are_a_majority(
 }
 
 #[tokio::test]
+async fn a_follower_that_other_files_have_left_almost_no_room_takes_sessions() {
+    let cluster = start_with_reserve(3, None, 1100 * MIB).await;
+    let crowded = &cluster.members[(cluster.leader().await + 1) % 3];
+    crowd(crowded, 200 * MIB);
+    eventually("it is full", || crowded.node().status().disk_full).await;
+    let began = Instant::now();
+    while run(crowded.node(), grant_op(0, 600)).await.is_err() {
+        assert!(began.elapsed() < PATIENCE, "it refuses sessions");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(
+        run(crowded.node(), put_op("data")).await,
+        Err(errors::NO_SPACE)
+    );
+}
+
+#[tokio::test]
 async fn disks_that_something_else_fills_stop_puts_only_on_a_majority() {
     let cluster = start(3, None).await;
     let leader = cluster.leader().await;

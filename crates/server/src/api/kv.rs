@@ -1,6 +1,6 @@
 //! The KV service.
 
-use std::{cell::LazyCell, ops::Deref, sync::Arc};
+use std::sync::Arc;
 
 use futures_util::future::OptionFuture;
 use tidewater_flow::{long_work::reply_weight, starts::shedding::Trouble};
@@ -8,11 +8,10 @@ use tidewater_state::{
     Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
 use tidewater_wire::{
-    Code, KeyRange, Method, Status, errors,
+    Code, Method, Status, errors,
     pb::{
         self,
         range_request::{SortOrder, SortTarget},
-        request_op::Request,
     },
 };
 
@@ -25,8 +24,8 @@ use crate::{
 /// A chunk ends with the record that passes this, and should stay under 1 MiB. For anything longer
 /// Go's client takes whichever large buffer it used last, however vast, and clears all of it.
 const STREAM_CHUNK_BYTES: usize = 896 << 10;
-/// A read of more keys than this, or a read-only transaction that compares more, runs on a worker.
-const QUICK_KEYS: usize = 1024;
+/// A read-only transaction that compares more keys than this runs on a worker.
+const QUICK_COMPARISON_KEYS: usize = 1024;
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;
 
@@ -139,18 +138,13 @@ pub(super) async fn txn(
     let serializable = read_only && is_serializable(&request);
     allow_for_staleness(call, outbound, serializable)?;
     if !read_only {
-        let op = Op::Txn(request);
-        let is_long = matches!(&op, Op::Txn(txn) if has_long_read(call, txn, &LazyCell::new(|| call.may_write(&op))));
-        return match is_long {
-            true => Box::pin(call.commit_in_turn(op)).await,
-            false => call.commit(op).await,
-        };
+        return call.commit(Op::Txn(request)).await;
     }
     validate_txn(&request, &call.server().config.limits.requests)?;
     if call.node().is_loading() {
         Box::pin(call.node().prefetch(|state| state.cold_for_txn(&request))).await?;
     }
-    let slow = call.keys_compared(&request) > QUICK_KEYS;
+    let slow = call.keys_compared(&request) > QUICK_COMPARISON_KEYS;
     let (revision, body) = if slow {
         let server = Arc::clone(call.server());
         let read =
@@ -164,33 +158,6 @@ pub(super) async fn txn(
         .await?
     };
     Ok(Answer::with_header(call.shard().header(revision), body))
-}
-
-/// Whether either branch has a read that would now be left to a worker. A stranger's are not looked at.
-fn has_long_read(
-    call: &Call,
-    txn: &pb::TxnRequest,
-    is_allowed: &impl Deref<Target = bool>,
-) -> bool {
-    let is_long = |range: &pb::RangeRequest| {
-        let state = call.node().state();
-        let keys = KeyRange::new(range.key.clone(), range.range_end.clone());
-        let is_page = range.count_only || (1..=QUICK_KEYS as i64).contains(&range.limit);
-        // A page is as long as the search for its first key.
-        let first = pb::RangeRequest {
-            limit: 1,
-            ..range.clone()
-        };
-        let is_slow = || (state.range(&Caller::Server, &first)).is_ok_and(|it| !it.is_cheap());
-        state.count(&keys) > QUICK_KEYS && (!is_page || is_slow())
-    };
-    (txn.success.iter().chain(&txn.failure)).any(|op| match &op.request {
-        Some(Request::RequestRange(range)) => {
-            !range.range_end.is_empty() && **is_allowed && is_long(range)
-        }
-        Some(Request::RequestTxn(nested)) => has_long_read(call, nested, is_allowed),
-        _ => false,
-    })
 }
 
 pub(super) async fn compact(call: &Call, request: pb::CompactionRequest) -> Result<Answer, Status> {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tidewater_flow::long_work::{Lane, Path, Tenure, is_quick, patience};
-use tidewater_state::{Body, Caller, Op, Reply, State};
+use tidewater_state::{Body, Caller, Reply, State};
 use tidewater_wire::{Revision, Status, errors};
 use tokio::{
     sync::SemaphorePermit,
@@ -15,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Answer, Call, Outbound, unshared::REVIEW_INTERVAL};
+use super::{Call, Outbound, unshared::REVIEW_INTERVAL};
 use crate::{
     front::connection::Connection,
     resources::{gate::Place, read_workers::Length},
@@ -72,26 +72,6 @@ impl Call {
             place: gate.enter(&connection.to_workers, 1, left).await,
         })
         .await
-    }
-
-    /// Whether `op` is valid and allowed, as far as this node knows.
-    pub fn may_write(&self, op: &Op) -> bool {
-        let limits = &self.server().config.limits.requests;
-        tidewater_state::validate(op, limits).is_ok() && self.authorize(op).is_ok()
-    }
-
-    /// As [`Call::commit`], for a write whose reply is left to a worker. It cannot be refused once it is
-    /// proposed, so it takes its turn before. Such writes have a line of their own, or a stall of
-    /// commits would hold reads up.
-    pub async fn commit_in_turn(&self, op: Op) -> Result<Answer, Status> {
-        let (approach, gate) = (
-            &self.connection.to_workers_by_log,
-            &self.server().long_reads_in_writes,
-        );
-        let place = (self.in_time(async |left| gate.enter(approach, 1, left).await)).await?;
-        let answer = self.commit(op).await?;
-        place.finish();
-        Ok(answer)
     }
 
     /// As [`Call::read`], for a reply that may be left to a worker. It is then read again at its turn.

@@ -11,7 +11,7 @@ use tidewater_wire::NodeId;
 use super::admission::WriteAdmission;
 use crate::machine::{
     space::{
-        full_disks::{FullDiskNotice, FullDisks},
+        full_disks::{FullDiskNotice, FullDisks, Room},
         voter_bounds::VoterBounds,
     },
     store::Store,
@@ -50,7 +50,12 @@ impl LimitExchange {
         mut send: impl FnMut(NodeId, FullDiskNotice),
     ) {
         let (disks, is_full) = (&mut self.full_disks, store.is_short_of_space());
-        let elsewhere = disks.elsewhere(now, (store.id, store.space.room()), &self.voters);
+        let room = match store.space.room() {
+            // Its log takes the other nodes' writes all the same, so a refusal would save it nothing.
+            Room::Spent if !self.admission.is_outgrown() => Room::Little,
+            room => room,
+        };
+        let elsewhere = disks.elsewhere(now, (store.id, room), &self.voters);
         if is_full && disks.is_notice_due(now) {
             let notice = FullDiskNotice {
                 is_outgrown: self.admission.is_outgrown(),

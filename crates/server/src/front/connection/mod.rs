@@ -81,7 +81,6 @@ pub(crate) struct Connection {
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
     pub to_workers: Approach,
-    pub to_workers_by_log: Approach,
     pub long_replies: Semaphore,
     /// Held by the one call that waits for those.
     pub to_long_replies: tokio::sync::Mutex<()>,
@@ -149,7 +148,6 @@ impl Connection {
             backlogs: Backlogs::new(&memory),
             heavy_reads: Semaphore::new(HEAVY_READS),
             to_workers: Approach::default(),
-            to_workers_by_log: Approach::default(),
             long_replies: Semaphore::new(LONG_REPLIES),
             to_long_replies: Default::default(),
             to_link: Default::default(),
