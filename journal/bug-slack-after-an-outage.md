@@ -4,15 +4,15 @@
 
 **Cause.** A node asks for twice the time that its last rounds took. A round that had waited out a pause or a cut counted in full, though the next one was quick.
 
-**Fix.** A round of renewals that is still out looks every 100 ms for a pause of its process, or for the lack of a leader. It is then timed from the end of that outage. No lease ends early for it: an answer is still given only within the slack that was logged.
+**Fix.** A round of renewals that is still out looks every 100 ms for a pause of its process, or for the lack of a leader. It is then timed from the end of that outage, unless another came in the 10 s before. No lease ends early for it: an answer is still given only within the slack that was logged.
 
-An abandoned lease of 8 s that was renewed across a cut of 2.7 s, on a node that then died, lasted 14.3 s. It now lasts 9.5 s, and so does one that was renewed across two such cuts.
+An abandoned lease of 8 s that was renewed across a cut of 2.7 s, on a node that then died, lasted 14.3 s. It now lasts 9.5 s.
 
-At first only one outage in 10 s was left out, for fear that a node which keeps pausing would never ask for enough. With pauses of 0.8 to 2 s, both rules answered as many renewals, so the simpler one stayed.
+**Tried, and undone.** Every outage was left out. A node that ran in bursts shorter than a round then never asked for enough: it committed puts, and acknowledged no renewal in 30 s, against 15 (0.4/fix14-4). So recurring outages still lengthen its leases.
 
 **Cost.** If rounds really are slow after an outage, a renewal is made once more.
 
-**Test.** `freshness::an_outage_adds_no_slack`.
+**Test.** `freshness::an_outage_adds_no_slack_unless_another_came_shortly_before`.
 
 ## Rounds that really are slow: no fix exists (`slack-1`)
 

@@ -24,6 +24,10 @@ pub const MOST_SLACK: Duration = Duration::from_secs(5);
 /// answer went stale renews again at once.
 const MEMORY: Duration = Duration::from_millis(500);
 const LONGEST_MEMORY: Duration = Duration::from_secs(2);
+/// Signs of an outage that are this close together are of the same one.
+const SAME_OUTAGE_WITHIN: Duration = Duration::from_millis(300);
+/// Outages that follow each other sooner are how the node runs, and its rounds must allow for them.
+const OUTAGES_RECUR_WITHIN: Duration = Duration::from_secs(10);
 /// Quicker syncs leave a client the time for a second round after the first.
 const SLOW_SYNC: Duration = Duration::from_secs(1);
 /// A node counts as current for this long after it proposed a write that it has since applied.
@@ -35,8 +39,14 @@ const CURRENT_FOR: Duration = Duration::from_millis(50);
 pub struct Slack {
     slowest: Duration,
     forgotten_at: Duration,
-    /// When the node was last paused or had no leader.
-    outage_ended: Duration,
+    outage: Option<Outage>,
+}
+
+/// The last time for which the node was paused or had no leader.
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    ended: Duration,
+    is_isolated: bool,
 }
 
 /// For how long the leases that one round grants or renews may be acknowledged.
@@ -58,15 +68,20 @@ impl Slack {
 
     /// Call it before the round's answers are handed out, and again once they have had their turn.
     pub fn end_round(&mut self, round: AckDeadline, now: Duration) {
-        let since = round.proposed.max(self.outage_ended);
+        let isolated = self.outage.filter(|outage| outage.is_isolated);
+        let since = isolated.map_or(round.proposed, |outage| outage.ended.max(round.proposed));
         self.expect(now.saturating_sub(since), now);
     }
 
     /// The node has just woken from a pause, or has no leader. What a round has waited until now says
-    /// nothing of the next one, and slack for it would only keep a dead holder's lease. Outages that keep
-    /// coming show in the round trips that the node [expects](Self::expect).
+    /// nothing of the next one, and slack for it would only keep a dead holder's lease.
     pub fn note_outage(&mut self, now: Duration) {
-        self.outage_ended = now;
+        let is_isolated = self.outage.is_none_or(|last| {
+            let gap = now.saturating_sub(last.ended);
+            gap >= OUTAGES_RECUR_WITHIN || (gap < SAME_OUTAGE_WITHIN && last.is_isolated)
+        });
+        let ended = now;
+        self.outage = Some(Outage { ended, is_isolated });
     }
 
     /// Takes the time of a round, or of something that no round can be quicker than.
@@ -169,7 +184,7 @@ mod tests {
     }
 
     #[test]
-    fn an_outage_adds_no_slack() {
+    fn an_outage_adds_no_slack_unless_another_came_shortly_before() {
         let mut slack = Slack::default();
         let mut slack_after_outage_at = |start: u32| {
             let round = slack.begin_round(start * MS);
@@ -178,7 +193,8 @@ mod tests {
             slack.begin_round((start + 3100) * MS).slack
         };
         assert_eq!(slack_after_outage_at(0), 200 * MS);
-        assert_eq!(slack_after_outage_at(4000), 200 * MS);
+        assert_eq!(slack_after_outage_at(4000), MOST_SLACK);
+        assert_eq!(slack_after_outage_at(20_000), 200 * MS);
     }
 
     #[test]
