@@ -14,7 +14,16 @@ The scripts ran on `16f04d25`, on three or four cores of a busy machine.
 
 **scale-1's model is harsher than the real run.** It withholds 45 to 85% of each replica's link, as it does for the 200,000 that pass. With 10 to 68%, which is
 the range of CPU that the real hosts withheld, three seeds lose no session, and all are ready with a p99 of 49 to 55 s. The model has no compaction and drops no packets.
-So the test shows the failure's signs, and may not share its cause. Real processes were not tried at a small scale.
+So the test shows the failure's signs, and may not share its cause.
+
+**Real processes lost no session at a small scale.** The drill started 4,000 instances over 15 s behind eight replicas, whose links dropped packets. Six links lacked 12% of their rate,
+one 50% and one 68%. No CPU was withheld. That script was not kept.
+
+| A full link | Compaction | Result |
+|---|---|---|
+| 6 MB/s | None | Passed, with two seeds |
+| 6 MB/s | Every 1.5 s | Passed, after 7,564 retries for compacted history |
+| 3 MB/s | Every 1.5 s | 16,028 such retries. Four instances were not ready after 60 s |
 
 **K28 shows briefly.** The lowest rates probably come during a node's first checkpoint, which it assumes to take 5 s. Three voters under a flood of 45 s
 were never held below half of their peak for a whole second, in one run.
