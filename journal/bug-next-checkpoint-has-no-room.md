@@ -41,6 +41,21 @@ full: in the script of disks-1 all those of 27 MiB are. Apply reads two lengths 
 **Scripts.** On a busy machine that of disks-2 did not fail on 0.4.0, in three runs with its disk of 600 MiB. A copy that
 runs for 300 s, and not 120, failed with disks of 700 and 800 MiB.
 
+That copy has a fault of its own. It stops renewing after a million calls, and takes the silence for a stall. So it
+reported the bug after the fix too, at 278 s. With a disk of 700 MiB:
+
+| Build | The script | Result |
+|---|---|---|
+| Fixed | Stops at a million calls | "Stalls" at that very call. A new renewal is acknowledged, without a restart |
+| Fixed | Goes on to 1,150,000 | No stall in two runs. The longest wait was 0.7 s |
+| 0.4.0 | Goes on to 1,150,000 | No stall in one run, on a busy machine |
+
+So the copy's failures on 0.4.0 may have been that fault too. The evidence for the bug is the first report, in which no
+byte was free and a deletion failed after a restart, and the tests below.
+
+The frequent checkpoints of those runs are no loop. A lone renewal takes 4 KiB of log, and a full disk calls for a
+checkpoint, with its whole index, after each 16 MiB: 386,000 renewals made 98.
+
 **Tests,** in `crates/node/tests/cluster/space.rs`:
 - `values_that_puts_keep_leave_a_way_out_of_a_full_disk`
 - `puts_leave_room_for_kept_values_and_for_the_growth_of_the_index`
