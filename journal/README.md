@@ -553,3 +553,4 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Go and Java took a reset stream for a rejection](bug-reset-counted-as-rejection.md)
 - [Tidewater's own watches end at an import (open)](bug-watches-end-at-an-import.md)
 - [A founder that is back on an empty disk blocks `takeover --abandon` (open)](bug-wiped-founder-blocks-abandon.md)
+- [100,000 fresh seeds for 0.5.0, and the finds again](fresh-seeds-format-6.md)

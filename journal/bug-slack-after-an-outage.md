@@ -8,7 +8,7 @@
 
 An abandoned lease of 8 s that was renewed across a cut of 2.7 s, on a node that then died, lasted 14.3 s. It now lasts 9.5 s.
 
-**Tried, and undone.** Every outage was left out. A node that ran in bursts shorter than a round then never asked for enough: it committed puts, and acknowledged no renewal in 30 s, against 15 (0.4/fix14-4). So recurring outages still lengthen its leases.
+**Tried, and undone.** Every outage was left out. A node that ran in bursts shorter than a round then never asked for enough: it committed puts, and acknowledged no renewal in 30 s, against 15 (0.4/fix14-4). So recurring outages still lengthen its leases: after two spells without a leader, one of 8 s lasted 14.0 s (0.4/final-1).
 
 **Cost.** If rounds really are slow after an outage, a renewal is made once more.
 

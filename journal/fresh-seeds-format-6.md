@@ -1,0 +1,23 @@
+# 100,000 fresh seeds for 0.5.0, and the finds again
+
+## The simulator
+
+Seeds 91,000,000 to 91,099,999 ran on `01357114`. **99,999 passed, in 783 simulated hours, and one failed.** On `4076fb4b`, 150 seeds from 92,000,000 passed in each of the 30 other scenarios.
+
+Seed 91051521 failed with "lost a log that no fault took". Its trace shows that a fault had taken it: the node's data folder was wiped, and its log was then rolled back to an empty one. The node came back as a new incarnation, which is the safe choice, and the simulator expected the old one. Why it did was not traced, and the check is unchanged.
+
+## The finds of 0.4.0
+
+187 cases of the first testers' scripts ran on `01357114`, some with the flags that founding, restores and takeovers now need. 183 passed, two of them only on a second run. The eight largest were left out.
+
+| Still showed | Outcome |
+|---|---|
+| 0.4/load-7, 0.4/discovery-18 | Known issues |
+| 0.4/python-16 | Fixed in a later commit |
+| 0.4/disks-2 | [A fault of the script](bug-next-checkpoint-has-no-room.md) |
+
+The recorder's rule for dead waiters passed with `long_narrow`, `full` and `mix`. Those two runs, on a very busy machine whose clock was stepped, failed other rules: six leases expired late, two writes took 8.95 s against 8.9, one waiter was not woken for 7 s, and dates were off. They were not traced.
+
+## Leads in discovery
+
+The resolver names the leader of an election whose name ends in a slash. With 200 `register --from` of 200 files each, on three nodes, it listed all 40,000 within 4 s and held none. SIGHUP stops it, as its page now says.
