@@ -21,3 +21,9 @@ The recorder's rule for dead waiters passed with `long_narrow`, `full` and `mix`
 ## Leads in discovery
 
 The resolver names the leader of an election whose name ends in a slash. With 200 `register --from` of 200 files each, on three nodes, it listed all 40,000 within 4 s and held none. SIGHUP stops it, as its page now says.
+
+## The recorded check
+
+Nine recorded runs on `305a4690`, the last change to the product, made 2.0 million calls and timed 34,725 expiries, under 158 faults. Eight passed. One, with long round trips, failed the rule for dead waiters three times. There a clone had reset the clients' connections unseen by the real node, which seems to have granted their locks, as [it may](../docs/compatibility.md#leases-locks-and-elections). The same run with new faults passed.
+
+The runs that time expiries check only that none is early. Some were 6.6 to 8.2 s late, beside a cut or a node that kept pausing. That fits [the slack](bug-slack-after-an-outage.md), and was not traced.
