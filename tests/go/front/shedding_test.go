@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
@@ -90,6 +91,48 @@ func TestCutOffNodeRefusesALoginAndDoesNotTimeItOut(t *testing.T) {
 	for range 2 {
 		_, err = auth.Authenticate(r.ctx, login)
 		require.ErrorContains(t, err, refusedText)
+	}
+}
+
+// That client repeats a login until it reaches the one node that serves, and gives the stream to the next.
+func TestSessionsThatLogInLeaveTheNodesThatAreCutOff(t *testing.T) {
+	r := newSerialRig(t, cluster.Config{Size: 5, Flags: []string{"--bcrypt-cost=4"}})
+	leader, followers := r.roles()
+	r.enableAuth()
+	const sessionTTL = 10
+	var sessions []<-chan *clientv3.LeaseKeepAliveResponse
+	var watches []clientv3.WatchChan
+	logIn := func(known ...*cluster.Node) *clientv3.Client {
+		client, err := clientv3.New(clientv3.Config{
+			Endpoints: cluster.Endpoints(known), Username: "root", Password: "secret", Logger: zap.NewNop(),
+		})
+		r.must(err)
+		t.Cleanup(func() { client.Close() })
+		return client
+	}
+	for i := range 16 {
+		client := logIn(append([]*cluster.Node{leader}, followers[:1+i%2]...)...)
+		watch := client.Watch(r.ctx, "watched", clientv3.WithCreatedNotify())
+		require.True(t, (<-watch).Created)
+		lease, err := client.Grant(r.ctx, sessionTTL)
+		r.must(err)
+		session, err := client.KeepAlive(r.ctx, lease.ID)
+		r.must(err)
+		require.NotNil(t, <-session) // The client gives its first renewal only 5 s.
+		sessions, watches = append(sessions, session), append(watches, watch)
+	}
+
+	r.Partition(followers[:2], cluster.Except(r.Nodes(), followers[:2]...))
+	revision := r.put(logIn(leader), "watched", "")
+	for _, session := range sessions {
+		for isLater := false; !isLater; {
+			renewal := <-session
+			require.NotNil(t, renewal, "a client gave its session up")
+			isLater = renewal.Revision >= revision
+		}
+	}
+	for _, watch := range watches {
+		require.Len(t, (<-watch).Events, 1)
 	}
 }
 

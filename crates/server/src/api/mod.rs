@@ -186,11 +186,14 @@ async fn admit(call: &Call) -> Result<(), Status> {
         let patience = START_PATIENCE.saturating_sub(shard.service_age());
         let _ = Box::pin(tokio::time::timeout(patience, started)).await;
     }
+    let is_cut_off = call.connection.trouble() == Some(Trouble::CutOff);
+    if is_cut_off && call.follows_login {
+        call.connection.leave_rotation();
+    }
     if lacks_required_leader(call) {
         return Err(errors::NO_LEADER);
     }
     let start = &call.connection.start;
-    let is_cut_off = call.connection.trouble() == Some(Trouble::CutOff);
     match call.method {
         // Its handler refuses it unless it is serializable, and that must not wait in line.
         method if is_cut_off && kv::may_be_serializable(method) => {}

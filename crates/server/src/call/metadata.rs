@@ -7,6 +7,7 @@ use tidewater_watch::Resumption;
 use tidewater_wire::{Code, Status};
 
 const TIMEOUT: HeaderName = HeaderName::from_static("grpc-timeout");
+const API_VERSION: HeaderName = HeaderName::from_static("client-api-version");
 const MAX_TIMEOUT_DIGITS: usize = 8;
 const BAD_TIMEOUT: Status = Status::constant(
     Code::InvalidArgument,
@@ -67,6 +68,11 @@ pub(super) fn resumption(headers: &HeaderMap, on_gateway: bool) -> Resumption {
 pub(super) fn moves_unnoticed(headers: &HeaderMap) -> bool {
     let agent = headers.get(USER_AGENT);
     agent.is_none_or(|agent| agent.to_str().is_ok_and(|agent| agent.contains("grpc-go/")))
+}
+
+/// Only etcd's own Go client says which version of the API it speaks.
+pub(super) fn is_etcds_go_client(headers: &HeaderMap) -> bool {
+    headers.contains_key(API_VERSION)
 }
 
 #[cfg(test)]

@@ -62,6 +62,8 @@ pub(crate) struct Call {
     pub resumption: Resumption,
     /// A stream of renewals whose client is known to take up its session and watches on another node.
     pub is_movable: bool,
+    /// A stream whose client logs in before it opens one, and so has just been served by some node.
+    pub follows_login: bool,
     /// Found once, so that a long call outlives its token's few minutes.
     caller: OnceCell<Caller>,
     has_proposed: Cell<bool>,
@@ -90,6 +92,9 @@ impl Call {
             came_at: connection.arrival.date(),
             connection,
             method,
+            follows_login: matches!(method, Method::LeaseKeepAlive | Method::Watch)
+                && token.is_some_and(|token| !token.is_empty())
+                && metadata::is_etcds_go_client(headers),
             token: token.map(|value| Bytes::copy_from_slice(value.as_bytes())),
             on_gateway: names.are_gateways,
             require_leader: require_leader.is_some_and(|value| value == "true"),

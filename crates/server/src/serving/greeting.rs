@@ -5,11 +5,13 @@
 //! client's turn. A client that sends a request without waiting for them, as probes and
 //! `tidewater status` do, has chosen this node already, and is greeted at once.
 
-use std::io;
+use std::{io, net::IpAddr};
 
 use bytes::BytesMut;
-use tokio::io::AsyncReadExt;
+use tidewater_flow::starts::shedding::Trouble;
+use tokio::{io::AsyncReadExt, time::timeout_at};
 
+use super::shedding::trouble_of;
 use crate::front::{
     connection::socket::Io,
     scheduling::connection_admission::Start,
@@ -26,6 +28,7 @@ const MAX_EARLY_BYTES: usize = 4 << 10;
 pub(super) async fn withhold(
     shard: &Shard,
     start: &Start,
+    host: IpAddr,
     io: &mut dyn Io,
     received: &mut BytesMut,
 ) -> io::Result<()> {
@@ -38,6 +41,11 @@ pub(super) async fn withhold(
         Ok(())
     };
     let its_turn = async {
+        if let Some(until) = shard.server.shunned_hosts.until(host) {
+            let mut health = shard.node().health();
+            let rejoined = health.wait_for(|health| trouble_of(health) != Some(Trouble::CutOff));
+            let _ = timeout_at(until.into(), rejoined).await;
+        }
         if shard.is_recovering() {
             (shard.service_becomes(|service| service != Service::NotCurrent)).await;
         }

@@ -130,9 +130,15 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
         };
     let http2 = received.starts_with(HTTP2_START);
     if http2
-        && Box::pin(greeting::withhold(&shard, &start, &mut *io, &mut received))
-            .await
-            .is_err()
+        && Box::pin(greeting::withhold(
+            &shard,
+            &start,
+            address.ip(),
+            &mut *io,
+            &mut received,
+        ))
+        .await
+        .is_err()
     {
         return;
     }

@@ -20,7 +20,7 @@ const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// Clients that are up and that one sweep moves without need. Their watches must catch up elsewhere.
 const MOVES_PER_SWEEP: usize = 200;
 
-fn trouble_of(health: &Health) -> Option<Trouble> {
+pub(super) fn trouble_of(health: &Health) -> Option<Trouble> {
     match (health.shedding, health.leader) {
         _ if health.cut_off => Some(Trouble::CutOff),
         // A node that is starting or behind greets nobody and refuses every call already.

@@ -1,7 +1,7 @@
 //! Sending one connection's client to another node. [`tidewater_flow::starts::shedding`] has the rules
 //! for new clients.
 //!
-//! The connection itself stays open. So a client that knows no other node needs no new handshake, and
+//! As a rule the connection stays open. So a client that knows no other node needs no new handshake, and
 //! nor does etcd's Go client, which has a connection to every node already.
 
 use std::{
@@ -92,6 +92,15 @@ impl Connection {
         let shedder = &mut self.shard.scheduling.flow().starts.shedder;
         (self.moves_unnoticed() && shedder.allows_departure(Instant::now()))
             .then(|| self.hint_to_leave())
+    }
+
+    /// Has the client dial again, and [wait](crate::resources::shunned_hosts) for its greeting.
+    pub fn leave_rotation(&self) {
+        let shedder = &mut self.shard.scheduling.flow().starts.shedder;
+        if shedder.allows_departure(Instant::now()) {
+            (self.shard.server.shunned_hosts).add(self.credentials.address.ip());
+            self.wind_down();
+        }
     }
 
     fn hint_to_leave(&self) -> Duration {
