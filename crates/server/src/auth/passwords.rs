@@ -43,7 +43,7 @@ const MAX_HOST_PENALTY: u32 = 8;
 /// A refusal waits this long, or Go's client would spend its hundred attempts at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 
-/// How long the wait of one right password stands for those behind it.
+/// How long one right password stands for those behind it.
 const WAIT_COUNTS_FOR: Duration = Duration::from_secs(1);
 
 const TOO_LONG: Status = Status::constant(
@@ -69,8 +69,14 @@ struct Memory {
     by_host: HashMap<IpAddr, u32>,
     by_connection: HashMap<SocketAddr, u32>,
     counting_since: Instant,
-    /// When a check last found a right password, and how long it had waited for a thread.
-    last_right: Option<(Instant, Duration)>,
+    rush: Option<Rush>,
+}
+
+/// A time in which checks keep finding right passwords, and the queue is never seen empty.
+#[derive(Clone, Copy)]
+struct Rush {
+    began: Instant,
+    lapses: Instant,
 }
 
 enum Lookup {
@@ -87,7 +93,7 @@ impl Passwords {
             by_host: HashMap::new(),
             by_connection: HashMap::new(),
             counting_since: Instant::now(),
-            last_right: None,
+            rush: None,
         };
         let cores = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
         Ok(Self {
@@ -129,13 +135,14 @@ impl Passwords {
         self.pool.queued()
     }
 
-    /// How long real users now wait to log in. A session may be waiting to renew behind that.
+    /// How long real users may have been waiting to log in. A session may be waiting to renew behind that.
     ///
-    /// Guesses cannot keep this up, since a right password is checked only once.
+    /// One that gives up and tries again has waited for longer than any of its attempts. Guesses
+    /// cannot keep this up, since a right password is checked only once.
     pub fn lag(&self, now: Instant) -> Duration {
-        let last_right = self.memory.lock().last_right;
-        let recent = last_right.filter(|(at, _)| now < *at + WAIT_COUNTS_FOR && self.queued() > 0);
-        recent.map_or(Duration::ZERO, |(_, waited)| waited)
+        let (is_empty, mut memory) = (self.queued() == 0, self.memory.lock());
+        memory.rush.take_if(|rush| is_empty || now >= rush.lapses);
+        (memory.rush).map_or(Duration::ZERO, |rush| now - rush.began)
     }
 
     fn look_up_or_start(&self, hash: &[u8], password: &[u8], from: SocketAddr) -> Lookup {
@@ -158,13 +165,15 @@ impl Passwords {
         let (hash, password) = (Bytes::copy_from_slice(hash), password.to_vec());
         let (shared_memory, asked) = (Arc::clone(&self.memory), Instant::now());
         let job = move || {
-            let waited = asked.elapsed();
             let right = str::from_utf8(&hash)
                 .is_ok_and(|hash| bcrypt::verify(password, hash).unwrap_or(false));
             let mut memory = shared_memory.lock();
             memory.remember(hash, fingerprint, right);
             if right {
-                memory.last_right = Some((Instant::now(), waited));
+                memory.rush = Some(Rush {
+                    began: memory.rush.map_or(asked, |rush| rush.began),
+                    lapses: Instant::now() + WAIT_COUNTS_FOR,
+                });
             }
             right
         };
@@ -288,6 +297,31 @@ mod tests {
             assert_eq!(passwords.lag(before) >= WAIT, counts);
             assert!(passwords.lag(Instant::now() + WAIT_COUNTS_FOR).is_zero());
         }
+    }
+
+    #[tokio::test]
+    async fn right_passwords_lag_from_the_first_of_them_until_the_queue_empties() {
+        let passwords = Passwords {
+            pool: Pool::start("test", 1, MAX_QUEUED).unwrap(),
+            ..Passwords::start().unwrap()
+        };
+        let (mut hashes, mut first_served) = (Vec::new(), None);
+        for _ in 0..3 {
+            hashes.push(passwords.hash("right".into(), 4).await.unwrap());
+        }
+        for hash in &hashes {
+            assert_eq!(passwords.verify(hash, "right", FROM).await, Ok(true));
+            first_served.get_or_insert_with(Instant::now);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let _busy = (passwords.pool).submit(Rank(0), move || released.recv());
+        let behind = passwords.pool.submit(Rank(1), || ());
+        let last = passwords.memory.lock().rush.unwrap().lapses - WAIT_COUNTS_FOR;
+        assert!(passwords.lag(last) >= last - first_served.unwrap());
+        drop(release);
+        behind.await.unwrap();
+        assert!(passwords.lag(last).is_zero());
     }
 
     #[test]
