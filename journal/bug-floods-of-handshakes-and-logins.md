@@ -35,14 +35,30 @@ started, or something cheaper to guess at would have to be on its disk. A queue 
 
 **Test:** `only_right_passwords_that_wait_with_others_behind_them_count_as_lag`.
 
-## Logins that give up and try again (core-69, open)
+## Logins that give up and try again (core-69)
 
 **Found by** a tester of the fix above.
 
-**How it shows.** After a restart, users who give up a login after 1 s and try again lose their leases of 8 s: 76 to 88 of 200 in three runs. Patient ones lost none.
+**How it showed.** After a restart, users who give up a login after 1 s and try again lost their leases of 8 s: 76 to 88 of 200 in three runs, and 28 in a later one. Patient ones lost none.
 
-**Cause, from reading.** `Passwords::lag` is the wait of one attempt. A cancelled one is dropped, so no wait reaches the 2 s at which the lease clock slows.
+**Cause.** `Passwords::lag` was the wait of one attempt. A cancelled one is dropped, so no wait reached the 2 s at which the lease clock slows.
 
-**Not tried.** The lag could be the time for which right passwords have had others queued behind them, without a break.
+**Fix.** The lag is the time for which right passwords have kept coming, at least one a second, with the queue never seen empty. The same users then lost none.
 
-**Script:** `tests/known-bugs/impatient_logins_lose_sessions.py`.
+**Test:** `right_passwords_lag_from_the_first_of_them_until_the_queue_empties`.
+
+Both scripts had stopped measuring this. Since a lease without keys is closed to other tenants, their users could not renew root's leases at all. They were given the root role for these runs.
+
+## A queue of over four TTLs (0.4/M22)
+
+**How it showed.** 800 users took 60 s to log in on one thread, and 432 lost their leases of 8 s.
+
+**Cause.** The clock ran at a quarter of its speed, however long the wait had been.
+
+**Fix.** A front end that is over 4 s behind asks for as many times as long as it is seconds behind, up to 64. So the clock moves about 3 s in the first minute, and a session of 8 s outlasts a queue of about three minutes. The same users took 70 s, and lost none. A stop was not chosen, since one hung thread on a sole node would then keep every dead lock.
+
+**Cost.** Dead holders' leases wait too, as they do while most nodes have a hung client thread.
+
+**What is left.** etcd's Go client gives a session up by itself after one TTL. A queue on only a few nodes holds the clock only by its budget.
+
+**Test:** `it_runs_the_slower_the_longer_clients_have_waited_in_most_front_ends`.

@@ -21,6 +21,7 @@ def add(user):
     node.send(
         "auth/user/add", {"name": user, "password": "pw"}, root, timeout=120
     ).getresponse().read()
+    node.must("auth/user/grant", {"user": user, "role": "root"}, root)
 
 
 def come_back(user, lease):

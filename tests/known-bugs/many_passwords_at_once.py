@@ -1,6 +1,7 @@
 """After a blackout, 400 users with passwords of their own log in to renew leases of 8 s.
 
-None should wait longer than that. Control: 10 users.
+None should wait longer than that, since etcd's Go client then gives up.
+Control: 10 users.
 """
 
 import time
@@ -17,6 +18,7 @@ root = node.login("root")
 
 def add(user):
     assert node.call("auth/user/add", {"name": user, "password": "pw"}, root, timeout=120)
+    node.must("auth/user/grant", {"user": user, "role": "root"}, root)  # The leases are root's.
 
 
 def come_back(user, lease):

@@ -58,6 +58,7 @@ fn a_fleet_behind_starved_replicas_gets_through() {
 }
 
 /// The tests above pass with half of this fleet, and with all of it on replicas that are not starved.
+/// It must keep its sessions, though it starts too slowly.
 #[test]
 #[should_panic = "the open bug scale-1"]
 fn a_fleet_of_400_000_behind_starved_replicas_gets_through() {
@@ -66,6 +67,7 @@ fn a_fleet_of_400_000_behind_starved_replicas_gets_through() {
         ..TENFOLD_BLIP.setting
     };
     let outcome = play(setting, Policy::SHIPPING);
+    assert_eq!(outcome.sessions_lost, 0, "{outcome}");
     assert!(
         STARVED.is_met_by(&outcome),
         "the open bug scale-1: {outcome}"

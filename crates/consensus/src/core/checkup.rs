@@ -40,7 +40,7 @@ impl Core {
         let (lag, timing) = (&mut self.monitors.lag, &self.timing.health);
         lag.note_renewal_delay(now, queued.max(read_lag), timing);
         lag.observe(now, is_current, timing);
-        self.loads.observe(now, lag.apply, is_current);
+        self.loads.observe(now, lag, is_current);
     }
 
     /// What any node finds in itself.

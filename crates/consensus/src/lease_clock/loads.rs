@@ -20,12 +20,13 @@ use tidewater_wire::NodeId;
 use super::apply_meter::ApplyMeter;
 use super::{Hold, Move, Stretch};
 use crate::ApplyTime;
-use crate::health::{LeaseHold, Report};
+use crate::health::{LagMonitor, LeaseHold, Report};
 use crate::proto::{Census, Load};
 use crate::timing::{LeaseClockTiming, Timing};
 
 /// A node that is far behind asks for this many times as long, and not for a stop: slow disks may keep
-/// every node that far behind for ever, and locks must still pass on.
+/// every node that far behind for ever, and locks must still pass on. If clients have waited in its front
+/// end for more seconds than this, it asks for that many times as long, so that their leases outlast the wait.
 const LAGGING_STRETCH: f64 = 4.0;
 /// A node that needs more than this many times what most do is sick, and does not set the pace.
 const SPREAD: u32 = 3;
@@ -40,10 +41,15 @@ pub struct Loads {
     has_clients_until: Duration,
     /// Until when this node counts, if it is not serving.
     shed_until: Duration,
+    /// Whether it had clients when it was last current.
+    had_clients: bool,
+    /// Until then it has lately applied something.
+    advances_until: Duration,
     /// Until then, the source that this replica has left may still be counting it.
     counted_elsewhere_until: Duration,
     apply: ApplyMeter,
     apply_lag: Duration,
+    front_end_lag: Duration,
     below: BTreeMap<NodeId, ReceivedLoad>,
     /// The replicas that the topology shows at other sources, and when each went there.
     elsewhere: BTreeMap<NodeId, Move>,
@@ -75,6 +81,9 @@ impl Loads {
 
     pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
         self.apply.record(now, time);
+        if !time.busy.is_zero() {
+            self.advances_until = now + self.timing.long_grace;
+        }
     }
 
     /// Whether this node cannot end leases as fast as they come due.
@@ -83,11 +92,12 @@ impl Loads {
     }
 
     /// Call it in each poll, before the loads are summed.
-    pub fn observe(&mut self, now: Duration, apply_lag: Duration, is_current: bool) {
-        self.apply_lag = apply_lag;
+    pub fn observe(&mut self, now: Duration, lag: &LagMonitor, is_current: bool) {
+        (self.apply_lag, self.front_end_lag) = (lag.apply, lag.front_end);
         if is_current {
-            let has_clients = now < self.has_clients_until;
-            self.shed_until = now + self.timing.shed_clients_count_for * u32::from(has_clients);
+            self.had_clients = now < self.has_clients_until;
+            self.shed_until =
+                now + self.timing.shed_clients_count_for * u32::from(self.had_clients);
         }
     }
 
@@ -177,6 +187,10 @@ impl Loads {
         match (!own.needs(LeaseHold::StopIfMost), now < self.shed_until) {
             (_, true) => census.count(self.own_stretch(own), 1),
             (true, false) => census.idle += 1,
+            // It is outrun, not hung. Its clients may still be looking for one of the few that serve.
+            (false, false) if self.had_clients && now < self.advances_until => {
+                census.count(Stretch::of(LAGGING_STRETCH), 1);
+            }
             (false, false) => {}
         }
         for report @ ReceivedLoad { load, at, .. } in self.below.values() {
@@ -241,7 +255,8 @@ impl Loads {
         } else if own.needs(LeaseHold::Ignore) {
             Stretch::AT_EASE
         } else if own.needs(LeaseHold::SlowDown) {
-            Stretch::of(self.apply.need(self.apply_lag).max(1.0) * LAGGING_STRETCH)
+            let for_apply = self.apply.need(self.apply_lag).max(1.0) * LAGGING_STRETCH;
+            Stretch::of(for_apply.max(self.front_end_lag.as_secs_f64()))
         } else {
             Stretch::of(self.apply.need(self.apply_lag))
         }

@@ -202,6 +202,18 @@ const BUDGET_IN_30_S: Duration = Duration::from_millis(8500);
 /// The most that a spent budget can hold in 5 s, which is a fifth of that time, and two ticks.
 const REFILL_IN_5_S: Duration = Duration::from_millis(1100);
 
+/// As behind a queue of passwords. A session of 8 s has 5.3 s left when its renewal is due.
+#[test]
+fn it_runs_the_slower_the_longer_clients_have_waited_in_most_front_ends() {
+    let (mut cluster, mut waited) = (settled(), Duration::ZERO);
+    let lost = lost_in(&mut cluster, 120 * SECOND, |cluster| {
+        waited += 100 * MS;
+        report(cluster, &[1, 2, 3, 4, 5], 3, waited);
+    });
+    let run = 120 * SECOND - lost;
+    assert!((3 * SECOND..5300 * MS).contains(&run), "{run:?}");
+}
+
 #[test]
 fn it_runs_at_a_quarter_for_free_while_most_nodes_are_far_behind() {
     let mut cluster = Cluster::with_two_tiers(8);
@@ -334,6 +346,33 @@ fn replicas_that_have_sent_their_clients_away_count_for_twenty_seconds() {
     }
     let lost = lost_in(&mut cluster, 60 * SECOND, with_clients);
     assert!((21 * SECOND..23 * SECOND).contains(&lost), "{lost:?}");
+}
+
+#[test]
+fn replicas_that_are_outrun_then_count_as_far_behind_if_they_had_clients() {
+    for (outrun, had_clients, is_slowed) in [(5, true, true), (4, true, false), (5, false, false)] {
+        let mut cluster = Cluster::with_two_tiers(8);
+        let nodes = replicas(8);
+        let (behind, others) = nodes.split_at(outrun);
+        let serve = |cluster: &mut Cluster| {
+            let with_clients = if had_clients { &nodes } else { others };
+            report(cluster, with_clients, 0, Duration::ZERO);
+            for &id in behind {
+                let time = ApplyTime {
+                    busy: 100 * MS,
+                    ..ApplyTime::default()
+                };
+                let now = cluster.now;
+                cluster.core(id).report_apply(time, now);
+            }
+        };
+        lost_in(&mut cluster, SECOND, serve);
+        (behind.iter()).for_each(|&id| cluster.node(id).apply_stalled = true);
+        lost_in(&mut cluster, 25 * SECOND, serve);
+        let lost = lost_in(&mut cluster, 20 * SECOND, serve);
+        let expected = 15 * SECOND * u32::from(is_slowed);
+        assert!(lost.abs_diff(expected) < 200 * MS, "{outrun}: {lost:?}");
+    }
 }
 
 #[test]

@@ -251,7 +251,7 @@ impl Node {
         if self.sessions > 0 {
             self.loads.note_clients(now);
         }
-        self.loads.observe(now, self.lag.apply, is_current);
+        self.loads.observe(now, &self.lag, is_current);
         self.health = (self.lag.symptoms(now)).with(Symptom::NotCurrent, !is_current);
     }
 
