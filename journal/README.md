@@ -554,3 +554,5 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Tidewater's own watches end at an import (open)](bug-watches-end-at-an-import.md)
 - [A founder that is back on an empty disk blocks `takeover --abandon` (open)](bug-wiped-founder-blocks-abandon.md)
 - [100,000 fresh seeds for 0.5.0, and the finds again](fresh-seeds-format-6.md)
+- [Logins steered streams to a cut-off node](bug-login-steered-streams.md)
+- [Replicas that stayed behind stopped holding the lease clock](bug-outrun-replicas-stopped-counting.md)
