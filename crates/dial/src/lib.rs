@@ -21,7 +21,7 @@ use std::{
 pub use knock::{KNOCK_AFTER, KNOCK_PATIENCE, KnockBudget, find_stand_in, knock};
 pub use listen::{bind, listen};
 pub use places::{Place, Places};
-pub use resolver::resolve;
+pub use resolver::{resolve, resolve_or_recall};
 use tokio::{
     net::{TcpSocket, TcpStream},
     task::JoinSet,
@@ -45,6 +45,7 @@ pub async fn connect(
         stagger: STAGGER,
         after: None,
         knocks: None,
+        recalls: false,
     };
     race.connect(host, port, |stream| ready(Ok(stream))).await
 }
@@ -62,6 +63,8 @@ pub struct Race {
     pub after: Option<SocketAddr>,
     /// With a budget, an address loses the rest of its head start if it fails a [`knock`] that another passes.
     pub knocks: Option<Arc<KnockBudget>>,
+    /// Whether a name's last addresses are [recalled](resolve_or_recall).
+    pub recalls: bool,
 }
 
 impl Race {
@@ -76,7 +79,7 @@ impl Race {
     where
         Greeting: Future<Output = io::Result<T>> + Send,
     {
-        let addresses = alternate_families(resolve(host).await?, port);
+        let addresses = alternate_families(self.resolve(host).await?, port);
         match addresses[..] {
             [only] => greet(attempt(only, self.bind, self.limit).await?).await,
             _ => self.run(addresses, greet).await,
@@ -85,10 +88,17 @@ impl Race {
 
     /// Knocks on the address with which a race would begin.
     pub async fn knock(self, host: &str, port: u16) -> bool {
-        let addresses = alternate_families(resolve(host).await.unwrap_or_default(), port);
+        let addresses = alternate_families(self.resolve(host).await.unwrap_or_default(), port);
         match self.in_order(addresses).front() {
             Some(&first) => knock(first, self.bind).await,
             None => false,
+        }
+    }
+
+    async fn resolve(&self, host: &str) -> io::Result<Vec<SocketAddr>> {
+        match self.recalls {
+            true => resolve_or_recall(host).await,
+            false => resolve(host).await,
         }
     }
 
@@ -192,6 +202,7 @@ mod tests {
             stagger: STAGGER,
             after: None,
             knocks: None,
+            recalls: false,
         }
     }
 

@@ -4,25 +4,32 @@
 //! give up. An answer that was slow to come serves for a while, as a new one is fetched. So whoever
 //! tries again gets further, however short its patience. A quick resolver is in effect asked each
 //! time, and a changed address is seen at once.
+//!
+//! A client also [recalls](resolve_or_recall) a name's last addresses while its name server is down.
 
 use std::{
     collections::BTreeMap,
     io,
     net::{IpAddr, SocketAddr, ToSocketAddrs},
+    pin::pin,
     thread,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 
 /// An answer serves for this many times as long as it took, up to [`LONGEST_REUSE`].
 const REUSE_FACTOR: u32 = 10;
 const LONGEST_REUSE: Duration = Duration::from_secs(30);
+/// How long a caller that knows a name's last addresses waits for new ones.
+const RECALL_AFTER: Duration = Duration::from_secs(1);
+/// The texts of `EAI_AGAIN` in glibc and musl, which is all that the standard library keeps of it.
+const NO_NAME_SERVER: [&str; 2] = ["Temporary failure in name resolution", "Try again"];
 
 type Outcome = Result<Vec<SocketAddr>, String>;
 
-/// Holds only names that are being looked up, or whose answers still serve.
+/// Holds only names that are being looked up, whose answers still serve, or that may be recalled.
 static NAMES: Mutex<BTreeMap<String, Name>> = Mutex::new(BTreeMap::new());
 
 #[derive(Default)]
@@ -30,14 +37,41 @@ struct Name {
     running: Option<watch::Receiver<Option<Outcome>>>,
     /// The last answer, and until when it serves.
     answer: Option<(Vec<SocketAddr>, Instant)>,
+    /// The last addresses, until a name server says that there are none. Another server may have them then.
+    last: Option<Vec<SocketAddr>>,
+    may_be_recalled: bool,
 }
 
 /// The addresses of a name or a literal, in the resolver's order and with port 0.
 pub async fn resolve(host: &str) -> io::Result<Vec<SocketAddr>> {
-    resolve_with(host, |host| Ok((host, 0).to_socket_addrs()?.collect())).await
+    resolve_with(host, ask_the_system).await
+}
+
+/// As [`resolve`], but gives the last addresses if the name server fails or is silent.
+pub async fn resolve_or_recall(host: &str) -> io::Result<Vec<SocketAddr>> {
+    recall_with(host, ask_the_system).await
 }
 
 type LookUp = fn(&str) -> io::Result<Vec<SocketAddr>>;
+
+fn ask_the_system(host: &str) -> io::Result<Vec<SocketAddr>> {
+    Ok((host, 0).to_socket_addrs()?.collect())
+}
+
+async fn recall_with(host: &str, look_up: LookUp) -> io::Result<Vec<SocketAddr>> {
+    let mut fresh = pin!(resolve_with(host, look_up));
+    if host.parse::<IpAddr>().is_ok() {
+        return fresh.await;
+    }
+    (NAMES.lock().entry(host.to_owned()).or_default()).may_be_recalled = true;
+    let outcome = timeout(RECALL_AFTER, &mut fresh).await;
+    let last = NAMES.lock().get(host).and_then(|name| name.last.clone());
+    match (outcome, last) {
+        (Ok(Err(_)) | Err(_), Some(last)) => Ok(last),
+        (Ok(outcome), _) => outcome,
+        (Err(_), None) => fresh.await,
+    }
+}
 
 async fn resolve_with(host: &str, look_up: LookUp) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = host.parse::<IpAddr>() {
@@ -47,7 +81,7 @@ async fn resolve_with(host: &str, look_up: LookUp) -> io::Result<Vec<SocketAddr>
         let (mut names, now) = (NAMES.lock(), Instant::now());
         names.retain(|_, name| {
             name.answer.take_if(|(_, until)| *until <= now);
-            name.answer.is_some() || name.running.is_some()
+            name.answer.is_some() || name.running.is_some() || name.may_be_recalled
         });
         let name = names.entry(host.to_owned()).or_default();
         let running = match &name.running {
@@ -81,8 +115,13 @@ fn start(host: String, look_up: LookUp) -> io::Result<watch::Receiver<Option<Out
             let mut names = NAMES.lock();
             let name = names.entry(host).or_default();
             name.running = None;
-            if let Ok(addresses) = &outcome {
-                name.answer = Some((addresses.clone(), until));
+            match &outcome {
+                Ok(addresses) => {
+                    name.answer = Some((addresses.clone(), until));
+                    name.last = Some(addresses.clone());
+                }
+                Err(cause) if NO_NAME_SERVER.iter().any(|text| cause.ends_with(text)) => {}
+                Err(_) => name.last = None,
             }
             sender.send_replace(Some(outcome));
         })?;
@@ -92,8 +131,6 @@ fn start(host: String, look_up: LookUp) -> io::Result<watch::Receiver<Option<Out
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
-
-    use tokio::time::timeout;
 
     use super::*;
 
@@ -117,6 +154,36 @@ mod tests {
             };
             timeout(Duration::from_secs(30), retrying).await.unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn addresses_outlast_their_name_server_but_not_their_name() {
+        const HOST: &str = "kept.test";
+        static SILENCE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let ask = async |look_up: LookUp| {
+            while NAMES
+                .lock()
+                .get(HOST)
+                .is_some_and(|it| it.running.is_some())
+            {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            NAMES.lock().entry(HOST.into()).or_default().answer = None;
+            recall_with(HOST, look_up).await.ok()
+        };
+        let down: LookUp = |_| Err(io::Error::other(format!("lookup: {}", NO_NAME_SERVER[0])));
+        assert_eq!(ask(down).await, None);
+        let found = ask(|_| Ok(vec![([127, 0, 0, 1], 0).into()])).await;
+        assert!(found.is_some());
+        assert_eq!(ask(down).await, found);
+        let slow_denial: LookUp = |_| {
+            drop(SILENCE.blocking_lock());
+            Err(io::Error::other("Name or service not known"))
+        };
+        let silence = SILENCE.lock().await;
+        assert_eq!(ask(slow_denial).await, found);
+        drop(silence);
+        assert_eq!(ask(down).await, None);
     }
 
     #[tokio::test]

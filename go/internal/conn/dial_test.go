@@ -45,6 +45,28 @@ func TestEachAddressOfANameMustGreet(t *testing.T) {
 	require.Equal(t, []string{live.Addr().String(), paused.Addr().String()}, hosts)
 }
 
+func TestHostsOutlastTheirNameServerButNotTheirName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, known := NewRouter(t.Context(), Options{}), []string{"127.0.0.1:2379"}
+		ask := func(delay time.Duration, hosts []string, err error) []string {
+			r.lookUp = func(context.Context, string) ([]string, error) {
+				time.Sleep(delay)
+				return hosts, err
+			}
+			found, _ := r.resolve(t.Context(), "store.test:2379")
+			time.Sleep(delay)
+			synctest.Wait()
+			return found
+		}
+		down := &net.DNSError{IsTemporary: true}
+		require.Empty(t, ask(0, nil, down))
+		require.Equal(t, known, ask(2*recallAfter, known, nil))
+		require.Equal(t, known, ask(0, nil, down))
+		require.Equal(t, known, ask(2*recallAfter, nil, &net.DNSError{IsNotFound: true}))
+		require.Empty(t, ask(0, nil, down))
+	})
+}
+
 func TestAPauseEndsBeforeASessionFallsIntoDoubt(t *testing.T) {
 	r := NewRouter(t.Context(), Options{})
 	r.CountSession(func() time.Duration { return time.Minute })
