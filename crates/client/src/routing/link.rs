@@ -11,7 +11,7 @@
 
 use std::{
     convert::Infallible,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -45,6 +45,8 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 
 const SILENT: Status = Status::constant(Code::Unavailable, "the node stopped answering");
 const CLOSED: Status = Status::constant(Code::Unavailable, "the connection was closed");
+const OTHER_CLUSTER: Status =
+    Status::constant(Code::Unavailable, "the connection leads to another cluster");
 
 /// Rises with each connection that a client makes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +76,8 @@ pub(crate) struct Link {
     /// Each repeat of a read that is out holds a clone.
     repeats: Arc<()>,
     answers: Mutex<Answers>,
+    /// The first that a reply has named.
+    cluster: OnceLock<u64>,
 }
 
 /// More repeats than this could fill a thin link, and keep the renewals waiting.
@@ -97,6 +101,7 @@ impl Link {
             renewed: Mutex::default(),
             repeats: Arc::default(),
             answers: Mutex::default(),
+            cluster: OnceLock::new(),
         })
     }
 
@@ -126,6 +131,14 @@ impl Link {
     pub fn note_answer(&self, sent: Instant) {
         if self.connection.is_proxied() {
             self.answers.lock().unwrap().note(sent);
+        }
+    }
+
+    /// A proxy may send new calls to another cluster, and leave open watches on the former. They find
+    /// that out when they resume.
+    pub fn note_cluster(&self, cluster: u64) {
+        if cluster != 0 && *self.cluster.get_or_init(|| cluster) != cluster {
+            self.leave(&OTHER_CLUSTER);
         }
     }
 

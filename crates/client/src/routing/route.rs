@@ -14,7 +14,8 @@ use std::{
 
 use bytes::Bytes;
 use http::HeaderValue;
-use tidewater_wire::{Code, Method, Status, errors};
+use prost::Message;
+use tidewater_wire::{Code, Method, Status, errors, pb};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout},
@@ -322,12 +323,25 @@ impl Route {
             }
             None => self.probing(replies.only()).await,
         };
-        reply.inspect(|_| self.note_answer(sent))
+        reply.inspect(|reply| {
+            self.note_answer(sent);
+            self.note_cluster(cluster_in(method, reply).unwrap_or(0));
+        })
     }
 
     pub fn expire_login(&self) {
         self.login_expired.store(true, Relaxed);
     }
+}
+
+/// Reads only the header, with which the reply to a call on keys begins.
+fn cluster_in(method: Method, reply: &[u8]) -> Option<u64> {
+    use Method::{DeleteRange, Put, Range, Txn};
+    const HEADER_TAG: &[u8] = &[0x0a];
+    let is_on_keys = matches!(method, Range | Put | DeleteRange | Txn);
+    let rest = reply.strip_prefix(HEADER_TAG).filter(|_| is_on_keys)?;
+    let header = pb::ResponseHeader::decode_length_delimited(rest).ok()?;
+    Some(header.cluster_id)
 }
 
 impl Deref for Route {

@@ -449,7 +449,9 @@ impl Group {
                 match next_reply(&mut line).await? {
                     (_, reply) if reply.created => {
                         let newest = &client.router.dialler.generation;
-                        break position.created(reply.header.unwrap_or_default(), newest);
+                        let header = reply.header.unwrap_or_default();
+                        route.note_cluster(header.cluster_id);
+                        break position.created(header, newest);
                     }
                     other => early.push_back(other),
                 }
