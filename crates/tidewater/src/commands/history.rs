@@ -59,7 +59,7 @@ pub async fn run(args: HistoryArgs) -> anyhow::Result<ExitCode> {
         let mut events = args.next_events(&client, &mut watch).await?;
         events.retain(|event| revision_of(event) <= last);
         is_empty &= events.is_empty();
-        print(&client, &events, &mut printer).await?;
+        print(&client, &events, args.prev, &mut printer).await?;
     }
     if is_empty {
         eprintln!("no changes");
@@ -123,7 +123,12 @@ impl HistoryArgs {
     }
 }
 
-async fn print(client: &Client, events: &[Event], printer: &mut Printer) -> anyhow::Result<()> {
+async fn print(
+    client: &Client,
+    events: &[Event],
+    with_previous: bool,
+    printer: &mut Printer,
+) -> anyhow::Result<()> {
     let same_revision = |a: &Event, b: &Event| revision_of(a) == revision_of(b);
     let revisions: Vec<_> = events.chunk_by(same_revision).collect();
     for some in revisions.chunks(REVISIONS_PER_CALL) {
@@ -135,7 +140,7 @@ async fn print(client: &Client, events: &[Event], printer: &mut Printer) -> anyh
         ensure!(reply.dates.len() == some.len(), "the reply lacks dates");
         for (events, date) in some.iter().zip(reply.dates) {
             for event in *events {
-                printer.record(|| text(event, date), || json(event, date))?;
+                printer.record(|| text(event, date, with_previous), || json(event, date))?;
             }
         }
     }
@@ -151,10 +156,10 @@ fn cause(date: Date) -> Option<&'static str> {
     }
 }
 
-fn text(event: &Event, date: Date) -> String {
+fn text(event: &Event, date: Date, with_previous: bool) -> String {
     let time = format_time(date.time).unwrap_or_else(|| "unknown time".into());
     let deletion = cause(date).unwrap_or("gone, cause unknown");
-    format!("{time}\t{}", event_line(event, deletion))
+    format!("{time}\t{}", event_line(event, deletion, with_previous))
 }
 
 fn json(event: &Event, date: Date) -> Value {

@@ -73,7 +73,7 @@ pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
         };
         let Some(interrupts) = interrupts.as_mut().filter(|_| !args.command.is_empty()) else {
             for event in &changes.events {
-                printer.record(|| event_text(event), || event_json(event))?;
+                printer.record(|| event_text(event, args.prev), || event_json(event))?;
             }
             printer.flush()?;
             continue;
@@ -101,7 +101,7 @@ impl WatchArgs {
         let mut input = tempfile::tempfile().context("cannot make a temporary file")?;
         let mut printer = self.format.printer_to(&input);
         for event in events {
-            printer.record(|| event_text(event), || event_json(event))?;
+            printer.record(|| event_text(event, self.prev), || event_json(event))?;
         }
         printer.flush()?;
         drop(printer);
@@ -204,12 +204,12 @@ pub(super) fn revision_of(event: &Event) -> Revision {
     Revision(event.kv.as_ref().map_or(0, |entry| entry.mod_revision))
 }
 
-fn event_text(event: &Event) -> String {
-    event_line(event, "delete")
+fn event_text(event: &Event, with_previous: bool) -> String {
+    event_line(event, "delete", with_previous)
 }
 
 /// `deletion` is the word for one.
-pub(super) fn event_line(event: &Event, deletion: &str) -> String {
+pub(super) fn event_line(event: &Event, deletion: &str, with_previous: bool) -> String {
     let entry = event.kv.clone().unwrap_or_default();
     let mut line = match event.r#type() {
         EventType::Put => format!("{}\tput\t{}", entry.mod_revision, entry_text(&entry)),
@@ -217,6 +217,9 @@ pub(super) fn event_line(event: &Event, deletion: &str) -> String {
     };
     if let Some(previous) = &event.prev_kv {
         line = format!("{line}\t{}", escape(&previous.value));
+    } else if with_previous && (event.r#type() == EventType::Delete || entry.version > 1) {
+        // It was compacted. Without a mark this would pass for a creation, and no value is escaped so.
+        line += "\t\\?";
     }
     line
 }

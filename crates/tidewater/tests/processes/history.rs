@@ -114,6 +114,9 @@ async fn a_time_stands_for_a_revision_while_history_reaches_it() {
     let kept = cluster.run(&["history", "colour", "--since", green]);
     assert_eq!(kept.lines().count(), 2);
     assert_eq!(cluster.run(&["history", "colour"]), kept);
+    let with_previous = cluster.run(&["history", "colour", "--prev"]);
+    let previous = with_previous.lines().map(|line| line.split('\t').nth(5));
+    assert_eq!(Vec::from_iter(previous), [Some("\\?"), Some("green")]);
     for (command, flag) in [
         ("get", "--at"),
         ("watch", "--since"),
