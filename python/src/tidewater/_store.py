@@ -4,7 +4,7 @@ import asyncio
 import json
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -125,7 +125,7 @@ class Store:
             if call.is_abandoned:
                 raise Closed("the call was abandoned")
             try:
-                async with self._login(node, timeout) as token:
+                async with self._login(node, timeout, may_overtake=bool(call.hear_out)) as token:
                     answer = await self._take_turn(node, path, request, token, call, timeout)
             except Failure as failure:
                 self._note(path, node, failure)
@@ -184,17 +184,30 @@ class Store:
         log.warning("%s", self._last_problem)
 
     @asynccontextmanager
-    async def _login(self, node: Node, timeout: float) -> AsyncIterator[str]:
-        """Gives its block a token, and forgets that token if the block finds it expired."""
+    async def _login(
+        self, node: Node, timeout: float, may_overtake: bool = False
+    ) -> AsyncIterator[str]:
+        """Gives its block a token, and forgets that token if the block finds it expired.
+
+        Another call's login may be lost, and have a long limit. A renewal overtakes one that is late.
+        """
         if self._user is None:
             yield ""
             return
-        async with self._logging_in:
+        # The node spends a slow hash on the password.
+        patience = max(timeout, 2)
+        async with AsyncExitStack() as turn:
+            has_turn = False
+            while self._token is None and not has_turn:
+                has_turn = may_overtake
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(patience):
+                        await turn.enter_async_context(self._logging_in)
+                    has_turn = True
             if self._token is None:
                 if node is not await self._node():
                     raise Failure("the login failed there", is_refusal=True)
-                # The node spends a slow hash on the password.
-                self._token = await self._log_in(node, max(timeout, 2))
+                self._token = await self._log_in(node, patience)
             token = self._token
         try:
             yield token

@@ -39,11 +39,14 @@ class Assignment:
     async def serve(self, registrar: Registrar) -> None:
         """Makes one claim after another, until the session closes or some work ends by itself."""
         finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        while not (finished.done() or registrar.closing.done()):
-            with suppress(Closed):
-                await Worker(self, registrar, await registrar.current_roll(), finished).serve()
-        if finished.done():
-            finished.result()
+        try:
+            while not (finished.done() or registrar.closing.done()):
+                with suppress(Closed):
+                    await Worker(self, registrar, await registrar.current_roll(), finished).serve()
+        finally:
+            # A failure of the work, as of its last save, comes before a cancellation.
+            if finished.done():
+                finished.result()
 
 
 class Ownership(Candidacy):

@@ -100,6 +100,18 @@ class LoginTest(NodeTest):
         await until(lambda: session.views["k"].snapshot().kvs)
         self.assertTrue(grant.is_held())
 
+    async def test_a_renewal_does_not_wait_for_another_calls_lost_login(self) -> None:
+        await self.require_logins()
+        client = self.connect([self.relay.endpoint], user="root", password="secret")
+        await client.join(ttl=8)
+        self.relay.keeps = lambda request: b"authenticate" in request and not self.relay.kept
+        client._store._token = None
+        waiting = asyncio.create_task(client.put("k", "v", timeout=LONG_TTL))
+        self.addCleanup(waiting.cancel)
+        await until(lambda: self.relay.kept)
+        self.relay.requests.clear()
+        await until(lambda: sum(b"keepalive" in each for each in self.relay.requests) >= 2)
+
     async def test_a_wrong_or_missing_password_is_rejected(self) -> None:
         await self.require_logins()
         with self.assertRaisesRegex(Rejected, "invalid user ID or password"):

@@ -154,6 +154,18 @@ class RecoveryTest(NodeTest):
         stop.set()
         await worker
 
+    async def test_assign_raises_a_failure_of_work_that_it_has_stopped(self) -> None:
+        session = self.enterContext(Client(self.cluster.endpoints)).join(ttl=LONG_TTL)
+        stop = Event()
+
+        def work(_number: int, _grant: Grant, stopping: Event) -> None:
+            stop.set()
+            stopping.wait()
+            raise OSError("the save failed")
+
+        with self.assertRaisesRegex(OSError, "the save failed"):
+            await asyncio.to_thread(session.assign, "p", 1, work, gather=0, stop=stop)
+
     async def test_callbacks_outlast_the_main_thread(self) -> None:
         script = f"""
 import threading, tidewater
