@@ -28,9 +28,9 @@ type Candidacy struct {
 // and waits to lead again: with the same token if the grant was only in doubt, and otherwise from
 // the back of the queue.
 //
-// If work returns by itself, Lead resigns and returns its result. If ctx ends, or the instance
-// leaves, it waits for work to return, resigns, and returns the cause of ctx or [ErrClosed]. The
-// instance then does not stand until Lead is called again.
+// If work returns by itself, Lead resigns, waits up to a TTL for that, and returns its result. If ctx
+// ends, or the instance leaves, it waits for work to return, resigns in the background, and returns
+// the cause of ctx or [ErrClosed]. The instance then does not stand until Lead is called again.
 func (c *Candidacy) Lead(ctx context.Context, work func(context.Context, *Grant) error) error {
 	ctx, cancel := wake.Either(ctx, c.instance.standing)
 	defer cancel()
@@ -40,11 +40,20 @@ func (c *Candidacy) Lead(ctx context.Context, work func(context.Context, *Grant)
 	defer c.endTurn()
 	c.setResigned(false)
 	defer c.setResigned(true)
-	return c.instance.keepClaiming(ctx, "cannot enter the election", c.enter, func(claim *claim) (bool, error) {
+	var last *claim
+	err := c.instance.keepClaiming(ctx, "cannot enter the election", c.enter, func(claim *claim) (bool, error) {
+		last = claim
 		return claim.workWhileHeld(ctx, work, func(cause error) {
 			claim.session.log.Warn("no longer the leader", "election", c.name, "cause", cause)
 		})
 	})
+	if last != nil {
+		// So that the caller's next try does not find this key ahead. The deletion goes on regardless.
+		resigning, stop := context.WithTimeout(ctx, last.session.ttl)
+		defer stop()
+		_ = last.withdraw().Wait(resigning)
+	}
+	return err
 }
 
 // keepClaiming makes one claim after another until serve says that it is over, or ctx ends. It outlasts

@@ -267,18 +267,26 @@ class Session:
                 return None if stop and stop.is_set() else grant
             return None
 
+        def resign() -> None:
+            with suppress(Stopped, Closed):
+                loop.run(candidacies[0].resign, stop)
+
         # As in `_block`, no signal can keep the place from being given up.
         stint = Stint(inner, stand_down)
         try:
             loop.call(lambda: candidacies.append(inner._stand(name, value)))
             stint.begin()
             while grant := next_tenure():
-                with grant._excusing_its_end():
-                    work(Grant(loop, grant))
+                try:
+                    with grant._excusing_its_end():
+                        work(Grant(loop, grant))
+                except Exception:
+                    # The caller's next try must not find this key ahead.
+                    if grant.is_held():
+                        resign()
+                    raise
                 if grant._ends_leading():
-                    with suppress(Stopped, Closed):
-                        loop.run(candidacies[0].resign, stop)
-                    return
+                    return resign()
         finally:
             try:
                 loop.clean_up(stint.end)

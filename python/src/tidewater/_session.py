@@ -111,7 +111,13 @@ class Session:
         stint = Stint(self, partial(self._stand_down, candidacy)).begin()
         try:
             while grant := await self._next_tenure(candidacy):
-                await work_while_held(work, grant)
+                try:
+                    await work_while_held(work, grant)
+                except Exception:
+                    # The caller's next try must not find this key ahead.
+                    if grant.is_held():
+                        await candidacy.resign()
+                    raise
                 if grant._ends_leading():
                     await candidacy.resign()
                     return

@@ -5,6 +5,7 @@ import os
 import socket
 import sys
 import time
+from contextlib import suppress
 from logging.handlers import BufferingHandler
 from pathlib import Path
 from threading import Thread
@@ -54,6 +55,18 @@ def lead(session: Session, election: str) -> None:
             time.sleep(0.02)
 
 
+def lead_and_try(election: str) -> str:
+    def work_once(_: Grant) -> None:
+        print("leading", flush=True)
+        if sys.stdin.readline().strip() == "fail":
+            raise ValueError("the work failed")
+
+    with suppress(ValueError):
+        session.lead(election, work_once)
+    with session.try_lock(election) as taken:
+        return "true" if taken else "false"
+
+
 def read(name: str) -> None:
     session.acquire(name, shared=True).release()
 
@@ -73,11 +86,14 @@ def outcome(call: str) -> str:
 
 if key := os.environ.get("KEY"):
     session = client.join(ttl=8, keys={key: "member", f"{key}2": "member"})
-    if election := os.environ.get("ELECTION"):
+    if (election := os.environ.get("ELECTION")) and "ONCE" not in os.environ:
         Thread(target=lead, args=[session, election], daemon=True).start()
 for name in os.environ.get("READS", "").split():
     Thread(target=read, args=[name], daemon=True).start()
 for question in sys.stdin:
+    if question.strip() == "lead":
+        print(lead_and_try(os.environ["ELECTION"]), flush=True)
+        continue
     if question.strip():
         print(outcome(question.strip()), flush=True)
         continue

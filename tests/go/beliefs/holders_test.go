@@ -3,6 +3,8 @@
 package beliefs
 
 import (
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +31,24 @@ func TestRuleOfHolders(t *testing.T) {
 		s.run(tidewater("limit", "set", "--prefix", "e/", "--writes", "1000"))
 		s.untilLeading(true)
 		require.Zero(t, s.state().thrown)
+	})
+	scenario(t, "try after resigning", func(t *testing.T, member client) {
+		s := member.site(t)
+		s.join("KEY=instance", "ELECTION=e", "ONCE=1")
+		for _, end := range []string{"fail", "return", "fail", "return"} {
+			require.Equal(t, "leading", s.member.ask("lead"))
+			// Whatever is sent beside the resignation overtakes it.
+			var hasHeld atomic.Bool
+			late := func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+				if !hasHeld.Swap(true) {
+					time.Sleep(3 * poll)
+				}
+				forward.ServeHTTP(w, r)
+			}
+			s.front.set("txn", late)
+			s.front.set("deleterange", late)
+			require.Equal(t, "true", s.member.ask(end), "the try after the work's end: %s", end)
+		}
 	})
 	scenario(t, "renewals alone keep no grant", func(t *testing.T, member client) {
 		s := leading(t, member)

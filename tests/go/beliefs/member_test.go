@@ -9,6 +9,12 @@ package beliefs
 //
 // It answers an empty line with its memberState. At "put" or "get" it makes that call on the key
 // "written", and answers "done", "unknown" or "failed". At "leave" it leaves, and answers likewise.
+//
+// With ONCE it leads only when it is told "lead". Its work prints "leading", and at the next line returns,
+// or fails if that is "fail". It then tries the election's lock at once, and answers whether it got it.
+//
+// At "watch", Rust and Go watch the key "written", and print "watching". At the next line they put it, and
+// answer "changed", "replaced", or "silent" if the watch says nothing for a minute.
 
 import (
 	"context"

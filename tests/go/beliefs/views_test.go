@@ -138,6 +138,16 @@ func TestRuleOfViews(t *testing.T) {
 		s.front.leadTo(next.Nodes()[0])
 		s.until("it has the new key", func() bool { return s.state().x == 1 })
 	})
+	scenario(t, "watch on a former cluster", func(t *testing.T, member client) {
+		if member == "java" || member == "python" {
+			t.Skip("it has only views")
+		}
+		s := member.site(t)
+		s.join("KEY=instance")
+		require.Equal(t, "watching", s.member.ask("watch"))
+		s.front.leadTo(cluster.StartT(t, cluster.Config{Size: 1}).Nodes()[0])
+		require.Equal(t, "replaced", s.member.ask("put"))
+	})
 	scenario(t, "busy view tells its age", func(t *testing.T, member client) {
 		const keys, batch, changes = 40_000, 100, 3000
 		s := member.site(t)

@@ -9,11 +9,11 @@ use std::{
 
 use tidewater_client::{
     Client, Config, Credentials, Error, GrantState, Joined, KeyRange, Plan, Result, Share,
-    transport::TlsFiles,
+    WatchOptions, transport::TlsFiles,
 };
 use tokio::{
-    io::{AsyncBufReadExt, BufReader, stdin},
-    time::sleep,
+    io::{AsyncBufReadExt, BufReader, Lines, Stdin, stdin},
+    time::{sleep, timeout},
 };
 
 const TTL: Duration = Duration::from_secs(8);
@@ -62,7 +62,7 @@ pub async fn run(endpoints: &str) -> crate::Outcome {
     }
     let instance = Arc::new(client.join(plan).await?);
     let candidacy = Arc::<Mutex<Candidacy>>::default();
-    if let Some(election) = election {
+    if let Some(election) = election.filter(|_| env::var("ONCE").is_err()) {
         tokio::spawn(keep_leading(instance.clone(), election, candidacy.clone()));
     }
     for name in env::var("READS").unwrap_or_default().split_whitespace() {
@@ -77,6 +77,8 @@ pub async fn run(endpoints: &str) -> crate::Outcome {
             "put" => println!("{}", outcome(client.put("written", "").await)),
             "get" => println!("{}", outcome(client.get("written").await)),
             "leave" => println!("{}", outcome(instance.leave(async {}).await)),
+            "lead" => println!("{}", lead_and_try(&instance, &mut questions).await?),
+            "watch" => println!("{}", watch_own_put(&client, &mut questions).await?),
             _ => {
                 let candidacy = candidacy.lock().unwrap();
                 let grant = candidacy.grant.upgrade().filter(|grant| grant.is_held());
@@ -90,6 +92,42 @@ pub async fn run(endpoints: &str) -> crate::Outcome {
         }
     }
     Ok(())
+}
+
+async fn lead_and_try(instance: &Joined, questions: &mut Lines<BufReader<Stdin>>) -> Result<bool> {
+    let election = env::var("ELECTION").unwrap_or_default();
+    let work = async |_: &_| {
+        println!("leading");
+        match questions.next_line().await.ok().flatten().as_deref() {
+            Some("fail") => Err(Error::Invalid("the work failed".into())),
+            _ => Ok(()),
+        }
+    };
+    let _ = instance.lead(&election, work).await;
+    let session = instance.session().ok_or(Error::SessionLost)?;
+    match session.try_lock(&election).await? {
+        Some(grant) => grant.release().await.map(|()| true),
+        None => Ok(false),
+    }
+}
+
+async fn watch_own_put(
+    client: &Client,
+    questions: &mut Lines<BufReader<Stdin>>,
+) -> Result<&'static str> {
+    let key = KeyRange::Key("written".into());
+    let mut watch = client.watch(key, WatchOptions::default()).await?;
+    println!("watching");
+    let _ = questions.next_line().await;
+    client.put("written", "").await?;
+    let change = async {
+        while watch.next().await?.events.is_empty() {}
+        Ok("changed")
+    };
+    match timeout(Duration::from_secs(60), change).await {
+        Ok(Err(Error::Replaced)) => Ok("replaced"),
+        outcome => outcome.unwrap_or(Ok("silent")),
+    }
 }
 
 fn outcome<T>(result: Result<T>) -> &'static str {

@@ -257,8 +257,8 @@ impl Joined {
     /// Runs `work` whenever the instance leads, and cancels it as soon as that is in doubt or over.
     /// Each time that the instance leads again, `work` is called afresh.
     ///
-    /// It returns once the instance has left, or when `work` does, and then resigns. The result of
-    /// `work` is passed over if the leadership had ended by then.
+    /// It returns once the instance has left. If `work` returns, it resigns, waits up to a TTL for that,
+    /// and returns the same. The result of `work` is passed over if the leadership had ended by then.
     pub async fn lead<E: From<Error>>(
         &self,
         name: impl AsRef<[u8]>,
@@ -274,6 +274,8 @@ impl Joined {
                     biased;
                     () = grant.ended() => {}
                     outcome = work(&grant) => if grant.is_held() {
+                        // So that the caller's next try does not find this key ahead.
+                        let _ = timeout(self.plan.ttl, grant.release()).await;
                         return outcome;
                     },
                 }

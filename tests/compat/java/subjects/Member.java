@@ -1,3 +1,4 @@
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,10 @@ public class Member {
     }
     while (QUESTIONS.hasNextLine()) {
       var question = QUESTIONS.nextLine();
+      if (question.equals("lead")) {
+        System.out.println(leadAndTry(SETTINGS.get("ELECTION")));
+        continue;
+      }
       if (!question.isEmpty()) {
         System.out.println(outcome(client, question));
         continue;
@@ -100,11 +105,27 @@ public class Member {
   static void join(Client client, String key, String election) throws InterruptedException {
     var plan = new Plan(Duration.ofSeconds(8)).key(key, "member").key(key + "2", "member");
     instance = client.join(election == null ? plan : plan.election(election, ""));
-    if (election != null) {
+    if (election != null && !SETTINGS.containsKey("ONCE")) {
       var leader = new Thread(new FutureTask<>(() -> keepLeading(instance.candidacy(election))));
       leader.setDaemon(true);
       leader.start();
     }
+  }
+
+  static boolean leadAndTry(String election) throws InterruptedException {
+    try {
+      instance.candidacy(election).lead(granted -> {
+        System.out.println("leading");
+        if (QUESTIONS.nextLine().equals("fail")) {
+          throw new IOException("the work failed");
+        }
+      });
+    } catch (IOException failed) {
+      THROWN.incrementAndGet();
+    }
+    var taken = instance.session().tryLock(election);
+    taken.ifPresent(Grant::close);
+    return taken.isPresent();
   }
 
   static Void keepLeading(Candidacy candidacy) throws InterruptedException {

@@ -45,6 +45,10 @@ func answer(args []string) {
 			fmt.Println(outcome(client.Get(ctx, "written")))
 		case "leave":
 			fmt.Println(outcome(nil, m.instance.Leave(ctx, nil)))
+		case "lead":
+			fmt.Println(m.leadAndTry(ctx, os.Getenv("ELECTION"), questions))
+		case "watch":
+			fmt.Println(watchOwnPut(ctx, client, questions))
 		default:
 			fmt.Println(m.state())
 		}
@@ -64,7 +68,7 @@ func joinMember(ctx context.Context, client *tidewater.Client) *member {
 	for _, keys := range plan.Follow {
 		m.views = append(m.views, instance.View(keys))
 	}
-	if election != "" {
+	if election != "" && os.Getenv("ONCE") == "" {
 		go m.keepLeading(ctx, instance.Candidacy(election))
 	}
 	for name := range strings.FieldsSeq(os.Getenv("READS")) {
@@ -87,6 +91,38 @@ func (m *member) keepLeading(ctx context.Context, candidacy *tidewater.Candidacy
 			m.failures.Add(1)
 		}
 	}
+}
+
+func (m *member) leadAndTry(ctx context.Context, election string, questions *bufio.Scanner) bool {
+	_ = m.instance.Candidacy(election).Lead(ctx, func(context.Context, *tidewater.Grant) error {
+		if fmt.Println("leading"); questions.Scan() && questions.Text() == "fail" {
+			return errors.New("the work failed")
+		}
+		return nil
+	})
+	grant, err := must(m.instance.Session(ctx)).TryLock(ctx, election)
+	return err == nil && grant.Release(ctx) == nil
+}
+
+func watchOwnPut(ctx context.Context, client *tidewater.Client, questions *bufio.Scanner) string {
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	after := must(client.Put(ctx, "written", "")).Header.Revision
+	must(client.Put(ctx, "written", ""))
+	for changes, err := range client.Watch(watching, tidewater.Key("written"), after) {
+		switch {
+		case errors.Is(err, tidewater.ErrReplaced):
+			return "replaced"
+		case err == nil && len(changes.Events[0].Kv.Value) > 0:
+			return "changed"
+		case err == nil:
+			fmt.Println("watching")
+			questions.Scan()
+			must(client.Put(ctx, "written", "again"))
+			time.AfterFunc(time.Minute, stop)
+		}
+	}
+	return "silent"
 }
 
 func (m *member) state() (token, failures int64, keys int, x string, ageMillis int64) {

@@ -85,7 +85,14 @@ public final class Candidacy {
         throw failure;
       }
       return false;
+    } catch (InterruptedException interrupt) {
+      grant.tenure.end();
+      throw interrupt;
     } finally {
+      if (grant.isHeld() && !Thread.currentThread().isInterrupted()) {
+        // This waits, so that the caller's next try does not find the key ahead.
+        grant.close();
+      }
       grant.tenure.end();
     }
   }
