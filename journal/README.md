@@ -217,6 +217,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 
 - [Clients dialled the wrong nodes while their time ran out](bug-clients-dialled-the-wrong-nodes.md)
 - [Clients took the descriptors that the node needed](bug-clients-took-every-descriptor.md)
+- [The leads that the tests of the libraries left](bug-leads-about-the-libraries.md)
 - [A client with many sessions stopped its holders](bug-clients-with-many-sessions.md)
 - [The C++ client gave up its watch behind a proxy that renames it](bug-cpp-client-behind-a-proxy.md)
 - [In the Go module, renewals vouched for a key whose watch was silent](bug-go-silent-watch-vouched-for.md)

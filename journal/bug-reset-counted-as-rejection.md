@@ -12,7 +12,7 @@
 
 **Tests.** `TestAResetStreamMayHaveBeenApplied`, which spells out grpc-go's text, and `FailureTest`.
 
-## Other leads that were tried, and left
+## Other leads that were tried, and [fixed later](bug-leads-about-the-libraries.md)
 
 - In Python, a try for a lock straight after a `lead` that raised got nothing in 12 of 100 rounds. `lead` begins the deletion of its key, and does not wait for it.
 - In Python, an error that a partition's work raises after it was told to stop is only logged, and `assign` returns `None`. Only work that fails unasked is documented to raise.
