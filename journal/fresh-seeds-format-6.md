@@ -4,7 +4,13 @@
 
 Seeds 91,000,000 to 91,099,999 ran on `01357114`. **99,999 passed, in 783 simulated hours, and one failed.** On `4076fb4b`, 150 seeds from 92,000,000 passed in each of the 30 other scenarios.
 
-Seed 91051521 failed with "lost a log that no fault took". Its trace shows that a fault had taken it: the node's data folder was wiped, and its log was then rolled back to an empty one. The node came back as a new incarnation, which is the safe choice, and the simulator expected the old one. Why it did was not traced, and the check is unchanged.
+Seed 91051521 failed with "lost a log that no fault took". It was traced on that commit, since later ones reshuffle it. The node was right:
+
+1. Its data folder was wiped while its log's disk was full. So the next start could not write the count of the log's moves, which goes to the log first.
+2. It fetched a checkpoint at entry 167, and its log was then rolled back to one that ends at entry 1.
+3. A data folder without that count passes for an older build's, and a log that ends before its checkpoint for one that was left behind. A majority had whole logs, so the node became a new incarnation.
+
+The simulator expected a new incarnation after such a rollback only if the data folder had a higher count. It now also allows one if that folder has no count, and has a checkpoint beyond the log. With that change the seed runs to its end on `01357114`, and passes every check.
 
 ## The finds of 0.4.0
 

@@ -56,7 +56,7 @@ pub fn content(disk: &MemDisk, path: &str, size: u64) -> Vec<u8> {
     file.read(0, size).unwrap_or_else(by_sector)
 }
 
-fn checkpoint_index(path: &str) -> Option<LogIndex> {
+pub fn checkpoint_index(path: &str) -> Option<LogIndex> {
     let (index, suffix) = path.rsplit('/').next()?.split_once('.')?;
     let is_finished = suffix.starts_with("checkpoint") && !suffix.ends_with(".tmp");
     is_finished.then(|| index.parse().ok().map(LogIndex))?

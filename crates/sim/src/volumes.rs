@@ -6,6 +6,8 @@ use tidewater_node::machine::Disks;
 use tidewater_storage::{MemDisk, StorageError, read_small_file};
 use tidewater_wire::{LogIndex, NodeId};
 
+use crate::copies::checkpoint_index;
+
 /// Which folders a fault takes. With one disk, it always takes both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
@@ -106,6 +108,15 @@ impl Volumes {
     /// Whether this log has counted fewer moves than the data folder of `other`.
     pub fn has_log_before(&self, other: &Self) -> bool {
         self.log_move_count() < read_moves(&other.data, MovesField::Count)
+    }
+
+    /// Whether the data folder of `other` was too full to begin a count of moves, and has a checkpoint
+    /// beyond where this log ended when it was opened. It then passes for an older build's, and the log
+    /// for one that was left behind.
+    pub fn has_log_outrun_by(&self, other: &Self) -> bool {
+        let mut files = other.data.files().into_iter();
+        read_moves(&other.data, MovesField::Count).is_none()
+            && files.any(|(path, _)| checkpoint_index(&path) > Some(self.log_notes.opened.1))
     }
 
     /// Whether the data folder records a later log of the same incarnation, or a later copy that

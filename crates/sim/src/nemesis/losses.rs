@@ -148,9 +148,9 @@ impl World {
         };
         volumes.power_loss(self.dice.number());
         let machine = &self.machines[index];
-        if part == Part::Log && machine.has_moved_since && volumes.has_log_before(&machine.volumes)
-        {
-            // The data folder notes each exchange, and takes a log from before one for superseded.
+        // The data folder notes each exchange, and takes a log from before one for superseded.
+        let is_superseded = machine.has_moved_since && volumes.has_log_before(&machine.volumes);
+        if part == Part::Log && (is_superseded || volumes.has_log_outrun_by(&machine.volumes)) {
             volumes.log_notes.incarnation = None;
         }
         if noticeably {
