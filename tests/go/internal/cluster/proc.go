@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unsafe"
 )
 
 // ResidentBytes returns the memory that the node's process holds.
@@ -106,11 +107,21 @@ func holdsSocket(pid int, inode uint32) bool {
 	entries, _ := os.ReadDir(dir) // A process that is gone holds nothing.
 	want := fmt.Sprintf("socket:[%d]", inode)
 	for _, entry := range entries {
-		if target, _ := os.Readlink(dir + entry.Name()); target == want {
+		if linksTo(dir+entry.Name(), want) {
 			return true
 		}
 	}
 	return false
+}
+
+// linksTo reports whether the symbolic link at the absolute path has this target. Unlike
+// os.Readlink it keeps its turn on the processor. A proxy reads thousands of links for each
+// connection, and behind a busy load's goroutines that outlasted the nodes' handshakes.
+func linksTo(path, target string) bool {
+	name, got := append([]byte(path), 0), make([]byte, len(target)+1)
+	size, _, errno := syscall.RawSyscall6(syscall.SYS_READLINKAT, 0,
+		uintptr(unsafe.Pointer(&name[0])), uintptr(unsafe.Pointer(&got[0])), uintptr(len(got)), 0, 0)
+	return errno == 0 && string(got[:size]) == target
 }
 
 // diagRequest is a netlink header followed by struct inet_diag_req_v2; see sock_diag(7).
