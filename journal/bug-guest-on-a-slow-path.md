@@ -16,8 +16,20 @@ at a follower, that path turns slow, and every follower's link has a queue from 
 | If it has asked for four source timeouts, alone or not | Failed |
 | **If it has been the only one at its source for four source timeouts** | Passes |
 
-**Cost.** Such a guest is out of service for that long before it moves.
+## Several guests at one follower
 
-**What is left.** Two at one follower that do not serve pass for a crowd, and wait until the queues or the paths clear. `two_guests_whose_paths_turn_slow_do_so_too` is expected to fail.
+That left two at one follower, which passed for a crowd. But a crowded source brings its replicas back one after another. So a guest is now taken once the number that lag at its source has not fallen for four source timeouts. For a lone guest that is the same rule.
 
-**Test.** `a_guest_whose_path_turns_slow_finds_another_follower_although_all_have_queues`. It has not run on real processes.
+Each option ran with eight seeds, apart from the guests of the first three rows.
+
+| The wait of four source timeouts | The crowd's tiers form again | Two guests serve |
+|---|---|---|
+| Only for a lone guest | In 5.9 to 13.4 s, and once 33 s | Never |
+| For each replica that lags there | The same | Not in 20 s |
+| For every two of them | Once 18.5 s for 10.7, and once not in 40 s | In 20 s |
+| Begins again when one more serves there | Twice not in 40 s | In 12 to 13 s |
+| **Begins again when fewer lag there** | The same as the first row, in every seed | In 12 to 20.3 s, and four in 30 s |
+
+**Cost.** Such a guest is out of service for 8 s before it moves, and for up to 8 s more for each that moves before it.
+
+**Tests.** `a_guest_whose_path_turns_slow_finds_another_follower_although_all_have_queues` and `several_guests_whose_paths_turn_slow_do_so_too`. The rule has not run on real processes.

@@ -161,8 +161,8 @@ fn a_replica_behind_a_slow_path_finds_a_follower_although_all_have_queues() {
 }
 
 /// So many replicas that cannot reach their relays are guests at one follower. Their paths from it turn
-/// slow, while every follower has a queue. Returns whether all serve 20 s later.
-fn guests_on_slow_paths_recover(count: u64) -> bool {
+/// slow, while every follower has a queue. Returns whether all serve so many seconds later.
+fn guests_on_slow_paths_recover(count: u64, seconds: u32) -> bool {
     let (mut cluster, relays) = arranged(16 + count);
     let replicas = Vec::from_iter(cluster.replicas());
     let mut guests = replicas.clone();
@@ -180,17 +180,17 @@ fn guests_on_slow_paths_recover(count: u64) -> bool {
         true => Pipe::BytesPerSecond(LOG_BYTES_PER_SECOND / 10),
         false => Pipe::Perfect,
     });
-    (0..200).for_each(|_| write(&mut cluster, &mut pipes));
+    (0..seconds * 10).for_each(|_| write(&mut cluster, &mut pipes));
     cluster.all_serve()
 }
 
 #[test]
 fn a_guest_whose_path_turns_slow_finds_another_follower_although_all_have_queues() {
-    assert!(guests_on_slow_paths_recover(1));
+    assert!(guests_on_slow_paths_recover(1, 20));
 }
 
 #[test]
-#[should_panic = "the open bug 0.4/J16"]
-fn two_guests_whose_paths_turn_slow_do_so_too() {
-    assert!(guests_on_slow_paths_recover(2), "the open bug 0.4/J16");
+fn several_guests_whose_paths_turn_slow_do_so_too() {
+    assert!(guests_on_slow_paths_recover(2, 20));
+    assert!(guests_on_slow_paths_recover(4, 40));
 }

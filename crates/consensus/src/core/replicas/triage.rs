@@ -20,10 +20,18 @@ const GUEST_PATIENCE: u32 = 4;
 #[derive(Default)]
 pub struct Triage {
     next_guest: Duration,
-    /// When each guest that [lags alone](Core::has_lagged_alone) first asked, and when it last did.
-    lagging: BTreeMap<NodeId, (Duration, Duration)>,
+    lagging: BTreeMap<NodeId, Laggard>,
     /// The replicas that get no entries for now.
     pub(super) deferred: BTreeSet<NodeId>,
+}
+
+/// A guest that does not serve, and asks to move here.
+struct Laggard {
+    asked_at: Duration,
+    /// How many of its source's replicas did not serve then.
+    crowd: usize,
+    /// When it first asked, or that crowd last shrank.
+    waits_since: Duration,
 }
 
 impl Core {
@@ -72,32 +80,41 @@ impl Core {
     /// serve and every feed here is prompt. The link's queue is then other traffic's, and the replica must
     /// not stay behind a slow source for as long as that lasts.
     fn can_rescue(&mut self, replica: NodeId) -> bool {
-        let has_lagged_alone = self.has_lagged_alone(replica);
+        let has_waited_in_vain = self.has_waited_in_vain(replica);
         let others = (self.topology().iter()).filter(|it| it.is_replica && it.id != replica.0);
         let most_serve = others.clone().filter(|it| it.is_serving).count() * 2 > others.count();
         let is_stranded = |it: &Listing| !it.is_serving && it.source == it.assigned_source;
         let late_after = self.timing.replica.feed_late_after;
         Listing::find(self.topology(), replica)
-            .is_some_and(|it| has_lagged_alone || is_stranded(it))
+            .is_some_and(|it| has_waited_in_vain || is_stranded(it))
             && most_serve
             && (self.feeds.values()).all(|feed| feed.delay(self.now) < late_after)
     }
 
-    /// Whether `replica` has long been asking as the only one of its source's replicas that does not
-    /// serve. Its own path is then at fault, and not a crowded source.
-    fn has_lagged_alone(&mut self, replica: NodeId) -> bool {
+    /// Whether `replica` has long been asking without serving, while its source has brought no other
+    /// replica back. A source that is only crowded does, one after another.
+    fn has_waited_in_vain(&mut self, replica: NodeId) -> bool {
         let (now, timeout) = (self.now, self.timing.replica.source_timeout);
-        let is_alone = Listing::find(self.topology(), replica).is_some_and(|own| {
-            let lags = |it: &&Listing| it.is_replica && it.source == own.source && !it.is_serving;
-            !own.is_serving && self.topology().iter().filter(lags).count() == 1
+        let lags = |it: &&Listing| it.is_replica && !it.is_serving;
+        let own = Listing::find(self.topology(), replica).filter(lags);
+        let crowd = own.map(|own| {
+            let laggards = self.topology().iter().filter(lags);
+            laggards.filter(|it| it.source == own.source).count()
         });
         let lagging = &mut self.triage.lagging;
-        lagging.retain(|id, (_, last)| now < *last + 2 * timeout && (is_alone || *id != replica));
-        is_alone && {
-            let (first, last) = lagging.entry(replica).or_insert((now, now));
-            *last = now;
-            now >= *first + GUEST_PATIENCE * timeout
-        }
+        lagging.retain(|_, it| now < it.asked_at + 2 * timeout);
+        let earlier = lagging.remove(&replica);
+        crowd.is_some_and(|crowd| {
+            let waits_since =
+                (earlier.filter(|it| it.crowd <= crowd)).map_or(now, |it| it.waits_since);
+            let laggard = Laggard {
+                asked_at: now,
+                crowd,
+                waits_since,
+            };
+            lagging.insert(replica, laggard);
+            now >= waits_since + GUEST_PATIENCE * timeout
+        })
     }
 
     fn is_place_of(&self, replica: NodeId) -> bool {
