@@ -60,6 +60,11 @@ impl Message {
         }
     }
 
+    /// Such a message carries part of an entry, though it takes the control lane.
+    pub fn is_log_slice(&self) -> bool {
+        matches!(self.body, Body::LogSlice(_))
+    }
+
     pub fn encoded_len(&self) -> usize {
         size_of_val(&self.format) + size_of_val(&self.lineage) + self.body.encoded_len()
     }
@@ -107,6 +112,13 @@ impl Message {
             body,
         })
     }
+}
+
+/// Reads a piece that has come in slices.
+pub(crate) fn decode_piece(bytes: Bytes) -> Result<proto::LogPiece, DecodeError> {
+    let piece = proto::LogPiece::decode(bytes)?;
+    check_entries(piece.previous.index, &piece.entries)?;
+    Ok(piece)
 }
 
 /// An entry that cannot be read must never reach the log, where it would stop every start.

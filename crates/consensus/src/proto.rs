@@ -185,7 +185,7 @@ pub struct Change {
 pub struct Envelope {
     #[prost(
         oneof = "Body",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 30, 40, 41, 50"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 30, 40, 41, 42, 43, 50"
     )]
     pub body: Option<Body>,
 }
@@ -243,6 +243,11 @@ pub enum Body {
     LogRequest(LogRequest),
     #[prost(message, tag = "41")]
     LogPiece(LogPiece),
+    /// 0.4.0 drops this unanswered.
+    #[prost(message, tag = "42")]
+    SliceRequest(SlicePlace),
+    #[prost(message, tag = "43")]
+    LogSlice(LogSlice),
     /// To a node whose run has been displaced. From format 4 on.
     #[prost(message, tag = "30")]
     Runs(Runs),
@@ -685,6 +690,30 @@ pub struct LogPiece {
     /// The sender's commit index.
     #[prost(uint64, tag = "5")]
     pub commit: u64,
+}
+
+/// A place in the encoding of a [`LogPiece`].
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct SlicePlace {
+    /// As in a [`LogRequest`].
+    #[prost(uint64, tag = "1")]
+    pub after: u64,
+    /// Drawn by the holder for each piece that it encodes. It sends any other from its start.
+    #[prost(fixed64, tag = "2")]
+    pub piece: u64,
+    #[prost(uint64, tag = "3")]
+    pub offset: u64,
+}
+
+/// So little of a [`LogPiece`] that it needs no large packet.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct LogSlice {
+    #[prost(message, required, tag = "1")]
+    pub place: SlicePlace,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub data: Bytes,
+    #[prost(bool, tag = "3")]
+    pub is_last: bool,
 }
 
 /// A replica asks for the committed entries after `after`, and acknowledges those before.

@@ -21,6 +21,7 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId};
 
 use super::Core;
+use super::log_slices::Slices;
 use crate::log::weight;
 use crate::proto::{self, Body, LogPiece, LogRequest};
 use crate::{Event, Position};
@@ -41,6 +42,8 @@ pub struct LogFetch {
     awaits_reply: bool,
     /// Requests that got no reply. Each passes the turn to the next holder.
     timeouts: usize,
+    /// From a request that got no reply, until a piece comes whole.
+    pub slices: Option<Slices>,
 }
 
 impl LogFetch {
@@ -56,11 +59,23 @@ impl Core {
     /// Asks for the next piece, if it is time to. `holders` are the voters whose logs reach the floor.
     pub(super) fn poll_log_fetch(&mut self, fetch: &mut LogFetch, holders: &[NodeId]) {
         fetch.holder.take_if(|holder| !holders.contains(holder));
-        if holders.is_empty() || self.disk_is_backed_up() || !self.is_due(fetch.next_request) {
+        fetch.slices.take_if(|it| !holders.contains(&it.holder));
+        if holders.is_empty() || self.disk_is_backed_up() {
             return;
         }
+        let after = fetch.copied.max(self.committed()).0;
+        if self.is_due(fetch.next_request) {
+            self.request_piece(fetch, holders, after);
+        }
+        if let Some(slices) = &mut fetch.slices {
+            self.poll_slices(slices, after);
+        }
+    }
+
+    fn request_piece(&mut self, fetch: &mut LogFetch, holders: &[NodeId], after: u64) {
         if std::mem::replace(&mut fetch.awaits_reply, true) {
             fetch.timeouts += 1;
+            self.try_slices(&mut fetch.slices, holders);
             if let Some(peer) = fetch.holder
                 && fetch.timeouts.is_multiple_of(TIMEOUTS_PER_WARNING)
             {
@@ -72,7 +87,6 @@ impl Core {
             tracing::info!(peer = %holder, "no leader has come: copying a peer's newer log");
         }
         fetch.next_request = self.now + self.timing.recovery.fetch_retry;
-        let after = fetch.copied.max(self.committed()).0;
         self.send(holder, Body::LogRequest(LogRequest { after }));
     }
 
@@ -81,33 +95,39 @@ impl Core {
         if self.divergence.is_disputed() {
             return;
         }
+        let limits = self.config.limits;
+        let reads = (limits.window / limits.message).clamp(1, MOST_READS_PER_PIECE);
+        if let Some(piece) = self.read_piece(request.after, reads) {
+            self.durability.log_requests.remove(&from);
+            self.send(from, Body::LogPiece(piece));
+        } else {
+            self.durability.log_requests.insert(from, request);
+        }
+    }
+
+    /// Up to so many messages' worth of entries. `None` if some are now being read from disk.
+    pub(super) fn read_piece(&self, after: u64, reads: usize) -> Option<LogPiece> {
         // A lone voter leads before its term is synced, so its unsynced entries may be made again.
         let (log, through) = (self.raft.log(), self.synced().max(self.committed()));
-        let after = LogIndex(request.after).clamp(log.base().index, through);
-        let limits = self.config.limits;
+        let after = LogIndex(after).clamp(log.base().index, through);
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for _ in 0..(limits.window / limits.message).clamp(1, MOST_READS_PER_PIECE) {
+        for _ in 0..reads {
             let next = LogIndex(after.0 + entries.len() as u64).next();
-            let Ok(read) = log.read(next, through) else {
-                self.durability.log_requests.insert(from, request);
-                return;
-            };
+            let read = log.read(next, through).ok()?;
             // One entry may be larger than a window, and several would not fit in a frame.
             bytes += read.iter().map(|entry| weight(&entry.data)).sum::<usize>();
-            if bytes > limits.window && !entries.is_empty() {
+            if bytes > self.config.limits.window && !entries.is_empty() {
                 break;
             }
             entries.extend(read);
         }
-        self.durability.log_requests.remove(&from);
-        let piece = LogPiece {
+        Some(LogPiece {
             previous: self.mark(after).expect("the log holds it"),
             is_trimmed: after == log.base().index,
             entries: entries.into_iter().map(proto::Entry::from).collect(),
             last: log.position(through).expect("the log holds it").into(),
             commit: self.committed().0,
-        };
-        self.send(from, Body::LogPiece(piece));
+        })
     }
 
     /// Appends the piece as far as `floor`, if its log reaches the floor and this one does not.

@@ -12,6 +12,7 @@ mod gossip;
 mod grants;
 mod leader;
 mod log_fetch;
+mod log_slices;
 mod members;
 mod probes;
 mod reads;
@@ -39,6 +40,7 @@ use self::election::Election;
 use self::gossip::TopologyGossip;
 use self::grants::Grants;
 use self::leader::Cooldowns;
+use self::log_slices::SlicedPiece;
 use self::members::Members;
 use self::reads::Reads;
 use self::recovery::Recovery;
@@ -105,6 +107,8 @@ pub struct Core {
     reads: Reads,
     loads: Loads,
     grants: Grants,
+    /// By the recovering voter that is asking for it.
+    sliced_pieces: BTreeMap<NodeId, SlicedPiece>,
     feeds: BTreeMap<NodeId, Feed>,
     triage: replicas::Triage,
     gossip: TopologyGossip,
@@ -197,6 +201,7 @@ impl Core {
             reads: Reads::default(),
             loads: Loads::new(&timing),
             grants: Grants::default(),
+            sliced_pieces: BTreeMap::new(),
             feeds: BTreeMap::new(),
             triage: replicas::Triage::default(),
             gossip: TopologyGossip::default(),
@@ -230,6 +235,7 @@ impl Core {
         self.deadline = self.now + self.config.heartbeat / 2;
         self.poll_monitors();
         self.poll_recovery();
+        self.forget_sliced_pieces();
         self.poll_election();
         self.poll_source();
         self.poll_delivery();
@@ -285,6 +291,8 @@ impl Core {
             Body::Runs(runs) => self.handle_runs(&runs),
             Body::LogRequest(request) => self.handle_log_request(from, request),
             Body::LogPiece(piece) => self.handle_log_piece(from, piece),
+            Body::SliceRequest(place) => self.handle_slice_request(from, place),
+            Body::LogSlice(slice) => self.handle_log_slice(from, slice),
             Body::Members(membership) => self.handle_members(from, membership.into()),
             Body::Trimmed(trimmed) => self.handle_trimmed(from, trimmed),
             Body::Pull(pull) => self.handle_pull(from, pull),

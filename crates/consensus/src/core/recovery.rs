@@ -13,7 +13,7 @@ use super::log_fetch::LogFetch;
 use super::role::RoleState;
 use crate::gate::{Asker, Gate, Grounds, Pass, notes_are_proof};
 use crate::health::Symptom;
-use crate::proto::{Abdication, Answer, Body, LogPiece, Standing, Survey};
+use crate::proto::{Abdication, Answer, Body, LogPiece, LogSlice, Standing, Survey};
 use crate::{Event, LogDoubt, Position, RunId, SurveyWait};
 
 /// How often a node that waits to be admitted says so in its log.
@@ -216,9 +216,24 @@ impl Core {
     }
 
     pub(super) fn handle_log_piece(&mut self, from: NodeId, piece: LogPiece) {
+        self.with_log_fetch(|core, fetch, floor| {
+            fetch.slices = None;
+            core.take_log_piece(fetch, floor, from, piece);
+        });
+    }
+
+    pub(super) fn handle_log_slice(&mut self, from: NodeId, slice: LogSlice) {
+        self.with_log_fetch(|core, fetch, floor| {
+            if let Some(piece) = core.take_log_slice(&mut fetch.slices, from, slice) {
+                core.take_log_piece(fetch, floor, from, piece);
+            }
+        });
+    }
+
+    fn with_log_fetch(&mut self, work: impl FnOnce(&mut Self, &mut LogFetch, Position)) {
         if let Some(mut recovery) = self.role.take_recovery() {
             if let Some(floor) = recovery.floor {
-                self.take_log_piece(&mut recovery.fetch, floor, from, piece);
+                work(self, &mut recovery.fetch, floor);
             }
             self.role = RoleState::Recovering(recovery);
         }

@@ -84,7 +84,7 @@ pub struct Cluster {
     pub is_election_timeout_fixed: bool,
     /// Pairs of sender and receiver whose messages are lost.
     pub cut: BTreeSet<(u64, u64)>,
-    /// Nodes whose messages on the bulk lane are lost.
+    /// Nodes whose messages on the bulk lane are lost, and their slices of a log too.
     pub loses_entries: BTreeSet<u64>,
     /// Pairs whose messages wait.
     pub delayed: BTreeSet<(u64, u64)>,
@@ -507,7 +507,8 @@ impl Cluster {
         let node = self.nodes.get_mut(&id).unwrap();
         match output {
             Output::Send { message, .. }
-                if message.lane() == Lane::Bulk && self.loses_entries.contains(&id) => {}
+                if (message.lane() == Lane::Bulk || message.is_log_slice())
+                    && self.loses_entries.contains(&id) => {}
             Output::Send { to, message } => {
                 let mut bytes = Vec::new();
                 message.encode(&mut bytes);

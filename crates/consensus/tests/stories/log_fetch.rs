@@ -113,6 +113,73 @@ fn another_holder_is_asked_if_the_first_sends_nothing() {
     assert!(cluster.payloads(4) == [large]);
 }
 
+/// Node 3 needs eleven pieces of eight slices each, of which ten have left the holder's memory.
+fn strand_a_long_log() -> (Cluster, Vec<String>) {
+    let mut cluster = cluster_with_small_messages();
+    cluster.stop(3);
+    let texts = Vec::from_iter((0..11).map(|number| format!("{number:4000}")));
+    for text in &texts[..10] {
+        cluster.write(1, text);
+    }
+    strand_an_entry_on_node_2(&mut cluster, &texts[10]);
+    (cluster, texts)
+}
+
+fn bad_link_from_node_2(pipe: Pipe) -> Pipes<impl Fn(u64, u64) -> Pipe> {
+    Pipes::new(move |from, _| if from == 2 { pipe } else { Pipe::Perfect })
+}
+
+#[test]
+fn a_log_is_copied_over_a_link_that_drops_large_packets() {
+    for pipe in [Pipe::Narrow(1200), Pipe::Resetting(1200)] {
+        for repeat_messages in [false, true] {
+            let (mut cluster, texts) = strand_a_long_log();
+            cluster.repeat_messages = repeat_messages;
+            bad_link_from_node_2(pipe).run(&mut cluster, 20 * SECOND);
+            assert!(cluster.payloads(4) == texts);
+        }
+    }
+}
+
+#[test]
+fn slices_go_on_wherever_their_link_or_their_holder_fails() {
+    for (millis, holder_restarts) in (0..40).zip([false, true].into_iter().cycle()) {
+        let (mut cluster, texts) = strand_a_long_log();
+        let mut pipes = bad_link_from_node_2(Pipe::Narrow(1200));
+        let has_begun = (0..10_000).any(|_| {
+            pipes.run(&mut cluster, MS);
+            cluster.saw(3, Event::LogCopied)
+        });
+        assert!(has_begun);
+        pipes.run(&mut cluster, millis * MS);
+        if holder_restarts {
+            cluster.stop(2);
+            cluster.start(2);
+        }
+        cluster.in_flight.clear();
+        pipes.run(&mut cluster, 20 * SECOND);
+        assert!(cluster.payloads(4) == texts, "after {millis} ms");
+    }
+}
+
+/// In slices, the entry would take 200 s over this path.
+#[test]
+fn a_piece_comes_whole_once_the_link_is_mended() {
+    let (mut cluster, large) = (Cluster::new(5), "x".repeat(500_000));
+    strand_an_entry_on_node_2(&mut cluster, &large);
+    let is_mended = std::cell::Cell::new(false);
+    let mut pipes = Pipes::new(|from, to| match (from, to) {
+        (2, _) if !is_mended.get() => Pipe::Narrow(1200),
+        (_, 2) => Pipe::Late(200 * MS),
+        _ => Pipe::Perfect,
+    });
+    pipes.run(&mut cluster, 10 * SECOND);
+    assert_eq!(cluster.leader(), None);
+    is_mended.set(true);
+    pipes.run(&mut cluster, 6 * SECOND);
+    assert!(cluster.payloads(4) == [large]);
+}
+
 /// Node 3 led the first of two terms, and kept a tail that never committed. It loses power after each
 /// number of pieces in turn.
 #[test]

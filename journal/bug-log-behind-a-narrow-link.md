@@ -1,0 +1,24 @@
+# A rebooted voter could not copy a log over a link that drops large packets
+
+**Found by** the review of the known bugs (the rest of `0.4/M34`).
+
+**How it showed.** Three connected voters of five elected nobody. One had rebooted, and needed [the log of a follower](bug-floor-that-nobody-reaches.md) that could not be elected. That follower's answers came, and its entries did not.
+
+**Cause.** A piece of the log is one message on the bulk lane, and holds at least one whole entry.
+
+**Fix.** Once a request has brought nothing for a second, the voter also asks for the piece in slices of 512 bytes, on the control lane (`core/log_slices.rs`). It then judges that piece by the same code as any other, so the argument for safety is unchanged.
+
+| Option | Why not |
+|---|---|
+| Ask for fewer entries | One entry can be larger than a packet |
+| Send several slices at once | TCP joins them into large packets |
+| Ask for slices instead of whole pieces | A link that failed for a second would then carry 512 bytes a round trip. So both are asked for |
+| A field in the old request | 0.4.0 would ignore it, and queue another whole piece each second. It drops the new message |
+| Clamp TCP's segment size after a stall | Not tried. It would also carry snapshots, but changes every peer connection |
+
+**Cost.** Two new messages. Slices carry 512 bytes for each round trip, which is 10 KB a second at 50 ms. The holder keeps one encoded piece for up to 6 s.
+
+**What is left.** A holder that runs 0.4.0 sends no slices. A snapshot is not sliced, so one that is needed must come from another voter.
+
+**Tests.** `a_log_is_copied_over_a_link_that_drops_large_packets`, `slices_go_on_wherever_their_link_or_their_holder_fails`, and on real processes `TestMajorityCommitsBesideAnUnelectableFollowerThatLosesLargePackets`. `a_piece_comes_whole_once_the_link_is_mended` guards the third row.
+Three stories need a voter that gets no entries at all, so their network now drops slices too.
