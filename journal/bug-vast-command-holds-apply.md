@@ -24,5 +24,9 @@ range had not changed. That is a new protocol, in which a busy range never commi
 
 So the wait can be shortened, and not removed.
 
-**Tests.** `a_large_deletion_takes_its_keys_and_no_others_from_their_leases` checks the new path's result, not its time.
+**A deletion beside other writes (`0.4/M25`).** History now puts off the tombstones of a transaction's largest deletion, and keeps its other changes before and after them. The log, the hash and the order of events are unchanged.
+With 2,000,000 keys and one put, a bystander's put waited 0.31 to 0.85 s in four runs, and now waits 0.04 to 0.10 s, as for a plain deletion. A second vast deletion in the same transaction is as slow as before.
+A cap on a request's keys was not tried: it would refuse what etcd and 0.4.0 accept.
+
+**Tests.** `a_large_deletion_takes_its_keys_and_no_others_from_their_leases` checks the new path's result, not its time. `a_transactions_largest_deletion_makes_no_tombstone_yet` fails without the later fix, and `a_vast_deletion_keeps_its_place_among_its_transactions_other_changes` reads such a revision back.
 `tests/known-bugs/vast_deletion_holds_up_writes.py` shows what is left.

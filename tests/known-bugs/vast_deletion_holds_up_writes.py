@@ -1,4 +1,4 @@
-"""One transaction replaces 2,000,000 keys with one. Others' puts should not wait for it.
+"""One transaction deletes 2,000,000 keys, in two ranges. Others' puts should not wait for it.
 
 Control: it deletes only one.
 """
@@ -11,8 +11,8 @@ from rig import CONTROL, b64, background, cluster, prefix, verdict
 for batch in range(200):
     puts = [{"request_put": {"key": b64(f"k/{batch}/{number}")}} for number in range(10000)]
     node.must("kv/txn", {"success": puts})
-deleted = {"key": b64("k/0/0")} if CONTROL else prefix("k/")
-steps = [{"request_delete_range": deleted}, {"request_put": {"key": b64("new")}}]
+ranges = [{"key": b64("k/0/0")}] if CONTROL else [prefix("k/1"), prefix("k/")]
+steps = [{"request_delete_range": it} for it in ranges]
 deletion = background(node.must, "kv/txn", {"success": steps})
 longest = 0
 while deletion.is_alive():

@@ -85,8 +85,8 @@ impl State {
         reply
     }
 
-    /// As [`State::apply`], but if the command's only write deletes a range or ends a large lease,
-    /// that goes in `sweep` instead of `changes`. It must be empty before.
+    /// As [`State::apply`], but if the command deletes a range or ends a large lease, its whole
+    /// revision goes in `sweep` instead of `changes`. It must be empty before.
     pub fn apply_or_sweep(
         &mut self,
         command: Command,

@@ -126,6 +126,8 @@ impl State {
         self.revision = self.revision.next();
         Sweep {
             revision: self.revision,
+            earlier: Vec::new(),
+            later: Vec::new(),
             removed,
             bytes: totals.bytes,
             _leased: Some(keys),

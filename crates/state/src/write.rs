@@ -26,6 +26,8 @@ pub(crate) struct Writer<'a> {
     state: &'a mut State,
     revision: Revision,
     budget: Budget,
+    /// Where its changes begin in the output.
+    first_change: usize,
     out: Output<'a>,
 }
 
@@ -33,7 +35,7 @@ pub(crate) struct Writer<'a> {
 pub(crate) struct Output<'a> {
     pub want_reply: bool,
     pub changes: &'a mut Vec<Change>,
-    /// Holds a deletion of a range for as long as it is the only write.
+    /// Takes the request's largest deletion of a range, and with it all its other changes.
     pub sweep: &'a mut Option<Sweep>,
     /// If given, it takes the request's puts, which are then its only writes.
     pub queue: Option<&'a mut PutQueue>,
@@ -63,6 +65,7 @@ impl<'a> Writer<'a> {
             revision: state.revision.next(),
             state,
             budget: Budget::default(),
+            first_change: out.changes.len(),
             out,
         }
     }
@@ -109,7 +112,7 @@ impl<'a> Writer<'a> {
         if !removed.is_empty() {
             (self.state.chronicle).note_cause(self.revision, Cause::Deleted);
         }
-        if removed.len() > 1 && self.state.revision < self.revision {
+        if removed.len() > (self.out.sweep.as_ref()).map_or(1, |it| it.removed.len()) {
             self.sweep(removed, bytes);
         } else {
             for prev in removed {
@@ -160,8 +163,14 @@ impl<'a> Writer<'a> {
 
     fn sweep(&mut self, removed: Vec<Record>, bytes: u64) {
         self.state.revision = self.revision;
+        let earlier = match self.out.sweep.take() {
+            Some(smaller) => smaller.changes().collect(),
+            None => self.out.changes.drain(self.first_change..).collect(),
+        };
         *self.out.sweep = Some(Sweep {
             revision: self.revision,
+            earlier,
+            later: Vec::new(),
             removed,
             bytes,
             _leased: None,
@@ -186,9 +195,9 @@ impl<'a> Writer<'a> {
 
     fn record(&mut self, change: Change) {
         self.state.revision = self.revision;
-        if let Some(earlier) = self.out.sweep.take() {
-            self.out.changes.extend(earlier.changes());
+        match self.out.sweep {
+            Some(sweep) => sweep.later.push(change),
+            None => self.out.changes.push(change),
         }
-        self.out.changes.push(change);
     }
 }

@@ -153,6 +153,59 @@ async fn a_vast_deletion_reaches_history_and_checkpoints_and_frees_the_disk() {
     assert!(cluster.node(0).status().checkpoint_bytes < full_bytes / 4);
 }
 
+/// The keys that are put lie outside the deletion, where a read may skip a vast revision.
+#[tokio::test]
+async fn a_vast_deletion_keeps_its_place_among_its_transactions_other_changes() {
+    let mut cluster = Cluster::start(1).await;
+    let bulk = (0..5000).map(|n| put_op(&format!("key{n:04}")));
+    let small = ["b1", "b2", "y1", "y2", "z"].map(put_op);
+    let node = cluster.node(0);
+    let filled = node.write(proposal(bulk.chain(small))).await.unwrap();
+    let delete = |prefix: &'static str| {
+        let (key, range_end) = KeyRange::prefix(prefix.into()).into_wire();
+        Op::DeleteRange(pb::DeleteRangeRequest {
+            key,
+            range_end,
+            prev_kv: false,
+        })
+    };
+    let steps = vec![
+        put_op("z"),
+        delete("b"),
+        delete("key"),
+        delete("y"),
+        put_op("a"),
+    ];
+    let ops = [put_op("first"), txn_op(steps), put_op("last")];
+    node.write(proposal(ops)).await.unwrap();
+    let mixed = filled.revision.next().next();
+    let swept = (0..5000).map(|n| format!("key{n:04}"));
+    let named = |keys: &[&str]| Vec::from_iter(keys.iter().map(|key| key.to_string()));
+    let mut all = named(&["z", "b1", "b2"]);
+    all.extend(swept.chain(named(&["y1", "y2", "a"])));
+    for is_restarted in [false, true] {
+        if is_restarted {
+            cluster.fill("other", 5).await;
+            cluster.members[0].stop().await;
+            cluster.members[0].start();
+            cluster.converge().await;
+        }
+        for prefix in ["a", "z", "y", "key4", ""] {
+            let query = Query {
+                range: KeyRange::prefix(prefix.into()),
+                after: mixed.previous(),
+                through: mixed,
+                max_bytes: usize::MAX,
+                want_prev: true,
+            };
+            let changes = cluster.node(0).history().read(&query).unwrap().changes;
+            let expected = all.iter().filter(|key| key.starts_with(prefix));
+            let keys = changes.iter().map(|change| change.record.key());
+            assert!(keys.eq(expected.map(String::as_bytes)), "under {prefix:?}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_key_made_again_before_a_restart_can_still_be_deleted() {
     let mut cluster = Cluster::start(1).await;

@@ -106,11 +106,16 @@ impl KeyOwners {
         if self.is_empty() {
             return;
         }
-        for replaced in changes.iter().filter_map(|change| change.prev.as_ref()) {
+        let changes = changes
+            .iter()
+            .chain(sweep.into_iter().flat_map(Sweep::others));
+        for replaced in changes.filter_map(|change| change.prev.as_ref()) {
             self.forget(replaced);
         }
         let swept = sweep.map_or(&[][..], |sweep| &sweep.removed);
-        if swept.len() <= self.by_token.len() {
+        // Earlier builds go through the keys of a mixed revision, and all must forget the same records.
+        let is_mixed = sweep.is_some_and(|sweep| sweep.change_count() > swept.len());
+        if is_mixed || swept.len() <= self.by_token.len() {
             return swept.iter().for_each(|key| self.forget(key));
         }
         // A sweep may have millions of keys, so the shorter list is the one to go through.

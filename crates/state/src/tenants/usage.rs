@@ -82,7 +82,8 @@ fn versions<'a>(
     changes: &'a [Change],
     sweep: Option<&'a Sweep>,
 ) -> impl Iterator<Item = (&'a [u8], Option<&'a Record>, Option<&'a Record>)> {
-    let changed = changes.iter().map(|Change { record, prev }| {
+    let others = sweep.into_iter().flat_map(Sweep::others);
+    let changed = changes.iter().chain(others).map(|Change { record, prev }| {
         let new = Some(record).filter(|record| !record.is_tombstone());
         (record.key(), prev.as_ref(), new)
     });

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tidewater_state::{Caller, Command, GRANT_LAPSED, MAX_TTL, Op, Proposal, State, Sweep};
-use tidewater_wire::{LeaseId, Revision, errors, pb};
+use tidewater_wire::{LeaseId, Revision, errors, pb, pb::request_op::Request};
 
-use crate::store::{Store, delete, put, range, reload};
+use crate::store::{Store, delete, put, range, reload, txn};
 
 #[test]
 fn a_lease_lasts_its_ttl_and_slack_and_no_longer() {
@@ -338,4 +338,38 @@ fn a_grant_that_is_older_than_all_that_are_remembered_lapses() {
     store.state = reload(&store.state);
     assert_eq!(store.apply(late).unwrap_err(), GRANT_LAPSED);
     store.apply(chosen(&store, 1)).unwrap();
+}
+
+#[test]
+fn a_transactions_largest_deletion_makes_no_tombstone_yet() {
+    let mut store = Store::default();
+    let keys = Vec::from_iter((0..100).map(|number| format!("m{number:02}")));
+    for key in keys
+        .iter()
+        .map(String::as_str)
+        .chain(["b1", "b2", "y1", "y2"])
+    {
+        store.apply(Op::Put(put(key, "v", 0))).unwrap();
+    }
+    let steps = [
+        Request::RequestPut(put("z", "v", 0)),
+        Request::RequestDeleteRange(delete("b", "c")),
+        Request::RequestDeleteRange(delete("m", "n")),
+        Request::RequestDeleteRange(delete("y", "z")),
+        Request::RequestPut(put("a", "v", 0)),
+    ];
+    let command = Command {
+        caller: Caller::Server,
+        op: Op::Txn(txn(steps, [])),
+    };
+    let (mut changes, mut sweep) = (Vec::new(), None);
+    let reply = (store.state).apply_or_sweep(command, store.terms, true, &mut changes, &mut sweep);
+    let sweep = sweep.expect("the tombstones are left to whoever needs them");
+    assert_eq!(reply.unwrap().revision, sweep.revision);
+    assert_eq!((changes.len(), sweep.removed.len()), (0, keys.len()));
+    let swept = keys.iter().map(String::as_str);
+    let in_order = (["z", "b1", "b2"].into_iter().chain(swept)).chain(["y1", "y2", "a"]);
+    let changed = sweep.changes().map(|change| change.record.key().to_vec());
+    assert!(changed.eq(in_order.map(str::as_bytes)));
+    assert_eq!(reload(&store.state).hash(), store.state.hash());
 }

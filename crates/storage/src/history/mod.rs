@@ -280,11 +280,7 @@ impl History {
             for change in changes.by_ref().take(count) {
                 let added = tail::weight(&change);
                 weight += added;
-                if change.record.is_tombstone() {
-                    inherited += added;
-                } else if let Some(prev) = cold_prev(&change) {
-                    inherited += prev.wire_len() as u64;
-                }
+                inherited += tail::inherited_weight(&change, added);
                 chunk.push(change);
             }
             if inherited > 0 {
@@ -314,7 +310,7 @@ impl History {
         }
     }
 
-    /// Publishes a [vast](Self::is_vast) deletion, in a time that does not depend on its size.
+    /// Publishes a [vast](Self::is_vast) deletion, in a time that does not depend on how many keys it took.
     ///
     /// # Panics
     /// If its revision is not later than the head.
@@ -322,7 +318,7 @@ impl History {
         let mut chunk = self.filling.lock();
         let (head, next, weight) = (self.head(), sweep.revision, self.appended_weight());
         assert!(next > head, "revision {next} appended after {head}");
-        let added = tail::sweep_weight(&sweep);
+        let (added, _) = tail::sweep_weights(&sweep);
         *chunk = Arc::new(Chunk::swept(chunk.next_number(), head, weight, sweep));
         self.update(|view| view.tail.loose.push(chunk.clone()));
         self.weight.store(weight + added, Ordering::Relaxed);

@@ -25,7 +25,7 @@ use tidewater_wire::{KeyRange, Revision};
 use super::{
     Gap,
     key_index::KeyIndex,
-    page::{Pager, revision, wire_bytes},
+    page::{Pager, cold_prev, revision, wire_bytes},
     undo::{FirstChanges, Replaced},
 };
 
@@ -43,8 +43,21 @@ pub(super) fn weight(change: &Change) -> u64 {
     (wire_bytes(change) + OVERHEAD_BYTES) as u64
 }
 
-pub(super) fn sweep_weight(sweep: &Sweep) -> u64 {
-    sweep.bytes + (sweep.removed.len() * OVERHEAD_BYTES) as u64
+/// The part of its `weight` that a change took over from the live keys.
+pub(super) fn inherited_weight(change: &Change, weight: u64) -> u64 {
+    match change.record.is_tombstone() {
+        true => weight,
+        false => cold_prev(change).map_or(0, |prev| prev.wire_len() as u64),
+    }
+}
+
+/// The weight of the whole revision, and its inherited part.
+pub(super) fn sweep_weights(sweep: &Sweep) -> (u64, u64) {
+    let removed = sweep.bytes + (sweep.removed.len() * OVERHEAD_BYTES) as u64;
+    (sweep.others()).fold((removed, removed), |(whole, inherited), change| {
+        let added = weight(change);
+        (whole + added, inherited + inherited_weight(change, added))
+    })
 }
 
 type Slots = Box<[OnceLock<Change>]>;
@@ -75,6 +88,22 @@ struct Vast {
 }
 
 impl Vast {
+    fn spanning<'a>(mut records: impl Iterator<Item = &'a Record>) -> Self {
+        let first = records.next().expect("a revision has a change");
+        let (mut lowest, mut highest) = (first, first);
+        for record in records {
+            if record.key() > highest.key() {
+                highest = record;
+            } else if record.key() < lowest.key() {
+                lowest = record;
+            }
+        }
+        Self {
+            lowest: lowest.clone(),
+            highest: highest.clone(),
+        }
+    }
+
     fn may_touch(&self, range: &KeyRange) -> bool {
         let (lowest, highest) = (self.lowest.key(), self.highest.key());
         range.contains(lowest) || (lowest..=highest).contains(&range.start())
@@ -102,17 +131,15 @@ impl Chunk {
 
     /// A full chunk with one vast revision, whose changes are made when they are first read.
     pub fn swept(number: u32, after: Revision, weight_before: u64, sweep: Arc<Sweep>) -> Self {
-        let len = sweep.removed.len();
+        let len = sweep.change_count();
         let tombstone = |at: usize| Record::tombstone(sweep.removed[at].key(), sweep.revision);
-        let vast = Vast {
-            lowest: tombstone(0),
-            highest: tombstone(len - 1),
-        };
+        let ends = [0, sweep.removed.len() - 1].map(tombstone);
+        let vast = Vast::spanning(ends.iter().chain(sweep.others().map(|it| &it.record)));
         Self {
             number,
             after,
             weight_before,
-            inherited: sweep_weight(&sweep).into(),
+            inherited: sweep_weights(&sweep).1.into(),
             slots: LazyLock::new(Box::new(move || {
                 sweep.changes().map(OnceLock::from).collect()
             })),
@@ -144,20 +171,8 @@ impl Chunk {
 
     /// Notes that the chunk holds one vast revision.
     pub fn mark_vast(&self) {
-        let mut records = self.slots.iter().map(|slot| &filled(slot).record);
-        let first = records.next().expect("a revision has a change");
-        let (mut lowest, mut highest) = (first, first);
-        for record in records {
-            if record.key() > highest.key() {
-                highest = record;
-            } else if record.key() < lowest.key() {
-                lowest = record;
-            }
-        }
-        self.vast.get_or_init(|| Vast {
-            lowest: lowest.clone(),
-            highest: highest.clone(),
-        });
+        let records = self.slots.iter().map(|slot| &filled(slot).record);
+        self.vast.get_or_init(|| Vast::spanning(records));
     }
 
     /// The chunk's revision, if it holds one vast one.

@@ -342,7 +342,7 @@ impl Writer<'_> {
     /// Follows a step that made `count` changes, and then `sweep`.
     fn finish_step(&mut self, work: u64, mut count: usize, sweep: Option<Sweep>) {
         if let Some(sweep) = sweep {
-            count += sweep.removed.len();
+            count += sweep.change_count();
             self.add_sweep(sweep);
         }
         self.spend(work, count);
@@ -354,6 +354,7 @@ impl Writer<'_> {
             return self.changes.extend(sweep.changes());
         }
         self.publish();
+        self.growth.count(sweep.others());
         self.store.history.append_sweep(Arc::new(sweep));
     }
 

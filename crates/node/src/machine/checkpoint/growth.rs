@@ -13,7 +13,7 @@ pub(crate) struct Growth {
 }
 
 impl Growth {
-    pub fn count(&mut self, changes: &[Change]) {
+    pub fn count<'a>(&mut self, changes: impl IntoIterator<Item = &'a Change>) {
         for Change { record, prev } in changes {
             let (whole, value) = (record.wire_len() as u64, record.value_len() as u64);
             self.run_bytes += if value > 0 { whole } else { 0 };
