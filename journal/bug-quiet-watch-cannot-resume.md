@@ -24,3 +24,11 @@ range has changed since, and deletions before the compaction point are just what
 is to keep history for ever. So either the program gets an empty response, or it later gets a "compacted", which has no
 events either, and its lock waiters fail. A program that cannot take one can run with `--auto-compaction-retention=0`, as
 on etcd by default. It then gets a notice only when half of the disk's budget has been written.
+
+### An attempt that failed (`0.4/M26`)
+
+A build sent the notice only to watches that ask for it. `tests/known-bugs/notice_that_nobody_asked_for.py` then passed, and `TestQuietWatchAndWaiterOutliveRetentionAndTheirNode` failed: at its node's restart
+the quiet watch got "required revision has been compacted". That is worse than the bug, so it was undone.
+
+One way is left, and was not built. Each node would log, for every quiet range that it watches, how far that range has been quiet, and every node would keep those records in its checkpoints. That needs a new format, and a
+bound on the records.
