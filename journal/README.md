@@ -529,6 +529,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A slow checkpoint could run a full node out of memory](bug-checkpoint-kept-replaced-values.md)
 - [A node did not start in the middle of shrinking a run on btrfs](bug-shrinking-on-a-copy-on-write-disk.md)
 - [A guest on a slow path was never moved while the followers had queues](bug-guest-on-a-slow-path.md)
+- [A rebooted voter could not copy a log over a link that drops large packets](bug-log-behind-a-narrow-link.md)
 - [A node with less memory than the others can run out of it](bug-node-with-less-memory.md)
 - [Partitions were recalled in a full store, and not given back under a limit](bug-partitions-in-a-full-store.md)
 - [Writes were lost on the way to the leader, and nobody said so](bug-lost-writes-that-nobody-reported.md)
