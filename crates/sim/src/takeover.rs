@@ -390,8 +390,12 @@ impl World {
         };
         machine.volumes.crash_after(ambush);
         let (tuning, mut dice) = (machine.tuning.clone(), Dice::new(self.dice.number()));
-        let is_waiting = match node.step(&tuning, |urls| self.probe(index, urls), || dice.number())
-        {
+        let probe = |urls: &[String]| self.probe(index, urls);
+        let borrow = |_: &Store, lenders: Vec<_>| {
+            assert!(lenders.is_empty(), "survivors that ran did not lend then");
+            Ok(())
+        };
+        let is_waiting = match node.step(&tuning, probe, borrow, || dice.number()) {
             Ok(reason) => reason.is_some(),
             Err(StartError::Fatal(fatal)) => {
                 self.count("takeover: the power failed as folders were changed");

@@ -48,6 +48,47 @@ func TestFounderFetchesTheHistoryThatOnlyAnotherSurvivorHas(t *testing.T) {
 	s.must(s.watchFromTheStart(founder))
 }
 
+func TestFounderFetchesHistoryWhenSurvivorsHaveNotStarted(t *testing.T) {
+	// stop leaves two voters of five stopped. The one with the better log has no history.
+	stop := func(s *site) (founder, lender *cluster.Node) {
+		founder, lender = s.nodes[3], s.nodes[4]
+		s.writeUntilTrimmed()
+		s.outrun(founder, lender)
+		s.must(founder.Stop(s.ctx))
+		s.must(os.RemoveAll(filepath.Join(founder.DataDir, "history")))
+		return founder, lender
+	}
+	check := func(s *site, flags ...string) {
+		_, err := s.takeOver(s.nodes[3:], flags...)
+		s.must(err)
+		s.serve(s.nodes[3:]...)
+		s.must(s.watchFromTheStart(s.nodes[3]))
+	}
+	for name, copied := range map[string]int{"the founder is a copy": 3, "the lender is a copy": 4} {
+		t.Run(name, func(t *testing.T) {
+			s := openSite(t, 5, shortLog)
+			founder, lender := stop(s)
+			cluster.Kill(s.nodes[:3]...)
+			folder := s.nodes[copied].DataDir
+			s.must(os.Rename(folder, folder+".original"))
+			s.must(os.CopyFS(folder, os.DirFS(folder+".original")))
+			s.start(founder, lender)
+			check(s)
+		})
+	}
+	t.Run("both are pledged", func(t *testing.T) {
+		s := openSite(t, 5, shortLog)
+		founder, lender := stop(s)
+		first := s.addReplica()
+		s.outrun(first)
+		s.eventually(first, func() error { return s.watchFromTheStart(first) })
+		cluster.Kill(s.nodes[:3]...)
+		s.start(founder, lender)
+		s.interruptTakeover(first, []*cluster.Node{first, founder, lender})
+		check(s, "--abandon="+s.unfinishedTakeover(lender))
+	})
+}
+
 // watchFromTheStart fails unless a watch gives the put of every key.
 func (s *site) watchFromTheStart(node *cluster.Node) error {
 	return s.call(node, time.Minute, func(ctx context.Context, client *clientv3.Client) error {

@@ -27,7 +27,7 @@ impl CertificateBar {
         self.0.lock().0.clone_from(state.certificates());
     }
 
-    pub(super) fn set_members(&self, membership: &Membership) {
+    pub fn set_members(&self, membership: &Membership) {
         let members = membership.by_member().into_iter();
         self.0.lock().1 = Arc::new(members.map(|(id, it)| (id, it.peer_urls.clone())).collect());
     }

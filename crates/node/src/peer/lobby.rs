@@ -35,10 +35,13 @@ pub struct Lobby {
     open: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
+/// Answers the calls on one connection.
+type Answerer = Box<dyn FnMut(Request) -> Response>;
+
 struct Desk {
     credentials: Credentials,
     lineage: u64,
-    answer: Box<dyn Fn(Request) -> Response + Send + Sync>,
+    new_answerer: Box<dyn Fn() -> Answerer + Send + Sync>,
     diallers: Mutex<Vec<(Dialler, Instant)>>,
     /// When each visitor arrived that has yet to say who it is.
     unheard: Mutex<Vec<Instant>>,
@@ -53,10 +56,24 @@ impl Lobby {
         lineage: u64,
         answer: impl Fn(Request) -> Response + Send + Sync + 'static,
     ) -> io::Result<Self> {
+        let answer = Arc::new(answer);
+        Self::with_sessions(listeners, credentials, lineage, move || {
+            let answer = answer.clone();
+            Box::new(move |request| answer(request))
+        })
+    }
+
+    /// The same, but calls `new_answerer` for each connection, before any of its requests is judged.
+    pub fn with_sessions(
+        listeners: Vec<Listener>,
+        credentials: Credentials,
+        lineage: u64,
+        new_answerer: impl Fn() -> Answerer + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let desk = Arc::new(Desk {
             credentials,
             lineage,
-            answer: Box::new(answer),
+            new_answerer: Box::new(new_answerer),
             diallers: Mutex::default(),
             unheard: Mutex::default(),
             listened_until: OnceLock::new(),
@@ -134,7 +151,7 @@ impl Desk {
                         let desk = desk.clone();
                         // One that finds no thread is hung up on, and asks again.
                         let _ = std::thread::Builder::new().spawn(move || {
-                            let _ = answer_calls(connection, &desk.answer, || false);
+                            let _ = answer_calls(connection, (desk.new_answerer)(), || false);
                             drop(place);
                         });
                     }

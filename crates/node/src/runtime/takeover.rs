@@ -1,6 +1,7 @@
 //! The sockets and waits of a [takeover](crate::machine::takeover).
 
 use std::{
+    collections::VecDeque,
     io,
     sync::Arc,
     thread::ScopedJoinHandle,
@@ -18,10 +19,10 @@ use super::{
 use crate::{
     Fatal, NodeConfig, PeerTls, StartError,
     machine::{
-        Backfiller, Call, Disks, Request, Response, Tuning, describe,
+        Backfiller, Call, Disks, Request, Response, Store, Tuning, describe,
         takeover::{
-            Coordinator, Duty, Fence, Plan, PledgedNode, Sighting, TakeoverOptions,
-            TakeoverProgress, TakeoverRefusal,
+            BORROW_LIMIT, Coordinator, Duty, Fence, Loan, Plan, PledgedNode, Sighting,
+            TakeoverOptions, TakeoverProgress, TakeoverRefusal,
         },
     },
     peer::{Caller, Credentials, Lobby, new_runtime},
@@ -90,13 +91,28 @@ pub(super) fn finish_pledge(
     let Some(node) = PledgedNode::open(disks, config)?.map(Arc::new) else {
         return Ok(());
     };
-    let _lobby = Lobby::open(listen(config, &credentials)?, credentials.clone(), 0, {
-        let node = node.clone();
-        move |request| node.answer(request)
+    let _lobby = Lobby::with_sessions(listen(config, &credentials)?, credentials.clone(), 0, {
+        let (node, bar) = (node.clone(), credentials.bar.clone());
+        move || {
+            // A connection that is older than the store gets no loan, since the bar may have let its
+            // request pass.
+            let mut loan = node.lent_store().map(|store| {
+                bar.set_members(&store.membership());
+                bar.follow(&store.state());
+                Loan::new(store)
+            });
+            let node = node.clone();
+            Box::new(move |request| {
+                let lent = loan.as_mut().and_then(|it| it.answer(&request));
+                lent.unwrap_or_else(|| node.answer(request))
+            })
+        }
     })?;
     let caller = Caller::new(credentials);
+    let probe = |urls: &[String]| probe_all(&caller, urls);
+    let borrow = |store: &Store, lenders| borrow_from_the_pledged(store, &caller, lenders);
     let mut reminded_at = Instant::now();
-    while let Some(reason) = node.step(tuning, |urls| probe_all(&caller, urls), rand::random)? {
+    while let Some(reason) = node.step(tuning, probe, borrow, rand::random)? {
         if reminded_at.elapsed() >= REMINDER {
             reminded_at = Instant::now();
             tracing::warn!("{reason}");
@@ -176,21 +192,46 @@ pub(super) fn answer(shared: &Shared, request: &Request) -> Option<Response> {
         Some(Duty::Stop(reason)) => shared.fail(reason),
         Some(Duty::Propose(change)) => shared.send(Input::Change(change, oneshot::channel().0)),
         Some(Duty::Borrow(url)) => {
-            borrow_history(shared, &url).unwrap_or_else(|it| shared.fail(it))
+            let until = Instant::now() + BORROW_SLICE;
+            if let Err(fatal) = borrow_history(&shared.store, &shared.peers, &[url], until) {
+                shared.fail(fatal);
+            }
         }
         None => {}
     }
     Some(response)
 }
 
-fn borrow_history(shared: &Shared, url: &str) -> Result<(), Fatal> {
-    let until = Instant::now() + BORROW_SLICE;
-    let Ok(call) = dial(&shared.peers, url) else {
-        return Ok(());
+/// Returns whether the survivor at these `urls` may have more to lend.
+fn borrow_history(
+    store: &Store,
+    caller: &Caller,
+    urls: &[String],
+    until: Instant,
+) -> Result<bool, Fatal> {
+    let Some(call) = urls.iter().find_map(|url| dial(caller, url).ok()) else {
+        return Ok(true);
     };
-    unless_full(Backfiller::borrow(&shared.store, call, || {
-        Instant::now() < until
-    }))
+    unless_full(Backfiller::borrow(store, call, || Instant::now() < until))
+}
+
+/// Keeps asking those that fail, since a lender must first restart and read its folders.
+fn borrow_from_the_pledged(
+    store: &Store,
+    caller: &Caller,
+    lenders: Vec<Vec<String>>,
+) -> Result<(), Fatal> {
+    let (until, mut lenders) = (Instant::now() + BORROW_LIMIT, VecDeque::from(lenders));
+    while !store.history.gaps().is_empty()
+        && Instant::now() < until
+        && let Some(urls) = lenders.pop_front()
+    {
+        if borrow_history(store, caller, &urls, until)? {
+            lenders.push_back(urls);
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    Ok(())
 }
 
 /// A caller that names no cluster, so that nodes of both the old and the new one answer it.

@@ -1,7 +1,7 @@
 //! Peers over mutual TLS.
 
 use std::{
-    io::Write,
+    io::{self, Write},
     net::TcpStream,
     sync::Arc,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
@@ -16,10 +16,11 @@ use rustls::{
 use tidewater_node::{
     BackupHeader, Fatal, Founding, Node, NodeConfig, PeerTls,
     decoders::{of_message, read_message},
-    machine::Request,
+    machine::{Identity, Request, takeover::TakeoverOptions},
+    take_over,
 };
 use tidewater_state::State;
-use tidewater_storage::MemDisk;
+use tidewater_storage::{Disk, MemDisk};
 use tidewater_wire::{Generation, NodeId};
 use tokio::time::sleep;
 
@@ -140,8 +141,16 @@ async fn after_a_removal() -> (Cluster, Member, PeerTls) {
 }
 
 async fn after_the_removal_of(common: PeerTls, own: PeerTls) -> (Cluster, Member, PeerTls) {
+    after_the_removal_from(3, common, own).await
+}
+
+async fn after_the_removal_from(
+    size: usize,
+    common: PeerTls,
+    own: PeerTls,
+) -> (Cluster, Member, PeerTls) {
     let adjust = |it: &mut NodeConfig| secure(it, if it.name == "n2" { &own } else { &common });
-    let mut cluster = Cluster::start_with(3, adjust).await;
+    let mut cluster = Cluster::start_with(size, adjust).await;
     let is_at_n2 = |it: &tidewater_wire::pb::Member| it.peer_ur_ls == cluster.members[2].urls();
     let id = NodeId(
         cluster
@@ -171,7 +180,7 @@ async fn after_the_removal_of(common: PeerTls, own: PeerTls) -> (Cluster, Member
     let mut removed = cluster.members.remove(2);
     removed.stop().await;
     let started = Instant::now();
-    while cluster.node(0).members().len() > 2 {
+    while cluster.node(0).members().len() == size {
         assert!(started.elapsed() < PATIENCE, "it cannot be removed");
         _ = cluster.node(0).remove_member(id).await;
         sleep(Duration::from_millis(20)).await;
@@ -213,8 +222,12 @@ async fn a_restore_with_a_removed_members_certificate_stops_the_old_cluster() {
     }
 }
 
-#[tokio::test]
-async fn a_removed_members_certificate_gets_a_description_but_no_snapshot() {
+/// Calls the member as a stranger, and says why each of the encoded `requests` is declined.
+fn refusals<const N: usize>(
+    member: &Member,
+    tls: &PeerTls,
+    requests: [&[u8]; N],
+) -> io::Result<[Option<String>; N]> {
     /// A running stranger's greeting, for calls.
     #[derive(Message)]
     struct Hello {
@@ -234,16 +247,13 @@ async fn a_removed_members_certificate_gets_a_description_but_no_snapshot() {
         refusal: Option<String>,
     }
 
-    let (cluster, _, own) = after_a_removal().await;
-    let address = cluster.members[0].urls()[0].replace("https://", "");
+    let address = member.urls()[0].replace("https://", "");
     let host = address.split(':').next().unwrap().to_owned();
-    let tls = ClientConnection::new(own.client, host.try_into().unwrap()).unwrap();
-    let mut stream = StreamOwned::new(tls, TcpStream::connect(address).unwrap());
+    let tls = ClientConnection::new(tls.client.clone(), host.try_into().unwrap()).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(address)?);
     let mut refusal_of = |frame: &[u8]| {
-        stream.write_all(frame).unwrap();
-        read_message::<Verdict>(&mut stream, 1 << 20)
-            .unwrap()
-            .refusal
+        stream.write_all(frame)?;
+        read_message::<Verdict>(&mut stream, 1 << 20).map(|it| it.refusal)
     };
     let hello = Hello {
         version: 1,
@@ -252,11 +262,76 @@ async fn a_removed_members_certificate_gets_a_description_but_no_snapshot() {
         // Field 4 is the newest format that it knows.
         names: vec![0x20, tidewater_node::FORMAT],
     };
-    let [describe, snapshot] = [[0x0a, 0], [0x10, 0]].map(|it| Request::decode(&it[..]).unwrap());
-    assert_eq!(refusal_of(&of_message(&hello)), None);
-    assert_eq!(refusal_of(&of_message(&describe)), None);
-    let refusal = refusal_of(&of_message(&snapshot)).unwrap();
+    assert_eq!(refusal_of(&of_message(&hello))?, None);
+    Ok(requests.map(|it| refusal_of(&of_message(&Request::decode(it).unwrap())).unwrap()))
+}
+
+#[tokio::test]
+async fn a_removed_members_certificate_gets_a_description_but_no_snapshot() {
+    let (cluster, _, own) = after_a_removal().await;
+    let [describe, snapshot] =
+        refusals(&cluster.members[0], &own, [&[0x0a, 0], &[0x10, 0]]).unwrap();
+    assert_eq!(describe, None);
+    let refusal = snapshot.unwrap();
     assert!(refusal.contains("a removed member's"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_pledged_survivor_lends_history_but_not_to_a_removed_members_certificate() {
+    let [common, own] = certificates();
+    let (mut cluster, _, own) = after_the_removal_from(4, common.clone(), own).await;
+    cluster.fill("key", 100).await;
+    cluster.converge().await;
+    let [founder, lender, lost] = &mut cluster.members[..] else {
+        unreachable!("three are left");
+    };
+    lender.stop().await;
+    put(founder.node(), "best log").await;
+    lost.stop().await;
+    founder.stop().await;
+    let segments = founder.disk.folder("history").unwrap();
+    (segments.list().unwrap().iter()).for_each(|file| segments.remove(file).unwrap());
+    let original = std::mem::replace(&mut lender.disk, MemDisk::new());
+    copy_files(&original, "", &lender.disk, "");
+    let lineage = (Identity::load(&original.disk()).unwrap().unwrap())
+        .membership
+        .lineage;
+
+    founder.start();
+    let joining = lender.begin();
+    let options = TakeoverOptions {
+        survivors: [founder.urls(), lender.urls()].concat(),
+        is_rehearsal: Some(false),
+        ..TakeoverOptions::default()
+    };
+    let tls = Some(common.clone());
+    let command = std::thread::spawn(|| take_over(options, tls, PATIENCE, |_| ()));
+    // The lender stays pledged until the founder is started again.
+    assert!(matches!(
+        *founder.failure().await,
+        Fatal::PledgedToTakeover(_)
+    ));
+    // Field 4 asks for a span of history, which here is revision 2.
+    let span = [
+        &[0x22, 13, 0x08, 1, 0x10, 2, 0x19],
+        &lineage.to_le_bytes()[..],
+    ]
+    .concat();
+    // The removed member asks first each time, so it also asks while the lender reads its folders.
+    eventually("it lends", || {
+        assert!(!matches!(refusals(lender, &own, [&span]), Ok([None])));
+        matches!(refusals(lender, &common, [&span]), Ok([None]))
+    })
+    .await;
+    let [refusal] = refusals(lender, &own, [&span]).unwrap().map(Option::unwrap);
+    assert!(refusal.contains("a removed member's"), "{refusal}");
+
+    founder.stop().await;
+    founder.start();
+    lender.node = Some(joining.join().unwrap().unwrap());
+    command.join().unwrap().unwrap();
+    assert_eq!(founder.node().history().gaps(), []);
+    assert!(founder.node().history().oldest().0 <= 1);
 }
 
 #[tokio::test]

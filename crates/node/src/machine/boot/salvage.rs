@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_consensus::{Committed, Membership, Origin};
 use tidewater_state::{Caller, Command, Op, State, Terms};
-use tidewater_storage::{DamagedLog, Overlay, Position, StorageError};
+use tidewater_storage::{DamagedLog, Position, StorageError};
 use tidewater_wire::{LogIndex, pb};
 
 use super::{
@@ -80,10 +80,7 @@ impl Salvaged {
 /// The same, as far as the log can be read without a hole.
 pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let _locks = [disks.data.lock()?, disks.log.lock()?];
-    let disks = Disks {
-        data: Overlay::over(disks.data)?,
-        log: Overlay::over(disks.log)?,
-    };
+    let disks = disks.overlaid()?;
     let tuning = Tuning::default();
     // Recovery counts on peers for what is damaged. Here there are none, so look first.
     let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;

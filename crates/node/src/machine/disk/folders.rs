@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use bytes::Buf;
-use tidewater_storage::{Birthmark, Disk, StorageError, read_small_file, write_small_file};
+use tidewater_storage::{
+    Birthmark, Disk, Overlay, StorageError, read_small_file, write_small_file,
+};
 use tidewater_wire::{LogIndex, NodeId};
 
 pub(crate) const LOG_FOLDER: &str = "log";
@@ -31,6 +33,14 @@ impl Disks {
         Ok(Self {
             log: data.folder(LOG_FOLDER)?,
             data,
+        })
+    }
+
+    /// A view of these folders that keeps every change in memory.
+    pub(crate) fn overlaid(&self) -> Result<Self, StorageError> {
+        Ok(Self {
+            data: Overlay::over(self.data.clone())?,
+            log: Overlay::over(self.log.clone())?,
         })
     }
 

@@ -100,14 +100,14 @@ impl Backfiller {
     }
 
     /// Fetches from the callee what this node lacks, for as long as `goes_on` says so. It gives nothing
-    /// up, so the node need not be serving.
+    /// up, so the node need not be serving. Returns whether to ask again, since the callee may have more.
     pub fn borrow(
         store: &Store,
         mut call: Box<dyn Call>,
         goes_on: impl Fn() -> bool,
-    ) -> Result<(), Fatal> {
+    ) -> Result<bool, Fatal> {
         let Ok(theirs) = Holdings::ask(store, &mut *call) else {
-            return Ok(());
+            return Ok(true);
         };
         let skipped = store.state().skipped();
         fill_skipped(&store.history, skipped)?;
@@ -115,7 +115,7 @@ impl Backfiller {
         let mut next = Some(Visit {
             peer: NodeId::default(),
             call,
-            offered: theirs.held,
+            offered: theirs.held.clone(),
             part: None,
         });
         while let Some(visit) = next.take_if(|_| goes_on()) {
@@ -123,7 +123,9 @@ impl Backfiller {
             next = fetcher.visit.take();
         }
         let part = next.and_then(|it| it.part);
-        part.map_or(Ok(()), |mut it| Ok(it.keep(&store.history)?))
+        part.map_or(Ok(()), |mut it| it.keep(&store.history))?;
+        let has_room = fetcher.rest_until.is_zero();
+        Ok(has_room && !common(&wanted(store), &theirs.held).is_empty())
     }
 
     /// Room may never come, so the node does not stay unready for it.

@@ -67,12 +67,12 @@ pub(super) fn longest_ttl_after(log: &LogReader, applied: LogIndex) -> Result<i6
 }
 
 /// Adds the successor's first changes to history, and writes its checkpoint into the staging folder.
-/// It removes nothing, and gives the same result when it is repeated.
+/// It removes nothing, and gives the same result when it is repeated. Returns the old cluster's store.
 pub(super) fn stage_successor(
     disks: &Disks,
     tuning: &Tuning,
     record: &record::Record,
-) -> Result<(), StartError> {
+) -> Result<Arc<Store>, StartError> {
     let (plan, sealed) = (&record.plan, Revision(record.sealed_revision));
     disks.make_durable(tuning.sync_threads)?;
     let identity = Identity::load(&disks.data)?.ok_or_else(|| unfit(plan, "has no identity"))?;
@@ -124,11 +124,11 @@ pub(super) fn stage_successor(
     draft.set_pace(Pace::Steady);
     while draft.step(&mut walk)?.is_some() {}
     draft.finish(&point)?;
-    Ok(())
+    Ok(store)
 }
 
 /// The last entry of `log` that some survivor knows to be committed.
-fn known_committed(log: &Log, plan: &Plan) -> LogIndex {
+pub(super) fn known_committed(log: &Log, plan: &Plan) -> LogIndex {
     (plan.survivors.iter())
         .filter(|it| log.term(LogIndex(it.applied_index)) == Some(Term(it.applied_term)))
         .map(|it| LogIndex(it.applied_index))
@@ -136,7 +136,7 @@ fn known_committed(log: &Log, plan: &Plan) -> LogIndex {
 }
 
 /// Applies entries up to `last`, for as long as `goes_on` says so.
-fn replay_while(
+pub(super) fn replay_while(
     store: &Arc<Store>,
     plan: &Plan,
     last: LogIndex,

@@ -17,7 +17,7 @@ const MAX_SURVIVORS: usize = 9;
 /// How long the finding that the old majority is gone holds, before the members are asked again.
 const CHECK_LIFE: Duration = Duration::from_secs(5);
 /// How long the cluster stays down so that the founder can fetch history. Only old watches need that.
-const BORROW_LIMIT: Duration = Duration::from_secs(30);
+pub(crate) const BORROW_LIMIT: Duration = Duration::from_secs(30);
 /// How often in a row the founder may fetch nothing from all the others, before it does without.
 const VAIN_BORROWINGS: u32 = 3;
 
@@ -177,6 +177,7 @@ struct Contact {
     newest_format: u32,
     is_stranded: bool,
     missing_revisions: i64,
+    is_waiting_copy: bool,
 }
 
 impl Contact {
@@ -193,6 +194,7 @@ impl Contact {
             newest_format: report.newest_format,
             is_stranded: report.is_stranded,
             missing_revisions: report.missing_revisions,
+            is_waiting_copy: report.is_waiting_copy,
         })
     }
 
@@ -325,6 +327,7 @@ impl Coordinator {
         let is_led = contacts.iter().any(|it| it.is_led_in(old.cluster));
         if begun.is_none()
             && !is_led
+            && do_all_run(&contacts)
             && let Some(reason) = self.gather_history(&mut contacts, now)
         {
             return Ok(TakeoverProgress::Waiting(reason));
@@ -539,6 +542,7 @@ impl Coordinator {
             is_declared_real: self.options.is_rehearsal == Some(false),
             lost_urls: unlisted(contacts, old, earlier_urls),
             earlier_predecessors: earlier_predecessors.collect(),
+            lends_once_pledged: !(founder.has_all_history || do_all_run(contacts)),
             survivors,
         })
     }
@@ -581,6 +585,11 @@ fn leave_out_the_silent(dial: Dial, member: &mut Contact) -> String {
         Some(Err(error)) => format!("{}: {error}", member.url),
         _ => format!("too few survivors vote; awaited: {}", urls.join(",")),
     }
+}
+
+/// Only nodes that run can lend and borrow history before there is a plan.
+fn do_all_run(contacts: &[Contact]) -> bool {
+    !(contacts.iter()).any(|it| it.is_pledged() || it.is_waiting_copy)
 }
 
 /// The one to found the successor, by Raft's order. A deposed leader's log may be longer, and still lack

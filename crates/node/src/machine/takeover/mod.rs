@@ -20,6 +20,7 @@
 //! | `waiting_copy` | The answers of a member that waits to start on copied folders |
 //! | `stranded` | Undoes step 5 for a survivor whose founder has died |
 //! | `conversion` | Builds the successor's first checkpoint from the founder's log |
+//! | `lending` | Gives the founder a pledged survivor's history |
 //! | `folders` | Exchanges the old cluster's files for the successor's |
 //! | `sighting` | Tells a lost member from one that runs |
 //! | `opening` | Lets the founder serve, or cancels the takeover |
@@ -29,6 +30,7 @@ mod conversion;
 mod coordinator;
 mod fencing;
 mod folders;
+mod lending;
 mod opening;
 mod predecessor;
 mod record;
@@ -37,8 +39,10 @@ mod stranded;
 mod survivor;
 mod waiting_copy;
 
+pub(crate) use coordinator::BORROW_LIMIT;
 pub use coordinator::{Coordinator, TakeoverOptions, TakeoverProgress, TakeoverRefusal};
 pub use fencing::Fence;
+pub(crate) use lending::Loan;
 pub(crate) use record::TakeoverCall;
 pub use record::{Plan, Survivor};
 pub use sighting::Sighting;

@@ -117,6 +117,9 @@ pub struct Plan {
     /// The clusters from which real takeovers had led to the predecessor. The successor inherits their archive.
     #[prost(fixed64, repeated, tag = "12")]
     pub earlier_predecessors: Vec<u64>,
+    /// Whether the founder still has history to [borrow](super::lending) when all have pledged.
+    #[prost(bool, tag = "13")]
+    pub lends_once_pledged: bool,
 }
 
 impl Plan {
@@ -325,6 +328,9 @@ pub(super) struct Report {
     /// How many revisions its history lacks. Zero unless it runs, and so can fetch them.
     #[prost(int64, tag = "9")]
     pub missing_revisions: i64,
+    /// See [`waiting_copy`](super::waiting_copy).
+    #[prost(bool, tag = "10")]
+    pub is_waiting_copy: bool,
 }
 
 #[derive(Clone, Message)]

@@ -1,6 +1,9 @@
 //! A survivor's side of a takeover: its answers while it runs, and its steps once it has pledged.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -9,7 +12,7 @@ use tidewater_consensus::{FORMAT, MemberChange};
 use tidewater_wire::{ClusterId, LogIndex, NodeId};
 
 use super::{
-    conversion, folders,
+    conversion, folders, lending,
     opening::OldCluster,
     record::{Action, Phase, Plan, Record, Report, Survivor},
     sighting::Sighting,
@@ -201,6 +204,8 @@ pub struct PledgedNode {
     record: Mutex<Record>,
     /// Whether a coordinator has told this very process to found the successor.
     is_told_to_found: AtomicBool,
+    /// The plan for which it has opened its folders to lend history, and the store if they could be read.
+    lent: Mutex<Option<(ClusterId, Option<Arc<Store>>)>>,
 }
 
 impl PledgedNode {
@@ -227,7 +232,28 @@ impl PledgedNode {
             disks: disks.clone(),
             is_told_to_found: false.into(),
             record: record.into(),
+            lent: Mutex::default(),
         }))
+    }
+
+    /// The store from which this node [lends](lending) history. Its bar on certificates must be in
+    /// force before any of that is sent.
+    pub fn lent_store(&self) -> Option<Arc<Store>> {
+        self.lent.lock().clone()?.1
+    }
+
+    /// Has a store open just while the founder may want to borrow from it.
+    fn keep_lending(&self, tuning: &Tuning, record: &Record) {
+        let plan = record.plan.successor();
+        let lends = record.plan.lends_once_pledged
+            && record.phase() == Phase::Pledged
+            && !record.is_founder();
+        (self.lent.lock()).take_if(|(lent_for, _)| !lends || *lent_for != plan);
+        if lends && self.lent.lock().is_none() {
+            let store = lending::open_to_lend(&self.disks, tuning, record)
+                .inspect_err(|error| tracing::warn!(%error, "cannot lend history to the founder"));
+            *self.lent.lock() = Some((plan, store.ok()));
+        }
     }
 
     pub fn answer(&self, request: Request) -> Response {
@@ -287,15 +313,18 @@ impl PledgedNode {
     }
 
     /// Goes as far as it can. Returns what the node waits for, or `None` once it may start.
-    /// `probe` says what is at each of some URLs, and `entropy` draws a random number.
+    /// `probe` says what is at each of some URLs, and `entropy` draws a random number. `borrow` fills a
+    /// store's gaps in history from some survivors, each given by its URLs.
     pub fn step(
         &self,
         tuning: &Tuning,
         probe: impl Fn(&[String]) -> Vec<Sighting>,
+        borrow: impl Fn(&Store, Vec<Vec<String>>) -> Result<(), Fatal>,
         mut entropy: impl FnMut() -> u64,
     ) -> Result<Option<String>, StartError> {
         loop {
             let mut record = self.record.lock().clone();
+            self.keep_lending(tuning, &record);
             let next = match record.phase() {
                 Phase::Cancelled => {
                     return Err(Fatal::TakeoverIsCancelled(record.plan.successor()).into());
@@ -323,7 +352,9 @@ impl PledgedNode {
                     )));
                 }
                 Phase::Committed => {
-                    conversion::stage_successor(&self.disks, tuning, &record)?;
+                    let store = conversion::stage_successor(&self.disks, tuning, &record)?;
+                    // Only now, so that history does not take the checkpoint's room.
+                    borrow(&store, record.lenders())?;
                     Phase::Staged
                 }
                 Phase::Staged => {

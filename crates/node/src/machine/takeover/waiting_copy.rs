@@ -8,7 +8,6 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use tidewater_storage::Overlay;
 use tidewater_wire::ClusterId;
 
 use super::{
@@ -88,9 +87,11 @@ impl WaitingCopy {
             }
             _ => return Err("it has not started yet".into()),
         }
-        Ok(Report::of(&self.disks, survivor, description)?
-            .encode_to_vec()
-            .into())
+        let report = Report {
+            is_waiting_copy: true,
+            ..Report::of(&self.disks, survivor, description)?
+        };
+        Ok(report.encode_to_vec().into())
     }
 
     fn act_if_stranded(
@@ -119,12 +120,8 @@ impl WaitingCopy {
     }
 
     fn inspect(&self, identity: &Identity) -> Result<Survivor, StartError> {
-        let disks = Disks {
-            data: Overlay::over(self.disks.data.clone())?,
-            log: Overlay::over(self.disks.log.clone())?,
-        };
         let found = recover(
-            disks,
+            self.disks.overlaid()?,
             self.tuning.clone(),
             Enrolled::as_found(identity.clone()),
         )?;
