@@ -26,6 +26,9 @@ pub struct Description {
     pub run: u64,
     /// Of the founder of a takeover: it may still be cancelled, so it supersedes nobody yet.
     pub is_unopened: bool,
+    /// No cluster has used its folders, and they hold no part in a takeover. Builds before format 6
+    /// never say so.
+    pub is_blank: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -61,6 +64,8 @@ struct Encoded {
     run: u64,
     #[prost(bool, tag = "130")]
     is_unopened: bool,
+    #[prost(bool, tag = "131")]
+    is_blank: bool,
 }
 
 impl Identity {
@@ -97,6 +102,7 @@ impl Description {
             founders_seen: self.founders_seen,
             run: self.run,
             is_unopened: self.is_unopened,
+            is_blank: self.is_blank,
         };
         [self.identity.encode(), encoded.encode_to_vec()].concat()
     }
@@ -115,6 +121,7 @@ impl Description {
             founders_seen: encoded.founders_seen,
             run: encoded.run,
             is_unopened: encoded.is_unopened,
+            is_blank: encoded.is_blank,
             identity,
         })
     }

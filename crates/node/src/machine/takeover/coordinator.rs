@@ -403,6 +403,8 @@ impl Coordinator {
         let urls = Vec::from_iter(others.flat_map(|it| it.peer_urls.clone()));
         for (url, call) in urls.iter().zip(dial(&urls)) {
             match call.and_then(|mut it| describe(&mut *it)).into() {
+                // It has no log to lose, and no vote with which the abandoned successor could serve.
+                Sighting::Answered(peer) if peer.is_blank => {}
                 Sighting::Answered(_) => return Err(TakeoverRefusal::Unlisted(url.clone())),
                 Sighting::Rejected(why) => return Err(TakeoverRefusal::Rejected(url.clone(), why)),
                 Sighting::Silent => {}

@@ -11,7 +11,10 @@ use tidewater_wire::{Ancestry, ClusterId, Generation, Revision};
 
 use crate::{
     Fatal,
-    machine::protocol::calls::{Call, Question, ask},
+    machine::{
+        Disks,
+        protocol::calls::{Call, Question, ask},
+    },
 };
 
 const FILE: &str = "takeover";
@@ -301,6 +304,12 @@ impl Record {
     pub fn is_founder(&self) -> bool {
         self.plan.founder == self.own.id
     }
+}
+
+/// Whether the node has, or has had, a part in a takeover.
+pub(crate) fn has_record(disks: &Disks) -> Result<bool, StorageError> {
+    let files = disks.data.list()?;
+    Ok(files.iter().any(|it| it == FILE || it == SPARE_FILE))
 }
 
 /// A node's answer to every [`TakeoverCall`] that it accepts. Tag 6 is retired.

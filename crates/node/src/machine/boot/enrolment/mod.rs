@@ -29,6 +29,7 @@ use crate::{
             log_reach::is_note_copied,
         },
         protocol::description::{Description, Stage},
+        takeover::has_record,
         tuning::Tuning,
     },
 };
@@ -52,6 +53,8 @@ pub struct Enrolment {
     is_rolled_back: bool,
     /// The data folder is empty, though a cluster has used the log.
     is_bare: bool,
+    /// See [`Description::is_blank`].
+    is_blank: bool,
     /// The folders are unused, and the node would found a cluster if it had been told to.
     needs_init: bool,
     /// See [`Description::run`].
@@ -213,6 +216,7 @@ impl Enrolment {
                 && outrun::is_outrun(&disks, &identity, copy_of, tuning)?,
             is_rolled_back: false,
             is_bare: is_empty && usage == Usage::Used,
+            is_blank: is_empty && usage == Usage::Unused && !has_record(&disks)?,
             needs_init,
             run: entropy.max(1),
             founders_seen: None,
@@ -297,6 +301,7 @@ impl Enrolment {
             run: self.run,
             founders_seen: self.founders_seen,
             is_unopened: self.config.starts_unopened,
+            is_blank: self.is_blank && self.goal != Goal::Resume,
         }
     }
 
