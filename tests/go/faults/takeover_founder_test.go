@@ -220,6 +220,40 @@ func TestTakeoverIsNotAbandonedBesideAStrandedSurvivorThatIsNotListed(t *testing
 	require.ErrorContains(t, err, "has survived too")
 }
 
+func TestTakeoverIsAbandonedBesideItsFounderOnlyIfThatHasNoData(t *testing.T) {
+	s := openSite(t, 3, separateLog)
+	other := s.nodes[2]
+	founder := s.strand("--no-rehearsal", other)
+	abandon := "--abandon=" + s.unfinishedTakeover(other)
+	// Nothing listens at source, which the founder's log names once it answers calls itself.
+	startWithout := func(folder, source string) (bringBack func()) {
+		founder.Kill()
+		bringBack = s.setAside(folder)
+		founder.SetFlag("--replica-of", source)
+		s.start(founder)
+		s.awaitLog(founder, source+": ")
+		return bringBack
+	}
+
+	mountData := startWithout(founder.DataDir, s.nodes[0].PeerURL)
+	_, err := s.takeOver([]*cluster.Node{other}, abandon)
+	require.ErrorContains(t, err, "has survived too")
+
+	mountLog := startWithout(walDir(founder), s.nodes[1].PeerURL)
+	result, err := s.takeOver([]*cluster.Node{other}, abandon)
+	s.must(err)
+	s.write(other, "after", 10)
+
+	// The disks were only late.
+	founder.Kill()
+	mountData()
+	mountLog()
+	s.start(founder)
+	s.stops(founder)
+	s.awaitSuperseded(result.Cluster, founder)
+	s.serve(other)
+}
+
 func TestTakeoverKeepsTheFloorAndTheHoldOfOneThatItAbandons(t *testing.T) {
 	const floor = 50_000_000_000_000
 	s := openSite(t, 1)
