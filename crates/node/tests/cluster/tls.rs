@@ -285,8 +285,19 @@ async fn a_pledged_survivor_lends_history_but_not_to_a_removed_members_certifica
     let [founder, lender, lost] = &mut cluster.members[..] else {
         unreachable!("three are left");
     };
-    lender.stop().await;
-    put(founder.node(), "best log").await;
+    // The lender must have synced every revision, and the founder has one more entry that takes none.
+    let commit_without = async |absent: &mut Member| {
+        absent.stop().await;
+        let started = Instant::now();
+        while run(founder.node(), grant_op(0, 60)).await.is_err() {
+            assert!(started.elapsed() < PATIENCE, "nothing commits");
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    commit_without(lost).await;
+    lost.start();
+    eventually("it serves", || lost.node().status().health.serving).await;
+    commit_without(lender).await;
     lost.stop().await;
     founder.stop().await;
     let segments = founder.disk.folder("history").unwrap();

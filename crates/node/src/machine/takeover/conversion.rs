@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     folders::{STAGING_FOLDER, descent, remove_files},
-    record::{self, Plan},
+    record::{self, Plan, Survivor},
 };
 use crate::{
     Fatal, StartError,
@@ -129,10 +129,12 @@ pub(super) fn stage_successor(
 
 /// The last entry of `log` that some survivor knows to be committed.
 pub(super) fn known_committed(log: &Log, plan: &Plan) -> LogIndex {
-    (plan.survivors.iter())
-        .filter(|it| log.term(LogIndex(it.applied_index)) == Some(Term(it.applied_term)))
-        .map(|it| LogIndex(it.applied_index))
-        .fold(log.hard_state().commit, LogIndex::max)
+    // A lender's log may end before that entry. Its last one is then committed if it has the same term.
+    let in_log = |it: &Survivor| {
+        let index = LogIndex(it.applied_index).min(log.last().index);
+        (log.term(index) == Some(Term(it.applied_term))).then_some(index)
+    };
+    (plan.survivors.iter().filter_map(in_log)).fold(log.hard_state().commit, LogIndex::max)
 }
 
 /// Applies entries up to `last`, for as long as `goes_on` says so.
