@@ -13,6 +13,7 @@ use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
+use super::recovery::Recovery;
 use crate::log::weight;
 use crate::proto::{Body, LogRequest};
 use crate::raft::Kind;
@@ -48,6 +49,10 @@ pub struct Durability {
     /// As in [`HardState::writes`].
     pub synced_writes: u64,
     pub synced_survey_state: SurveyState,
+    /// The count of writes as of the last that changed the term or the vote.
+    ballot_writes: u64,
+    /// The same, as of the poll in which the log caught up or met a restart note. `None` until then.
+    pub passed_writes: Option<u64>,
     /// How long the write that was last synced had waited, as of the poll before.
     pub sync_time: Duration,
     /// Each with the write that it waits for; `None` until the end of this poll.
@@ -85,6 +90,8 @@ impl Durability {
             synced_commit: on_disk.commit,
             synced_writes: on_disk.writes,
             synced_survey_state: survey_state,
+            ballot_writes: on_disk.writes,
+            passed_writes: None,
             sync_time: Duration::ZERO,
             held: VecDeque::new(),
             log_requests: BTreeMap::new(),
@@ -237,6 +244,10 @@ impl Core {
 
     pub(super) fn poll_durability(&mut self) {
         self.write();
+        let is_whole = self.role.recovery().is_none_or(Recovery::meets_note);
+        let durability = &mut self.durability;
+        durability.passed_writes =
+            is_whole.then(|| durability.passed_writes.unwrap_or(durability.ballot_writes));
         if Bug::AckBeforeFsync.is_planted() {
             self.handle_synced(self.durability.last_write);
         }
@@ -273,6 +284,9 @@ impl Core {
         });
         let survey_state = std::mem::take(&mut durability.is_survey_state_unwritten)
             .then(|| self.survey_state.clone());
+        if (state.term, state.vote) != (durability.written.term, durability.written.vote) {
+            durability.ballot_writes = state.writes;
+        }
         durability.written = state;
         durability.last_write.0 += 1;
         let (id, bytes) = (

@@ -30,7 +30,11 @@ impl Core {
     /// that it counts. It is `None` until the log has caught up, or has met an earlier note.
     pub fn restart_note(&self) -> Option<RestartNote> {
         let run = self.survey_state.own_run;
+        // A process that meets the note keeps its vote, so the one that the survey took must be on disk.
+        let is_ballot_synced =
+            (self.durability.passed_writes).is_none_or(|it| it <= self.durability.synced_writes);
         let is_met = self.role.recovery().is_none_or(Recovery::meets_note)
+            && is_ballot_synced
             && self.durability.synced_survey_state.own_run == run;
         (is_met && !self.config.replica).then_some(RestartNote {
             run,

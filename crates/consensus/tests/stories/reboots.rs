@@ -1,6 +1,6 @@
 //! What a node needs before it takes part, after a restart of its process or of its machine.
 
-use tidewater_consensus::{Event, Grounds, LogDoubt, MemberChange};
+use tidewater_consensus::{Event, Grounds, LogDoubt, MemberChange, Role};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
@@ -600,4 +600,40 @@ fn a_run_that_was_only_vouched_for_waits_when_it_hears_of_a_rival() {
     cluster.start(5);
     assert_waits(&mut cluster);
     assert!(cluster.saw(3, Event::RunDisplaced));
+}
+
+#[test]
+fn a_process_that_is_killed_as_it_passes_does_not_get_a_forgotten_vote_back() {
+    let mut cluster = Cluster::new(5);
+    cluster.write(1, "a");
+    (cluster.nodes.values_mut()).for_each(|node| node.has_leases = false);
+    cluster.run(SECOND);
+    let (old, term) = (cluster.disks[&3].clone(), cluster.status(1).term);
+    // Node 2 stands, and has the vote of 3. That of 4 is on its way.
+    cluster.separate(&[2, 3, 4], &[1, 5]);
+    cluster.start(1);
+    cluster.within(3 * SECOND, |cluster| cluster.status(2).term > term);
+    cluster.delayed.insert((4, 2));
+    cluster.run(10 * MS);
+    assert_eq!(cluster.disks[&3].state.vote, Some(NodeId(2)));
+
+    cluster.cut.retain(|link| link.0 != 3 && link.1 != 3);
+    cluster.restart_with(3, old);
+    cluster.within(SECOND, |it| it.saw(3, Event::Passed(Grounds::Everyone)));
+    cluster.start(3);
+    cluster.in_flight.retain(|(from, ..)| *from != 3);
+    cluster.separate(&[2, 4], &[3]);
+    cluster.paused.insert(2);
+    cluster.run(5 * SECOND);
+
+    cluster.paused.clear();
+    cluster.delayed.clear();
+    cluster.run(MS);
+    let leaders = (1..=5).map(|id| cluster.status(id));
+    let terms = Vec::from_iter(
+        leaders
+            .filter(|it| it.role == Role::Leader)
+            .map(|it| it.term),
+    );
+    assert_eq!(terms, [cluster.status(2).term], "one term has two leaders");
 }
