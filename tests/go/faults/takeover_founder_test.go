@@ -53,6 +53,8 @@ func TestFounderFetchesHistoryWhenSurvivorsHaveNotStarted(t *testing.T) {
 	stop := func(s *site) (founder, lender *cluster.Node) {
 		founder, lender = s.nodes[3], s.nodes[4]
 		s.writeUntilTrimmed()
+		// One more entry has the lender's log say that every put is committed.
+		s.outrun(lender)
 		s.outrun(founder, lender)
 		s.must(founder.Stop(s.ctx))
 		s.must(os.RemoveAll(filepath.Join(founder.DataDir, "history")))
