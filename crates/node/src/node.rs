@@ -568,9 +568,11 @@ impl Node {
     }
 
     async fn change(&self, change: MemberChange) -> Result<(), Status> {
-        self.ask(|answer| Input::Change(change, answer))
-            .await
-            .map(drop)
+        match self.ask(|answer| Input::Change(change, answer)).await {
+            // A node that stops cannot tell whether the others will commit the change.
+            Err(status) if status.is(&errors::STOPPED) => Err(errors::TIMED_OUT),
+            outcome => outcome.map(drop),
+        }
     }
 
     /// Makes `to` the leader. Only the leader can.

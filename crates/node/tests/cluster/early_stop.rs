@@ -71,3 +71,12 @@ async fn a_rolled_back_log_is_no_longer_in_doubt_once_its_node_is_ready() {
     member.start();
     assert!(!is_in_doubt(disk_when_ready(member).await, member));
 }
+
+#[tokio::test]
+async fn a_change_of_members_whose_node_stops_has_an_unknown_outcome() {
+    let cluster = Cluster::start(1).await;
+    put(cluster.node(0), "key").await;
+    cluster.members[0].disk.crash_after(Some(0));
+    let outcome = cluster.node(0).add_member(vec![fresh_url()], true).await;
+    assert_eq!(outcome, Err(tidewater_wire::errors::TIMED_OUT));
+}
