@@ -501,3 +501,33 @@ fn a_copy_of_one_of_two_keeps_its_vote_if_it_lacks_one_change_that_left_the_vote
         );
     }
 }
+
+#[test]
+fn empty_members_that_never_voted_are_not_reported_as_lost_disks() {
+    let (_, founder) = lone_node();
+    let says_disks_are_lost = |peer: Description, empty_peers: usize| {
+        let leaderless = Description {
+            stage: Stage::Leaderless,
+            ..peer
+        };
+        let empty = Description {
+            stage: Stage::Searching,
+            ..Description::default()
+        };
+        let config = NodeConfig {
+            cluster_state_new: false,
+            cluster_state_existing: true,
+            ..Founders::config(2)
+        };
+        let heard = from(&[vec![leaderless], vec![empty; empty_peers]].concat());
+        match open(&MemDisk::new(), &config).unwrap().step(&heard, 78) {
+            Ok(Step::Waiting(reason)) => reason.contains("have empty disks"),
+            _ => panic!("it waits for a leader"),
+        }
+    };
+    let two_voters = grown(&founder, &[1], false);
+    assert!(!says_disks_are_lost(grown(&two_voters, &[2], true), 0));
+    assert!(!says_disks_are_lost(grown(&two_voters, &[2, 3], true), 1));
+    assert!(says_disks_are_lost(grown(&two_voters, &[2], true), 1));
+    assert!(says_disks_are_lost(grown(&founder, &[2], false), 0));
+}

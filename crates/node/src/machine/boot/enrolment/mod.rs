@@ -445,8 +445,16 @@ impl Enrolment {
 
     /// What to add if this empty node, and others like it, leave `cluster` without a majority.
     fn lost_disks(&self, heard: &Heard, cluster: &Identity) -> Option<String> {
-        let lost = 1 + heard.contacts.iter().filter(|peer| peer.is_empty()).count();
-        let diagnosis = cluster.lost_disks(lost)?;
+        let (members, own) = (&cluster.membership, cluster.find(&self.config));
+        let votes = |id: &NodeId| members.voter_of(*id).is_some();
+        // An empty peer does not say which member it is, so it may be any of those without a vote.
+        let others = members
+            .by_member()
+            .into_keys()
+            .filter(|id| Some(*id) != own);
+        let empty = heard.contacts.iter().filter(|peer| peer.is_empty()).count();
+        let lost = empty.saturating_sub(others.filter(|id| !votes(id)).count());
+        let diagnosis = cluster.lost_disks(lost + usize::from(own.iter().any(votes)))?;
         (self.config.replica_of.is_empty()).then(|| format!("; {diagnosis}"))
     }
 
