@@ -534,7 +534,7 @@ impl World {
             for mut call in
                 (fence.lost_urls().iter()).flat_map(|url| self.takeover_call(url, &stops))
             {
-                fence.announce(&store, &mut *call);
+                fence.announce(&store, &mut *call, true);
             }
             let stopped = std::mem::take(&mut *stops.lock());
             assert_eq!(

@@ -69,12 +69,10 @@ func TestFounderFetchesHistoryWhenSurvivorsHaveNotStarted(t *testing.T) {
 	for name, copied := range map[string]int{"the founder is a copy": 3, "the lender is a copy": 4} {
 		t.Run(name, func(t *testing.T) {
 			s := openSite(t, 5, shortLog)
-			founder, lender := stop(s)
+			stop(s)
 			cluster.Kill(s.nodes[:3]...)
-			folder := s.nodes[copied].DataDir
-			s.must(os.Rename(folder, folder+".original"))
-			s.must(os.CopyFS(folder, os.DirFS(folder+".original")))
-			s.start(founder, lender)
+			s.startOnCopies(s.nodes[copied])
+			s.start(cluster.Except(s.nodes[3:], s.nodes[copied])...)
 			check(s)
 		})
 	}

@@ -138,11 +138,7 @@ func TestTakeoverRunsOnCopiesOfMembersFolders(t *testing.T) {
 			s.serve(s.nodes...)
 			s.wipe(s.nodes[0])
 			cluster.Kill(copies...)
-			for _, node := range copies {
-				s.must(os.Rename(node.DataDir, node.DataDir+".original"))
-				s.must(os.CopyFS(node.DataDir, os.DirFS(node.DataDir+".original")))
-			}
-			s.start(copies...)
+			s.startOnCopies(copies...)
 			if purpose == "--no-rehearsal" {
 				s.start(s.nodes[0])
 			}
@@ -154,6 +150,36 @@ func TestTakeoverRunsOnCopiesOfMembersFolders(t *testing.T) {
 			s.serve(copies...)
 		})
 	}
+}
+
+func TestTakeoverRunsOnCopiesOfAnEarlierTakeoversMembers(t *testing.T) {
+	for _, purpose := range []string{"--rehearsal", "--no-rehearsal"} {
+		t.Run(purpose, func(t *testing.T) {
+			s := openSite(t, 1)
+			s.write(s.nodes[0], "before", 10)
+			survivors := []*cluster.Node{s.addReplica(), s.addReplica(), s.addReplica()}
+			s.nodes[0].Kill()
+			first, err := s.takeOver(survivors)
+			s.must(err)
+			s.serve(survivors...)
+			cluster.Kill(survivors...)
+			copies := survivors[1:]
+			s.startOnCopies(copies...)
+			second, err := s.takeOver(copies, purpose)
+			s.must(err)
+			require.Equal(t, first.Cluster, second.Predecessor)
+			s.serve(copies...)
+		})
+	}
+}
+
+// startOnCopies starts each of the stopped nodes on a copy of its folder.
+func (s *site) startOnCopies(nodes ...*cluster.Node) {
+	for _, node := range nodes {
+		s.must(os.Rename(node.DataDir, node.DataDir+".original"))
+		s.must(os.CopyFS(node.DataDir, os.DirFS(node.DataDir+".original")))
+	}
+	s.start(nodes...)
 }
 
 func TestSurvivorThatIsStoppedAsItLeavesForATakeoverDoesNotRestart(t *testing.T) {

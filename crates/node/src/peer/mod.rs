@@ -20,6 +20,7 @@ mod poller;
 pub(crate) mod queueing;
 mod same_user;
 mod socket;
+mod unverified;
 
 pub use call::{Caller, answer_calls};
 pub use handshake::{CONNECT_TIMEOUT, Connection, Credentials, Lane};

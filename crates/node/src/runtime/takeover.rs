@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
+use parking_lot::Mutex;
 use tidewater_wire::Url;
 use tokio::sync::oneshot;
 
@@ -39,6 +40,8 @@ const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 const BORROW_SLICE: Duration = Duration::from_secs(2);
 /// How often a pledged node that is waiting says so.
 const REMINDER: Duration = Duration::from_secs(10);
+/// How often a successor's member says that it cannot get through to a lost member that runs.
+const REJECTION_REMINDER: Duration = Duration::from_mins(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum TakeoverError {
@@ -125,7 +128,7 @@ pub(super) fn finish_pledge(
 /// Opens a founder, and then keeps calling the members that its takeover left behind. Each has a thread,
 /// so that a dark machine does not delay the call to one that has returned.
 pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
-    let caller = anonymous_caller(&shared.config);
+    let caller = anonymous_caller(&shared.config, shared.config.peer_tls.clone());
     while shared.store.view.is_unopened() {
         if (shared.store).open_successor(|urls| probe_all(&caller, urls))? {
             shared.send(Input::Wake);
@@ -149,11 +152,38 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
             Err(_) => return Ok(()),
         }
     };
+    // A lost member must stop even if its certificate has been revoked since, or it never had one.
+    let tls = shared.config.peer_tls.as_ref();
+    let unverified = anonymous_caller(&shared.config, tls.map(PeerTls::unverified));
+    let plain = anonymous_caller(&shared.config, None);
+    let warned_at = Mutex::new(None);
     let call = |url: &String| {
-        if let Ok(url) = url.parse()
-            && let Ok(mut call) = caller.open_on(&runtime, &url, None)
+        let Ok(url) = url.parse::<Url>() else {
+            return;
+        };
+        let announce = |caller: &Caller, is_trusted| {
+            let opened = caller.open_on(&runtime, &url, None);
+            opened.map(|mut call| fence.announce(&shared.store, &mut *call, is_trusted))
+        };
+        let mut outcome = announce(&caller, true);
+        if tls.is_some() && outcome.as_ref().is_err_and(is_turned_away) {
+            outcome = announce(&unverified, false);
+            if !url.tls && outcome.as_ref().is_err_and(is_turned_away) {
+                outcome = announce(&plain, false).or(outcome);
+            }
+        }
+        if let Err(error) = outcome
+            && let Sighting::Rejected(error) = Err(error).into()
+            && let mut warned_at = warned_at.lock()
+            && warned_at.is_none_or(|at: Instant| at.elapsed() >= REJECTION_REMINDER)
         {
-            fence.announce(&shared.store, &mut *call);
+            *warned_at = Some(Instant::now());
+            tracing::warn!(
+                %url,
+                error,
+                "something at a lost member's address rejects this node. If the old cluster is back \
+                 there, both may be serving: stop it"
+            );
         }
     };
     // A call to a dark machine takes a second to fail, which is time enough for it to return and serve.
@@ -184,7 +214,8 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
 /// Answers a peer's call that belongs to a takeover, and does what the call demands.
 pub(super) fn answer(shared: &Shared, request: &Request) -> Option<Response> {
     let describe = |urls: &[String]| {
-        let sightings = probe_all(&anonymous_caller(&shared.config), urls);
+        let caller = anonymous_caller(&shared.config, shared.config.peer_tls.clone());
+        let sightings = probe_all(&caller, urls);
         sightings.into_iter().filter_map(Sighting::answer).collect()
     };
     let (response, duty) = (shared.store).answer_takeover(request, &shared.config, describe)?;
@@ -234,10 +265,16 @@ fn borrow_from_the_pledged(
     Ok(())
 }
 
+/// Whether a dial failed after it had connected. A node without TLS just hangs up on one with it.
+fn is_turned_away(error: &io::Error) -> bool {
+    use io::ErrorKind::{ConnectionReset, InvalidData, UnexpectedEof};
+    matches!(error.kind(), InvalidData | UnexpectedEof | ConnectionReset)
+}
+
 /// A caller that names no cluster, so that nodes of both the old and the new one answer it.
-fn anonymous_caller(config: &NodeConfig) -> Caller {
+fn anonymous_caller(config: &NodeConfig, tls: Option<PeerTls>) -> Caller {
     Caller::new(Credentials {
-        tls: config.peer_tls.clone(),
+        tls,
         same_user_only: config.same_user_peers,
         ..Credentials::default()
     })

@@ -196,11 +196,30 @@ async fn after_the_removal_from(
 #[tokio::test]
 async fn a_restore_with_a_removed_members_certificate_stops_the_old_cluster() {
     let (old, _, own) = after_a_removal().await;
+    assert_a_restore_stops(&old, &own).await;
+}
+
+#[tokio::test]
+async fn a_successor_stops_old_members_whose_certificates_it_rejects() {
+    let tls = shared_certificate();
+    let old = Cluster::start_with(2, |config| secure(config, &tls)).await;
+    let mut trusts_others = ClientConfig::clone(&shared_certificate().client);
+    trusts_others.client_auth_cert_resolver = tls.client.client_auth_cert_resolver.clone();
+    let client = Arc::new(trusts_others);
+    assert_a_restore_stops(&old, &PeerTls { client, ..tls }).await;
+}
+
+#[tokio::test]
+async fn a_successor_with_certificates_stops_old_members_that_have_none() {
+    assert_a_restore_stops(&Cluster::start(2).await, &shared_certificate()).await;
+}
+
+async fn assert_a_restore_stops(old: &Cluster, own: &PeerTls) {
     let mut config = Member::new("successor").config;
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
     config.data_dir = folder.path().join("data");
     config.runtime_dir = folder.path().into();
-    secure(&mut config, &own);
+    secure(&mut config, own);
     let cluster = old.node(0).cluster_id();
     let backup = BackupHeader {
         cluster,

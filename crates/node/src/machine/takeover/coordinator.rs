@@ -640,12 +640,14 @@ fn check_plan_is_current(contacts: &[Contact], plan: &Plan) -> Result<(), Takeov
 }
 
 /// Whether the listed nodes are a majority of the cluster that `plan` founded, and that has gained no
-/// member since. The command is then being repeated.
+/// member since. The command is then being repeated. Copies do not count, since they give no vote.
 fn is_as_founded(contacts: &[Contact], plan: &Plan) -> bool {
     common_cluster(contacts).is_ok_and(|cluster| {
         let members = &cluster.membership;
         let is_planned = |id: &NodeId| plan.survivors.iter().any(|it| it.id == id.0);
-        let votes = |it: &&Contact| members.is_voter(it.description.incarnation);
+        let votes = |Contact { description, .. }: &&Contact| {
+            members.is_voter(description.incarnation) && !description.copied
+        };
         cluster.cluster == plan.successor()
             && members.by_member().keys().all(is_planned)
             && contacts.iter().filter(votes).count() >= members.majority()

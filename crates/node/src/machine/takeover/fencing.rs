@@ -55,14 +55,18 @@ impl Fence {
             .then(|| MemberChange::Notice(self.0.encode_to_vec().into()))
     }
 
-    /// Has the callee stop if its cluster is superseded. Any other node declines.
-    pub fn announce(&self, store: &Store, call: &mut dyn Call) {
+    /// Has the callee stop if its cluster is superseded. Any other node declines. Unless the callee
+    /// `is_trusted`, its answer counts for nothing.
+    pub fn announce(&self, store: &Store, call: &mut dyn Call, is_trusted: bool) {
         let Ok(report) = send(call, Some(Action::Supersede(self.0.clone()))) else {
             return;
         };
         let name = report.survivor.name;
         if !report.is_rehearsal {
             return tracing::warn!(name, "stopped a returning member of the old cluster");
+        }
+        if !is_trusted {
+            return;
         }
         if let Err(error) = store.save_identity(|it| it.is_found_to_be_rehearsal = true) {
             tracing::error!(%error, "cannot record that this takeover was a rehearsal");
@@ -142,5 +146,38 @@ impl Store {
             return Err("that cluster does not supersede this one".into());
         }
         Ok(self.yield_to(successor))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use tidewater_storage::MemDisk;
+
+    use super::{super::record::Report, *};
+    use crate::machine::{Disks, Enrolled, Request, Response, Tuning, recover};
+
+    struct HasTheFoundersOriginal;
+
+    impl Call for HasTheFoundersOriginal {
+        fn ask(&mut self, _: Request) -> io::Result<Response> {
+            let report = Report {
+                is_rehearsal: true,
+                ..Report::default()
+            };
+            Ok(Ok(report.encode_to_vec().into()).into())
+        }
+    }
+
+    #[test]
+    fn only_a_trusted_node_can_show_that_a_takeover_was_a_rehearsal() {
+        let identity = Identity::founder(&Default::default(), 0).unwrap();
+        let disks = Disks::new(MemDisk::new().disk()).unwrap();
+        let node = recover(disks, Tuning::default(), Enrolled::as_found(identity)).unwrap();
+        for is_trusted in [false, true] {
+            Fence(Plan::default()).announce(&node.store, &mut HasTheFoundersOriginal, is_trusted);
+            assert_eq!(node.store.identity().is_found_to_be_rehearsal, is_trusted);
+        }
     }
 }
