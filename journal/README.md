@@ -379,6 +379,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [What the fixes of format 6 cost](cost-of-format-6.md)
 - [Format 6](format-6.md)
 - [An old site that lives in the simulator](simulated-old-site.md)
+- [Three new checks, run on 0.4.0](new-checks-on-0.4.0.md)
 - [A replica caught up slowly after a pause](starved-replica-lost-a-session.md)
 - [A dead waiter blocked its name for good](bug-abandoned-waiters.md)
 - [Another local user steered the membership](bug-another-users-refusal.md)
@@ -554,7 +555,11 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Tests for the last open bugs that had none](tests-for-the-last-open-bugs.md)
 - [Go and Java took a reset stream for a rejection](bug-reset-counted-as-rejection.md)
 - [Tidewater's own watches end at an import (open)](bug-watches-end-at-an-import.md)
-- [A founder that is back on an empty disk blocks `takeover --abandon` (open)](bug-wiped-founder-blocks-abandon.md)
+- [A founder that was back on an empty disk blocked `takeover --abandon`](bug-wiped-founder-blocks-abandon.md)
+- [An old site served for good once its certificates were revoked](bug-revocation-kept-the-old-site-alive.md)
+- [After one takeover, no takeover ran on copies of its members](bug-second-takeover-on-copies.md)
+- [An old disk voted twice in a term, after a kill just as it passed its survey](bug-note-before-the-forfeited-vote.md)
+- [A change of members seemed refused, and a new member reported lost disks](bug-two-wrong-words-about-members.md)
 - [100,000 fresh seeds for 0.5.0, and the finds again](fresh-seeds-format-6.md)
 - [Logins steered streams to a cut-off node](bug-login-steered-streams.md)
 - [Replicas that stayed behind stopped holding the lease clock](bug-outrun-replicas-stopped-counting.md)

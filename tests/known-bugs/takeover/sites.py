@@ -28,9 +28,3 @@ def takeover(survivors, *flags):
     plan, complaint = try_takeover(survivors, *flags)
     assert plan, complaint
     return plan
-
-
-def value(node, key, **options):
-    """The value that a linearizable read gives, "" for no key, or None if the read fails."""
-    reply = node.call("kv/range", {"key": rig.b64(key)}, **options)
-    return reply and rig.base64.b64decode((reply.get("kvs") or [{}])[0].get("value", "")).decode()
