@@ -8,14 +8,21 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 
+def children(pid: int) -> list[int]:
+    found: list[int] = []
+    # A thread may end while it is being read.
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            found.extend(map(int, path.read_text().split()))
+    return found
+
+
 def client_urls_of_children(pid: int) -> set[str]:
     urls: set[str] = set()
-    # A thread or a child may end while it is being read.
-    with suppress(FileNotFoundError, ProcessLookupError):
-        for children in Path(f"/proc/{pid}/task").glob("*/children"):
-            for child in children.read_text().split():
-                command = Path(f"/proc/{child}/cmdline").read_text()
-                urls.update(re.findall(r"--listen-client-urls[=\0]([^\0]+)", command))
+    for child in children(pid):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            command = Path(f"/proc/{child}/cmdline").read_text()
+            urls.update(re.findall(r"--listen-client-urls[=\0]([^\0]+)", command))
     return urls
 
 

@@ -40,6 +40,9 @@ pub struct DrillArgs {
     /// Write the reports as one self-contained page
     #[arg(long, value_name = "FILE")]
     pub(crate) html: Option<PathBuf>,
+    /// Write when each instance finished each step of its start, as CSV
+    #[arg(long, value_name = "FILE")]
+    pub(crate) starts: Option<PathBuf>,
     /// backup: the command, split at spaces, to which --endpoints and a file are added [default: tidewater backup]
     #[arg(long, value_name = "COMMAND")]
     pub(crate) backup_with: Option<String>,

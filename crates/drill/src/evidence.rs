@@ -138,6 +138,8 @@ pub struct InstanceEvidence {
     pub number: u32,
     pub service: u32,
     pub due: Moment,
+    /// The last endpoint that it tried before it was ready. With `--go-client` it means nothing.
+    pub endpoint: usize,
     /// When it first finished each [`Stage`].
     pub stages: [Option<Moment>; Stage::COUNT],
     /// When it died in the blip, or gave its evidence.
@@ -160,6 +162,7 @@ impl InstanceEvidence {
             number,
             service,
             due,
+            endpoint: 0,
             stages: Default::default(),
             alive_until: due,
             killed: false,

@@ -57,7 +57,7 @@ pub fn run(args: DrillArgs) -> anyhow::Result<ExitCode> {
     let shapes: Vec<_> = shapes.collect::<anyhow::Result<_>>()?;
     let site = Site::new(&args, &machine)?;
     // A path that cannot be written should not cost a run.
-    for path in args.json.iter().chain(&args.html) {
+    for path in args.json.iter().chain(&args.html).chain(&args.starts) {
         write_file(path, "", File::options().append(true))?;
     }
     eprintln!("{}", machine.describe(&args));
@@ -153,6 +153,13 @@ fn save(args: &DrillArgs, reports: &[Report]) -> anyhow::Result<()> {
         write_file(
             path,
             &report::Page(reports).to_string(),
+            File::options().truncate(true),
+        )?;
+    }
+    if let Some(path) = &args.starts {
+        write_file(
+            path,
+            &report::Starts(reports).to_string(),
             File::options().truncate(true),
         )?;
     }

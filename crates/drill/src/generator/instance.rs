@@ -97,6 +97,9 @@ impl Instance {
             ))
         });
         for attempt in 0_u64.. {
+            if self.evidence.borrow().ready_at().is_none() {
+                self.evidence.borrow_mut().endpoint = endpoint % endpoints;
+            }
             let Err(failure) = self.work_at(rotation.clone(), endpoint).await;
             self.socket.take();
             if let Some(mut session) = self.session() {

@@ -6,6 +6,7 @@ mod meters;
 mod observations;
 mod origin;
 mod put_log;
+mod starts;
 mod targets;
 mod text;
 
@@ -23,6 +24,8 @@ pub use meters::{Meters, NodeUsage};
 pub use observations::Observations;
 use origin::Origin;
 pub use put_log::PutLog;
+use starts::InstanceStart;
+pub use starts::Starts;
 pub use targets::{ALL_CAUGHT_UP, GAVE_WAY, RECOVERY};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -42,6 +45,8 @@ pub struct Report {
     pub stages: Vec<StageTimes>,
     pub nodes: Vec<NodeUsage>,
     pub timeline: Vec<Second>,
+    #[serde(skip)]
+    pub starts: Vec<InstanceStart>,
 }
 
 impl Report {
@@ -58,6 +63,7 @@ impl Report {
             stages: Vec::new(),
             nodes: Vec::new(),
             timeline: Vec::new(),
+            starts: Vec::new(),
         }
     }
 }

@@ -110,11 +110,13 @@ impl Observations<'_> {
         checks.push(answered);
         findings.checks.splice(..0, checks);
         let stages = self.stages();
+        let starts = self.measured().map(Into::into).collect();
         findings.failures.merge(self.measures.failures);
         Report {
             stages,
             nodes,
             timeline,
+            starts,
             ..Report::new(self.fleet, findings)
         }
     }

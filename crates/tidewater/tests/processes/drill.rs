@@ -28,6 +28,8 @@ fn a_blip_passes_every_check_and_writes_its_reports() {
     let dir = tempfile::tempdir().unwrap();
     let (json, html) = (dir.path().join("r.json"), dir.path().join("r.html"));
     let mut command = drill("blip --nodes 1 --generators 2");
+    let starts = dir.path().join("starts.csv");
+    command.arg("--starts").arg(&starts);
     succeed(command.arg("--json").arg(&json).arg("--html").arg(&html));
 
     let reports: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
@@ -42,6 +44,16 @@ fn a_blip_passes_every_check_and_writes_its_reports() {
     assert_eq!(last_second["ready"], 20);
     assert_eq!(last_second["leaderships"], 2);
     assert!(fs::read_to_string(html).unwrap().contains("<polyline"));
+
+    let starts = fs::read_to_string(starts).unwrap();
+    let (header, rows) = starts.split_once('\n').unwrap();
+    assert_eq!(rows.lines().count(), 20);
+    for row in rows.lines() {
+        let times = row.strip_prefix("blip,0,").unwrap().split(',');
+        let times: Vec<u64> = times.map(|time| time.parse().unwrap()).collect();
+        assert_eq!(times.len() + 2, header.split(',').count());
+        assert!(times.is_sorted(), "{row}");
+    }
 }
 
 #[tokio::test]
