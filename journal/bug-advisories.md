@@ -30,4 +30,19 @@ The step still fails on the last two, and on `humantime`, which is unmaintained 
 | GO-2026-7051 | A long host name that is not ASCII costs much CPU | **Only behind an HTTP proxy**, and by a host among the program's endpoints or its cluster's client URLs |
 | GO-2026-7052 | Many trailers cost an HTTP/2 server much CPU | No: there is no server |
 
-`go/failover` asks for the gRPC and `x/net` of etcd's client 3.5.0, so that it upgrades nothing. Those have four more: GO-2023-1571, GO-2024-2687, GO-2026-6061 and GO-2026-6348. They were not judged. A program that requires newer versions gets them.
+**Tried: `go 1.26.12` in `go/go.mod`.** Go 1.26.8, on which the project is tested, then refuses the module. Go 1.27.3 accepts it and has the fix for GO-2026-6809, but it came out with 1.26.10, before the last advisories. The line orders versions and knows nothing of fixes, so it also accepts 1.27.0, which has GO-2026-6809. It would stop builds and guarantee nothing, and was not kept.
+
+## `go/failover`
+
+It asks for the gRPC and `x/net` of etcd's client 3.5.0, so that it upgrades nothing. Those have four more advisories.
+
+| Advisory | Fault | Reached? |
+|---|---|---|
+| GO-2023-1571 | Crafted headers cost HPACK's decoder much CPU | Yes, by the server that the program dials |
+| GO-2024-2687 | Endless CONTINUATION frames are parsed | The same |
+| GO-2026-6348 | Tiny DATA frames use up memory | The same |
+| GO-2026-6061 | Faults in xDS RBAC and in the transport's server | No: there is no server |
+
+The module never brings that code into a program. `go mod graph` in `tests/compat/go35` shows that the oldest client that it supports asks for the same two versions without it, and Go builds with the highest that anyone asks for.
+
+**Tried: gRPC 1.83.2 and `x/net` 0.64.0 as its minimum.** `tests/compat/go35` still builds, but its Go goes from 1.22 to 1.26. With one line added that names `grpc.WithBalancerName`, as programs of that age do, it builds before the change and not after. Such a program would have to drop the dial options, lose sessions to a silent node, and still have its old gRPC. A program that can take the newer one needs only to require it. So it was not kept.
