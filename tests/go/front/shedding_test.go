@@ -2,7 +2,9 @@ package front
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -178,6 +180,50 @@ func TestLateNodeSendsAwayItsStartsButServesThoseWithNoOtherNode(t *testing.T) {
 		}()
 	}
 	for range newcomers {
+		r.must(<-outcomes)
+	}
+}
+
+// A library reads its keys again on each new connection, and stops their holders if that takes long.
+func TestSlowNodeAdmitsTheSessionsThatItSentAwayAndThatComeBack(t *testing.T) {
+	r := newSerialRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	node, client := followers[0], r.client(leader)
+	r.SetLinks([]*cluster.Node{node}, cluster.Except(r.Nodes(), node), cluster.Link{Delay: 400 * time.Millisecond})
+	// It returns how the stream ended, which is not at all on a node that does not yet know that it is slow.
+	renew := func(conn *grpc.ClientConn, lease int64) error {
+		ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
+		defer cancel()
+		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
+		if err == nil {
+			err = stream.Send(&pb.LeaseKeepAliveRequest{ID: lease})
+		}
+		for answers := 0; err == nil; answers++ {
+			if _, err = stream.Recv(); err != nil && answers == 0 {
+				return errors.New("the renewal was not answered")
+			}
+		}
+		return err
+	}
+	isSentAway := func(conn *grpc.ClientConn, lease int64) bool {
+		return strings.Contains(renew(conn, lease).Error(), slowText)
+	}
+	probe, lease := r.connect(node), r.grant(client)
+	r.await("the node to send sessions away", func() bool { return isSentAway(probe, lease) })
+
+	const sessions = 40
+	outcomes := make(chan error, sessions)
+	for range sessions {
+		first, second, lease := r.connect(node), r.connect(node), r.grant(client)
+		go func() {
+			for r.ctx.Err() == nil && !isSentAway(first, lease) {
+			}
+			_ = renew(second, lease)
+			_, err := pb.NewKVClient(second).Range(r.ctx, &pb.RangeRequest{Key: []byte("key")})
+			outcomes <- err
+		}()
+	}
+	for range sessions {
 		r.must(<-outcomes)
 	}
 }

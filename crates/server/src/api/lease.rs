@@ -160,6 +160,7 @@ pub(super) async fn keep_alive(
                 // waits would never have none pending.
                 let is_answered = unanswered.iter().all(|&lease| Some(lease) == answered);
                 if reading && is_answered && call.shard().health().badly_linked && seat.may_evacuate() {
+                    answered.into_iter().for_each(|lease| call.server().sessions.evacuated.add(lease));
                     return Err(errors::BADLY_LINKED);
                 }
                 let is_rebalanced = || call.connection.is_quiet() && seat.must_move(least_ttl);
@@ -180,6 +181,7 @@ pub(super) async fn keep_alive(
                     let previous = std::mem::replace(&mut read_at, Instant::now());
                     call.connection.expect_next_renewal(read_at, read_at - previous);
                     call.connection.usage.count(|it| it.calls += 1);
+                    call.connection.take_back(LeaseId(request.id));
                     unanswered.push_back(LeaseId(request.id));
                     pending.push_back(renew(call, LeaseId(request.id)));
                 }

@@ -9,6 +9,7 @@ pub(crate) mod memory_limit;
 pub(crate) mod metrics_registry;
 pub(crate) mod read_workers;
 pub(crate) mod rebalancing;
+mod recent;
 pub(crate) mod shunned_hosts;
 pub(crate) mod vanished_replicas;
 pub(crate) mod write_credit;

@@ -12,9 +12,9 @@ use std::{
 
 use tidewater_flow::rebalance::{Rebalancer, Room};
 use tidewater_node::Node;
-use tidewater_wire::{Code, Status};
+use tidewater_wire::{Code, LeaseId, Status};
 
-use super::load::Load;
+use super::{load::Load, recent::Recent};
 
 pub(crate) const MOVED: Status = Status::constant(
     Code::Unavailable,
@@ -22,6 +22,8 @@ pub(crate) const MOVED: Status = Status::constant(
 );
 /// In seconds. A shorter session might not outlast a slow move.
 const LEAST_TTL: i64 = 5;
+/// A client that finds no other node is back by then.
+const LONGEST_SEARCH: Duration = Duration::from_secs(10);
 
 pub(crate) struct Sessions {
     streams: AtomicU32,
@@ -30,6 +32,8 @@ pub(crate) struct Sessions {
     /// How many more may be sent away in this second because the node is slow.
     to_evacuate: AtomicU32,
     others_have_shorter_lines: AtomicBool,
+    /// Those that were sent away because the node is slow.
+    pub evacuated: Recent<LeaseId>,
 }
 
 impl Default for Sessions {
@@ -39,6 +43,7 @@ impl Default for Sessions {
             to_move: 0.into(),
             to_evacuate: u32::MAX.into(),
             others_have_shorter_lines: false.into(),
+            evacuated: Recent::new(LONGEST_SEARCH),
         }
     }
 }

@@ -6,32 +6,29 @@
 //! client dials again at once, on any shard, and only its address tells it from others.
 
 use std::{
-    collections::HashMap,
     net::IpAddr,
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use super::recent::Recent;
 
 /// That client opens a stream of renewals every 0.5 s, so it gets past eight such nodes.
 const SHUNNED_FOR: Duration = Duration::from_secs(4);
-/// A full table is emptied.
-const MAX_HOSTS: usize = 65_536;
 
-#[derive(Default)]
-pub(crate) struct ShunnedHosts(Mutex<HashMap<IpAddr, Instant>>);
+pub(crate) struct ShunnedHosts(Recent<IpAddr>);
+
+impl Default for ShunnedHosts {
+    fn default() -> Self {
+        Self(Recent::new(SHUNNED_FOR))
+    }
+}
 
 impl ShunnedHosts {
     pub fn add(&self, host: IpAddr) {
-        let mut hosts = self.0.lock();
-        if hosts.len() >= MAX_HOSTS {
-            hosts.clear();
-        }
-        hosts.insert(host, Instant::now() + SHUNNED_FOR);
+        self.0.add(host);
     }
 
     pub fn until(&self, host: IpAddr) -> Option<Instant> {
-        let until = self.0.lock().get(&host).copied();
-        until.filter(|&until| Instant::now() < until)
+        self.0.added_at(&host).map(|at| at + SHUNNED_FOR)
     }
 }

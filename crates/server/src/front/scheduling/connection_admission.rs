@@ -93,7 +93,7 @@ impl Start {
         let is_young = |ticket: &Ticket| ticket.age(Instant::now()) < Tuning::DEFAULT.longest_start;
         let is_starting =
             self.end() || self.is_in_line() || self.ticket.get().is_some_and(is_young);
-        if is_starting && self.progress.stage.get() == Stage::Admitted {
+        if is_starting && self.is_admitted() {
             self.progress.reach(Stage::Greeted(Instant::now()));
         }
         is_starting
@@ -107,7 +107,17 @@ impl Start {
     /// Notes a call that needs admission. If it lacks that, it must wait for [`Start::turn_for_call`].
     pub fn admits_call(&self) -> bool {
         self.progress.has_called.set(true);
+        self.is_admitted()
+    }
+
+    pub fn is_admitted(&self) -> bool {
         self.progress.stage.get() == Stage::Admitted
+    }
+
+    /// It takes no place in the window.
+    pub fn admit_out_of_turn(&self) {
+        self.leave();
+        self.progress.reach(Stage::Admitted);
     }
 
     /// Waits until the connection is admitted, or is told how long to stay away.
