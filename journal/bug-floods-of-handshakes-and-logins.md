@@ -62,3 +62,17 @@ Both scripts had stopped measuring this. Since a lease without keys is closed to
 **What is left.** etcd's Go client gives a session up by itself after one TTL. A queue on only a few nodes holds the clock only by its budget.
 
 **Test:** `it_runs_the_slower_the_longer_clients_have_waited_in_most_front_ends`.
+
+## Sessions that wait for a handshake (0.4/M22)
+
+**How it showed.** In the first flood above, 40 clients dialled to renew leases of 8 s. The last got in after 15 s, and 15 leases had expired.
+
+**Cause.** The lease clock knew nothing of the line for handshakes.
+
+**Fix.** While some address has had no turn for 1.5 s, the node counts as 2 s behind. The same clients then lost none, though the last took 12 s. It never counts as more, since strangers can make that line as long as they like. A flood from one address does not count, since it keeps nobody else waiting.
+
+**Cost.** A dead lease of 8 s lasted 33 s in that flood. So strangers at many addresses who fill most nodes' CPUs can make locks pass on four times later. On fewer nodes they spend the budget for grace, and a replica that they flood counts as slow. A crowd of real clients does the same while its handshakes wait that long.
+
+**What is left.** A wait of over about three TTLs, or a flood of only the nodes that a client knows, still costs sessions.
+
+**Tests:** `only_a_flood_from_many_addresses_makes_one_wait` and `handshakes_count_as_lag_once_some_are_passed_over_and_only_so_far`.

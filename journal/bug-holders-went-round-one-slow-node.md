@@ -12,6 +12,26 @@
 
 **The rest (clients-63, clients-65).** Found by the check of the clients. Rust came back at every renewal if its other endpoint was silent, since a dial that never ends is no failure: 18 of 25 jobs were killed. Go remembered one slow host, so it hopped between two and never read its key. Both now heed the advice at most once in 10 s, and none of those holders stop. `a_client_that_has_left_a_slow_node_stays_on_the_next_for_a_while` and `TestAClientDoesNotHopBetweenSlowNodes` show it. A client that lands on a second slow node stays there for up to 10 s, while its renewals take under an eighth of the TTL.
 
-**What is left.** A client that knows only slow nodes, or cannot reach the others, still moves once in 10 s, and needs an admission each time.
-
 **Tests.** `a_client_keeps_its_connection_to_a_slow_node_if_it_knows_no_other` and `TestAClientKeepsItsConnectionToASlowNodeIfItKnowsNoOther`.
+
+## Holders that know other nodes and cannot reach them (0.4/M5)
+
+**Found by** the script of that known issue.
+
+**How it showed.** 100 holders knew three voters and reached one, whose links took 150 to 300 ms each way. 61 to 69 lost their locks, though no lease expired.
+
+**Cause.** Each heeded the advice once in 10 s, found no other node, and came back. They came together, and the slow node refused their reads for a second and then admitted a few at a time.
+
+| Rule on the node, one run each | Locks lost |
+|---|---|
+| Refuse no call of a connection that has renewed | 68 |
+| Send no session away while others wait in line | 61 |
+| Both | 0. But a session that has a better node is then kept in the slow one's line |
+| Admit every connection that renews | 0. But then a dead node's clients all resume at once on the slowest one |
+| **Admit a new connection that renews a lease which this node sent away in the last 10 s** | 0, in three runs |
+
+The rule is the node's, so it serves every library, and the released ones.
+
+**Cost.** Those clients resume their watches outside the window, as fast as the node sends them away. Each still pays a handshake once in 10 s.
+
+**Test:** `TestSlowNodeAdmitsTheSessionsThatItSentAwayAndThatComeBack`.

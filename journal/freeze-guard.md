@@ -81,3 +81,15 @@ An operator can help. Both of these were tried with 200 instances and two follow
 | HAProxy with a port for each node, TCP checks and `on-marked-down shutdown-sessions` | 2.0 s | 0.22 s | 0 |
 
 The takeover's lag probably comes from connections that only carry watches: they send nothing, so nothing resets them. The manual describes the proxy.
+
+## No node can keep such a session (tails-1, 0.4/load-7)
+
+**Tried.** A node can choose only when a stream of renewals ends. So it ended each just after an answer, so that a client would spend less time on any one node. With one machine of five silent, all 200 sessions were then given up, against 35 as shipped. Round robin soon took every client to the silent node, and nothing took it away again.
+
+**Why nothing else can work.** The unchanged client has one stream of renewals, and opens another 0.5 s after it ends. Whatever the nodes do, that stream is at times open on some node, or about to be, and that machine may go silent just then. From there:
+
+1. The stream ends only if its own connection brings a frame, a reset or a time-out. The machine sends nothing, the client sends no pings by default, and TCP gives up after many minutes.
+2. The client reads renewals from that stream alone, so nothing that another node sends on another connection counts as one.
+3. It closes the session by itself once the TTL in its last reply has passed. So keeping the lease on the server does not keep the session.
+
+That leaves a longer TTL in the reply than the lease has, which lets a holder outlive its lease. Or the lease could really last for those minutes, so that no dead holder's lock passes on. The cure must be on the client's side or on its path, as the dial options and the proxy are.

@@ -84,3 +84,9 @@ So this workload's 17 GB in 30 s need 0.11 to 0.24 of a core even in large write
 
 The latencies do not rank the builds, since the second run's generator was saturated. A third of the release's CPU is 0.30, which is above the floor but leaves little for anything else.
 Not tried: holding a widely watched range's events longer, so that they leave in large writes. That would cost event latency.
+
+## The square cannot be removed (cliff-7)
+
+A restart of N instances makes at least N changes, and each of the N watches covers them all. P5 owes every watch every change, whole, and etcd's protocol has no way to refer to a value that another client got. So N² events must be sent, unless the clients ask for less. Merging them would be a new kind of watch, which etcd's clients would not use.
+
+That says nothing of the sessions that one run lost. It was not repeated.
