@@ -136,3 +136,20 @@ figure was wrong and not the clock: a follower's renewal crosses the slow link f
 A new leader stopped the clock for 1 s so that clients could move. After a blackout the clock has stood for the
 whole outage, and stock clients give a session up a TTL after its last answer whatever the store does. So a leader
 that has not served since it started gives no such second. The 150 ms of slack stay, since P7 rests on them.
+
+## Voters with a sixtieth of a core (0.4/M5, open)
+
+`mass_expiry_on_starved_voters.py` ends 256,000 keys on three voters that share a core with 60 busy loops. Its 20 holders stop, since renewals take up to 10 s.
+
+The runway watches only apply. The client thread has a lower priority, so its share of that core is about 0.5%, and it ran for 88 ms in all, which is some 17 s at that share. With a window of 2,048, apply still got through 113 leases of 1,000 keys while one renewal waited.
+
+| Tried, one run each | Holders that stopped | Slowest renewal |
+|---|---|---|
+| As shipped | 20 | Not timed |
+| A window of 2,048; of 512 | 20; 17 | 10 s; not timed |
+| The clock stops during a mass expiry while any node lags, or the leader's front end is 250 ms behind | 20 | Several failed |
+| That, and a window of 2,048 | **0** | 1.8 s |
+
+The last row passes, and was not kept. Its stop is free for a single lagging node, which breaks P7's bound. And a window of a sixteenth holds up every healthy mass expiry: a quarter already cost 0.19 s above. Not tried: a window that starts small and doubles while the leader's own front end keeps up.
+
+`voters_too_small_for_the_others_clients.py` did not show in the one run before these changes, so nothing was learnt of it. Its cause, a long line for handshakes, [now slows the clock](bug-floods-of-handshakes-and-logins.md#sessions-that-wait-for-a-handshake-04m22). `0.4/J10` and `0.4/J21` were not run again.
