@@ -35,3 +35,7 @@ No seed failed for the old site's return, so that part of the scenario has yet t
 | Tokens alone, in chains with no floor and no lead | Passes, so the copied rules are not simply broken |
 
 An import is modelled only as the restore of a file without an epoch, here and in the test itself.
+
+## The finds' own scripts
+
+The scripts of `0.4/takeover-1` to 12 and 14 to 18, `raft-3`, `backup-4`, 5 and 10, `M1`, `founder-1`, `late-1`, `upgrade-1` and `upgrade-4` pass on 0.5.0, with the flags that founding, restores and takeovers now need. That of `0.4/raft-1` no longer reaches its verdict. It kills a voter while the leader syncs a promotion, which [is now sent only after that sync](bug-leader-lost-in-a-promotion.md). The first check above covers its case.

@@ -1,6 +1,6 @@
 """A node's file system numbers its inodes anew at each mount, as libfuse does by default.
 
-It should serve after a clean stop and a reboot. Control: the same driver with `use_ino`.
+It should serve after a clean stop, a `chmod -R` and a reboot. Control: no `chmod`.
 Needs root, and Debian's unionfs-fuse.
 """
 
@@ -14,8 +14,7 @@ top.mkdir()
 
 
 def mount():
-    options = ["-o", "use_ino"] if rig.CONTROL else []
-    rig.spawn(["unionfs", "-f", *options, f"{backing}=RW", str(top)], "unionfs.log")
+    rig.spawn(["unionfs", "-f", f"{backing}=RW", str(top)], "unionfs.log")
     assert rig.until(top.is_mount)
 
 
@@ -25,6 +24,8 @@ node.data = top / node.name
 rig.found([node])
 node.put("key")
 node.stop(signal.SIGTERM).reboot()
+if not rig.CONTROL:
+    rig.run("chmod", "-R", "g+r", node.data)
 assert rig.until(lambda: rig.run("umount", top, check=False).returncode == 0)
 mount()
 commits = node.start().commits(20)

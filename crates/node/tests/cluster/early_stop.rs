@@ -34,6 +34,31 @@ async fn moved_folders_are_no_longer_copies_once_their_nodes_are_ready() {
 }
 
 #[tokio::test]
+async fn new_inode_numbers_do_not_make_a_copy_of_an_original_or_hide_a_copy() {
+    let mut cluster = Cluster::start_members(1, |member| member.disk.renumber_inodes()).await;
+    let member = &mut cluster.members[0];
+    let is_copy = |member: &Member, data: &MemDisk, log: &MemDisk| {
+        let disks = Disks {
+            data: data.image().disk(),
+            log: Disks::new(log.image().disk()).unwrap().log,
+        };
+        let enrolment = Enrolment::open(disks, &member.config, &member.tuning, 1).unwrap();
+        enrolment.description().copied
+    };
+    for key in ["first", "second"] {
+        put(member.node(), key).await;
+        member.stop().await;
+        member.lose_restart_note();
+        member.disk.renumber_inodes();
+        let (original, copy) = (&member.disk, &member.disk.noticed_copy());
+        assert!(!is_copy(member, original, original));
+        assert!(is_copy(member, copy, original) && is_copy(member, original, copy));
+        member.start();
+    }
+    put(member.node(), "third").await;
+}
+
+#[tokio::test]
 async fn a_new_replicas_folder_can_be_backed_up_once_it_is_ready() {
     let cluster = Cluster::start(1).await;
     let revision = put(cluster.node(0), "newest").await;

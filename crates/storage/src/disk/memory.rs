@@ -50,6 +50,8 @@ struct Volume {
     sync_stall: Weak<()>,
     /// How many noticed copies lie between this and a new disk.
     generation: u64,
+    /// How often the inodes have been numbered anew. If ever, files have no birth times.
+    renumberings: u64,
     device: Option<SlowDevice>,
     reads: Option<Vec<(String, Range<u64>)>>,
 }
@@ -127,7 +129,13 @@ impl Volume {
 
     fn birthmark(&self, inode: InodeId) -> Birthmark {
         let born = self.generation + 1;
-        Birthmark { inode, born }
+        match self.renumberings {
+            0 => Birthmark { inode, born },
+            count => Birthmark {
+                inode: inode ^ (count << 48) ^ (born << 32),
+                born: 0,
+            },
+        }
     }
 
     fn used_bytes(&self) -> u64 {
@@ -171,6 +179,11 @@ impl MemDisk {
         let copy = self.image();
         copy.volume.lock().generation += 1;
         copy
+    }
+
+    /// Mounts the disk again, as a file system that keeps neither inode numbers nor birth times.
+    pub fn renumber_inodes(&self) {
+        self.volume.lock().renumberings += 1;
     }
 
     /// An independent copy, unsynced writes included, to roll back to. It is silent, like a block
@@ -458,6 +471,15 @@ impl DiskFile for MemFile {
 
     fn birthmark(&self) -> Result<Birthmark> {
         Ok(self.volume.lock().birthmark(self.id))
+    }
+
+    fn change_time(&self) -> Result<Option<u64>> {
+        let volume = self.volume.lock();
+        Ok((volume.renumberings > 0).then_some(self.id ^ (volume.generation << 32)))
+    }
+
+    fn settle_change_time(&self) -> Result<Option<u64>> {
+        self.change_time()
     }
 
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {

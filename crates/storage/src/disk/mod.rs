@@ -84,6 +84,16 @@ pub trait DiskFile: Send + Sync {
     fn path(&self) -> &str;
     fn size(&self) -> Result<u64>;
     fn birthmark(&self) -> Result<Birthmark>;
+    /// For a file whose birthmark is only its inode number, which a mount may change: when its inode last
+    /// changed, in nanoseconds since 1970. No copy has that time, and `chown` ends it too. `None` unless
+    /// the file system is seen to keep it finely, and apart from the time of the last write.
+    fn change_time(&self) -> Result<Option<u64>> {
+        Ok(None)
+    }
+    /// Gives such a file a lasting [`change_time`](Self::change_time) if it can, and returns that.
+    fn settle_change_time(&self) -> Result<Option<u64>> {
+        Ok(None)
+    }
     /// Replaces `bytes` with exactly `len` from the file. A file that ends sooner is damaged, and
     /// so is one with a sector that cannot be read.
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()>;

@@ -292,6 +292,23 @@ impl DiskFile for RealFile {
         at(&self.path, birthmark(&self.file))
     }
 
+    fn change_time(&self) -> Result<Option<u64>> {
+        match self.birthmark()?.born {
+            0 => at(&self.path, change_time(&self.file)),
+            _ => Ok(None),
+        }
+    }
+
+    fn settle_change_time(&self) -> Result<Option<u64>> {
+        if self.birthmark()?.born == 0
+            && self.change_time()?.is_none()
+            && backdate(&self.file).is_ok()
+        {
+            self.sync()?;
+        }
+        self.change_time()
+    }
+
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
         bytes.resize(len, 0);
         if Io::current() != Io::Awaited {
@@ -400,6 +417,19 @@ fn birthmark(file: &File) -> io::Result<Birthmark> {
     })
 }
 
+/// Some file systems give the time of the last write instead, which `cp -a` passes on to a copy.
+fn change_time(file: &File) -> io::Result<Option<u64>> {
+    let metadata = file.metadata()?;
+    let (seconds, nanos) = (metadata.ctime(), metadata.ctime_nsec());
+    let is_true = nanos != 0 && (seconds, nanos) != (metadata.mtime(), metadata.mtime_nsec());
+    Ok(is_true.then(|| (seconds.saturating_mul(1_000_000_000).saturating_add(nanos)) as u64))
+}
+
+/// Sets the time of the last write apart from the change time. Files keep their order for `rsync`.
+fn backdate(file: &File) -> io::Result<()> {
+    file.set_modified(file.metadata()?.modified()? - Duration::from_secs(1))
+}
+
 /// Names the file in an error.
 fn at<T>(path: impl AsRef<Path>, result: Result<T, impl Into<io::Error>>) -> Result<T> {
     result.map_err(|error| StorageError::from_io(&path.as_ref().to_string_lossy(), error.into()))
@@ -425,6 +455,19 @@ mod tests {
         let with_time = Birthmark { inode: 7, born: 1 };
         assert!(of(Some(1)).matches(of(Some(1))) && !of(Some(0)).matches(of(Some(1))));
         assert!(of(Some(2)).matches(of(None)) && of(Some(2)).matches(with_time));
+    }
+
+    #[test]
+    fn a_change_time_counts_only_apart_from_the_last_write_and_outlasts_reading() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        let file = File::create(&path).unwrap();
+        assert_eq!(change_time(&file).unwrap(), None);
+        backdate(&file).unwrap();
+        let changed = change_time(&file).unwrap();
+        assert!(changed.is_some());
+        fs::read(&path).unwrap();
+        assert_eq!(change_time(&File::open(&path).unwrap()).unwrap(), changed);
     }
 
     #[test]

@@ -113,7 +113,7 @@ pub(super) fn weigh_folders(
     if !identity.replica && store.disks.data.birthmark()?.born == 0 {
         tracing::warn!(
             "this file system gives files no birth time or generation: an old copy may pass for \
-             the original, and a reboot that changes inode numbers passes for a copy"
+             the original, and a reboot that changes inode numbers may pass for a copy"
         );
     }
     if !identity.replica && !recovered.copied && is_note_copied(data, store.id)? {

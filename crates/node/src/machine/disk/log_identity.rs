@@ -37,6 +37,8 @@ pub(crate) struct LogOwner {
 pub(crate) struct LogIdentity {
     pub names: LogOwner,
     pub birthmark: Birthmark,
+    /// The same file's [change time](tidewater_storage::DiskFile::change_time).
+    pub changed: Option<u64>,
     /// The one founding record that this log has agreed to, while that founding is unfinished.
     pub record: Option<Identity>,
 }
@@ -51,6 +53,8 @@ struct Encoded {
     born: u64,
     #[prost(bytes, optional, tag = "4")]
     record: Option<Vec<u8>>,
+    #[prost(uint64, optional, tag = "5")]
+    changed: Option<u64>,
 }
 
 impl LogOwner {
@@ -132,13 +136,19 @@ impl LogIdentity {
         Ok(Self {
             names,
             birthmark: witness.birthmark()?,
+            changed: witness.settle_change_time()?,
             record: None,
         })
     }
 
     /// Whether another folder may hold this log too, or a later state of it.
     pub fn is_copied(&self, disk: &Arc<dyn Disk>) -> Result<bool, StorageError> {
-        Ok(!log_birthmark(disk)?.is_some_and(|found| found.matches(self.birthmark)))
+        let Some(found) = log_birthmark(disk)? else {
+            return Ok(true);
+        };
+        let is_unchanged =
+            self.changed.is_some() && self.changed == disk.open(WITNESS)?.change_time()?;
+        Ok(!(found.matches(self.birthmark) || is_unchanged))
     }
 
     /// `None` if the file is missing or damaged.
@@ -157,6 +167,7 @@ impl LogIdentity {
                 inode: encoded.inode,
                 born: encoded.born,
             },
+            changed: encoded.changed,
             record: encoded
                 .record
                 .as_deref()
@@ -170,6 +181,7 @@ impl LogIdentity {
             names: self.names.encode(),
             inode: self.birthmark.inode,
             born: self.birthmark.born,
+            changed: self.changed,
             record: self.record.as_ref().map(Identity::encode),
         };
         write_small_file(disk, FILE, &encoded.encode_to_vec())

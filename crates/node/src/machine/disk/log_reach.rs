@@ -5,10 +5,13 @@ use std::sync::Arc;
 use bytes::Buf;
 use tidewater_storage::{
     Birthmark, Disk, Log, Position, StorageError, read_small_file, write_birthmarked_file,
+    write_small_file,
 };
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 pub(crate) const FILE: &str = "log-reach";
+/// Holds the note's [change time](tidewater_storage::DiskFile::change_time), where it has one.
+pub(crate) const CHANGE_FILE: &str = "log-reach-changed";
 
 /// What a log never goes back on.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -53,6 +56,10 @@ impl LogReach {
         write_birthmarked_file(data, FILE, |Birthmark { inode, born }| {
             let fields = [incarnation.0, term, committed, tip, inode, born];
             fields.map(u64::to_le_bytes).concat()
+        })?;
+        let changed = data.open(FILE)?.settle_change_time()?;
+        changed.map_or(Ok(()), |it| {
+            write_small_file(data, CHANGE_FILE, &it.to_le_bytes())
         })
     }
 
@@ -77,7 +84,14 @@ fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 6], StorageError> {
 pub(crate) fn is_note_original(data: &Arc<dyn Disk>) -> Result<bool, StorageError> {
     let [.., inode, born] = read_note(data)?;
     let written = Birthmark { inode, born };
-    Ok(written != Birthmark::default() && data.open(FILE)?.birthmark()?.matches(written))
+    if written == Birthmark::default() {
+        return Ok(false);
+    }
+    let file = data.open(FILE)?;
+    let is_noted = |changed: u64| {
+        read_small_file(data, CHANGE_FILE).is_ok_and(|it| it == Some(changed.to_le_bytes().into()))
+    };
+    Ok(file.birthmark()?.matches(written) || file.change_time()?.is_some_and(is_noted))
 }
 
 /// Whether this incarnation's note has been copied. Each note is a new file, so that shows even if the

@@ -28,10 +28,11 @@ use crate::{
 pub(super) const STAGING_FOLDER: &str = "takeover";
 
 /// The files at the top of the data folder that belong to one cluster.
-const CLUSTER_FILES: [&str; 6] = [
+const CLUSTER_FILES: [&str; 7] = [
     identity::FILE,
     MOVES_FILE,
     log_reach::FILE,
+    log_reach::CHANGE_FILE,
     DATES_FILE,
     withdrawals::FILE,
     whereabouts::FILE,
