@@ -111,7 +111,7 @@ impl Founding {
             let published = state.members().iter().flat_map(|it| &it.peer_ur_ls);
             let mut urls = BTreeSet::from_iter(published.chain(state.peer_urls()));
             let seats = &self.identity.membership;
-            if !is_original_stopped && backup.generation.is_rehearsed_by(backup.cluster) {
+            if !is_original_stopped && backup.generation.comes_from_a_rehearsal(backup.cluster) {
                 return Err(StartError::Config(OF_A_REHEARSAL.into()));
             }
             if !is_original_stopped && urls.is_empty() {

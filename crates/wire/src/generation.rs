@@ -32,6 +32,8 @@ pub struct Ancestry {
 
 /// Hexadecimal digits in each half of the text.
 const DIGITS: usize = 16;
+/// The bits in which a rehearsal's id and those of its heirs differ.
+const HEIR_ENTROPY: u64 = u32::MAX as u64;
 
 impl Generation {
     /// The HTTP header, of gRPC and of the JSON gateway alike.
@@ -65,6 +67,19 @@ impl Generation {
 
     pub fn is_rehearsed_by(self, cluster: ClusterId) -> bool {
         self.origin == cluster && self.epoch_micros > 0
+    }
+
+    /// An id for a cluster that takes over from a rehearsal, and stays in its line. Half of the id shows
+    /// that, since a backup says nothing else of where its cluster came from.
+    pub fn heir_of_a_rehearsal(self, entropy: u64) -> ClusterId {
+        let mark = self.origin.0 & !HEIR_ENTROPY;
+        ClusterId(mark | (entropy & HEIR_ENTROPY).max(1))
+    }
+
+    /// Whether `cluster` is a rehearsal, or came from one by takeovers alone. Nobody has then said that
+    /// the cluster which was copied has stopped.
+    pub fn comes_from_a_rehearsal(self, cluster: ClusterId) -> bool {
+        self.epoch_micros > 0 && (self.origin.0 ^ cluster.0) & !HEIR_ENTROPY == 0
     }
 
     pub fn supersedes(self, other: Self) -> bool {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -157,6 +158,29 @@ func TestTakeoverRehearsedOnCopiesOfReplicasLeavesProductionServing(t *testing.T
 	s.serve(copies[1])
 	s.write(s.nodes[0], "after", 100)
 	s.serve(s.nodes...)
+}
+
+func TestTakeoversInsideARehearsalDoNotMakeItsBackupsReal(t *testing.T) {
+	s := openSite(t, 1)
+	trial := s.nodes[0]
+	s.restoreAs("--rehearsal", s.backUp(), time.Now(), trial)
+	s.start(trial)
+	s.serve(trial)
+	heirs := []*cluster.Node{s.addReplica(), s.addReplica()}
+	for i, lost := range []*cluster.Node{trial, heirs[0]} {
+		lost.Kill()
+		_, err := s.takeOver(heirs[i:])
+		s.must(err)
+		s.serve(heirs[i:]...)
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	tidewater(t, "backup", backup, "--endpoints="+heirs[1].ClientURL)
+	s.wipe(trial)
+	arguments := append(restoreArguments(trial, backup, time.Now()), "--no-rehearsal")
+	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(complaint), "this backup is of a rehearsal")
+	tidewater(t, append(arguments, "--original-stopped")...)
 }
 
 func TestTakeoverStopsAnOldSiteThatHasReplacedItsFounder(t *testing.T) {

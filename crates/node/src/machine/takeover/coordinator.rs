@@ -527,7 +527,10 @@ impl Coordinator {
                     .copied()
                     .chain([it.predecessor])
             });
-        let cluster = ClusterId(entropy.max(1));
+        let cluster = match !is_rehearsal && old.generation().comes_from_a_rehearsal(old.cluster) {
+            true => generation.heir_of_a_rehearsal(entropy),
+            false => ClusterId(entropy.max(1)),
+        };
         let generation = match is_rehearsal {
             true => generation.rehearsed_by(cluster),
             false => generation,
