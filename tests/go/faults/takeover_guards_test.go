@@ -176,7 +176,7 @@ func TestTakeoversInsideARehearsalDoNotMakeItsBackupsReal(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	tidewater(t, "backup", backup, "--endpoints="+heirs[1].ClientURL)
 	s.wipe(trial)
-	arguments := append(restoreArguments(trial, backup, time.Now()), "--no-rehearsal")
+	arguments := append(restoreArguments(trial, backup, time.Now().Add(2*time.Second)), "--no-rehearsal")
 	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(complaint), "this backup is of a rehearsal")
