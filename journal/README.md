@@ -541,7 +541,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Sessions of 8 s were lost when every sync began to take 1.5 s](bug-renewal-waited-for-four-syncs.md)
 - [A stop beside paused voters took 20 s, and blamed the disk](bug-stop-beside-paused-voters.md)
 - [Data volumes that are mounted after 2 GiB of writes leave no node serving (open)](bug-late-volumes-after-2-gib.md)
-- [Where inode numbers change at a mount, a reboot passes for a copy (open)](bug-reboot-passes-for-a-copy.md)
+- [Where inode numbers change at a mount, a reboot passes for a copy (partly open)](bug-reboot-passes-for-a-copy.md)
 - [A leader stays on a slow uplink with a short queue (open)](bug-leader-on-a-slow-uplink.md)
 - [A log that was moved off a full disk left no trace](bug-move-off-a-full-disk-left-no-trace.md)
 - [Some long lists still all began at once](bug-lists-that-passed-the-gate.md)
@@ -558,6 +558,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A founder that was back on an empty disk blocked `takeover --abandon`](bug-wiped-founder-blocks-abandon.md)
 - [An old site served for good once its certificates were revoked](bug-revocation-kept-the-old-site-alive.md)
 - [After one takeover, no takeover ran on copies of its members](bug-second-takeover-on-copies.md)
+- [A takeover inside a rehearsal lifted the guard on its backups](bug-rehearsals-heir-passed-for-real.md)
 - [An old disk voted twice in a term, after a kill just as it passed its survey](bug-note-before-the-forfeited-vote.md)
 - [A change of members seemed refused, and a new member reported lost disks](bug-two-wrong-words-about-members.md)
 - [100,000 fresh seeds for 0.5.0, and the finds again](fresh-seeds-format-6.md)
