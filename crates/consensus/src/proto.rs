@@ -319,6 +319,9 @@ pub struct Probe {
     /// The sender's [run](crate::RunId).
     #[prost(fixed64, tag = "30")]
     pub run: u64,
+    /// The last entry of a sender that leads. Zero from 0.4.0.
+    #[prost(uint64, tag = "60")]
+    pub last_index: u64,
 }
 
 /// An entry whose index follows from its place in a message.
@@ -553,6 +556,12 @@ pub struct Headway {
     /// Or its padding has yet to get through.
     #[prost(bool, tag = "4")]
     pub awaits_commit: bool,
+    /// While the leader's entries come late: how many bytes a second do, and at how many its own padding has
+    /// reached a majority. Otherwise zeroes.
+    #[prost(uint64, tag = "5")]
+    pub inflow: u64,
+    #[prost(uint64, tag = "6")]
+    pub outflow: u64,
 }
 
 /// What a node, and the replicas behind it, need of the lease clock.

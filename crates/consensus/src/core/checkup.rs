@@ -151,7 +151,10 @@ impl Core {
     /// This node's load report, which carries its health to its upstream.
     pub(super) fn own_load(&mut self) -> Load {
         let (now, health, monitors) = (self.now, self.own_health(), &self.monitors);
+        let (inflow, outflow) = monitors.inflow.rates(self.leader()).unwrap_or_default();
         let headway = Headway {
+            inflow: inflow as u64,
+            outflow: outflow as u64,
             is_stuck: health.has(Symptom::ApplyStuck),
             longest_wait: monitors
                 .apply

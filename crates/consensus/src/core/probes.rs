@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_wire::NodeId;
+use tidewater_wire::{LogIndex, NodeId};
 
 use super::Core;
 use crate::RunId;
-use crate::health::{Findings, ReachMonitor};
+use crate::health::{ENTRIES_LATE_AFTER, Findings, MOST_PADDING, ReachMonitor};
 use crate::proto::{Body, Forward, Probe};
 use crate::timing::LINK_BLOCKED_AFTER;
 
-/// Padding is larger than a jumbo frame.
-static PADDING: [u8; 16 << 10] = [0; _];
+static PADDING: [u8; MOST_PADDING] = [0; _];
+/// Padding that tests for lost packets is larger than a jumbo frame.
+const PADDING_BYTES: usize = 16 << 10;
 
 impl Core {
     /// Takes the bytes that this node has written to all its sockets since it started.
@@ -38,6 +39,7 @@ impl Core {
         self.accept_run(from, RunId(probe.run));
         self.note_unheard(from, &probe.unheard);
         self.note_voter_is_up(from);
+        (self.monitors.inflow).note_probe(self.now, from, LogIndex(probe.last_index));
         (self.monitors.leader).note_alive(self.now, from, &self.timing.election);
         if self.leader() == Some(from) {
             self.monitors.leader.leader_lateness = Duration::from_millis(probe.lateness_ms.into());
@@ -85,6 +87,7 @@ impl Core {
         self.next_probe = self.now + heartbeat;
         let office = self.leader().map(|_| self.term());
         let lateness = self.monitors.leader.own_lateness();
+        let last_index = self.last_index().0 * u64::from(self.role.is_leader());
         let links = &mut self.monitors.links;
         let number = links.beat(self.callers_now, heartbeat, &voters, office);
         links.compare_with_peers(self.now);
@@ -104,6 +107,7 @@ impl Core {
         let probe = Probe {
             still_pauses_in: self.raft.term().0 * u64::from(still_pauses),
             number,
+            last_index,
             is_served,
             lateness_ms: lateness.as_millis().try_into().unwrap_or(u32::MAX),
             overdue_limit: Some(links.overdue_limit()),
@@ -117,10 +121,25 @@ impl Core {
         for voter in voters {
             self.send(voter, Body::Probe(probe.clone()));
         }
+        self.time_own_link();
         self.review_sites();
         if self.role.is_leader() {
             self.review_readiness();
             self.give_way_if_unfit(self.leader_link_health());
+        }
+    }
+
+    /// Sends padding to the other followers, if the leader's entries come late and slowly.
+    fn time_own_link(&mut self) {
+        let is_disk_prompt = self.durability.stall(self.now) < ENTRIES_LATE_AFTER;
+        let leader = self.leader().filter(|_| is_disk_prompt);
+        (self.monitors.inflow).review(self.now, leader, self.last_index());
+        if let Some(bytes) = self.monitors.inflow.begin_trial(self.now) {
+            for voter in self.other_voters() {
+                if Some(voter) != leader {
+                    self.send_padding_of(bytes, voter);
+                }
+            }
         }
     }
 
@@ -149,14 +168,19 @@ impl Core {
     }
 
     pub(super) fn send_padding(&mut self, to: NodeId) {
+        self.send_padding_of(PADDING_BYTES, to);
+    }
+
+    fn send_padding_of(&mut self, bytes: usize, to: NodeId) {
         let forward = Forward {
-            padding: Bytes::from_static(&PADDING),
+            padding: Bytes::from_static(&PADDING[..bytes]),
             ..Forward::default()
         };
         self.send(to, Body::Forward(forward));
     }
 
     pub(super) fn handle_passed(&mut self, from: NodeId) {
+        (self.monitors.inflow).note_passed(self.now, from, self.members.current.majority());
         if let Some(source) = self.role.source_mut() {
             source.note_padding_passed(from);
         }

@@ -53,6 +53,10 @@ impl Core {
                     let timing = &self.timing.election;
                     (self.monitors.leader).note_heard(self.now, from, message.term, timing);
                     self.grants.latest = wire.grant;
+                    if !message.entries.is_empty() {
+                        let bytes = message.entries.iter().map(|it| it.data.len()).sum();
+                        self.monitors.inflow.note_entries(self.now, bytes);
+                    }
                     self.durability.is_awaited |= kind == Kind::Append && !wire.is_spare;
                 }
                 if is_contradicted {

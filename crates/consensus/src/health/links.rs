@@ -202,6 +202,11 @@ impl LinkMonitor {
         self.beats_without_majority(self.in_office(), 0) >= self.traffic.overdue_limit()
     }
 
+    /// The bytes a second that this node sends, if that is a small part of what any sound link carries.
+    pub fn low_rate(&self) -> Option<f64> {
+        Some(self.traffic.rate()).filter(|rate| *rate < LEAST_CAPACITY / 4.0)
+    }
+
     /// At how many overdue beats others may take this node for late. Traffic excuses a late link, but
     /// not the node's own pauses.
     pub fn overdue_limit(&self) -> u32 {

@@ -17,6 +17,7 @@
 
 mod apply;
 mod bulk_lane;
+mod inflow;
 mod lag;
 mod leader;
 mod links;
@@ -28,6 +29,7 @@ mod transit;
 
 pub use self::apply::{ApplyMonitor, WAIT_UNIT};
 pub use self::bulk_lane::{BulkLaneMonitor, WAITING_REPORT_GAP};
+pub use self::inflow::{ENTRIES_LATE_AFTER, InflowMonitor, MOST_PADDING};
 pub use self::lag::LagMonitor;
 pub use self::leader::LeaderMonitor;
 pub use self::links::LinkMonitor;
@@ -41,6 +43,7 @@ pub use self::transit::TransitMonitor;
 pub struct Monitors {
     pub apply: ApplyMonitor,
     pub bulk_lane: BulkLaneMonitor,
+    pub inflow: InflowMonitor,
     pub lag: LagMonitor,
     pub leader: LeaderMonitor,
     pub links: LinkMonitor,

@@ -26,6 +26,7 @@ mod recovery;
 mod relays;
 mod replicas;
 mod sites;
+mod slow_uplinks;
 mod spares;
 mod standstills;
 mod tiers;

@@ -1,7 +1,8 @@
 //! The health signals that only a leader has, since they compare it with its followers.
 //!
 //! Load slows every node, and must cause no election. So a leader holds a wait against itself only if
-//! it is several times as long as a follower's, and against a link only if nothing at all passes.
+//! it is several times as long as a follower's, and against a link only if nothing at all passes, or
+//! a follower's has just carried several times as much.
 
 use std::time::Duration;
 
@@ -135,7 +136,8 @@ impl Core {
         blocked > 0 && open < self.members.current.majority()
     }
 
-    /// Whether only small messages pass between this leader and a follower, in either direction.
+    /// Whether only small messages pass between this leader and a follower, in either direction, or
+    /// large ones far more slowly than the follower can send them.
     fn is_blocked(&self, id: NodeId, follower: &Follower) -> bool {
         let patience = self.timing.health.entries_blocked_after;
         let gets_nothing = follower.headway.is_some_and(|headway| headway.gets_nothing);
@@ -144,7 +146,20 @@ impl Core {
             (follower.stands_at).is_some_and(|(_, since)| self.now >= since + patience);
         let lacks_entries = is_left_behind
             || (self.commit_stall() >= patience && self.acknowledged_by(id) < self.last_index());
-        (gets_nothing && lacks_entries) || self.now < follower.writes_blocked_until
+        (gets_nothing && lacks_entries)
+            || self.now < follower.writes_blocked_until
+            || self.is_outsent_by(follower)
+    }
+
+    /// Whether entries come late to a follower that has itself sent several times as fast as this
+    /// leader does to everyone. What the leader writes may wait in its sockets, so what arrives counts too.
+    fn is_outsent_by(&self, follower: &Follower) -> bool {
+        let followers = self.members.current.voters().count() - 1;
+        let rates = follower.headway.zip(self.monitors.links.low_rate());
+        rates.is_some_and(|(headway, written)| {
+            let sent = written.max(headway.inflow as f64 * followers as f64);
+            headway.outflow as f64 > sent * f64::from(OUTRUN_FACTOR)
+        })
     }
 
     /// Whether `id` is blocked, and would win by the votes of blocked followers alone. The other
