@@ -86,6 +86,9 @@ pub struct Listing {
     /// How many clients wait for admission. Absent from older builds.
     #[prost(uint32, optional, tag = "24")]
     pub waiting: Option<u32>,
+    /// Of the process that says all this. Absent from older builds.
+    #[prost(fixed64, optional, tag = "25")]
+    pub boot: Option<u64>,
 }
 
 /// What a node's own flags, memory and disk allow.

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"tidewater/tests/internal/cluster"
 )
@@ -62,6 +65,39 @@ func TestLockIsNotGrantedToAConnectionThatClosedAmongMany(t *testing.T) {
 		conn.Close()
 	}
 	passOn()
+}
+
+// lockWithoutWindow begins a Lock call on r.first, and leaves no room for its reply.
+func (r *rig) lockWithoutWindow(lease int64) {
+	client := r.framer("localhost")
+	r.must(client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0}))
+	var head bytes.Buffer
+	client.encodeHead(hpack.NewEncoder(&head), "/v3/lock/lock")
+	r.must(client.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: head.Bytes(), EndHeaders: true}))
+	r.must(client.WriteData(1, true, fmt.Appendf(nil, `{"name":"bGluZQ==","lease":"%d"}`, lease)))
+}
+
+func TestWaitersKeepTheirPlacesBehindTwoThatReadNothing(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			r := newRig(t, cluster.Config{Size: 3})
+			leader, followers := r.roles()
+			r.first = map[string]*cluster.Node{"leader": leader, "follower": followers[0]}[role]
+			client := r.client(r.first)
+			holder := r.grant(client)
+			r.must(<-r.lockAs(r.ctx, r.first, holder))
+			for place := range int64(2) {
+				r.lockWithoutWindow(r.grant(client))
+				r.awaitLine(client, place+2)
+			}
+			last := r.lockAs(r.ctx, r.first, r.grant(client))
+			r.awaitLine(client, 4)
+			_, err := client.Revoke(r.ctx, clientv3.LeaseID(holder))
+			r.must(err)
+			r.await("the last waiter's outcome", func() bool { return len(last) > 0 })
+			r.must(<-last)
+		})
+	}
 }
 
 // The node is never missed for long, and never serves for long enough to withdraw the key itself.

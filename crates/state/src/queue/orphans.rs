@@ -24,7 +24,9 @@ use crate::{Op, State};
 pub enum RunVerdict {
     /// This node leaves its keys alone.
     Running,
-    /// It seems to serve, which says nothing of any one call. Its keys must be claimed in their turns.
+    /// It serves, which says nothing of any one call. Each of its keys must be claimed in its turn.
+    Serving,
+    /// The same, but its node may have started again, so missed turns also count against its other keys.
     Watched,
     /// It has crashed, is paused or cut off, or does not serve.
     Silent,
@@ -132,7 +134,7 @@ impl Orphans {
             let verdict = judge(run, Revision(owner.modified));
             let is_gone = match verdict {
                 RunVerdict::Running => continue,
-                RunVerdict::Watched => false,
+                RunVerdict::Serving | RunVerdict::Watched => false,
                 RunVerdict::Silent | RunVerdict::Ended => {
                     let ended_at = before.ended_at.get(&run).copied().unwrap_or(now);
                     self.ended_at.insert(run, ended_at);
@@ -158,7 +160,9 @@ impl Orphans {
                 let turn = Turn::of(owner.token, run, last, state.lease_clock());
                 self.turns.entry(line.clone()).or_insert(turn).is_missed
             } else {
-                has_turn && (self.turns.get(line)).is_some_and(|turn| turn.takes_along(run))
+                has_turn
+                    && verdict != RunVerdict::Serving
+                    && (self.turns.get(line)).is_some_and(|turn| turn.takes_along(run))
             };
             // A claimed key can go only while another is ahead of it, so it must not wait for its turn.
             let goes_early = verdict == RunVerdict::Ended || !owner.is_unclaimed;

@@ -35,6 +35,10 @@ pub fn due(store: &Store, orphans: &mut Orphans, node: &Circumstances, now: Dura
         .map(|node| node.profile.member)
         .chain([own.member])
         .collect();
+    let serving_runs: BTreeSet<_> = (topology.iter().filter(|node| node.is_serving))
+        .filter_map(|node| Some((node.profile.member, node.boot?)))
+        .chain([(own.member, own.boot)])
+        .collect();
     let grace = GRACE.max(node.gone_after);
     let state = store.state().clone();
     let end_of_earlier_runs = orphans.end_of_earlier_runs(&state, now, grace);
@@ -47,6 +51,8 @@ pub fn due(store: &Store, orphans: &mut Orphans, node: &Circumstances, now: Dura
             RunVerdict::Running
         } else if Listing::is_exhaustive(topology) && !serving.contains(&run.member) {
             RunVerdict::Silent
+        } else if serving_runs.contains(&(run.member, run.boot)) {
+            RunVerdict::Serving
         } else {
             RunVerdict::Watched
         }
