@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,4 +146,44 @@ func TestCrashJustAfterACallBecameNextInLineLeavesNoKey(t *testing.T) {
 	_, err := client.Revoke(r.ctx, clientv3.LeaseID(holder))
 	r.must(err)
 	r.awaitLine(client, 0)
+}
+
+// Whoever comes to share the name later waits behind that key, and the holder need never leave.
+func TestDeadWaiterLeavesASharedNameThatIsStillHeld(t *testing.T) {
+	for name, restarts := range map[string]bool{"the node is back in a crowd": true, "the node stays down": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, cluster.Config{Size: 3})
+			leader, followers := r.roles()
+			client, doomed := r.client(leader), followers[0]
+			_, err := client.Put(r.ctx, "line/reader+shared", "", clientv3.WithLease(clientv3.LeaseID(r.grant(client))))
+			r.must(err)
+			for place := range int64(3) {
+				r.lockAs(r.ctx, doomed, r.grant(client))
+				r.awaitLine(client, place+2)
+			}
+			doomed.Kill()
+			if restarts {
+				r.must(errors.Join(doomed.Start(), doomed.WaitReady(r.ctx)))
+				for phase := range 50 {
+					go keepStarting(t.Context(), doomed, phase)
+				}
+			}
+			r.awaitLine(client, 1)
+		})
+	}
+}
+
+// keepStarting reads briskly on one new connection after another, and so counts as a starting client.
+func keepStarting(ctx context.Context, node *cluster.Node, reads int) {
+	web := http.Client{Transport: &http.Transport{}}
+	defer web.CloseIdleConnections()
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if reads++; reads%20 == 0 {
+			web.CloseIdleConnections()
+		}
+		if reply, err := web.Post(node.ClientURL+"/v3/kv/range", "", strings.NewReader(`{"key":"aw=="}`)); err == nil {
+			io.Copy(io.Discard, reply.Body)
+			reply.Body.Close()
+		}
+	}
 }

@@ -3,7 +3,7 @@
 //! The leader withdraws any key that has headed its line unclaimed for [`Orphans::TURN`], whatever its
 //! node says of itself. Two shortcuts act sooner: each node looks for the calls of its own earlier
 //! runs, and the leader for those of nodes that are silent. A silent node may only be paused, so its
-//! waiters stay until they hold up their line.
+//! waiters stay until they hold up their line. On a shared name they do so before they head it.
 //!
 //! A key is withdrawn only while it is unclaimed or another is ahead of it, which apply checks. So a
 //! wrong verdict on a run costs a waiter its place, and never costs a holder its lock.
@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_wire::Revision;
+use tidewater_wire::{Revision, claim_keys::Kind};
 
 use super::{KeyOwner, NodeRun, Withdrawal};
 use crate::{Op, State};
@@ -28,6 +28,9 @@ pub enum RunVerdict {
     Serving,
     /// The same, but its node may have started again, so missed turns also count against its other keys.
     Watched,
+    /// Another process of its node serves, and may be too crowded to withdraw its keys. It counts as
+    /// silent on a shared name, and as watched on any other.
+    Replaced,
     /// It has crashed, is paused or cut off, or does not serve.
     Silent,
     /// Its node has started again.
@@ -132,10 +135,10 @@ impl Orphans {
                 continue;
             };
             let verdict = judge(run, Revision(owner.modified));
-            let is_gone = match verdict {
+            let has_lapsed = match verdict {
                 RunVerdict::Running => continue,
                 RunVerdict::Serving | RunVerdict::Watched => false,
-                RunVerdict::Silent | RunVerdict::Ended => {
+                RunVerdict::Replaced | RunVerdict::Silent | RunVerdict::Ended => {
                     let ended_at = before.ended_at.get(&run).copied().unwrap_or(now);
                     self.ended_at.insert(run, ended_at);
                     now >= ended_at + grace
@@ -145,15 +148,18 @@ impl Orphans {
                 self.holders.insert(owner.token);
                 continue;
             }
-            let may_go = is_gone || owner.is_unclaimed;
+            let may_go = has_lapsed || owner.is_unclaimed;
             let Some(withdrawal) = may_go.then(|| withdrawal_of(owner, state)).flatten() else {
                 continue;
             };
             let line = &withdrawal.prefix;
             let ahead =
                 (!held_up.contains(line)).then(|| state.newest_before(line, Revision(owner.token)));
+            let blocks_sharers = has_lapsed && is_shared(line, state);
+            let is_gone = blocks_sharers || (has_lapsed && verdict != RunVerdict::Replaced);
             let has_turn = ahead.is_some_and(|ahead| {
-                ahead.is_none_or(|key| passed_over.contains(&key.create_revision().0))
+                blocks_sharers
+                    || ahead.is_none_or(|key| passed_over.contains(&key.create_revision().0))
             });
             let is_missed = if owner.is_unclaimed && matches!(ahead, Some(None)) {
                 let last = before.turns.get(line);
@@ -181,6 +187,12 @@ impl Orphans {
         }
         due
     }
+}
+
+/// Whether readers, permits or workers hold the name. A lock that waits for them keeps out any more.
+fn is_shared(prefix: &[u8], state: &State) -> bool {
+    (state.oldest(prefix))
+        .is_some_and(|holder| Kind::split(&holder.key()[prefix.len()..]).is_some())
 }
 
 fn withdrawal_of(owner: &KeyOwner, state: &State) -> Option<Withdrawal> {

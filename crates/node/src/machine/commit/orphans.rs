@@ -1,6 +1,6 @@
 //! Tells [`Orphans`] which runs of which nodes have ended, and paces their withdrawals.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use tidewater_consensus::{Listing, Role};
 use tidewater_state::{NodeRun, Op, Orphans, RunVerdict};
@@ -31,13 +31,10 @@ pub fn due(store: &Store, orphans: &mut Orphans, node: &Circumstances, now: Dura
         *orphans = Orphans::default();
         return Vec::new();
     }
-    let serving: BTreeSet<u64> = (topology.iter().filter(|node| node.is_serving))
-        .map(|node| node.profile.member)
-        .chain([own.member])
-        .collect();
-    let serving_runs: BTreeSet<_> = (topology.iter().filter(|node| node.is_serving))
-        .filter_map(|node| Some((node.profile.member, node.boot?)))
-        .chain([(own.member, own.boot)])
+    // By member, the boot of the process that serves, unless its build does not say.
+    let serving: BTreeMap<_, _> = (topology.iter().filter(|node| node.is_serving))
+        .map(|node| (node.profile.member, node.boot))
+        .chain([(own.member, Some(own.boot))])
         .collect();
     let grace = GRACE.max(node.gone_after);
     let state = store.state().clone();
@@ -49,12 +46,13 @@ pub fn due(store: &Store, orphans: &mut Orphans, node: &Circumstances, now: Dura
             RunVerdict::Ended
         } else if health.role != Role::Leader {
             RunVerdict::Running
-        } else if Listing::is_exhaustive(topology) && !serving.contains(&run.member) {
-            RunVerdict::Silent
-        } else if serving_runs.contains(&(run.member, run.boot)) {
-            RunVerdict::Serving
         } else {
-            RunVerdict::Watched
+            match serving.get(&run.member) {
+                None if Listing::is_exhaustive(topology) => RunVerdict::Silent,
+                None | Some(None) => RunVerdict::Watched,
+                Some(Some(boot)) if *boot == run.boot => RunVerdict::Serving,
+                Some(Some(_)) => RunVerdict::Replaced,
+            }
         }
     };
     orphans.due(&state, judge, now, grace, WITHDRAWALS_PER_ROUND)
