@@ -87,3 +87,13 @@ fn a_leader_stays_if_the_downlinks_of_some_or_all_of_its_followers_are_slow() {
         assert_eq!(moves(5, MEGABIT * 6, 0, between), (0, None));
     }
 }
+
+#[test]
+#[should_panic = "the open bug 0.4/core6-5"]
+fn a_leader_whose_uplink_is_slow_gives_way_to_followers_that_are_far_apart() {
+    let (count, _) = moves(5, 20 * MEGABIT, 0, |from, _| match from {
+        1 => Pipe::Shared(10 * MEGABIT),
+        _ => Pipe::Late(25 * MS),
+    });
+    assert!(count == 1, "the open bug 0.4/core6-5");
+}
