@@ -542,7 +542,9 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A stop beside paused voters took 20 s, and blamed the disk](bug-stop-beside-paused-voters.md)
 - [Data volumes that are mounted after 2 GiB of writes leave no node serving (open)](bug-late-volumes-after-2-gib.md)
 - [Where inode numbers change at a mount, a reboot passes for a copy (partly open)](bug-reboot-passes-for-a-copy.md)
-- [A leader stays on a slow uplink with a short queue (open)](bug-leader-on-a-slow-uplink.md)
+- [A leader stays on a slow uplink with a short queue (partly open)](bug-leader-on-a-slow-uplink.md)
+- [A dead waiter blocked a shared name](bug-dead-waiter-on-a-shared-name.md)
+- [Two waiters that read nothing cost those behind them their places](bug-two-slow-waiters-passed-for-a-dead-node.md)
 - [A log that was moved off a full disk left no trace](bug-move-off-a-full-disk-left-no-trace.md)
 - [Some long lists still all began at once](bug-lists-that-passed-the-gate.md)
 - [Storms with memory or history short](storms-short-of-memory-or-history.md)
