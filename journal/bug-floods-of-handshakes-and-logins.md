@@ -43,9 +43,11 @@ started, or something cheaper to guess at would have to be on its disk. A queue 
 
 **Cause.** `Passwords::lag` was the wait of one attempt. A cancelled one is dropped, so no wait reached the 2 s at which the lease clock slows.
 
-**Fix.** The lag is the time for which right passwords have kept coming, at least one a second, with the queue never seen empty. The same users then lost none.
+**Fix.** A password's wait counts from its first attempt. The same users then lost none.
 
-**Test:** `right_passwords_lag_from_the_first_of_them_until_the_queue_empties`.
+**What failed.** The lag was first the time for which right passwords had kept the queue from emptying. That kept the sessions too. But a test of the fix showed that a brisk stream of first logins, of which none waited a second, then all but stopped the clock.
+
+**Test:** `a_login_that_is_given_up_and_repeated_has_waited_since_its_own_first_attempt`.
 
 Both scripts had stopped measuring this. Since a lease without keys is closed to other tenants, their users could not renew root's leases at all. They were given the root role for these runs.
 

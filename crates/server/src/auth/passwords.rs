@@ -43,7 +43,7 @@ const MAX_HOST_PENALTY: u32 = 8;
 /// A refusal waits this long, or Go's client would spend its hundred attempts at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 
-/// How long one right password stands for those behind it.
+/// How long the wait of one right password stands for those behind it.
 const WAIT_COUNTS_FOR: Duration = Duration::from_secs(1);
 
 const TOO_LONG: Status = Status::constant(
@@ -65,18 +65,13 @@ struct Memory {
     /// By stored hash, so that a changed password is never matched and failures evict nothing.
     right: HashMap<Bytes, Fingerprint>,
     wrong: HashSet<Fingerprint>,
-    running: HashMap<Fingerprint, WeakShared<Check>>,
+    /// With when each was first asked for. An entry outlasts an attempt that is given up or refused.
+    running: HashMap<Fingerprint, (WeakShared<Check>, Instant)>,
     by_host: HashMap<IpAddr, u32>,
     by_connection: HashMap<SocketAddr, u32>,
     counting_since: Instant,
-    rush: Option<Rush>,
-}
-
-/// A time in which checks keep finding right passwords, and the queue is never seen empty.
-#[derive(Clone, Copy)]
-struct Rush {
-    began: Instant,
-    lapses: Instant,
+    /// When a check last found a right password, and how long after its first attempt it got a thread.
+    last_right: Option<(Instant, Duration)>,
 }
 
 enum Lookup {
@@ -93,7 +88,7 @@ impl Passwords {
             by_host: HashMap::new(),
             by_connection: HashMap::new(),
             counting_since: Instant::now(),
-            rush: None,
+            last_right: None,
         };
         let cores = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
         Ok(Self {
@@ -135,14 +130,13 @@ impl Passwords {
         self.pool.queued()
     }
 
-    /// How long real users may have been waiting to log in. A session may be waiting to renew behind that.
+    /// How long real users now wait to log in. A session may be waiting to renew behind that.
     ///
-    /// One that gives up and tries again has waited for longer than any of its attempts. Guesses
-    /// cannot keep this up, since a right password is checked only once.
+    /// Guesses cannot keep this up, since a right password is checked only once.
     pub fn lag(&self, now: Instant) -> Duration {
-        let (is_empty, mut memory) = (self.queued() == 0, self.memory.lock());
-        memory.rush.take_if(|rush| is_empty || now >= rush.lapses);
-        (memory.rush).map_or(Duration::ZERO, |rush| now - rush.began)
+        let last_right = self.memory.lock().last_right;
+        let recent = last_right.filter(|(at, _)| now < *at + WAIT_COUNTS_FOR && self.queued() > 0);
+        recent.map_or(Duration::ZERO, |(_, waited)| waited)
     }
 
     fn look_up_or_start(&self, hash: &[u8], password: &[u8], from: SocketAddr) -> Lookup {
@@ -154,26 +148,22 @@ impl Passwords {
         if memory.wrong.contains(&fingerprint) {
             return Lookup::Known(false);
         }
-        if let Some(check) = memory
-            .running
-            .get(&fingerprint)
-            .and_then(WeakShared::upgrade)
-        {
+        let earlier = memory.running.get(&fingerprint);
+        if let Some(check) = earlier.and_then(|(check, _)| check.upgrade()) {
             return Lookup::Running(check);
         }
+        let asked = earlier.map_or_else(Instant::now, |&(_, asked)| asked);
 
         let (hash, password) = (Bytes::copy_from_slice(hash), password.to_vec());
-        let (shared_memory, asked) = (Arc::clone(&self.memory), Instant::now());
+        let shared_memory = Arc::clone(&self.memory);
         let job = move || {
+            let waited = asked.elapsed();
             let right = str::from_utf8(&hash)
                 .is_ok_and(|hash| bcrypt::verify(password, hash).unwrap_or(false));
             let mut memory = shared_memory.lock();
             memory.remember(hash, fingerprint, right);
             if right {
-                memory.rush = Some(Rush {
-                    began: memory.rush.map_or(asked, |rush| rush.began),
-                    lapses: Instant::now() + WAIT_COUNTS_FOR,
-                });
+                memory.last_right = Some((Instant::now(), waited));
             }
             right
         };
@@ -183,7 +173,7 @@ impl Passwords {
         }
         memory
             .running
-            .extend(check.downgrade().map(|weak| (fingerprint, weak)));
+            .extend(check.downgrade().map(|weak| (fingerprint, (weak, asked))));
         Lookup::Running(check)
     }
 
@@ -300,28 +290,27 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn right_passwords_lag_from_the_first_of_them_until_the_queue_empties() {
+    async fn a_login_that_is_given_up_and_repeated_has_waited_since_its_own_first_attempt() {
         let passwords = Passwords {
             pool: Pool::start("test", 1, MAX_QUEUED).unwrap(),
             ..Passwords::start().unwrap()
         };
-        let (mut hashes, mut first_served) = (Vec::new(), None);
-        for _ in 0..3 {
-            hashes.push(passwords.hash("right".into(), 4).await.unwrap());
-        }
-        for hash in &hashes {
-            assert_eq!(passwords.verify(hash, "right", FROM).await, Ok(true));
-            first_served.get_or_insert_with(Instant::now);
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
+        let impatient = passwords.hash("right".into(), 4).await.unwrap();
+        let prompt = passwords.hash("right".into(), 4).await.unwrap();
+        let waited = || passwords.memory.lock().last_right.unwrap().1;
         let (release, released) = std::sync::mpsc::channel::<()>();
-        let _busy = (passwords.pool).submit(Rank(0), move || released.recv());
-        let behind = passwords.pool.submit(Rank(1), || ());
-        let last = passwords.memory.lock().rush.unwrap().lapses - WAIT_COUNTS_FOR;
-        assert!(passwords.lag(last) >= last - first_served.unwrap());
+        let _ahead = passwords.pool.submit(Rank(0), move || released.recv());
+        drop(passwords.look_up_or_start(&impatient, b"right", FROM));
+        let gave_up = Instant::now();
         drop(release);
-        behind.await.unwrap();
-        assert!(passwords.lag(last).is_zero());
+        tokio::time::sleep(Duration::from_millis(200)).await;
+
+        let away = gave_up.elapsed();
+        assert_eq!(passwords.verify(&impatient, "right", FROM).await, Ok(true));
+        assert!(waited() >= away);
+        let asked = Instant::now();
+        assert_eq!(passwords.verify(&prompt, "right", FROM).await, Ok(true));
+        assert!(waited() <= asked.elapsed());
     }
 
     #[test]
