@@ -187,8 +187,7 @@ impl Loads {
         match (!own.needs(LeaseHold::StopIfMost), now < self.shed_until) {
             (_, true) => census.count(self.own_stretch(own), 1),
             (true, false) => census.idle += 1,
-            // It is outrun, not hung. Its clients may still be looking for one of the few that serve.
-            (false, false) if self.had_clients && now < self.advances_until => {
+            (false, false) if self.is_outrun_and_sought(now) => {
                 census.count(Stretch::of(LAGGING_STRETCH), 1);
             }
             (false, false) => {}
@@ -247,6 +246,14 @@ impl Loads {
             rescue: sum.lagging && (census.silent > 0 || !is_slow),
             keeps_runway: !own.needs(LeaseHold::StopIfMost),
         }
+    }
+
+    /// For a node that has long sent its clients away: whether it is not hung, and some still come
+    /// to it as they look for one that serves.
+    fn is_outrun_and_sought(&self, now: Duration) -> bool {
+        self.had_clients
+            && now < self.advances_until
+            && now < self.has_clients_until + self.timing.long_grace
     }
 
     fn own_stretch(&self, own: Report) -> Stretch {

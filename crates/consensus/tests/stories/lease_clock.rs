@@ -349,8 +349,13 @@ fn replicas_that_have_sent_their_clients_away_count_for_twenty_seconds() {
 }
 
 #[test]
-fn replicas_that_are_outrun_then_count_as_far_behind_if_they_had_clients() {
-    for (outrun, had_clients, is_slowed) in [(5, true, true), (4, true, false), (5, false, false)] {
+fn replicas_that_are_outrun_then_count_as_far_behind_while_their_clients_keep_coming() {
+    for (outrun, had_clients, are_sought, is_slowed) in [
+        (5, true, true, true),
+        (4, true, true, false),
+        (5, false, false, false),
+        (5, true, false, false),
+    ] {
         let mut cluster = Cluster::with_two_tiers(8);
         let nodes = replicas(8);
         let (behind, others) = nodes.split_at(outrun);
@@ -364,6 +369,7 @@ fn replicas_that_are_outrun_then_count_as_far_behind_if_they_had_clients() {
                 };
                 let now = cluster.now;
                 cluster.core(id).report_apply(time, now);
+                (cluster.core(id)).report_front_end(Duration::ZERO, are_sought);
             }
         };
         lost_in(&mut cluster, SECOND, serve);

@@ -119,6 +119,7 @@ impl World {
             &mut self.nodes[index],
         );
         if !node.is_serving {
+            node.note_refused_dial(self.now, &self.timing);
             let is_prompt =
                 node.is_dead || client.has_lease() && self.setting.relief.hurries_sessions;
             let pause_ms = if is_prompt {

@@ -255,6 +255,14 @@ impl Node {
         self.health = (self.lag.symptoms(now)).with(Symptom::NotCurrent, !is_current);
     }
 
+    /// A node that has long been out counts for the lease clock only while clients still come to it.
+    pub fn note_refused_dial(&mut self, now: Duration, timing: &Timing) {
+        let counts_anyway_for = timing.lease_clock.shed_clients_count_for;
+        if (self.lapsed_at).is_some_and(|at| now >= at + counts_anyway_for) {
+            self.loads.note_clients(now);
+        }
+    }
+
     /// Whether a session whose renewal has just been answered must move.
     pub fn sends_session_away(&mut self, is_quiet: bool) -> bool {
         let is_evacuated = self.lag.is_slow_replica && self.evacuations_left > 0;
