@@ -21,7 +21,8 @@ use std::{
 pub use knock::{KNOCK_AFTER, KNOCK_PATIENCE, KnockBudget, find_stand_in, knock};
 pub use listen::{bind, listen};
 pub use places::{Place, Places};
-pub use resolver::{resolve, resolve_or_recall};
+pub use resolver::resolve;
+use resolver::resolve_or_recall;
 use tokio::{
     net::{TcpSocket, TcpStream},
     task::JoinSet,
@@ -63,7 +64,7 @@ pub struct Race {
     pub after: Option<SocketAddr>,
     /// With a budget, an address loses the rest of its head start if it fails a [`knock`] that another passes.
     pub knocks: Option<Arc<KnockBudget>>,
-    /// Whether a name's last addresses are [recalled](resolve_or_recall).
+    /// Whether the address that the caller has left is dialled again while the name server is down.
     pub recalls: bool,
 }
 
@@ -97,7 +98,7 @@ impl Race {
 
     async fn resolve(&self, host: &str) -> io::Result<Vec<SocketAddr>> {
         match self.recalls {
-            true => resolve_or_recall(host).await,
+            true => resolve_or_recall(host, self.after.map(|it| it.ip())).await,
             false => resolve(host).await,
         }
     }

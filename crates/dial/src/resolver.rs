@@ -5,7 +5,7 @@
 //! tries again gets further, however short its patience. A quick resolver is in effect asked each
 //! time, and a changed address is seen at once.
 //!
-//! A client also [recalls](resolve_or_recall) a name's last addresses while its name server is down.
+//! A client also [recalls](resolve_or_recall) the address that it was on while its name server is down.
 
 use std::{
     collections::BTreeMap,
@@ -47,9 +47,10 @@ pub async fn resolve(host: &str) -> io::Result<Vec<SocketAddr>> {
     resolve_with(host, ask_the_system).await
 }
 
-/// As [`resolve`], but gives the last addresses if the name server fails or is silent.
-pub async fn resolve_or_recall(host: &str) -> io::Result<Vec<SocketAddr>> {
-    recall_with(host, ask_the_system).await
+/// As [`resolve`], but if the name server fails or is silent, gives the address that the caller
+/// `was_on`, if that is among the name's last. The others may have passed to another cluster long ago.
+pub async fn resolve_or_recall(host: &str, was_on: Option<IpAddr>) -> io::Result<Vec<SocketAddr>> {
+    recall_with(host, was_on, ask_the_system).await
 }
 
 type LookUp = fn(&str) -> io::Result<Vec<SocketAddr>>;
@@ -58,7 +59,11 @@ fn ask_the_system(host: &str) -> io::Result<Vec<SocketAddr>> {
     Ok((host, 0).to_socket_addrs()?.collect())
 }
 
-async fn recall_with(host: &str, look_up: LookUp) -> io::Result<Vec<SocketAddr>> {
+async fn recall_with(
+    host: &str,
+    was_on: Option<IpAddr>,
+    look_up: LookUp,
+) -> io::Result<Vec<SocketAddr>> {
     let mut fresh = pin!(resolve_with(host, look_up));
     if host.parse::<IpAddr>().is_ok() {
         return fresh.await;
@@ -66,8 +71,13 @@ async fn recall_with(host: &str, look_up: LookUp) -> io::Result<Vec<SocketAddr>>
     (NAMES.lock().entry(host.to_owned()).or_default()).may_be_recalled = true;
     let outcome = timeout(RECALL_AFTER, &mut fresh).await;
     let last = NAMES.lock().get(host).and_then(|name| name.last.clone());
-    match (outcome, last) {
-        (Ok(Err(_)) | Err(_), Some(last)) => Ok(last),
+    match (
+        outcome,
+        last.into_iter()
+            .flatten()
+            .find(|it| Some(it.ip()) == was_on),
+    ) {
+        (Ok(Err(_)) | Err(_), Some(last)) => Ok(vec![last]),
         (Ok(outcome), _) => outcome,
         (Err(_), None) => fresh.await,
     }
@@ -157,7 +167,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn addresses_outlast_their_name_server_but_not_their_name() {
+    async fn only_the_address_in_use_outlasts_its_name_server() {
         const HOST: &str = "kept.test";
         static SILENCE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
         let ask = async |look_up: LookUp| {
@@ -169,12 +179,14 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
             NAMES.lock().entry(HOST.into()).or_default().answer = None;
-            recall_with(HOST, look_up).await.ok()
+            recall_with(HOST, Some([127, 0, 0, 1].into()), look_up)
+                .await
+                .ok()
         };
         let down: LookUp = |_| Err(io::Error::other(format!("lookup: {}", NO_NAME_SERVER[0])));
         assert_eq!(ask(down).await, None);
-        let found = ask(|_| Ok(vec![([127, 0, 0, 1], 0).into()])).await;
-        assert!(found.is_some());
+        let both = ask(|_| Ok([1, 2].map(|last| ([127, 0, 0, last], 0).into()).into())).await;
+        let found = Some(both.unwrap()[..1].to_vec());
         assert_eq!(ask(down).await, found);
         let slow_denial: LookUp = |_| {
             drop(SILENCE.blocking_lock());

@@ -45,9 +45,9 @@ func TestEachAddressOfANameMustGreet(t *testing.T) {
 	require.Equal(t, []string{live.Addr().String(), paused.Addr().String()}, hosts)
 }
 
-func TestHostsOutlastTheirNameServerButNotTheirName(t *testing.T) {
+func TestOnlyTheHostInUseOutlastsItsNameServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, known := NewRouter(t.Context(), Options{}), []string{"127.0.0.1:2379"}
+		r, known := NewRouter(t.Context(), Options{}), []string{"127.0.0.1:2379", "127.0.0.2:2379"}
 		ask := func(delay time.Duration, hosts []string, err error) []string {
 			r.lookUp = func(context.Context, string) ([]string, error) {
 				time.Sleep(delay)
@@ -61,8 +61,13 @@ func TestHostsOutlastTheirNameServerButNotTheirName(t *testing.T) {
 		down := &net.DNSError{IsTemporary: true}
 		require.Empty(t, ask(0, nil, down))
 		require.Equal(t, known, ask(2*recallAfter, known, nil))
-		require.Equal(t, known, ask(0, nil, down))
-		require.Equal(t, known, ask(2*recallAfter, nil, &net.DNSError{IsNotFound: true}))
+		r.nodes.tryLast("store.test:2379", known[1])
+		time.Sleep(answerLasts)
+		require.Equal(t, known[1:], ask(0, nil, down))
+		require.Equal(t, known[1:], ask(2*recallAfter, known, nil))
+		require.Equal(t, known, ask(2*recallAfter, known, nil), "a slow answer serves the next dial")
+		time.Sleep(answerLasts)
+		require.Equal(t, known[1:], ask(2*recallAfter, nil, &net.DNSError{IsNotFound: true}))
 		require.Empty(t, ask(0, nil, down))
 	})
 }

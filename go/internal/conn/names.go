@@ -12,8 +12,12 @@ import (
 	"tidewater/internal/wake"
 )
 
-// recallAfter is how long a dial that knows a name's last hosts waits for new ones.
-const recallAfter = time.Second
+const (
+	// recallAfter is how long a dial that has a host to turn to waits for the name server.
+	recallAfter = time.Second
+	// answerLasts is how long a slow answer serves the dials that follow.
+	answerLasts = 5 * time.Second
+)
 
 // dial returns the first of an address's hosts to greet. A name may stand for several nodes, and a
 // paused one would win a race that ended with the TCP handshake.
@@ -59,30 +63,49 @@ func (r *Router) resolve(ctx context.Context, address string) ([]string, error) 
 	return slices.Concat(hosts[next:], hosts[:next]), err
 }
 
-// lookUpOrRecall gives the last hosts if the name server fails or is silent. It forgets them once the
-// name is said to have none, since another server may have them then.
+// answer is what a name stood for.
+type answer struct {
+	hosts []string
+	at    time.Time
+}
+
+// lookUpOrRecall gives the host that the client was on if the name server fails or is silent, unless the
+// name is known to have left it. The name's other hosts may have passed to another cluster long ago.
 func (r *Router) lookUpOrRecall(ctx context.Context, address string) ([]string, error) {
 	outcome := wake.NewOutcome()
 	// It outlasts the dial, so that the next one has a slow answer.
 	go func() {
 		hosts, err := r.lookUp(r.ctx, address)
 		if denial, ok := errors.AsType[*net.DNSError](err); ok && denial.IsNotFound {
-			r.lastHosts.Delete(address)
+			r.answers.Delete(address)
 		} else if err == nil {
-			r.lastHosts.Store(address, hosts)
+			r.answers.Store(address, answer{hosts, time.Now()})
 		}
 		outcome.Set(err)
 	}()
-	if _, isKnown := r.lastHosts.Load(address); isKnown {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, recallAfter)
-		defer cancel()
+	briefly, cancel := context.WithTimeout(ctx, recallAfter)
+	defer cancel()
+	_ = outcome.Wait(briefly)
+	if hosts := r.recall(address); hosts != nil {
+		return hosts, nil
 	}
 	err := outcome.Wait(ctx)
-	if last, isKnown := r.lastHosts.Load(address); isKnown {
-		return last.([]string), nil
+	if hosts := r.recall(address); hosts != nil {
+		return hosts, nil
 	}
 	return nil, cmp.Or(err, errNoAnswer)
+}
+
+func (r *Router) recall(address string) []string {
+	stored, _ := r.answers.Load(address)
+	last, _ := stored.(answer)
+	if time.Since(last.at) < answerLasts {
+		return last.hosts
+	}
+	if host := r.nodes.lastHost(); slices.Contains(last.hosts, host) {
+		return []string{host}
+	}
+	return nil
 }
 
 // lookUp returns IP addresses, each with the port.

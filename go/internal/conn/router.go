@@ -51,8 +51,8 @@ type Router struct {
 	lookUp   func(ctx context.Context, address string) (hosts []string, err error)
 	sessions sessions
 	knocks   knockBudget
-	// lastHosts has what each address stood for at its last look-up.
-	lastHosts sync.Map
+	// answers has each address's last answer.
+	answers sync.Map
 	// returnInterval is shorter in tests.
 	returnInterval time.Duration
 	// generation is shared by all links, so that the next one knows what the last one saw.

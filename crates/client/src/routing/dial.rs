@@ -23,9 +23,7 @@ use std::{
 };
 
 use rand::seq::{IteratorRandom, SliceRandom};
-use tidewater_dial::{
-    KNOCK_AFTER, KNOCK_PATIENCE, KnockBudget, Race, find_stand_in, knock, resolve_or_recall,
-};
+use tidewater_dial::{KNOCK_AFTER, KNOCK_PATIENCE, KnockBudget, Race, find_stand_in, knock};
 use tidewater_wire::{Code, Method, Status, pb};
 use tokio::{
     net::TcpStream,
@@ -403,7 +401,7 @@ impl Dialler {
         if self.state().nodes.iter().any(is_other) {
             return true;
         }
-        let found = timeout(DIAL_STAGGER, resolve_or_recall(endpoint.host())).await;
+        let found = timeout(DIAL_STAGGER, tidewater_dial::resolve(endpoint.host())).await;
         let found = found.ok().and_then(Result::ok).unwrap_or_default();
         // One address in each family is one node.
         let in_v6 = found.iter().filter(|address| address.is_ipv6()).count();
