@@ -17,10 +17,22 @@ Now the state remembers one revision: the last at which anything but a `Mutex` p
 
 **Tests.** `TestOnlyARecipesWaiterThatStillHasItsKeyWins`, `TestLapsedCandidateWithAnEmptyValueDoesNotWinAfterARestart` and `TestLapsedCandidateWithAVeryLongValueDoesNotWin`.
 
-## Why some of that stays (0.4/J28)
+## More are spared (0.4/J28, 0.4/locks3-4)
 
-A `Mutex` and an `Election` send the same deciding read, and their keys can be the same. It must fail for the `Election`, or that wins wrongly. It must pass for the `Mutex`, since no error from a server equals `ErrSessionExpired`.
-Only the transaction that made the key tells them apart, and a waiter may send the read any time after its key has gone. So the node would have to remember every ended token for good. With bounded memory some lapsed `Mutex` must get the safe answer, which is the error.
-The one revision that it does remember could be saved in checkpoints, which would spare more of them after a restart. That was not tried. It takes more than a field: a state that an import or a restore builds has no such revision, and relies on the load to assume the worst. A value that is too low would let a lapsed candidate win.
+One campaign with an empty value, under any name, spoilt the error of every earlier `Mutex`. So did each load of a checkpoint.
+
+**Fix.** The state remembers each of the last 1,024 such revisions, and a checkpoint saves the last of them. An import, a restore or a takeover, and a checkpoint without that field, take every earlier revision for one.
+
+**Cost.** Up to 8 KiB of memory, and one field in a checkpoint, which is not hashed and which older builds skip.
+
+**Tests.** `TestLapsedMutexIsSparedBesideACampaignWithAnEmptyValue` and `TestOnlyALapsedMutexIsSparedAfterACheckpoint` fail without it. `no_candidate_with_an_empty_value_is_ever_taken_for_a_mutex` guards the safe side.
+
+## Why the rest stays
+
+Both recipes wait in one function, which sends the same calls for either, and returns nil or a call's error. After nil the `Election` wins, with no further call. After an error the `Mutex` returns that error, and none from a server equals `ErrSessionExpired`.
+So no reply is right for both, and the node must know which transaction made the key. Take two runs that differ only in that, with a waiter that is paused until its key has gone and its token is compacted.
+A node that tells them apart keeps something of every ended token for good, which compaction is there to prevent. With bounded memory and disk some lapsed `Mutex` gets the safe answer, which is the error.
+
+Within the retained history two cases are left: a later campaign with an empty value followed by a load, and over 1,024 such campaigns. Only a mark in history's own records would cover those, and that was not tried.
 
 A reply that is ended half-way [cannot have a better code](bug-deadline-inside-a-reply.md).

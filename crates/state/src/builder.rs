@@ -8,6 +8,7 @@ use crate::{
     Auth, Change, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
     lease::millis_up,
+    queue::EmptyCandidates,
     queues::parse_lease,
     quota::SESSION_TTL,
     tenants::{Grantees, Owners},
@@ -211,6 +212,7 @@ impl Builder {
                 keys.leased.attach(record);
             }
         }
+        self.state.empty_candidates = EmptyCandidates::unknown_through(self.state.revision);
         self.state.count_usage();
         self.state
     }

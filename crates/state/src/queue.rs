@@ -21,6 +21,7 @@ use tidewater_wire::{
     },
 };
 
+pub(crate) use self::lapsed::EmptyCandidates;
 pub(crate) use self::owners::{KeyOwner, KeyOwners};
 pub use self::{
     claim::KeyClaim,

@@ -65,9 +65,7 @@ pub struct State {
     /// The revision at which `withdrawals` last lost an entry, or was emptied by loading a checkpoint.
     /// It is neither hashed nor saved.
     pub(crate) withdrawals_forgotten_at: Revision,
-    /// The last revision that may have put a candidate's key with an empty value, other than for etcd's
-    /// `Mutex`. It is neither hashed nor saved.
-    pub(crate) empty_candidate_at: Revision,
+    pub(crate) empty_candidates: crate::queue::EmptyCandidates,
     /// Neither hashed nor saved.
     pub(crate) effort: Effort,
 }
@@ -104,7 +102,7 @@ impl Default for State {
             chronicle: Chronicle::default(),
             withdrawals: Arc::default(),
             withdrawals_forgotten_at: Revision(0),
-            empty_candidate_at: Revision(0),
+            empty_candidates: Default::default(),
             effort: Effort::default(),
         }
     }

@@ -63,6 +63,30 @@ func TestLapsedCandidateWithAnEmptyValueDoesNotWinAfterARestart(t *testing.T) {
 	require.ErrorContains(t, r.readAhead(r.client(r.first), "line/", election.Rev()), "session is expired")
 }
 
+func TestLapsedMutexIsSparedBesideACampaignWithAnEmptyValue(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	session := r.session(client, r.grant(client))
+	mutex := concurrency.NewMutex(session, "line")
+	r.must(errors.Join(mutex.Lock(r.ctx), concurrency.NewElection(session, "elsewhere").Campaign(r.ctx, ""), session.Close()))
+	require.NoError(t, r.readAhead(client, "line/", mutex.Header().Revision))
+}
+
+func TestOnlyALapsedMutexIsSparedAfterACheckpoint(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1, Flags: []string{"--snapshot-count=20"}})
+	client := r.client(r.first)
+	session := r.session(client, r.grant(client))
+	election, mutex := concurrency.NewElection(session, "elsewhere"), concurrency.NewMutex(session, "line")
+	r.must(errors.Join(election.Campaign(r.ctx, ""), mutex.Lock(r.ctx), session.Close()))
+	for range 200 {
+		r.put(client, "other", "")
+	}
+	r.must(errors.Join(r.first.Stop(r.ctx), r.first.Start(), r.first.WaitReady(r.ctx)))
+	client = r.client(r.first)
+	require.ErrorContains(t, r.readAhead(client, "elsewhere/", election.Rev()), "session is expired")
+	require.NoError(t, r.readAhead(client, "line/", mutex.Header().Revision))
+}
+
 func TestLapsedCandidateWithAVeryLongValueDoesNotWin(t *testing.T) {
 	r := newRig(t, cluster.Config{Size: 1, Flags: []string{"--max-request-bytes=8000000"}})
 	client := r.client(r.first)

@@ -9,8 +9,8 @@ import (
 	"go.uber.org/zap"
 )
 
-// lapsed-mutex: the session of a waiter for etcd's Mutex ends, after somebody has campaigned elsewhere
-// with an empty value. In the control that campaign has a value.
+// lapsed-mutex: the session of a waiter for etcd's Mutex ends, after its token has been compacted.
+// The control compacts nothing.
 func init() {
 	cases["lapsed-mutex"] = func() {
 		client := must(clientv3.New(clientv3.Config{Endpoints: NewCluster(1).Clients, Logger: zap.NewNop()}))
@@ -21,11 +21,11 @@ func init() {
 		if !until(time.Minute, func() bool { return must(client.Get(bg, "job/", clientv3.WithPrefix())).Count == 2 }) {
 			panic("the waiter did not queue")
 		}
-		value := ""
-		if control {
-			value = "up"
+		// Its watch has begun by then.
+		time.Sleep(2 * time.Second)
+		if later := must(client.Put(bg, "elsewhere", "")); !control {
+			must(client.Compact(bg, later.Header.Revision))
 		}
-		must(0, concurrency.NewElection(session(), "elsewhere").Campaign(bg, value))
 		must(0, errors.Join(waiter.Close(), holder.Close()))
 		err := <-outcome
 		verdict(!errors.Is(err, concurrency.ErrSessionExpired), "Lock returned %T: %v", err, err)

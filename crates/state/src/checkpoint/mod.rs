@@ -125,6 +125,8 @@ struct Head {
     peer_urls: Vec<String>,
     #[prost(message, repeated, tag = "50")]
     certificates: Vec<crate::ShownCertificate>,
+    #[prost(int64, optional, tag = "51")]
+    last_empty_candidate: Option<i64>,
 }
 
 #[derive(Message)]
@@ -357,6 +359,7 @@ impl State {
             members: self.members.to_vec(),
             peer_urls: self.peer_urls.clone(),
             certificates: self.certificates.0.to_vec(),
+            last_empty_candidate: Some(self.empty_candidates.last().0),
             alarms: self.alarms.to_vec(),
             chronicle: self.chronicle.save(),
             auth: self.auth.settings.clone(),
@@ -374,7 +377,9 @@ impl State {
             skipped_earlier: Revision(head.skipped_earlier_from)..Revision(head.skipped_earlier_to),
             epoch_micros: head.epoch_micros,
             withdrawals_forgotten_at: Revision(head.revision),
-            empty_candidate_at: Revision(head.revision),
+            empty_candidates: crate::queue::EmptyCandidates::unknown_through(Revision(
+                head.last_empty_candidate.unwrap_or(head.revision),
+            )),
             epoch: Revision(head.epoch),
             longest_lock_ttl: head.longest_lock_ttl,
             chosen: head.chosen.map(Into::into).unwrap_or_default(),

@@ -10,6 +10,8 @@
 //!
 //! Only a plain Range is checked. Nodes keep different amounts of history, so apply must not ask.
 
+use std::{collections::VecDeque, sync::Arc};
+
 use bytes::Bytes;
 use tidewater_wire::{
     LeaseId, Revision, Status,
@@ -27,6 +29,44 @@ use crate::{
     range::key_range,
     validate::requests,
 };
+
+const MOST_EMPTY_CANDIDATES: usize = 1024;
+
+/// The revisions that may have put a candidate's key with an empty value, other than for etcd's `Mutex`.
+/// They are not hashed, and no command depends on them.
+#[derive(Clone, Default)]
+pub(crate) struct EmptyCandidates {
+    /// Any revision up to this one may have.
+    unknown_through: Revision,
+    /// The later ones, in order.
+    recent: Arc<VecDeque<Revision>>,
+}
+
+impl EmptyCandidates {
+    pub fn unknown_through(revision: Revision) -> Self {
+        Self {
+            unknown_through: revision,
+            recent: Arc::default(),
+        }
+    }
+
+    /// A checkpoint keeps only this.
+    pub fn last(&self) -> Revision {
+        *self.recent.back().unwrap_or(&self.unknown_through)
+    }
+
+    fn note(&mut self, revision: Revision) {
+        let recent = Arc::make_mut(&mut self.recent);
+        recent.push_back(revision);
+        if recent.len() > MOST_EMPTY_CANDIDATES {
+            self.unknown_through = recent.pop_front().expect("it is full");
+        }
+    }
+
+    fn may_have(&self, revision: Revision) -> bool {
+        revision <= self.unknown_through || self.recent.binary_search(&revision).is_ok()
+    }
+}
 
 impl State {
     /// The token that `read` names, if it is a waiter's read that finds nobody ahead although no
@@ -75,7 +115,7 @@ impl State {
             requests(&txn.success).any(|it| matches!(it, Request::RequestRange(_)))
         };
         if puts.iter().any(is_empty) && !txn.is_some_and(reads) {
-            self.empty_candidate_at = self.revision.next();
+            self.empty_candidates.note(self.revision.next());
         }
     }
 
@@ -86,7 +126,7 @@ impl State {
     pub fn creates_candidate(&self, change: &Change, prefix: &[u8]) -> bool {
         let record = &change.record;
         let is_mutex = record.value_len() == 0
-            && record.mod_revision() > self.empty_candidate_at
+            && !self.empty_candidates.may_have(record.mod_revision())
             && !is_named_in_decimal(record);
         record.version() == 1 && !is_mutex && queue_of(record) == Some(prefix)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_state::{
-    Builder, CallId, Caller, Join, NodeRun, Op, Orphans, Place, Release, Rules, RunVerdict,
+    Builder, CallId, Caller, Change, Join, NodeRun, Op, Orphans, Place, Release, Rules, RunVerdict,
     Withdrawal, has,
 };
 use tidewater_wire::{
@@ -374,6 +374,25 @@ fn a_withdrawal_that_a_node_has_forgotten_is_not_reported_as_an_expiry() {
         assert_eq!(failure(&store, &deleted), Some(errors::SESSION_EXPIRED));
         store.pass(61_000);
         assert_eq!(failure(&store, &withdrawn), Some(errors::SESSION_EXPIRED));
+    }
+}
+
+#[test]
+fn no_candidate_with_an_empty_value_is_ever_taken_for_a_mutex() {
+    let mut store = store(Rules::Format3);
+    store.apply(recipe(1, "")).unwrap();
+    let change = Change {
+        record: store.state.get(b"job/1").unwrap().clone(),
+        prev: None,
+    };
+    let built = Builder::from(store.state.clone()).finish();
+    let (loaded, built_and_loaded) = (reload(&store.state), reload(&built));
+    assert_eq!(loaded.hash(), store.state.hash());
+    for _ in 0..2000 {
+        store.apply(Op::Put(put("other/2", "", 2))).unwrap();
+    }
+    for state in [&store.state, &loaded, &built, &built_and_loaded] {
+        assert!(state.creates_candidate(&change, b"job/"));
     }
 }
 
