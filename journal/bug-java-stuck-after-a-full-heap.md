@@ -9,9 +9,22 @@ A scope whose ending failed half-way is ended first, and a restart that fails is
 
 Closing the client was weighed: the instance would have stayed unlisted, only with an error. So was a soft reference to notice a full heap, which some JVM settings clear all the time.
 
-**Left, with no fix.** The JVM never initialises a class again once that has failed. The runs logged `Could not initialize class` for one of Netty's, and the client cannot work without whichever class is hit. A step that fails between a wait's end and its result can also leave that caller waiting.
+**Left, with no fix.** The JVM never initialises a class again once that has failed. The runs logged `Could not initialize class` for one of Netty's, and the client cannot work without whichever class is hit.
 In the same script, 1 of 60 services did not recover before connections got their own threads. Its log was not kept.
 
 **Cost.** A timer each second. After a failure, one new connection and one list of each view.
 
 **Tests.** `RecoveryTest` drops every waiting step and plants the error. No test kills a thread.
+
+## Callers that were left waiting
+
+**How it showed.** 32 threads took and released locks while the heap filled 15 times. In 4 of 6 JVMs, 17 threads in all never got a lock again. Which of the gaps below hit them was not traced.
+
+| Gap | Fix | Test in `RecoveryTest` |
+|---|---|---|
+| A wait ended before it gave its result | It ends afterwards, so it begins afresh if that step fails | `waitWhoseResultWasLostGivesItAgain` |
+| A call's first step failed | The call fails | `callWhoseFirstStepFailedEnds` |
+| The caller had no memory to wait, and its lock was granted to nobody | It gives the call up in a way that takes none | `callerWithNoMemoryToWaitGivesItsCallUp` |
+| Nothing began a key's deletion again | It is repeated after a failure | None |
+
+**It is not cured.** With these, 2 threads were stuck in 1 of 6 JVMs, whose instance was also unlisted. Any step can fail at any allocation, and a future or gRPC can catch the error before the client sees it. No class failed to initialise in these runs, and no cure for that was tried: the program's own threads can spoil a class of the JDK's in the same way.

@@ -97,8 +97,10 @@ final class Acquisition {
         result.complete(null);
         scope.end();
       });
-    } else if (result.complete(new Grant(client, tenure))) {
-      claim = null;
+    } else {
+      if (result.complete(new Grant(client, tenure))) {
+        claim = null;
+      }
       scope.end();
     }
   }

@@ -65,10 +65,10 @@ public final class Grant implements Keys, AutoCloseable {
   /** Runs on the loop. A grant that comes after the result was cancelled is ended. */
   static void await(Client client, Claim claim, Scope scope, CompletableFuture<Grant> result) {
     claim.await(scope, client.loop.root, tenure -> {
-      scope.end();
       if (!result.complete(new Grant(client, tenure))) {
         tenure.end();
       }
+      scope.end();
     }, result::completeExceptionally);
   }
 

@@ -1,14 +1,21 @@
 package tidewater;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidewater.DevCluster.until;
 
+import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RunnableScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import tidewater.internal.Claim;
 import tidewater.internal.Loop;
+import tidewater.internal.Tenure;
 
 class RecoveryTest extends OneNode {
   /** Each step that is waiting is lost, as if it had found no memory. */
@@ -55,6 +62,46 @@ class RecoveryTest extends OneNode {
     ahead.close();
     assertEquals(place, behind.get().token());
     assertTrue(held.isHeld());
+  }
+
+  @Test
+  void waitWhoseResultWasLostGivesItAgain() throws Exception {
+    var lease = client.session(LONG).lock("held").tenure.claim.lease;
+    var hasFailed = new AtomicBoolean();
+    var won = new CompletableFuture<Tenure>();
+    client.loop.execute(() -> {
+      var claim = new Claim(lease, ByteString.copyFromUtf8("awaited"), ByteString.EMPTY);
+      claim.await(client.loop.root, client.loop.root, tenure -> {
+        if (!hasFailed.getAndSet(true)) {
+          breakThisStep();
+        }
+        won.complete(tenure);
+      }, won::completeExceptionally);
+    });
+    won.get(1, TimeUnit.MINUTES);
+    assertEquals(1, contenders("awaited"));
+  }
+
+  @Test
+  void callWhoseFirstStepFailedEnds() {
+    var result = client.loop.start((scope, unanswered) -> breakThisStep());
+    assertThrows(ExecutionException.class, () -> result.get(1, TimeUnit.MINUTES));
+  }
+
+  @Test
+  void callerWithNoMemoryToWaitGivesItsCallUp() {
+    var result = new CompletableFuture<Grant>() {
+      @Override
+      public Grant get() {
+        throw new OutOfMemoryError("planted");
+      }
+    };
+    assertThrows(OutOfMemoryError.class, () -> Loop.await(result));
+    assertTrue(result.isDone());
+  }
+
+  private static void breakThisStep() {
+    throw new OutOfMemoryError("planted");
   }
 
   @Test

@@ -307,9 +307,11 @@ public final class Claim {
       } else if (!ahead.isEmpty()) {
         waitBehind(ahead.get(0), place);
       } else if (place.untilDoubt() > 0) {
-        whole.end();
+        scope.end();
         lease.addHolder(Claim.this);
         onTurn.accept(new Tenure(Claim.this, place));
+        // Only now, so that the wait begins afresh if a failure keeps the result from its caller.
+        whole.end();
       } else if (lease.isSafe()) {
         look();
       } else {
@@ -360,7 +362,7 @@ public final class Claim {
     }
 
     private void fail(TidewaterException failure) {
-      if (!whole.hasEnded()) {
+      if (!scope.hasEnded()) {
         whole.end();
         onFailure.accept(failure);
       }

@@ -201,6 +201,7 @@ public final class Lease {
     unconfirmed.put(stray.key(), deletion);
     removal.onEnd(() -> unconfirmed.remove(stray.key()));
     removal.onEnd(onGone);
+    removal.afterFailures(() -> delete(removal, stray, deletion));
     delete(removal, stray, deletion);
   }
 

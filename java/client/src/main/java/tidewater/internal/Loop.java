@@ -82,7 +82,10 @@ public final class Loop implements Executor {
           execute(scope::end);
           return null;
         });
+        var beginning = scope.child();
+        beginning.afterFailures(() -> result.completeExceptionally(broken()));
         work.accept(scope, result);
+        beginning.end();
       }
     });
     return result;
@@ -95,6 +98,12 @@ public final class Loop implements Executor {
   public static <T> T await(CompletableFuture<T> result) throws InterruptedException {
     try {
       return result.get();
+    } catch (OutOfMemoryError noRoomToWait) {
+      // Unlike a cancellation this takes no memory. A lock that is granted later is then released.
+      if (result.complete(null)) {
+        throw noRoomToWait;
+      }
+      return result.join();
     } catch (InterruptedException interrupt) {
       if (result.cancel(false) || result.isCompletedExceptionally()) {
         throw interrupt;
@@ -135,6 +144,10 @@ public final class Loop implements Executor {
 
   public static TidewaterException closed() {
     return new TidewaterException(Kind.CLOSED, "the client is closed");
+  }
+
+  private static IllegalStateException broken() {
+    return new IllegalStateException("the client failed as it began the call");
   }
 
   private Thread newThread(Runnable worker) {
