@@ -48,14 +48,11 @@ impl Services {
             .for_each(|it| it.is_current = false);
     }
 
-    /// Forgets the lists that the rendering did not use, and returns when the first hold ends.
+    /// Forgets the lists that the rendering did not use, and returns when the first instance's hold ends.
     pub fn end_rendering(&mut self) -> Option<Instant> {
         self.tracked.retain(|_, tracked| tracked.is_current);
-        let lists = self
-            .tracked
-            .values()
-            .flat_map(|it| it.lists.lists().values());
-        lists.filter_map(|list| list.held_until).min()
+        let tracked = self.tracked.values();
+        tracked.filter_map(|it| it.lists.next_release()).min()
     }
 
     /// Lists that include that of `service`, or those of every service.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tidewater_client::{
-    ChangedKeys, Client, Error, Event, EventType, Result, Revision,
+    ChangedKeys, Client, Error, Result, Revision,
     mirror::{self, Mirror, Update},
     wire::{Code, Method, errors, pb},
 };
@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout_at};
 
 use crate::{
     directory::{Directory, Snapshot, Unanswerable},
-    history::{Backlog, Step, range_of},
+    history::{Backlog, range_of},
     leaders,
     list::{BadRecords, Entries, Lists},
     scope::{Kind, Scope},
@@ -99,7 +99,7 @@ impl Follower<'_> {
         if std::mem::take(&mut self.has_logged_failure) {
             tracing::info!(?prefixes, "reading the store again");
         }
-        let mut first = Update::Replace(copies);
+        let (mut first, mut confirmed) = (Update::Replace(copies), Instant::now());
         loop {
             let batch_end = tokio::time::Instant::now() + BATCH_TIME;
             self.take(first, &mirror, prefixes).await;
@@ -111,11 +111,9 @@ impl Follower<'_> {
             }
             let reached = (0..ranges.len()).map(|place| mirror.revision(place)).min();
             let reached = reached.expect("a prefix is followed");
-            let is_deletion = |event: &Event| event.r#type() == EventType::Delete;
-            let mut apply = |step: Step| self.services.apply(&step, Instant::now());
             // An outage is waited out, since giving up would mean listing everything again.
-            while let Err(error) = (self.backlog)
-                .apply(self.client, reached, is_deletion, &mut apply)
+            while let Err(error) = (self.services)
+                .apply_backlog(self.client, &mut self.backlog, reached, confirmed)
                 .await
             {
                 match error {
@@ -125,6 +123,7 @@ impl Follower<'_> {
             }
             self.level(&mut mirror);
             self.publish(reached, mirror.age());
+            confirmed = Instant::now() - mirror.age();
             first = mirror.step().await?;
         }
     }

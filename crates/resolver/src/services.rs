@@ -77,6 +77,12 @@ impl ServiceLists {
         &self.lists
     }
 
+    /// When time alone may first take a held instance out of a list.
+    pub fn next_release(&self) -> Option<Instant> {
+        let reviews = self.held.iter().filter_map(|it| self.reviews.get(it));
+        reviews.min().copied()
+    }
+
     /// Takes in one revision. Call [`Self::settle`] after a batch.
     pub(crate) fn apply(&mut self, step: &Step, now: Instant) {
         self.revision = step.revision;

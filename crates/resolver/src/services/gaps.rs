@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use tidewater_client::{
-    Client, Error, Result, Revision,
+    Client, Error, Event, EventType, Result, Revision,
     discovery::{InstanceKeys, RECORDS},
     wire::operatorpb::FindTimeResponse,
 };
@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{Occasion, ServiceLists};
 use crate::{
-    history::{self, History, Step},
+    history::{self, Backlog, History, Step},
     hold::{Times, WINDOW},
     list::{Entries, Lists},
 };
@@ -22,6 +22,8 @@ use crate::{
 /// Fresh lists wait no longer than this for the history that says why instances have gone.
 const HISTORY_TIME: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Lists that are followed without a break are confirmed more often than this.
+const LATE_AFTER: Duration = Duration::from_secs(10);
 /// The revision of a store that has never been written to.
 const EMPTY_STORE: i64 = 1;
 
@@ -111,6 +113,9 @@ impl ServiceLists {
         let is_dated = self.revision != Revision::default();
         let saved = if is_dated { self.revision } else { start };
         let is_covered = (start..=listing.revision).contains(&saved);
+        if is_covered && self.is_continued_by(client, listing).await {
+            self.cluster = Some(listing.cluster);
+        }
         let mut before_saved = None;
         if self.cluster != Some(listing.cluster) || !is_covered {
             let entries = history::list_at(client, &listing.prefixes, start).await?;
@@ -121,9 +126,9 @@ impl ServiceLists {
                 let first = history::time_after(client, start, listing.revision).await?;
                 clock.at = first.map_or(clock.now, |time| clock.instant_of(time));
             }
-            // Saved lists that are newer than `start` must not be taken back to it: their instances
-            // would seem to leave there, and to return when they first came.
-            let lists = match self.cluster.is_none() && is_covered {
+            // Lists that are newer than `start` must not be taken back to it: their instances would
+            // seem to leave there, and to return when they first came.
+            let lists = match is_covered {
                 true => before_saved.insert(Self::new(&Lists::new(), start, self.hold, clock.now)),
                 false => &mut *self,
             };
@@ -148,24 +153,70 @@ impl ServiceLists {
             .await
     }
 
+    /// Whether the listing's cluster is another that has the same past, as after a takeover.
+    async fn is_continued_by(&self, client: &Client, listing: &Listing) -> bool {
+        // A takeover changes the keys' leases.
+        fn writes(entries: &Entries) -> impl Iterator<Item = impl PartialEq> {
+            (entries.values()).map(|it| (&it.key, &it.value, it.mod_revision))
+        }
+        self.cluster.is_some_and(|own| own != listing.cluster)
+            && (history::list_at(client, &listing.prefixes, self.revision).await)
+                .is_ok_and(|theirs| writes(&theirs).eq(writes(&self.entries)))
+    }
+
+    /// Takes in a watch's events up to `through`. Every change before `confirmed` has been taken in.
+    /// If that is long ago, as after a cut, each counts from its date and not from its arrival.
+    pub(crate) async fn apply_backlog(
+        &mut self,
+        client: &Client,
+        backlog: &mut Backlog,
+        through: Revision,
+        confirmed: Instant,
+    ) -> Result<()> {
+        let is_late = confirmed.elapsed() > LATE_AFTER && !backlog.0.is_empty();
+        let found = match is_late {
+            true => history::find_time(client, confirmed.elapsed()).await.ok(),
+            false => None,
+        };
+        let Some(mut clock) = found.as_ref().map(Clock::starting_at) else {
+            let is_deletion = |event: &Event| event.r#type() == EventType::Delete;
+            let mut apply = |step: Step| self.apply(&step, Instant::now());
+            return (backlog.apply(client, through, is_deletion, &mut apply)).await;
+        };
+        clock.at = confirmed;
+        let mut apply = |mut step: Step| {
+            // Taking it for old could end a hold early.
+            if step.time == 0 {
+                step.time = clock.store_now;
+            }
+            self.apply_dated(&step, &mut clock);
+        };
+        let outcome = backlog.apply(client, through, |_| true, &mut apply).await;
+        self.settle_at(clock.at);
+        outcome
+    }
+
+    fn apply_dated(&mut self, step: &Step, clock: &mut Clock) {
+        if let Some(before) = clock.advance_to(step.time) {
+            self.settle_at(before);
+        }
+        self.apply(step, clock.at);
+    }
+
+    fn settle_at(&mut self, now: Instant) {
+        let confirmed = now;
+        self.settle_quietly(Times { now, confirmed });
+    }
+
     async fn replay(
         &mut self,
         history: &mut History,
         to: Revision,
         clock: &mut Clock,
     ) -> Result<()> {
-        let times = |now| Times {
-            now,
-            confirmed: now,
-        };
-        let apply = |step: Step| {
-            if let Some(before) = clock.advance_to(step.time) {
-                self.settle_quietly(times(before));
-            }
-            self.apply(&step, clock.at);
-        };
+        let apply = |step: Step| self.apply_dated(&step, clock);
         let outcome = history.catch_up(to, PATIENCE, apply).await;
-        self.settle_quietly(times(clock.at));
+        self.settle_at(clock.at);
         outcome
     }
 

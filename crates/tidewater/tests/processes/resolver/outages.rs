@@ -13,7 +13,7 @@ use tidewater_client::{Operation, Txn};
 use super::{Listeners, dig, saved_state, start, start_at};
 use crate::{
     shortcuts::compact,
-    support::{Background, TestCluster, eventually, prefix, spec},
+    support::{Background, TestCluster, eventually, prefix, spec, succeed, tidewater},
 };
 
 fn register(cluster: &TestCluster, id: u8, ttl: &str) -> Background {
@@ -301,6 +301,43 @@ async fn start_gives(cluster: &TestCluster, expected: (usize, usize)) {
     let (_resolver, at) = start(cluster, &[]);
     eventually(async || at.get("services/api").1["stale"] == false).await;
     assert_eq!(live_and_held(&at), expected);
+}
+
+#[tokio::test]
+async fn a_hold_that_follows_a_deployment_outlasts_a_takeover() {
+    let mut cluster = TestCluster::start(3).await;
+    list_together(&cluster, &["old1", "old2", "old3"]).await;
+    let (_resolver, at) = start(&cluster, &[]);
+    eventually(async || live_and_held(&at) == (3, 0)).await;
+    // Dates are whole seconds, and instances that start together cannot replace each other.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.run(&["del", "/services/", "--prefix"]);
+    list_together(&cluster, &["doomed1", "doomed2", "kept"]).await;
+    cluster.expire("/services/api/doomed").await;
+    eventually(async || live_and_held(&at) == (1, 2)).await;
+    let survivor = cluster.client_of(&[0]);
+    eventually(async || survivor.get("caught up").await.is_ok()).await;
+    cluster.kill_together(&[1, 2]).unwrap();
+    let survivors = format!("--survivors={}", cluster.peer_url(0));
+    succeed(&mut tidewater(["takeover", "--no-rehearsal", &survivors]));
+    eventually(async || survivor.put("/services/next/a", "a:80").await.is_ok()).await;
+    eventually(async || at.get("services/next").1["instances"][0].is_object()).await;
+    assert_eq!(live_and_held(&at), (1, 2));
+}
+
+#[tokio::test]
+async fn a_resolver_that_was_paused_counts_a_hold_from_when_the_instances_vanished() {
+    let cluster = TestCluster::start(1).await;
+    list_together(&cluster, &["a"]).await;
+    let (resolver, at) = start(&cluster, &["--hold=10s"]);
+    eventually(async || live_and_held(&at) == (1, 0)).await;
+    resolver.signal(Signal::SIGSTOP);
+    cluster.expire("/services/").await;
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    resolver.signal(Signal::SIGCONT);
+    let is_current = || at.get("services/api").1["stale"] == false;
+    eventually(async || live_and_held(&at).0 == 0 && is_current()).await;
+    assert_eq!(live_and_held(&at), (0, 0));
 }
 
 #[tokio::test]
