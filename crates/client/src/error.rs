@@ -86,7 +86,7 @@ impl Error {
     }
 
     /// Whether it is a refusal for a limit or for space, which ends when others let go.
-    pub(crate) fn is_passing(&self) -> bool {
+    pub fn is_passing(&self) -> bool {
         matches!(self, Self::Rejected(status) | Self::OutcomeUnknown(status)
             if status.is_over_a_limit()
                 || status.is(&errors::NO_SPACE)

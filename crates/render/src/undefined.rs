@@ -1,14 +1,30 @@
 //! Makes an undefined name an error where MiniJinja's strict mode lets it pass.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use minijinja::{
-    Environment, Error, ErrorKind, State, Value, filters,
+    Environment, Error, ErrorKind, State, UndefinedBehavior, Value, escape_formatter, filters,
     value::{Enumerator, Kwargs, Object, Rest, StringInput, ValueKind, ValueOrKwargs},
 };
 
 /// A namespace can hold itself.
 const MAX_DEPTH: usize = 16;
+
+/// The filters whose arguments must be defined, apart from those that have rules of their own.
+const PLAIN_FILTERS: &str = "abs attr batch bool capitalize chain count dictsort e escape first float \
+    indent int items last length lines list lower replace reverse round safe slice split title trim \
+    upper zip";
+/// These would also print or weigh an undefined value inside an argument.
+const DEEP_FILTERS: &str = "format max min pprint string";
+const COMPARISONS: &str = "eq equalto == ne != lt lessthan < le <= gt greaterthan > ge >= in sameas \
+    odd even divisibleby startingwith endingwith";
+
+/// MiniJinja's own filters and tests.
+static BUILT_IN: LazyLock<Environment> = LazyLock::new(|| {
+    let mut environment = Environment::new();
+    environment.set_undefined_behavior(UndefinedBehavior::Strict);
+    environment
+});
 
 /// An instance. Unlike other maps it has fixed fields, so any other name is a mistake.
 #[derive(Debug)]
@@ -26,6 +42,7 @@ impl Object for InstanceFields {
 
 /// Replaces the filters that would write an undefined value as nothing or as `null`, or choose by it.
 pub fn refuse_in_filters(environment: &mut Environment) {
+    refuse_in_arguments(environment);
     for (name, filter) in [
         ("tojson", Value::from_function(filters::tojson)),
         ("urlencode", Value::from_function(filters::urlencode)),
@@ -76,11 +93,66 @@ pub fn refuse_in_filters(environment: &mut Environment) {
                         .or(option.as_str());
                     refuse_unknown_fields(items, paths.unwrap_or_default())?;
                 }
+                match (name, &arguments[..]) {
+                    ("sum", [items]) => refuse(items)?,
+                    // Their tests may be of an attribute that some items lack.
+                    ("select" | "reject" | "selectattr" | "rejectattr", _) => {
+                        return filter.call(&mut BUILT_IN.empty_state(), &arguments);
+                    }
+                    _ => {}
+                }
                 filter.call(state, &arguments)
             },
         );
     }
-    environment.add_filter("join", join);
+    let join = Value::from_function(join);
+    environment.add_filter(
+        "join",
+        move |state: &mut State, arguments: Rest<ValueOrKwargs>| {
+            join.call(state, &defined(arguments)?)
+        },
+    );
+}
+
+fn refuse_in_arguments(environment: &mut Environment) {
+    for name in PLAIN_FILTERS.split(' ').chain(DEEP_FILTERS.split(' ')) {
+        let is_deep = DEEP_FILTERS.split(' ').any(|deep| deep == name);
+        environment.add_filter(name, move |arguments: Rest<ValueOrKwargs>| {
+            let arguments = defined(arguments)?;
+            (arguments.iter().filter(|_| is_deep)).try_for_each(refuse_inside)?;
+            BUILT_IN.empty_state().apply_filter(name, &arguments)
+        });
+    }
+    for name in COMPARISONS.split(' ') {
+        environment.add_test(name, move |arguments: Rest<ValueOrKwargs>| {
+            (BUILT_IN.empty_state()).perform_test(name, &defined(arguments)?)
+        });
+    }
+    environment.set_formatter(|output, state, value| {
+        refuse_inside(value)?;
+        escape_formatter(output, state, value)
+    });
+}
+
+/// An `if` without an `else` gives a value that is undefined on purpose. Only that one can be printed.
+fn defined(arguments: Rest<ValueOrKwargs>) -> Result<Vec<Value>, Error> {
+    let arguments = arguments.into_values();
+    for argument in &arguments {
+        if argument.is_undefined() {
+            BUILT_IN.empty_state().format(argument.clone())?;
+        } else if argument.is_kwargs() {
+            refuse_within(argument, 1)?;
+        }
+    }
+    Ok(arguments)
+}
+
+fn refuse_inside(value: &Value) -> Result<(), Error> {
+    match value.kind() {
+        // An iterator may give its items only once.
+        ValueKind::Seq | ValueKind::Map => refuse(value),
+        _ => Ok(()),
+    }
 }
 
 /// `paths` is a list such as `site, tags.0`.

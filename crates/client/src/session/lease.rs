@@ -48,6 +48,8 @@ use crate::{
     txn::delete_request,
 };
 
+/// How often a waiter reads the queue while a limit refuses its watch.
+const PAUSE_WITHOUT_A_WATCH: Duration = Duration::from_secs(1);
 /// A node that leaves a renewal unanswered for this share of the TTL is left.
 const LATE_DIVISOR: u32 = 3;
 /// One that calls itself slow is left in any case if it took this share of the TTL.
@@ -205,7 +207,7 @@ impl Lease {
     }
 
     /// Waits until somebody else's key, which was there at revision `seen`, is deleted or changes
-    /// its lease, or until history no longer shows whether it did.
+    /// its lease, or until a watch cannot show whether it did.
     pub async fn perhaps_ended(&self, theirs: &Ownership, seen: Revision) -> Result<()> {
         let (client, enrolled) = (
             self.client.patient(),
@@ -215,6 +217,12 @@ impl Lease {
             () = enrolled.missed() => Ok(()),
             outcome = theirs.seen_to_end(&client, seen) => match outcome {
                 Err(error) if error.needs_listing() => Ok(()),
+                // The waiter keeps its place, and looks again.
+                Err(Error::Rejected(cause)) if cause.is_over_a_limit() => {
+                    tracing::warn!(cause = %cause.message, "cannot watch the key ahead");
+                    tokio::time::sleep(PAUSE_WITHOUT_A_WATCH).await;
+                    Ok(())
+                }
                 outcome => outcome,
             },
         }

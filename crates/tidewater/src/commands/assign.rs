@@ -8,7 +8,7 @@ use tidewater_client::{
     AssignOptions, Assignment, Client, Error, Fence, Partition, Session,
     wire::sharingpb::MAX_PARTITIONS,
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Ttl, bytes, daemon::log_to_stderr, revoke, when_available};
 use crate::{
@@ -22,6 +22,8 @@ use crate::{
     },
     output::{Format, with_bytes},
 };
+
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct AssignArgs {
@@ -93,20 +95,33 @@ fn end_after(error: Error) -> End {
     (error != Error::SessionLost).then(|| Err(error.into()))
 }
 
+/// Outlasts a limit or a lack of space, as it does an outage.
+async fn when_admitted<T, Opening: Future<Output = Result<T, Error>>>(
+    open: impl Fn() -> Opening,
+) -> Result<T, Error> {
+    loop {
+        match when_available(None, &open).await {
+            Err(error) if error.is_passing() => eprintln!("warning: cannot join yet: {error}"),
+            outcome => return outcome,
+        }
+        sleep(PAUSE_AFTER_REFUSAL).await;
+    }
+}
+
 impl AssignArgs {
     async fn join(
         &self,
         client: &Client,
         session: &mut Option<Session>,
     ) -> Result<Assignment, Error> {
-        let opened = when_available(None, async || client.session(self.ttl.ttl).await);
+        let opened = when_admitted(async || client.session(self.ttl.ttl).await);
         let session = &*session.insert(opened.await?);
         let options = AssignOptions {
             partitions: self.partitions,
             gather: self.gather,
             value: self.value.as_ref().map(bytes).unwrap_or_default(),
         };
-        when_available(None, || session.assign(&self.name, options.clone())).await
+        when_admitted(|| session.assign(&self.name, options.clone())).await
     }
 
     /// Returns once every partition's command has ended.

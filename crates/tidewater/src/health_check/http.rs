@@ -1,6 +1,6 @@
 //! A check that sends a GET on a new connection, and passes on a status from 200 to 299.
 
-use std::{path::Path, pin::pin, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use http_body_util::BodyExt;
@@ -10,6 +10,8 @@ use tidewater_x509::Authorities;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    task::JoinSet,
+    time::timeout,
 };
 use tokio_rustls::{
     TlsConnector,
@@ -20,6 +22,9 @@ use tokio_rustls::{
 };
 
 use super::Failure;
+
+/// How long a body is read after its check has ended.
+const BODY_TIME: Duration = Duration::from_secs(1);
 
 pub struct HttpCheck {
     host: String,
@@ -95,20 +100,28 @@ impl HttpCheck {
         }
     }
 
-    async fn get(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> anyhow::Result<StatusCode> {
+    async fn get(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> anyhow::Result<StatusCode> {
         let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        let mut exchange = pin!(async {
-            let mut response = sender.send_request((*self.request).clone()).await?;
-            // Closing with the body unread would reset the connection, which servers log as an error.
+        let mut connection = JoinSet::from_iter([connection]);
+        let mut response = match sender.send_request((*self.request).clone()).await {
+            Ok(response) => response,
+            // The connection's own error says more.
+            Err(error) if error.is_canceled() => match connection.join_next().await {
+                Some(Ok(Err(cause))) => return Err(cause.into()),
+                _ => return Err(error.into()),
+            },
+            Err(error) => return Err(error.into()),
+        };
+        let status = response.status();
+        // Closing with the body unread would reset the connection, which servers log as an error.
+        tokio::spawn(timeout(BODY_TIME, async move {
             while let Some(Ok(_)) = response.frame().await {}
-            anyhow::Ok(response.status())
-        });
-        tokio::select! {
-            biased;
-            status = &mut exchange => status,
-            // The status may have come before the connection broke.
-            Err(error) = connection => exchange.await.map_err(|_| error.into()),
-        }
+            drop((sender, connection));
+        }));
+        Ok(status)
     }
 }
 
@@ -154,6 +167,18 @@ mod tests {
         ) -> Poll<io::Result<()>> {
             Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()))
         }
+    }
+
+    #[tokio::test]
+    async fn the_status_counts_without_the_body() {
+        let (ours, mut theirs) = duplex(4096);
+        let answer = async {
+            theirs.read_u8().await.unwrap();
+            theirs.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+        };
+        let check = HttpCheck::new("http://a/", None).unwrap();
+        let (status, ()) = tokio::join!(timeout(Duration::from_secs(60), check.get(ours)), answer);
+        assert_eq!(status.unwrap().unwrap(), StatusCode::OK);
     }
 
     #[tokio::test]

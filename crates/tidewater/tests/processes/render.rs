@@ -100,6 +100,14 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
             "api=2 my%20db=1 ",
         ),
         (
+            "{{ ('a' if false) | upper }}{{ [{'a': 1}, {}] | selectattr('a', 'eq', 1) | list | length }}",
+            "1",
+        ),
+        (
+            "{{ '<' | e }}{{ 'a\nb' | indent(width=1) }}{{ [2, 3] | max is eq(3) }}{{ typo | default(4) }}",
+            "&lt;a\n bTrue4",
+        ),
+        (
             "{{ leader('ledger').port }}{% if leader('other') %}!{% endif %}",
             "7",
         ),
@@ -143,6 +151,13 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
         ),
         ("\n{{ [1] | reject('eq', typo) }}", "undefined"),
         ("\n{{ {'limit': typo} | tojson }}", "undefined"),
+        ("\n{{ typo | indent(4) }}", "undefined"),
+        ("\n{{ typo | e }}", "undefined"),
+        ("\n{{ [typo, 1] | max }}", "undefined"),
+        ("\n{{ [typo, 1] | sum }}", "undefined"),
+        ("\n{{ ['a', 'b'] | join(typo) }}", "undefined"),
+        ("\n{{ [typo] }}", "undefined"),
+        ("\n{{ typo is eq(7) }}", "undefined"),
         ("\n{% for %}", "syntax error"),
     ] {
         write(&cluster, "in", template);
@@ -364,6 +379,21 @@ async fn a_vanished_service_is_held_after_a_restart_although_another_has_grown()
     cluster.run(&["put", "/services/web/2", "w:2"]);
     succeed(&mut render(&cluster, &["in:out"]));
     assert_eq!(read(&cluster, "out"), "fx=1 web=2 ");
+}
+
+#[tokio::test]
+async fn a_watcher_drops_each_held_server_after_its_own_time() {
+    let cluster = TestCluster::start(1).await;
+    write(&cluster, "in", SERVERS);
+    for id in ["early1", "early2", "late"] {
+        cluster.run(&["put", &format!("/services/api/{id}"), &format!("{id}:1")]);
+    }
+    let _watcher = Background::start(render(&cluster, &["in:out", "--watch", "--hold=20s"]));
+    eventually(async || read(&cluster, "out").ends_with("late:1 ")).await;
+    cluster.expire("/services/api/early").await;
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+    cluster.expire("/services/api/late").await;
+    eventually(async || read(&cluster, "out") == "late:1 ").await;
 }
 
 #[tokio::test]

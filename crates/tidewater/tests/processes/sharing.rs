@@ -59,6 +59,36 @@ fn worker(cluster: &TestCluster, flags: &[&str], script: &str) -> Background {
     Background::start(command)
 }
 
+/// Waits until the cluster's only limit has refused three requests.
+async fn refusals(cluster: &TestCluster) {
+    let hits = || json_lines(&cluster.run(&["limit", "list", "--json"]))[0]["hits"].as_u64();
+    eventually(async || hits() >= Some(3)).await;
+}
+
+#[tokio::test]
+async fn a_worker_outlasts_a_limit_on_leases() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run(&["limit", "set", "--prefix=s/", "--leases=0"]);
+    let worker = worker(&cluster, &[], "echo working; exec sleep 600");
+    refusals(&cluster).await;
+    cluster.run(&["limit", "set", "--prefix=s/", "--leases=9"]);
+    assert_eq!(worker.line(), "working");
+}
+
+#[tokio::test]
+async fn a_waiter_keeps_its_place_under_a_limit_on_watches() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    // It has no watch of its own to be refused.
+    session.put("s/holder", "").await.unwrap();
+    cluster.run(&["limit", "set", "--prefix=s/", "--watches=0"]);
+    let waiter = tokio::spawn(async move { session.lock("s").await });
+    refusals(&cluster).await;
+    cluster.run(&["del", "s/holder"]);
+    assert!(soon(waiter).await.unwrap().is_ok());
+}
+
 #[tokio::test]
 async fn a_semaphore_admits_its_waiters_in_order_across_the_loss_of_their_node() {
     let mut cluster = TestCluster::start(3).await;
