@@ -484,6 +484,8 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A waiting node listed a running member as absent](bug-running-member-listed-as-absent.md)
 - [The node that was read reported its clock's steps, and not the one that dated the log](bug-wrong-node-reported-a-step.md)
 - [The archive's new guards got in the way of plain use](bug-archive-guards-in-plain-use.md)
+- [Holds ended at a takeover, began after a cut, or ran over](bug-holds-at-a-takeover-or-a-cut.md)
+- [Commands quit at a limit, waited for a body, or passed a mistyped name](bug-commands-quit-or-passed-a-mistake.md)
 - [The new rule for holds emptied a list, ended a hold and froze a file](bug-holds-after-the-new-rule.md)
 - [A node with under 4 GiB did not start without /proc](bug-small-node-needed-proc.md)
 - [`register` never stopped a script that had a trap](bug-register-never-stopped-a-script.md)
