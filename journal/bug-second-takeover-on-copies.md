@@ -11,3 +11,5 @@
 **Cost.** None is known.
 
 **Test.** `TestTakeoverRunsOnCopiesOfAnEarlierTakeoversMembers` fails without the fix.
+
+**Rebooted voters (`0.4/fix16-4`,** from a tester's check of this fix**).** Two of those three waited for `vouch` after a power cut, and the command again waited for them to vote. It now refuses, as it does in any other cluster, once a majority has answered without a leader for 10 s. It cannot refuse at once, since a repeated command may meet an election. `TestTakeoverIsRefusedWhileAnEarlierOnesMajorityWaitsAfterAPowerCut` fails without that.

@@ -156,13 +156,7 @@ func TestTakeoverRunsOnCopiesOfAnEarlierTakeoversMembers(t *testing.T) {
 	for _, purpose := range []string{"--rehearsal", "--no-rehearsal"} {
 		t.Run(purpose, func(t *testing.T) {
 			s := openSite(t, 1)
-			s.write(s.nodes[0], "before", 10)
-			survivors := []*cluster.Node{s.addReplica(), s.addReplica(), s.addReplica()}
-			s.nodes[0].Kill()
-			first, err := s.takeOver(survivors)
-			s.must(err)
-			s.serve(survivors...)
-			cluster.Kill(survivors...)
+			survivors, first := s.takeOverByThreeAndKillThem()
 			copies := survivors[1:]
 			s.startOnCopies(copies...)
 			second, err := s.takeOver(copies, purpose)
@@ -171,6 +165,28 @@ func TestTakeoverRunsOnCopiesOfAnEarlierTakeoversMembers(t *testing.T) {
 			s.serve(copies...)
 		})
 	}
+}
+
+func TestTakeoverIsRefusedWhileAnEarlierOnesMajorityWaitsAfterAPowerCut(t *testing.T) {
+	s := openSite(t, 1)
+	survivors, _ := s.takeOverByThreeAndKillThem()
+	for _, node := range survivors[1:] {
+		s.must(node.DeleteRestartNote())
+		s.start(node)
+	}
+	_, err := s.takeOver(survivors[1:])
+	require.ErrorContains(t, err, "has not lost its majority")
+}
+
+func (s *site) takeOverByThreeAndKillThem() ([]*cluster.Node, takeoverResult) {
+	s.write(s.nodes[0], "before", 10)
+	survivors := []*cluster.Node{s.addReplica(), s.addReplica(), s.addReplica()}
+	s.nodes[0].Kill()
+	result, err := s.takeOver(survivors)
+	s.must(err)
+	s.serve(survivors...)
+	cluster.Kill(survivors...)
+	return survivors, result
 }
 
 // startOnCopies starts each of the stopped nodes on a copy of its folder.

@@ -376,10 +376,23 @@ impl Credentials {
         let PeerTls { server, admits, .. } = self.tls()?.clone();
         let address = socket.peer_addr()?.ip();
         let stream = TlsAcceptor::from(server).accept(socket).await?;
-        if let Some([leaf, ..]) = stream.get_ref().1.peer_certificates() {
-            admits(leaf, address).await.map_err(refused)?;
+        let mut stream = Stream::Tls(Box::new(stream.into()));
+        if let Some(admission) =
+            (stream.peer_certificates()).and_then(|chain| Some(admits(chain.first()?, address)))
+            && let Err(reason) = admission.await
+        {
+            // A caller that was only hung up on would take this node for dead. The greeting is read
+            // first, since closing on unread bytes could lose the refusal.
+            let welcome = Welcome {
+                refusal: Some(format!("the caller is refused, because {reason}")),
+                ..Welcome::default()
+            };
+            if stream.receive::<Hello>().await.is_ok() {
+                let _ = stream.send(&welcome).await;
+            }
+            return Err(refused(reason));
         }
-        Ok(Stream::Tls(Box::new(stream.into())))
+        Ok(stream)
     }
 
     fn is_other_lineage(&self, hello: &Hello) -> bool {

@@ -166,7 +166,10 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
             opened.map(|mut call| fence.announce(&shared.store, &mut *call, is_trusted))
         };
         let mut outcome = announce(&caller, true);
-        if tls.is_some() && outcome.as_ref().is_err_and(is_turned_away) {
+        if tls.is_some()
+            && !fence.may_be_a_rehearsal()
+            && outcome.as_ref().is_err_and(is_turned_away)
+        {
             outcome = announce(&unverified, false);
             if !url.tls && outcome.as_ref().is_err_and(is_turned_away) {
                 outcome = announce(&plain, false).or(outcome);

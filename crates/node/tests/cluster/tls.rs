@@ -134,6 +134,32 @@ async fn a_certificate_that_is_not_a_peers_gets_no_data() {
     assert!(replica.node().state().get(b"later").is_none());
 }
 
+#[tokio::test]
+async fn no_takeover_runs_beside_a_voter_that_refuses_the_callers_address() {
+    let tls = shared_certificate();
+    let mut cluster = Cluster::start_with(1, |config| secure(config, &tls)).await;
+    put(cluster.node(0), "key").await;
+    let replica = start_replica(&cluster, &tls);
+    eventually("it serves", || replica.node().status().health.serving).await;
+    let voter = &mut cluster.members[0];
+    voter.stop().await;
+    voter.config.peer_tls = Some(PeerTls {
+        admits: Arc::new(|_, _| Box::pin(async { Err("not a peer".to_owned()) })),
+        ..tls.clone()
+    });
+    voter.start();
+    put(voter.node(), "later").await;
+
+    let options = TakeoverOptions {
+        survivors: replica.urls(),
+        is_rehearsal: Some(false),
+        ..TakeoverOptions::default()
+    };
+    let command = std::thread::spawn(|| take_over(options, Some(tls), PATIENCE / 6, |_| ()));
+    let refusal = command.join().unwrap().unwrap_err().to_string();
+    assert!(refusal.contains("one end rejects the other"), "{refusal}");
+}
+
 /// Two members, a stopped third that has been removed, and the certificate that only it had.
 async fn after_a_removal() -> (Cluster, Member, PeerTls) {
     let [common, own] = certificates();

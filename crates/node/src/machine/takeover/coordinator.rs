@@ -20,6 +20,8 @@ const CHECK_LIFE: Duration = Duration::from_secs(5);
 pub(crate) const BORROW_LIMIT: Duration = Duration::from_secs(30);
 /// How often in a row the founder may fetch nothing from all the others, before it does without.
 const VAIN_BORROWINGS: u32 = 3;
+/// How long a successor whose voters answer may be without a leader before it is not just electing one.
+const ELECTION_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub struct TakeoverOptions {
@@ -157,6 +159,8 @@ pub struct Coordinator {
     /// When the old majority was last found to be gone.
     checked_at: Option<Duration>,
     borrowing: Option<Borrowing>,
+    /// Since when every step has found a majority of the successor's voters without a leader.
+    leaderless_since: Option<Duration>,
 }
 
 /// How the founder's fetching of history has gone.
@@ -242,6 +246,7 @@ impl Coordinator {
             adopted: None,
             checked_at: None,
             borrowing: None,
+            leaderless_since: None,
         })
     }
 
@@ -252,6 +257,7 @@ impl Coordinator {
         now: Duration,
         entropy: u64,
     ) -> Result<TakeoverProgress, TakeoverRefusal> {
+        let leaderless_since = self.leaderless_since.take().unwrap_or(now);
         let urls = &self.options.survivors;
         let (mut contacts, mut silence) = (Vec::new(), None);
         for (url, call) in urls.iter().zip(dial(urls)) {
@@ -306,6 +312,17 @@ impl Coordinator {
             .filter(|plan| contacts.iter().any(|it| it.is_carrying_out(plan)))
         {
             self.adopted = Some(plan.successor());
+            let is_waiting = |it: &Contact| !it.is_pledged() && !it.is_led_in(plan.successor());
+            if contacts.iter().all(is_waiting) && is_as_founded(&contacts, &plan) {
+                self.leaderless_since = Some(leaderless_since);
+                if now >= leaderless_since + ELECTION_LIMIT {
+                    return Err(TakeoverRefusal::MajorityAnswers {
+                        cluster: plan.successor(),
+                        answering: contacts.iter().filter(|it| it.is_voter()).count(),
+                        voters: common_cluster(&contacts)?.membership.voters().count(),
+                    });
+                }
+            }
             let votes = |it: &Contact| it.is_led_in(plan.successor()) && it.is_voter();
             return Ok(match contacts.iter().find(|it| !votes(it)) {
                 Some(late) => self.wait(&contacts, format!("{}: it has yet to vote", late.url)),

@@ -38,6 +38,12 @@ impl Fence {
         &self.0.lost_urls
     }
 
+    /// Whether only an answer can show that this was a rehearsal. The notice then goes only to nodes
+    /// that are trusted, or it would be repeated until the founder's original happened to be down.
+    pub fn may_be_a_rehearsal(&self) -> bool {
+        !self.0.survivors.is_empty()
+    }
+
     /// Whether `url` must still be called at `time`, which counts from 1970. That ends once a node
     /// has joined the successor there. `member add` alone leaves only a placeholder.
     pub fn covers(&self, store: &Store, url: &String, time: Duration) -> bool {
@@ -167,6 +173,19 @@ mod tests {
                 ..Report::default()
             };
             Ok(Ok(report.encode_to_vec().into()).into())
+        }
+    }
+
+    #[test]
+    fn a_takeover_may_be_a_rehearsal_unless_it_is_declared_real() {
+        for is_declared_real in [false, true] {
+            let plan = Plan {
+                survivors: vec![Default::default()],
+                is_declared_real,
+                ..Plan::default()
+            };
+            let fence = Fence(plan.notice().unwrap());
+            assert_eq!(fence.may_be_a_rehearsal(), !is_declared_real);
         }
     }
 
