@@ -20,6 +20,8 @@ SUSPECT_AFTER, KNOCK_WAIT = 0.2, 0.05
 SEARCH_COUNTS = 10
 # Seconds for which an idle connection is used again. A proxy may close an older one under a write.
 LONGEST_IDLE = 20
+# Seconds after which a move waits for a new look-up, and the longest that it waits.
+ADDRESSES_LAST, LOOK_UP_WAIT = 5, 1
 # Calls in flight to a node, besides urgent ones. Each takes a connection.
 MOST_CALLS = 8
 
@@ -89,7 +91,7 @@ class Node:
 
 
 class Host:
-    """The addresses of a name. They outlast a name server's outage, and no dial waits for one."""
+    """The addresses of a name. They outlast a name server's outage."""
 
     def __init__(self, name: str) -> None:
         # Until a look-up has succeeded the name itself is dialled, which reports why it fails.
@@ -120,10 +122,13 @@ class Nodes:
         self._tasks = Tasks()
         self._resolved_at = self._searches_count_until = 0.0
         self._search: asyncio.Task[None] | None = None
+        self._resolving: asyncio.Task[None] | None = None
 
     async def current(self) -> Node:
         if not self._order:
             await self._resolve()
+        if self._resolving and not self._resolving.done():
+            await asyncio.wait([self._resolving], timeout=self._resolved_at + LOOK_UP_WAIT - now())
         return self._order[0]
 
     @asynccontextmanager
@@ -157,7 +162,11 @@ class Nodes:
             if len(self._order) > 1:
                 node.until_left.interrupt()
             if now() > self._resolved_at + 1:
-                self._tasks.start(self._resolve())
+                are_old = now() > self._resolved_at + ADDRESSES_LAST
+                self._resolved_at = now()
+                resolving = self._tasks.start(self._resolve())
+                # Another cluster may have the next address by now.
+                self._resolving = resolving if are_old else None
 
     def suspect(self, node: Node) -> None:
         """Finds out whether a node that owes an answer is silent or only busy."""

@@ -6,8 +6,10 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -20,11 +22,19 @@ final class Nodes {
     }
   }
 
+  /** After so long another cluster may have an address, so a dial waits for a new look-up. */
+  private static final long ADDRESSES_LAST = 5 * Time.SECOND;
+  private static final long LONGEST_WAIT = Time.SECOND;
+
   private final Loop loop;
   private final List<Node> line = new ArrayList<>();
   /** The endpoints that have a name, and no look-up in progress. */
   private final Set<URI> idleNames = new HashSet<>();
   private final Set<URI> names;
+  /** When each name's latest look-up began. */
+  private final Map<URI, Long> askedAt = new HashMap<>();
+  /** The names whose look-ups are waited for. */
+  private final Set<URI> outdated = new HashSet<>();
 
   Nodes(Loop loop, List<URI> endpoints) {
     this.loop = loop;
@@ -42,13 +52,16 @@ final class Nodes {
     idleNames.addAll(names);
   }
 
-  /** The node that was dialled longest ago, or null if no name has an address yet. */
+  /** The node that was dialled longest ago, or null if its name has yet to be looked up. */
   Node next() {
     List.copyOf(idleNames).forEach(this::refresh);
     if (line.isEmpty()) {
       return null;
     }
     var node = line.get(0);
+    if (outdated.contains(node.endpoint) && Time.since(askedAt.get(node.endpoint)) < LONGEST_WAIT) {
+      return null;
+    }
     putLast(node);
     return node;
   }
@@ -65,10 +78,15 @@ final class Nodes {
 
   private void refresh(URI endpoint) {
     idleNames.remove(endpoint);
+    var earlier = askedAt.put(endpoint, Time.now());
+    if (earlier != null && Time.since(earlier) > ADDRESSES_LAST) {
+      outdated.add(endpoint);
+    }
     Loop.CALLBACKS.execute(() -> {
       var found = lookUp(endpoint);
       loop.execute(() -> {
         replace(endpoint, found);
+        outdated.remove(endpoint);
         loop.root.after(Time.SECOND, () -> idleNames.add(endpoint));
       });
     });
