@@ -267,26 +267,18 @@ class Session:
                 return None if stop and stop.is_set() else grant
             return None
 
-        def resign() -> None:
-            with suppress(Stopped, Closed):
-                loop.run(candidacies[0].resign, stop)
-
         # As in `_block`, no signal can keep the place from being given up.
         stint = Stint(inner, stand_down)
         try:
             loop.call(lambda: candidacies.append(inner._stand(name, value)))
             stint.begin()
             while grant := next_tenure():
-                try:
-                    with grant._excusing_its_end():
-                        work(Grant(loop, grant))
-                except Exception:
-                    # The caller's next try must not find this key ahead.
-                    if grant.is_held():
-                        resign()
-                    raise
+                with grant._excusing_its_end():
+                    work(Grant(loop, grant))
                 if grant._ends_leading():
-                    return resign()
+                    with suppress(Stopped, Closed):
+                        loop.run(candidacies[0].resign, stop)
+                    return
         finally:
             try:
                 loop.clean_up(stint.end)

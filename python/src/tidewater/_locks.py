@@ -102,7 +102,7 @@ class Candidacy:
         self, registrar: Registrar, name: str, value: str | None, suffix: str = ""
     ) -> None:
         check_name(name)
-        self._registrar, self._name, self._suffix = registrar, name, suffix
+        self._registrar, self.name, self._suffix = registrar, name, suffix
         planned = registrar.elections.get(name)
         self._value = planned or "" if value is None else value
         encode(self._value)
@@ -117,7 +117,7 @@ class Candidacy:
         while True:
             roll = await self._registrar.current_roll()
             if not self._claim or self._claim.lease is not roll.lease:
-                self._claim = Claim(roll, self._name, self._value, self._suffix)
+                self._claim = Claim(roll, self.name, self._value, self._suffix)
             turn = roll.lease.tasks.start(self._claim.take_turn(may_wait))
             ends: list[asyncio.Future[Any]] = [turn, self._registrar.closing]
             try:
@@ -132,7 +132,7 @@ class Candidacy:
             except Rejected as error:
                 if not may_wait or error.code not in (EXHAUSTED, NOT_FOUND):
                     raise
-                log.warning("cannot yet stand for %s: %s", self._name, error)
+                log.warning("cannot yet stand for %s: %s", self.name, error)
                 await pause(1)
             finally:
                 turn.cancel()

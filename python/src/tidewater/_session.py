@@ -24,6 +24,8 @@ class Session:
         self.views = views
         self._registrar, self._store, self._open_ones = registrar, registrar.store, open_ones
         self._leaders: set[Candidacy] = set()
+        # By election, the deletion of the key of a `lead` that has ended.
+        self._resigning: dict[str, list[asyncio.Future[None]]] = {}
         self._workers = 0
         self._work_ended = Signal()
         self._closing: Closing | None = None
@@ -111,13 +113,7 @@ class Session:
         stint = Stint(self, partial(self._stand_down, candidacy)).begin()
         try:
             while grant := await self._next_tenure(candidacy):
-                try:
-                    await work_while_held(work, grant)
-                except Exception:
-                    # The caller's next try must not find this key ahead.
-                    if grant.is_held():
-                        await candidacy.resign()
-                    raise
+                await work_while_held(work, grant)
                 if grant._ends_leading():
                     await candidacy.resign()
                     return
@@ -199,6 +195,9 @@ class Session:
         candidacy = Candidacy(self._registrar, name, value, suffix)
         try:
             async with self._store.limit(timeout):
+                # A try must not take that key for a holder's.
+                if not may_wait and (ends := self._resigning.get(name)):
+                    await asyncio.wait(ends, return_when="FIRST_COMPLETED")
                 grant = await candidacy.win(may_wait)
         except BaseException:
             candidacy.withdraw()
@@ -224,6 +223,14 @@ class Session:
         self._work_ended.notify()
 
     async def _stand_down(self, candidacy: Candidacy) -> None:
-        candidacy.withdraw()
+        name, ends = candidacy.name, candidacy.withdraw()
+
+        def forget(_: object) -> None:
+            if self._resigning.get(name) is ends:
+                del self._resigning[name]
+
+        for end in ends:
+            self._resigning[name] = ends
+            end.add_done_callback(forget)
         self._leaders.discard(candidacy)
         self._work_ended.notify()

@@ -43,10 +43,12 @@ class Assignment:
             while not (finished.done() or registrar.closing.done()):
                 with suppress(Closed):
                     await Worker(self, registrar, await registrar.current_roll(), finished).serve()
-        finally:
-            # A failure of the work, as of its last save, comes before a cancellation.
-            if finished.done():
-                finished.result()
+        except asyncio.CancelledError:
+            if finished.done() and (error := finished.exception()):
+                log.warning("work on %s failed as it stopped", self.name, exc_info=error)
+            raise
+        if finished.done():
+            finished.result()
 
 
 class Ownership(Candidacy):

@@ -166,6 +166,33 @@ class RecoveryTest(NodeTest):
         with self.assertRaisesRegex(OSError, "the save failed"):
             await asyncio.to_thread(session.assign, "p", 1, work, gather=0, stop=stop)
 
+    async def test_a_failure_of_stopping_work_does_not_swallow_a_cancellation(self) -> None:
+        session, began = await self.client.join(ttl=LONG_TTL), asyncio.Event()
+
+        async def work(_number: int, _grant: aio.Grant) -> None:
+            began.set()
+            try:
+                await asyncio.Event().wait()
+            finally:
+                raise OSError("the save failed")
+
+        worker = asyncio.create_task(session.assign("p", 1, work, gather=0))
+        await began.wait()
+        worker.cancel()
+        await asyncio.wait([worker])
+        self.assertTrue(worker.cancelled())
+
+    async def test_lead_raises_its_works_error_without_waiting_for_the_store(self) -> None:
+        session = await self.relayed.join(ttl=LONG_TTL)
+
+        async def work(_: aio.Grant) -> None:
+            self.relay.loses_replies = True
+            raise OSError("the work failed")
+
+        with self.assertRaisesRegex(OSError, "the work failed"):
+            await asyncio.wait_for(session.lead("e", work), PATIENCE)
+        self.relay.loses_replies = False
+
     async def test_callbacks_outlast_the_main_thread(self) -> None:
         script = f"""
 import threading, tidewater
