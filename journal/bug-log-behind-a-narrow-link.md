@@ -16,9 +16,12 @@
 | A field in the old request | 0.4.0 would ignore it, and queue another whole piece each second. It drops the new message |
 | Clamp TCP's segment size after a stall | Not tried. It would also carry snapshots, but changes every peer connection |
 
+**The whole lag came in slices (`0.4/fix16-3`).** A script on real nodes then showed a voter that had missed 5 MB waiting for over 100 s, 20 ms from the holder, though two other voters had all but the last entry.
+After a request that brings nothing, the turn now also passes to voters that know of later committed entries. Only those entries are taken from them, and never from an abandoned history. That case now takes 5.3 s, against 3.8 on a sound link.
+
 **Cost.** Two new messages. Slices carry 512 bytes for each round trip, which is 10 KB a second at 50 ms. The holder keeps one encoded piece for up to 6 s.
 
-**What is left.** A holder that runs 0.4.0 sends no slices. A snapshot is not sliced, so one that is needed must come from another voter.
+**What is left.** Entries that no other voter knows to be committed still come at that rate. A holder that runs 0.4.0 sends no slices. A snapshot is not sliced, so one that is needed must come from another voter.
 
-**Tests.** `a_log_is_copied_over_a_link_that_drops_large_packets`, `slices_go_on_wherever_their_link_or_their_holder_fails`, and on real processes `TestMajorityCommitsBesideAnUnelectableFollowerThatLosesLargePackets`. `a_piece_comes_whole_once_the_link_is_mended` guards the third row.
+**Tests.** `a_log_is_copied_over_a_link_that_drops_large_packets`, `slices_go_on_wherever_their_link_or_their_holder_fails`, and on real processes `TestMajorityCommitsBesideAnUnelectableFollowerThatLosesLargePackets`. `committed_entries_come_from_other_voters_if_the_holder_loses_large_packets` fails with slices alone. `a_piece_comes_whole_once_the_link_is_mended` guards the third row.
 Three stories need a voter that gets no entries at all, so their network now drops slices too.

@@ -27,7 +27,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_wire::planted::Bug;
-use tidewater_wire::{NodeId, Term};
+use tidewater_wire::{LogIndex, NodeId, Term};
 
 use self::witnesses::{Trust, electorates, shortfall};
 use crate::proto::{Answer, Mark, Standing};
@@ -118,13 +118,33 @@ impl Gate {
         self.answers.contains_key(&id)
     }
 
-    /// The voters whose logs reach `floor`. A history that any node's committed entries exclude has
-    /// been abandoned, and is not to be copied.
+    /// The voters whose logs reach `floor`.
     pub fn holders_of(&self, floor: Position, membership: &Membership) -> Vec<NodeId> {
+        self.voters_to_copy(membership, |answer| Position::from(answer.last) >= floor)
+    }
+
+    /// The other voters, if they know of committed entries after that one.
+    pub fn helpers_after(
+        &self,
+        after: LogIndex,
+        floor: Position,
+        membership: &Membership,
+    ) -> Vec<NodeId> {
+        self.voters_to_copy(membership, |answer| {
+            Position::from(answer.last) < floor
+                && answer.committed.is_some_and(|it| it.index > after.0)
+        })
+    }
+
+    /// A history that any node's committed entries exclude has been abandoned, and is not to be copied.
+    fn voters_to_copy(
+        &self,
+        membership: &Membership,
+        is_wanted: impl Fn(&Answer) -> bool,
+    ) -> Vec<NodeId> {
         let committed = || (self.answers.values()).filter_map(|(answer, _)| answer.committed);
-        let holds = |(answer, _): &(Answer, _)| {
-            Position::from(answer.last) >= floor && exclusions(answer, committed()) == 0
-        };
+        let holds =
+            |(answer, _): &(Answer, _)| is_wanted(answer) && exclusions(answer, committed()) == 0;
         (membership.voters())
             .filter(|id| self.answers.get(id).is_some_and(holds))
             .collect()

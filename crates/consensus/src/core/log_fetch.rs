@@ -14,7 +14,8 @@
 //! So a piece is taken only from a log that is more up to date than this node's is at that moment. Such
 //! a log is the start of a leader's, and holds all of those entries. Whatever it conflicts with, that
 //! leader's own appends would have replaced, and in pieces too. The node moves to that leader's term
-//! first, and acknowledges nothing. `journal/bug-floor-that-nobody-reaches.md` has the whole argument.
+//! first, and acknowledges nothing. Committed entries may come from any voter.
+//! `journal/bug-floor-that-nobody-reaches.md` has the whole argument.
 
 use std::time::Duration;
 
@@ -56,23 +57,40 @@ impl LogFetch {
 }
 
 impl Core {
+    pub(super) fn copied_through(&self, fetch: &LogFetch) -> LogIndex {
+        fetch.copied.max(self.committed())
+    }
+
     /// Asks for the next piece, if it is time to. `holders` are the voters whose logs reach the floor.
-    pub(super) fn poll_log_fetch(&mut self, fetch: &mut LogFetch, holders: &[NodeId]) {
-        fetch.holder.take_if(|holder| !holders.contains(holder));
+    /// `helpers` have only committed entries to give, but their links may be better.
+    pub(super) fn poll_log_fetch(
+        &mut self,
+        fetch: &mut LogFetch,
+        holders: &[NodeId],
+        helpers: &[NodeId],
+    ) {
+        let helpers = if holders.is_empty() { &[] } else { helpers };
+        (fetch.holder).take_if(|it| !holders.contains(it) && !helpers.contains(it));
         fetch.slices.take_if(|it| !holders.contains(&it.holder));
         if holders.is_empty() || self.disk_is_backed_up() {
             return;
         }
-        let after = fetch.copied.max(self.committed()).0;
+        let after = self.copied_through(fetch).0;
         if self.is_due(fetch.next_request) {
-            self.request_piece(fetch, holders, after);
+            self.request_piece(fetch, holders, helpers, after);
         }
         if let Some(slices) = &mut fetch.slices {
             self.poll_slices(slices, after);
         }
     }
 
-    fn request_piece(&mut self, fetch: &mut LogFetch, holders: &[NodeId], after: u64) {
+    fn request_piece(
+        &mut self,
+        fetch: &mut LogFetch,
+        holders: &[NodeId],
+        helpers: &[NodeId],
+        after: u64,
+    ) {
         if std::mem::replace(&mut fetch.awaits_reply, true) {
             fetch.timeouts += 1;
             self.try_slices(&mut fetch.slices, holders);
@@ -82,7 +100,8 @@ impl Core {
                 tracing::warn!(%peer, "a peer has entries that this node needs before it can vote, and does not send them: reconnect or upgrade that peer");
             }
         }
-        let holder = holders[fetch.timeouts % holders.len()];
+        let sources = [holders, helpers].concat();
+        let holder = sources[fetch.timeouts % sources.len()];
         if fetch.holder.replace(holder).is_none() {
             tracing::info!(peer = %holder, "no leader has come: copying a peer's newer log");
         }
@@ -130,7 +149,8 @@ impl Core {
         })
     }
 
-    /// Appends the piece as far as `floor`, if its log reaches the floor and this one does not.
+    /// Appends the piece as far as `floor`, unless this log reaches that. Of a log that does not reach
+    /// it either, only committed entries are taken.
     pub(super) fn take_log_piece(
         &mut self,
         fetch: &mut LogFetch,
@@ -139,9 +159,13 @@ impl Core {
         mut piece: LogPiece,
     ) {
         let (previous, last) = (piece.previous.position(), Position::from(piece.last));
+        if last < floor {
+            let committed = piece.commit.saturating_sub(previous.index.0);
+            piece.entries.truncate(committed as usize);
+        }
         if fetch.holder.is_none()
             || self.leader().is_some()
-            || last < floor
+            || (last < floor && piece.commit <= self.copied_through(fetch).0)
             || self.raft.log().last() >= floor
             || self.is_contradicted(piece.previous, &piece.entries)
         {

@@ -185,8 +185,8 @@ impl Core {
                 Some(_) => {}
             }
         }
-        let holders = self.logs_to_copy(recovery);
-        self.poll_log_fetch(&mut recovery.fetch, &holders);
+        let (holders, helpers) = self.logs_to_copy(recovery);
+        self.poll_log_fetch(&mut recovery.fetch, &holders, &helpers);
         if recovery.gate.fence() != fence || self.is_due(recovery.next_survey) {
             // The first are sent while the links are still coming up.
             let heartbeat = self.config.heartbeat;
@@ -204,14 +204,20 @@ impl Core {
         }
     }
 
-    /// The voters from which this one can get a log that reaches its floor, once no leader has come.
-    fn logs_to_copy(&self, recovery: &Recovery) -> Vec<NodeId> {
+    /// The voters from which this one can get a log that reaches its floor, once no leader has come,
+    /// and those from which it can get a committed part of one.
+    fn logs_to_copy(&self, recovery: &Recovery) -> (Vec<NodeId>, Vec<NodeId>) {
         let must_copy = self.raft.is_voter() && self.asker(recovery).is_stranded;
         match recovery.floor {
             Some(floor) if must_copy && self.raft.log().last() < floor => {
-                recovery.gate.holders_of(floor, &self.members.current)
+                let (gate, members) = (&recovery.gate, &self.members.current);
+                let after = self.copied_through(&recovery.fetch);
+                (
+                    gate.holders_of(floor, members),
+                    gate.helpers_after(after, floor, members),
+                )
             }
-            _ => Vec::new(),
+            _ => Default::default(),
         }
     }
 

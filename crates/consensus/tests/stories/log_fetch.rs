@@ -114,8 +114,10 @@ fn another_holder_is_asked_if_the_first_sends_nothing() {
 }
 
 /// Node 3 needs eleven pieces of eight slices each, of which ten have left the holder's memory.
+/// The other voters send it none of them.
 fn strand_a_long_log() -> (Cluster, Vec<String>) {
     let mut cluster = cluster_with_small_messages();
+    cluster.loses_entries.extend([4, 5]);
     cluster.stop(3);
     let texts = Vec::from_iter((0..11).map(|number| format!("{number:4000}")));
     for text in &texts[..10] {
@@ -162,17 +164,40 @@ fn slices_go_on_wherever_their_link_or_their_holder_fails() {
     }
 }
 
+/// In slices, the committed entries would take 200 s over this path.
+#[test]
+fn committed_entries_come_from_other_voters_if_the_holder_loses_large_packets() {
+    for is_trimmed in [false, true] {
+        let mut cluster = cluster_with_small_messages();
+        cluster.stop(3);
+        for number in 0..10 {
+            cluster.write(1, &format!("{number:50000}"));
+        }
+        cluster.run(50 * MS);
+        if is_trimmed {
+            [4, 5].into_iter().for_each(|id| cluster.trim(id));
+        }
+        strand_an_entry_on_node_2(&mut cluster, &"x".repeat(2000));
+        far_and_narrow_from_node_2(|| true).run(&mut cluster, 10 * SECOND);
+        assert_eq!(cluster.payloads(4).len(), 11);
+    }
+}
+
+fn far_and_narrow_from_node_2(is_narrow: impl Fn() -> bool) -> Pipes<impl Fn(u64, u64) -> Pipe> {
+    Pipes::new(move |from, to| match (from, to) {
+        (2, _) if is_narrow() => Pipe::Narrow(1200),
+        (_, 2) => Pipe::Late(200 * MS),
+        _ => Pipe::Perfect,
+    })
+}
+
 /// In slices, the entry would take 200 s over this path.
 #[test]
 fn a_piece_comes_whole_once_the_link_is_mended() {
     let (mut cluster, large) = (Cluster::new(5), "x".repeat(500_000));
     strand_an_entry_on_node_2(&mut cluster, &large);
     let is_mended = std::cell::Cell::new(false);
-    let mut pipes = Pipes::new(|from, to| match (from, to) {
-        (2, _) if !is_mended.get() => Pipe::Narrow(1200),
-        (_, 2) => Pipe::Late(200 * MS),
-        _ => Pipe::Perfect,
-    });
+    let mut pipes = far_and_narrow_from_node_2(|| !is_mended.get());
     pipes.run(&mut cluster, 10 * SECOND);
     assert_eq!(cluster.leader(), None);
     is_mended.set(true);
