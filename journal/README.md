@@ -566,5 +566,6 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [An old disk voted twice in a term, after a kill just as it passed its survey](bug-note-before-the-forfeited-vote.md)
 - [A change of members seemed refused, and a new member reported lost disks](bug-two-wrong-words-about-members.md)
 - [100,000 fresh seeds for 0.5.0, and the finds again](fresh-seeds-format-6.md)
+- [Ten failures that had no trace](untraced-failures.md)
 - [Logins steered streams to a cut-off node](bug-login-steered-streams.md)
 - [Replicas that stayed behind stopped holding the lease clock](bug-outrun-replicas-stopped-counting.md)
