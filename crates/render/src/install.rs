@@ -152,13 +152,16 @@ impl Candidate {
 }
 
 /// Deletes the files that killed processes left. One that cannot be deleted does no harm.
+/// An empty one stays, since its process may have yet to lock it.
 fn remove_abandoned_candidates(folder: &Path) {
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         if entry
             .file_name()
             .to_string_lossy()
             .starts_with(CANDIDATE_PREFIX)
-            && entry.file_type().is_ok_and(|it| it.is_file())
+            && entry
+                .metadata()
+                .is_ok_and(|it| it.is_file() && it.len() > 0)
             && File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
         {
             let _ = fs::remove_file(entry.path());

@@ -11,11 +11,10 @@ use minijinja::{
 const MAX_DEPTH: usize = 16;
 
 /// The filters whose arguments must be defined, apart from those that have rules of their own.
-const PLAIN_FILTERS: &str = "abs attr batch bool capitalize chain count dictsort e escape first float \
-    indent int items last length lines list lower replace reverse round safe slice split title trim \
-    upper zip";
+const PLAIN_FILTERS: &str = "abs attr batch bool capitalize chain count dictsort first float \
+    indent int items last length lines list lower reverse round safe slice split title trim upper zip";
 /// These would also print or weigh an undefined value inside an argument.
-const DEEP_FILTERS: &str = "format max min pprint string";
+const DEEP_FILTERS: &str = "max min pprint string";
 const COMPARISONS: &str = "eq equalto == ne != lt lessthan < le <= gt greaterthan > ge >= in sameas \
     odd even divisibleby startingwith endingwith";
 
@@ -105,13 +104,25 @@ pub fn refuse_in_filters(environment: &mut Environment) {
             },
         );
     }
-    let join = Value::from_function(join);
-    environment.add_filter(
-        "join",
-        move |state: &mut State, arguments: Rest<ValueOrKwargs>| {
-            join.call(state, &defined(arguments)?)
-        },
-    );
+    // These escape as the block around them says, so they need the template's own state.
+    for (name, filter) in [
+        ("e", Value::from_function(filters::escape)),
+        ("escape", Value::from_function(filters::escape)),
+        ("format", Value::from_function(filters::format)),
+        ("join", Value::from_function(join)),
+        ("replace", Value::from_function(filters::replace)),
+    ] {
+        environment.add_filter(
+            name,
+            move |state: &mut State, arguments: Rest<ValueOrKwargs>| {
+                let arguments = defined(arguments)?;
+                if name == "format" {
+                    arguments.iter().try_for_each(refuse_inside)?;
+                }
+                filter.call(state, &arguments)
+            },
+        );
+    }
 }
 
 fn refuse_in_arguments(environment: &mut Environment) {

@@ -108,6 +108,18 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
             "&lt;a\n bTrue4",
         ),
         (
+            "{% autoescape 'json' %}{{ '<' | e }}{% endautoescape %}",
+            "\"<\"",
+        ),
+        (
+            "{% autoescape true %}{{ '<a>' | safe | replace('a', '&') }}{% endautoescape %}",
+            "<&amp;>",
+        ),
+        (
+            "{% autoescape 'json' %}{{ '[%s]' | safe | format('<') }}{% endautoescape %}",
+            "[\"<\"]",
+        ),
+        (
             "{{ leader('ledger').port }}{% if leader('other') %}!{% endif %}",
             "7",
         ),
@@ -408,6 +420,21 @@ async fn a_watcher_with_no_watch_to_spare_follows_a_departure() {
     eventually(async || read(&cluster, "out") == "h:1 h:2 ").await;
     cluster.run(&["del", "/services/api/1"]);
     eventually(async || read(&cluster, "out") == "h:2 ").await;
+}
+
+#[test]
+fn a_hidden_file_that_another_run_has_yet_to_lock_is_not_deleted() {
+    let cluster = TestCluster::stopped(spec(1));
+    write(&cluster, "in", "new");
+    write(&cluster, ".tidewater-render-abcdef.other", "");
+    succeed(&mut render(&cluster, &["in:out"]));
+    assert_eq!(read(&cluster, "out"), "new");
+    assert!(
+        cluster
+            .dir()
+            .join(".tidewater-render-abcdef.other")
+            .exists()
+    );
 }
 
 #[test]
