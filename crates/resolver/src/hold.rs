@@ -79,6 +79,9 @@ pub struct Times {
     /// Every change before this is known. Holds end by this time and not by `now`, so that none
     /// ends while the store is out of reach and cannot say who has returned.
     pub confirmed: Instant,
+    /// When a hold that begins now starts to count, if that is later: missed changes are replayed at
+    /// their dates, but their instances may have been cut off too, and need time to return.
+    pub learnt: Option<Instant>,
 }
 
 impl ServiceState {
@@ -160,7 +163,9 @@ impl ServiceState {
         let mut vanished = Vec::new();
         for ((id, gone), is_replaced) in each(&mut self.departed).zip(replaced) {
             if gone.may_be_held {
-                let since = *gone.held_since.get_or_insert(times.now);
+                let since = *gone
+                    .held_since
+                    .get_or_insert(times.learnt.unwrap_or(times.now));
                 if !is_replaced {
                     vanished.push((since, instance(id, &gone.was.record, true)));
                 }
@@ -307,6 +312,7 @@ mod tests {
                 times: Times {
                     now,
                     confirmed: now,
+                    learnt: None,
                 },
                 hold: Duration::from_secs(300),
             };

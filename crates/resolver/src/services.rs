@@ -102,8 +102,11 @@ impl ServiceLists {
     /// Brings the lists up to date with what has been taken in, which is every change from more than
     /// `age` ago. Logs new bad records, and holds that begin or end.
     pub fn settle(&mut self, now: Instant, age: Duration) {
-        let confirmed = now - age;
-        self.settle_quietly(Times { now, confirmed });
+        self.settle_quietly(Times {
+            now,
+            confirmed: now - age,
+            learnt: None,
+        });
         log_bad_records(&self.logged_bad, &self.bad_records);
         for service in self.held.difference(&self.logged_held) {
             tracing::warn!(

@@ -2,6 +2,7 @@
 //!
 //! A listing shows that an instance is gone, but neither when nor why, and a hold depends on both.
 //! So the missed changes are read from the store's history, and go through the same rule as others.
+//! Their dates say who vanished together, but a hold's time runs only once the lists know of it.
 
 use std::time::{Duration, Instant};
 
@@ -42,6 +43,8 @@ struct Clock {
     store_now: u64,
     /// How far the replay has come.
     at: Instant,
+    /// Whether the changes are news to lists that have been given out, and not their own past.
+    is_news: bool,
 }
 
 impl Clock {
@@ -51,6 +54,7 @@ impl Clock {
             now,
             store_now: found.now,
             at: now,
+            is_news: false,
         };
         clock.at = clock.instant_of(found.time);
         clock
@@ -62,6 +66,21 @@ impl Clock {
         (next > self.at).then(|| std::mem::replace(&mut self.at, next))
     }
 
+    fn times(&self, at: Instant) -> Times {
+        Times {
+            now: at,
+            confirmed: at,
+            learnt: self.is_news.then_some(self.now),
+        }
+    }
+
+    /// Moves to the first change after `start`.
+    async fn move_after(&mut self, client: &Client, start: Revision, head: Revision) -> Result<()> {
+        let first = history::time_after(client, start, head).await?;
+        self.at = first.map_or(self.now, |time| self.instant_of(time));
+        Ok(())
+    }
+
     fn instant_of(&self, time: u64) -> Instant {
         self.now - Duration::from_secs(self.store_now.saturating_sub(time))
     }
@@ -71,7 +90,7 @@ impl ServiceLists {
     /// Takes in a listing. Lists that cannot read the history still move on, since a limit on watches
     /// or a compaction may keep it from them for good.
     pub async fn catch_up(&mut self, client: &Client, listing: Listing) {
-        if self.needs_history(&listing) {
+        if self.needs_history(&listing.entries) {
             let outcome = timeout(HISTORY_TIME, self.read_history(client, &listing)).await;
             if !matches!(outcome, Ok(Ok(()))) {
                 tracing::warn!(
@@ -84,13 +103,13 @@ impl ServiceLists {
         self.replace_entries(listing.entries, Occasion::Change, Instant::now());
     }
 
-    /// Whether an instance that gets traffic is missing from `listing`, and might be held.
-    fn needs_history(&self, listing: &Listing) -> bool {
+    /// Whether an instance that gets traffic is missing from `entries`, and might be held.
+    fn needs_history(&self, entries: &Entries) -> bool {
         !self.hold.is_zero()
             && self.lists.iter().any(|(service, list)| {
                 list.serving().any(|instance| {
                     let keys = InstanceKeys::new(service.as_bytes(), instance.id.as_bytes());
-                    !listing.entries.contains_key(&keys.listing)
+                    !entries.contains_key(&keys.listing)
                 })
             })
     }
@@ -104,13 +123,25 @@ impl ServiceLists {
         let mut clock = Clock::starting_at(&found);
         let mut start = history::start_of(&found).min(listing.revision);
         let mut is_history_short = found.earliest < found.oldest || found.earliest == EMPTY_STORE;
+        // A file of 0.4.0 has no revision. Its lists count only if the history may lack something.
+        let is_dated = self.revision != Revision::default();
+        // Older lists skip to `start`, unless they would miss why an instance left.
+        let mut skipped_to = None;
+        if is_dated && self.revision < start {
+            let entries = history::list_at(client, &listing.prefixes, start).await?;
+            if self.needs_history(&entries) {
+                start = self.revision.max(Revision(found.oldest)).min(start);
+                is_history_short = start > self.revision;
+                clock.move_after(client, start, listing.revision).await?;
+            } else {
+                skipped_to = Some((start, entries));
+            }
+        }
         // Changes without dates, such as those from etcd, may be of any age.
         let latest = Revision(found.latest).min(listing.revision);
         if start < latest && history::time_after(client, start, latest).await?.is_none() {
             (start, is_history_short) = (latest, true);
         }
-        // A file of 0.4.0 has no revision. Its lists count only if the history may lack something.
-        let is_dated = self.revision != Revision::default();
         let saved = if is_dated { self.revision } else { start };
         let is_covered = (start..=listing.revision).contains(&saved);
         if is_covered && self.is_continued_by(client, listing).await {
@@ -118,13 +149,15 @@ impl ServiceLists {
         }
         let mut before_saved = None;
         if self.cluster != Some(listing.cluster) || !is_covered {
-            let entries = history::list_at(client, &listing.prefixes, start).await?;
+            let entries = match skipped_to {
+                Some((revision, entries)) if revision == start => entries,
+                _ => history::list_at(client, &listing.prefixes, start).await?,
+            };
             // Whoever is missing already left too long ago to be held, unless the history is short.
             let mut occasion = Occasion::Removal;
             if is_history_short {
                 occasion = Occasion::Change;
-                let first = history::time_after(client, start, listing.revision).await?;
-                clock.at = first.map_or(clock.now, |time| clock.instant_of(time));
+                clock.move_after(client, start, listing.revision).await?;
             }
             // Lists that are newer than `start` must not be taken back to it: their instances would
             // seem to leave there, and to return when they first came.
@@ -134,6 +167,9 @@ impl ServiceLists {
             };
             lists.move_to(listing, start);
             lists.replace_entries(entries, occasion, clock.at);
+            // At once, since what follows may fail, and an old departure begins no hold later.
+            clock.is_news = is_dated && !is_covered;
+            lists.settle_quietly(clock.times(clock.at));
         }
         let from = before_saved.as_ref().unwrap_or(self).revision;
         let mut history = History::after(client, &listing.prefixes, from).await?;
@@ -149,6 +185,7 @@ impl ServiceLists {
             }
             *self = past;
         }
+        clock.is_news = is_dated;
         self.replay(&mut history, listing.revision, &mut clock)
             .await
     }
@@ -165,7 +202,7 @@ impl ServiceLists {
     }
 
     /// Takes in a watch's events up to `through`. Every change before `confirmed` has been taken in.
-    /// If that is long ago, as after a cut, each counts from its date and not from its arrival.
+    /// If that is long ago, as after a cut, their dates say who vanished together.
     pub(crate) async fn apply_backlog(
         &mut self,
         client: &Client,
@@ -183,7 +220,7 @@ impl ServiceLists {
             let mut apply = |step: Step| self.apply(&step, Instant::now());
             return (backlog.apply(client, through, is_deletion, &mut apply)).await;
         };
-        clock.at = confirmed;
+        (clock.at, clock.is_news) = (confirmed, true);
         let mut apply = |mut step: Step| {
             // Taking it for old could end a hold early.
             if step.time == 0 {
@@ -192,20 +229,15 @@ impl ServiceLists {
             self.apply_dated(&step, &mut clock);
         };
         let outcome = backlog.apply(client, through, |_| true, &mut apply).await;
-        self.settle_at(clock.at);
+        self.settle_quietly(clock.times(clock.at));
         outcome
     }
 
     fn apply_dated(&mut self, step: &Step, clock: &mut Clock) {
         if let Some(before) = clock.advance_to(step.time) {
-            self.settle_at(before);
+            self.settle_quietly(clock.times(before));
         }
         self.apply(step, clock.at);
-    }
-
-    fn settle_at(&mut self, now: Instant) {
-        let confirmed = now;
-        self.settle_quietly(Times { now, confirmed });
     }
 
     async fn replay(
@@ -216,7 +248,7 @@ impl ServiceLists {
     ) -> Result<()> {
         let apply = |step: Step| self.apply_dated(&step, clock);
         let outcome = history.catch_up(to, PATIENCE, apply).await;
-        self.settle_at(clock.at);
+        self.settle_quietly(clock.times(clock.at));
         outcome
     }
 

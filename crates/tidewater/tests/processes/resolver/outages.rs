@@ -325,19 +325,65 @@ async fn a_hold_that_follows_a_deployment_outlasts_a_takeover() {
     assert_eq!(live_and_held(&at), (1, 2));
 }
 
-#[tokio::test]
-async fn a_resolver_that_was_paused_counts_a_hold_from_when_the_instances_vanished() {
-    let cluster = TestCluster::start(1).await;
-    list_together(&cluster, &["a"]).await;
-    let (resolver, at) = start(&cluster, &["--hold=10s"]);
-    eventually(async || live_and_held(&at) == (1, 0)).await;
-    resolver.signal(Signal::SIGSTOP);
-    cluster.expire("/services/").await;
-    tokio::time::sleep(Duration::from_secs(12)).await;
-    resolver.signal(Signal::SIGCONT);
+/// Waits until the resolver has caught up with the departures that leave `live` instances.
+async fn held_beside(at: &Listeners, live: usize) -> usize {
     let is_current = || at.get("services/api").1["stale"] == false;
-    eventually(async || live_and_held(&at).0 == 0 && is_current()).await;
-    assert_eq!(live_and_held(&at), (0, 0));
+    eventually(async || live_and_held(at).0 == live && is_current()).await;
+    live_and_held(at).1
+}
+
+#[tokio::test]
+async fn a_resolver_that_was_paused_or_stopped_counts_a_hold_from_its_return() {
+    let miss_an_expiry = async |is_restarted: bool| {
+        let cluster = TestCluster::start(1).await;
+        list_together(&cluster, &["a"]).await;
+        let (mut resolver, mut at) = start(&cluster, &["--hold=10s"]);
+        eventually(async || saved_state(&cluster).contains("\"held\":false")).await;
+        resolver.signal(Signal::SIGSTOP);
+        cluster.expire("/services/").await;
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        if is_restarted {
+            drop(resolver);
+            (resolver, at) = start(&cluster, &["--hold=10s"]);
+        }
+        resolver.signal(Signal::SIGCONT);
+        assert_eq!(held_beside(&at, 0).await, 1, "restarted: {is_restarted}");
+        eventually(async || live_and_held(&at) == (0, 0)).await;
+    };
+    tokio::join!(miss_an_expiry(false), miss_an_expiry(true));
+}
+
+/// The pause outlasts `--hold` and the minute within which instances vanish together.
+#[tokio::test]
+async fn after_a_long_pause_only_those_that_vanished_together_are_held() {
+    let cluster = TestCluster::start(1).await;
+    list_together(&cluster, &["early", "kept", "late"]).await;
+    cluster.run(&["put", "/services/web/a", "a:80"]);
+    cluster.run(&["put", "/services/retired/a", "a:80"]);
+    let template =
+        "{% for it in ['api', 'web', 'retired'] %}{{ service(it) | length }}{% endfor %}";
+    std::fs::write(cluster.dir().join("in"), template).unwrap();
+    let mut render = cluster.tidewater(&["render", "in:out", "--watch", "--hold=10s"]);
+    render.current_dir(cluster.dir());
+    let render = Background::start(render);
+    let counts = || std::fs::read_to_string(cluster.dir().join("out")).unwrap_or_default();
+    let (resolver, at) = start(&cluster, &["--hold=10s"]);
+    eventually(async || live_and_held(&at) == (3, 0) && counts() == "311").await;
+    let signal_both = |signal| [&resolver, &render].map(|it| it.signal(signal));
+
+    signal_both(Signal::SIGSTOP);
+    cluster.run(&["del", "/services/retired/a"]);
+    cluster.expire("/services/web/").await;
+    cluster.expire("/services/api/early").await;
+    tokio::time::sleep(Duration::from_secs(70)).await;
+    cluster.expire("/services/api/late").await;
+    signal_both(Signal::SIGCONT);
+
+    assert_eq!(held_beside(&at, 1).await, 0);
+    assert_eq!(at.get("services/web").1["instances"][0]["held"], true);
+    eventually(async || counts() != "311").await;
+    assert_eq!(counts(), "110");
+    eventually(async || counts() == "100").await;
 }
 
 #[tokio::test]
