@@ -395,3 +395,69 @@ fn a_copied_note_still_shows_after_a_power_cut_whether_or_not_a_start_came_first
         assert!(recovered.copied && store.description().copied);
     }
 }
+
+/// Lets the log grow while the data folder's disk has no byte free, and then cuts the power.
+/// Returns the log, and the names at the top of the data folder, as they were before each entry.
+fn grow_on_a_full_disk(
+    data: &MemDisk,
+    config: &NodeConfig,
+    is_eager: bool,
+) -> (MemDisk, Vec<(MemDisk, Vec<String>)>) {
+    advance(data, config);
+    let log_disk = data.image();
+    let Recovery { store, mut log, .. } = start(data, &log_disk, config).unwrap();
+    store.view.set_status(Status {
+        recovering: false,
+        ..Status::default()
+    });
+    let mut notary = Notary::new(is_eager);
+    notary.step(&store).unwrap();
+    data.set_capacity(Some(data.used_bytes()));
+    let mut copies = Vec::new();
+    for _ in 0..2 {
+        copies.push((log_disk.image(), data.list().unwrap()));
+        append(&mut log);
+        store.sync_log(&mut log).unwrap();
+        notary.step(&store).unwrap();
+    }
+    drop((store, log));
+    data.power_loss(1);
+    (log_disk, copies)
+}
+
+#[test]
+fn a_copy_from_a_full_disk_shows_when_it_is_written_back_and_a_reboot_is_no_copy() {
+    for is_eager in [false, true] {
+        let mut founders = Founders::new();
+        assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+        let (data, config) = (&founders.disks[0], Founders::config(0));
+        let (log, copies) = grow_on_a_full_disk(data, &config, is_eager);
+        let is_in_doubt = |data: &MemDisk, log: &MemDisk| {
+            start(data, &log.image(), &config).unwrap().recovered.copied
+        };
+        assert!(!is_in_doubt(&data.image(), &log), "it only rebooted");
+        for (old_log, _) in &copies {
+            assert!(is_in_doubt(&data.image(), old_log));
+        }
+
+        // As `rsync --delete` does. No file at the top has changed its contents.
+        let ((old_log, old_names), synced) = (&copies[1], data.image());
+        let names = synced.list().unwrap();
+        for name in names.iter().filter(|it| !old_names.contains(it)) {
+            synced.remove(name).unwrap();
+        }
+        for name in old_names.iter().filter(|it| !names.contains(it)) {
+            synced.create(name).unwrap();
+        }
+        assert!(is_in_doubt(&synced, old_log));
+
+        data.set_capacity(None);
+        let store = start(data, &log, &config).unwrap().store;
+        store.view.set_status(Status {
+            recovering: false,
+            ..Status::default()
+        });
+        Notary::new(is_eager).step(&store).unwrap();
+        assert_eq!(data.list().unwrap(), copies[0].1, "room ends the mark");
+    }
+}

@@ -7,6 +7,7 @@
 //! | How far the log reaches | Now and then, and exactly at a clean stop |
 //! | The [`Archives`] | When one comes or goes, or has gained a sixteenth of the log that is always kept |
 //! | The log has grown, by a new file for the same note, so that a copy of the old one shows | At each step |
+//! | How far it has grown, by a file's name, if there is no room for that | At each step |
 //! | A data folder that was found empty is the real one | Once enough has been written beside it |
 
 use tidewater_storage::StorageError;
@@ -34,6 +35,8 @@ pub struct Notary {
     checkpointed: LogIndex,
     /// How far the log reached when the note last got a new file.
     renewed_at: LogReach,
+    /// The same, for the mark that stands in for the note on a full disk.
+    marked_at: LogReach,
     /// As they are on disk, once that has been read.
     archives: Option<Archives>,
 }
@@ -52,7 +55,11 @@ impl Notary {
         let status = store.view.status();
         let has_caught_up = store.log_facts.is_marked_as_behind()
             && status.is_some_and(|status| status.serving && !status.recovering);
-        match self.record(store) {
+        let recorded = match self.record(store) {
+            Err(StorageError::Full(_)) => self.mark_reach(store),
+            recorded => recorded,
+        };
+        match recorded {
             // The next step tries again. The node must serve meanwhile, since deletions make room.
             Err(StorageError::Full(_)) => {}
             recorded => recorded?,
@@ -98,10 +105,21 @@ impl Notary {
     /// It does not move the note on: a copy of a running node could then have a note from after its log.
     fn renew_note(&mut self, store: &Store) -> Result<(), StorageError> {
         let reach = store.log_facts.reach();
-        let is_sound = store.view.status().is_some_and(|status| !status.recovering);
-        if is_sound && !self.is_eager && reach != self.renewed_at {
+        if is_sound(store) && !self.is_eager && reach != self.renewed_at {
             self.noted.save(&store.disks.data, store.id)?;
             self.renewed_at = reach;
+        }
+        Ok(())
+    }
+
+    /// The log goes on in room that it already has, so a copy from a full disk grows old too.
+    fn mark_reach(&mut self, store: &Store) -> Result<(), StorageError> {
+        let reach = store.log_facts.reach();
+        let is_news = reach != self.renewed_at && reach != self.marked_at;
+        // What shows a copy stays until the copy has been adopted.
+        if is_news && is_sound(store) && !store.log_facts.may_be_old() {
+            reach.mark(&store.disks.data, store.id)?;
+            self.marked_at = reach;
         }
         Ok(())
     }
@@ -133,6 +151,10 @@ impl Notary {
         }
         Ok(())
     }
+}
+
+fn is_sound(store: &Store) -> bool {
+    store.view.status().is_some_and(|status| !status.recovering)
 }
 
 /// A copied log that has caught up is as good as its original.

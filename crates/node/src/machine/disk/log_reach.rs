@@ -12,9 +12,12 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 pub(crate) const FILE: &str = "log-reach";
 /// Holds the note's [change time](tidewater_storage::DiskFile::change_time), where it has one.
 pub(crate) const CHANGE_FILE: &str = "log-reach-changed";
+/// An empty file, which becomes a [`Mark`] while the disk has no room for a new note.
+const SPARE_FILE: &str = "log-reach-spare";
+const MARK_PREFIX: &str = "log-reach-at-";
 
 /// What a log never goes back on.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LogReach {
     pub(crate) term: Term,
     committed: LogIndex,
@@ -38,12 +41,34 @@ impl LogReach {
     /// The default, unless the data folder has a note of this incarnation.
     pub(crate) fn noted(data: &Arc<dyn Disk>, incarnation: NodeId) -> Result<Self, StorageError> {
         let [id, term, committed, tip, ..] = read_note(data)?;
-        let noted = (NodeId(id) == incarnation).then_some(Self {
+        let noted = (NodeId(id) == incarnation).then_some(Self::new(term, committed, tip));
+        let marks = Mark::all_of(data, incarnation)?;
+        let marked = match marks.iter().map(|mark| mark.reach).max() {
+            // A copy of a running node can have a mark from after its log.
+            Some(_) if is_note_copied(data, incarnation)? => None,
+            marked => marked,
+        };
+        Ok(noted.max(marked).unwrap_or_default())
+    }
+
+    fn new(term: u64, committed: u64, tip: u64) -> Self {
+        Self {
             term: Term(term),
             committed: LogIndex(committed),
             tip: LogIndex(tip),
-        });
-        Ok(noted.unwrap_or_default())
+        }
+    }
+
+    /// Stands in for [`save`](Self::save) on a full disk, since a new name takes no block or inode.
+    pub(crate) fn mark(
+        self,
+        data: &Arc<dyn Disk>,
+        incarnation: NodeId,
+    ) -> Result<(), StorageError> {
+        let (id, term, committed, tip) = (incarnation.0, self.term.0, self.committed.0, self.tip.0);
+        rename_spare(data, |Birthmark { inode, born }| {
+            format!("{MARK_PREFIX}{id:x}-{term:x}-{committed:x}-{tip:x}-{inode:x}-{born:x}")
+        })
     }
 
     /// Replaces the data folder's note.
@@ -57,10 +82,13 @@ impl LogReach {
             let fields = [incarnation.0, term, committed, tip, inode, born];
             fields.map(u64::to_le_bytes).concat()
         })?;
-        let changed = data.open(FILE)?.settle_change_time()?;
-        changed.map_or(Ok(()), |it| {
-            write_small_file(data, CHANGE_FILE, &it.to_le_bytes())
-        })
+        if let Some(changed) = data.open(FILE)?.settle_change_time()? {
+            write_small_file(data, CHANGE_FILE, &changed.to_le_bytes())?;
+        }
+        match rename_spare(data, |_| SPARE_FILE.into()) {
+            Err(StorageError::Full(_)) => Ok(()),
+            renamed => renamed,
+        }
     }
 
     /// Whether the log that this is a note of has gone back, if it now ends there.
@@ -68,6 +96,66 @@ impl LogReach {
         let lacks_tip = self.tip.0 > 0 && (last.term, last.index) < (self.term, self.tip);
         term < self.term || last.index < self.committed || (term == self.term && lacks_tip)
     }
+}
+
+/// A note that is all in the name of an empty file. A copy that is written over the folder leaves
+/// the newest name there, and can bring an older one back only as a new file.
+struct Mark {
+    reach: LogReach,
+    is_copy: bool,
+}
+
+impl Mark {
+    fn all_of(data: &Arc<dyn Disk>, incarnation: NodeId) -> Result<Vec<Self>, StorageError> {
+        let mut marks = Vec::new();
+        for name in data.list()? {
+            let fields = name.strip_prefix(MARK_PREFIX).and_then(|fields| {
+                let numbers = fields.split('-').map(|it| u64::from_str_radix(it, 16).ok());
+                numbers.collect::<Option<Vec<_>>>()
+            });
+            if let Some(&[id, term, committed, tip, inode, born]) = fields.as_deref()
+                && NodeId(id) == incarnation
+            {
+                let found = match data.open(&name) {
+                    Err(StorageError::NotFound(_)) => continue,
+                    file => file?.birthmark()?,
+                };
+                marks.push(Self {
+                    reach: LogReach::new(term, committed, tip),
+                    // A mount may change a bare inode number, and a rename ends the change time.
+                    is_copy: born != 0 && !found.matches(Birthmark { inode, born }),
+                });
+            }
+        }
+        Ok(marks)
+    }
+}
+
+pub(crate) fn is_spare_or_mark(name: &str) -> bool {
+    name == SPARE_FILE || name.starts_with(MARK_PREFIX)
+}
+
+/// Leaves one file of the spare and the marks, and names it by its birthmark.
+fn rename_spare(
+    data: &Arc<dyn Disk>,
+    name: impl FnOnce(Birthmark) -> String,
+) -> Result<(), StorageError> {
+    let mut names = data.list()?;
+    names.retain(|it| is_spare_or_mark(it));
+    let (old, file) = match names.pop() {
+        Some(old) => data.open(&old).map(|file| (old, file))?,
+        None => (SPARE_FILE.into(), data.create(SPARE_FILE)?),
+    };
+    let new = name(file.birthmark()?);
+    if old == new && names.is_empty() {
+        return Ok(());
+    }
+    if old != new {
+        data.rename(&old, &new)?;
+    }
+    names.retain(|it| *it != new);
+    names.iter().try_for_each(|it| data.remove(it))?;
+    data.sync_folder()
 }
 
 /// The incarnation, its [`LogReach`], and the birthmark of the file itself. Zeroes for what is missing.
@@ -101,6 +189,9 @@ pub(crate) fn is_note_copied(
     data: &Arc<dyn Disk>,
     incarnation: NodeId,
 ) -> Result<bool, StorageError> {
+    if (Mark::all_of(data, incarnation)?.iter()).any(|mark| mark.is_copy) {
+        return Ok(true);
+    }
     let [id, .., inode, _] = read_note(data)?;
     if inode == 0 {
         return is_note_blank(data);

@@ -210,7 +210,8 @@ fn log_files(disks: &Disks) -> Result<Vec<String>, StorageError> {
 
 fn cluster_files(disks: &Disks) -> Result<Vec<String>, StorageError> {
     let mut files = disks.data.list()?;
-    files.retain(|file| CLUSTER_FILES.contains(&file.as_str()));
+    files
+        .retain(|file| CLUSTER_FILES.contains(&file.as_str()) || log_reach::is_spare_or_mark(file));
     Ok(files)
 }
 
