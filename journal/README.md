@@ -520,6 +520,9 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [Lua's watches skipped changes where revisions stay long](bug-lua-skipped-changes.md)
 - [The old majority served before its successor's call arrived](bug-old-majority-before-the-call.md)
 - [More ways in which old copies passed for originals](bug-copies-that-passed-for-originals.md)
+- [A copy from a full disk passed for current (partly open)](bug-copy-from-a-full-disk.md)
+- [A live worker is passed over at once (open)](bug-live-worker-passed-over.md)
+- [Two volumes of one size pass for one disk (open)](bug-two-volumes-of-one-size.md)
 - [After a power cut, a bare majority waits (open, with a proof)](bug-bare-majority-waits.md)
 - [Two of three voters never committed if the leader was lost during a promotion](bug-leader-lost-in-a-promotion.md)
 - [After an old image had been started, a bare majority waited (partly open, with a proof)](bug-old-image-displaces-its-original.md)
