@@ -73,11 +73,6 @@ impl<T> Handshakes<T> {
         self.waiting
     }
 
-    /// The longest that an address has gone without a turn. One that floods the node alone gets many.
-    pub(crate) fn longest_wait(&self, now: Instant) -> Duration {
-        line::first(&self.addresses).map_or(Duration::ZERO, |first| first.age(now))
-    }
-
     pub(crate) fn tick(&mut self, passed: Duration, begun: u32) {
         let fading = self.tuning.fading(passed);
         self.recent *= fading;
@@ -164,19 +159,6 @@ mod tests {
         assert_eq!(first_served(30, TUNING.patience * 3 / 2), 60);
         assert_eq!(first_served(30, TUNING.patience * 2), 199);
         assert_eq!(first_served(3, TUNING.patience * 3 / 2), 199);
-    }
-
-    #[test]
-    fn only_a_flood_from_many_addresses_makes_one_wait() {
-        for (hosts, wait) in [(1, Duration::ZERO), (200, 2 * TUNING.patience)] {
-            let (mut handshakes, now) = (Handshakes::new(TUNING), Instant::now());
-            for number in 0..200 {
-                handshakes.join(host(number % hosts), (), now);
-            }
-            let later = now + 2 * TUNING.patience;
-            served(&mut handshakes, later);
-            assert_eq!(handshakes.longest_wait(later), wait);
-        }
     }
 
     #[test]

@@ -71,8 +71,6 @@ pub struct Gauges {
     pub waiting: usize,
     pub greeting_delay: Duration,
     pub handshakes_waiting: usize,
-    /// The longest that an address has waited for its turn to shake hands.
-    pub handshake_wait: Duration,
 }
 
 impl<C: Clone, D> Scheduler<C, D> {
@@ -184,7 +182,6 @@ impl<C: Clone, D> Scheduler<C, D> {
             waiting: self.starts.waiting(),
             greeting_delay: self.starts.greeting_delay(),
             handshakes_waiting: self.handshakes.waiting(),
-            handshake_wait: self.handshakes.longest_wait(now),
         }
     }
 }

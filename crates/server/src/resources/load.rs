@@ -12,10 +12,6 @@ use crate::gauge::Gauge;
 pub(crate) const BEAT: Duration = Duration::from_millis(50);
 /// With this many clients starting or in line, a fleet is coming up.
 const CROWD: usize = 32;
-/// An address that has waited this long for a handshake is being passed over.
-const PASSED_OVER_AFTER: Duration = Duration::from_millis(1500);
-/// In a flood its client is disconnected after this long and dials again, so it waits at least as long.
-const WAIT_OF_THE_PASSED_OVER: Duration = Duration::from_secs(2);
 /// A lease's holder counts as a client for its TTL, but for at most this many seconds.
 const HOLDER_MEMORY_S: i64 = 60;
 
@@ -101,13 +97,6 @@ impl Load {
         Duration::from_millis(lags.max().unwrap_or(0))
     }
 
-    /// How long a session may be waiting for its handshake. Strangers can make that line as long as
-    /// they like, so it never counts for more than the least at which the lease clock slows.
-    pub fn lag_of_handshakes(&self) -> Duration {
-        let mut waits = (self.shards.iter()).map(|shard| shard.flow.lock().handshake_wait);
-        WAIT_OF_THE_PASSED_OVER * u32::from(waits.any(|wait| wait >= PASSED_OVER_AFTER))
-    }
-
     pub fn is_crowded(&self) -> bool {
         let shards = self.shards.iter().map(|shard| *shard.flow.lock());
         let clients = shards.map(|flow| flow.starting + flow.waiting + flow.handshakes_waiting);
@@ -141,15 +130,6 @@ impl Load {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn handshakes_count_as_lag_once_some_are_passed_over_and_only_so_far() {
-        let load = Load::new(2);
-        for (wait_ms, lag_s) in [(1000, 0), (1900, 2), (9000, 2), (0, 0)] {
-            load.shards[1].flow.lock().handshake_wait = Duration::from_millis(wait_ms);
-            assert_eq!(load.lag_of_handshakes(), Duration::from_secs(lag_s));
-        }
-    }
 
     #[test]
     fn holders_are_expected_until_the_last_ttl_ends_and_for_a_minute_at_most() {

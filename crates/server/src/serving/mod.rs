@@ -83,9 +83,7 @@ async fn report_load(server: Arc<Server>) {
         let sent = server.load.sum(|shard| &shard.bytes_sent);
         (server.node).report_sent(sent - std::mem::replace(&mut reported, sent));
         let has_clients = server.connection_limit.taken() > 0 || server.load.expects_holders();
-        let lag = (server.load.lag())
-            .max(server.load.lag_of_handshakes())
-            .max(server.passwords.lag(std::time::Instant::now()));
+        let lag = (server.load.lag()).max(server.passwords.lag(std::time::Instant::now()));
         server.node.report_front_end(lag, has_clients);
         server.node.report_crowd(server.load.is_crowded());
     }
