@@ -71,10 +71,8 @@ Both scripts had stopped measuring this. Since a lease without keys is closed to
 
 **Cause.** The lease clock knew nothing of the line for handshakes.
 
-**Fix.** While some address has had no turn for 1.5 s, the node counts as 2 s behind. The same clients then lost none, though the last took 12 s. It never counts as more, since strangers can make that line as long as they like. A flood from one address does not count, since it keeps nobody else waiting.
+**Tried.** While some address had had no turn for 1.5 s, the node counted as 2 s behind. The same clients then lost none, though the last took 12 s.
 
-**Cost.** A dead lease of 8 s lasted 33 s in that flood. So strangers at many addresses who fill most nodes' CPUs can make locks pass on four times later. On fewer nodes they spend the budget for grace, and a replica that they flood counts as slow. A crowd of real clients does the same while its handshakes wait that long.
+**Why it was undone.** A tester's script (`0.4/fix17-2`) sent one node 700 ClientHellos a second from many addresses, without a certificate. A dead lease of 8 s then lasted 32.7 s in both runs, against 8.3 s before, while reads on an open connection took at most 0.1 s. That breaks the bound of 13.3 s, at the will of strangers, and whether or not any session has to dial. A node cannot tell who waits until the handshake is done.
 
-**What is left.** A wait of over about three TTLs, or a flood of only the nodes that a client knows, still costs sessions.
-
-**Tests:** `only_a_flood_from_many_addresses_makes_one_wait` and `handshakes_count_as_lag_once_some_are_passed_over_and_only_so_far`.
+**The bug is open.** `tests/known-bugs/handshake_flood.py` shows the wait.

@@ -35,3 +35,9 @@ If every link is that slow, but lets the whole padding pass as a burst, the lead
 **What is left.** The padding's time includes round trips, so followers that are far apart cannot show that they are faster. At 10 Mbit/s it must pass in about 30 ms. An uplink of over 25 Mbit/s is taken for sound, and most followers must run this build.
 
 **Tests.** `stories/slow_uplinks.rs`. `a_leader_whose_uplink_alone_is_slow_gives_way_once` fails without the fix, and `…_to_followers_that_are_far_apart` is expected to fail.
+
+## The fix moves the lead between equally slow links (0.4/fix17-4, open)
+
+**Found by** a tester of the fix. Three voters each had 8 Mbit/s with bursts of 128 KiB, and writes filled the leader's link. One or two elections followed in 7 of 9 runs of 45 to 100 s, against 0 of 9 before the fix and 0 of 1 with 0.4.0. Bursts of 4 or 32 KiB, or a lighter load, brought none. At 2 Mbit/s, and now and then with five voters, the build before elects too.
+
+The likely cause is the cost above: an idle follower's bucket passes all 64 KiB of padding at once. No fix was tried. `tests/known-bugs/load/equal_slow_links_move_the_lead.py` shows it.

@@ -22,4 +22,6 @@ Some file systems give the time of the last write as the change time, and `cp -a
 
 **Left.** `chown -R` and `chmod -R` change the time, so a reboot after one still waits: a copy looks just the same. So does a power cut between the note and its second file, a file system without true change times, and a folder that this version has yet to run on. A node warns as it starts on such a file system. `tests/known-bugs/core/reboot_passes_for_a_copy.py` shows the first.
 
+A tester of the fix (`0.4/fix17-5`) found that a hard link changes the time too. So after `cp -al` of the folder and a reboot, the original waits, as in both runs. 0.4.0 serves. No fix was tried. The same script shows it with `hardlink`.
+
 **Tests.** `new_inode_numbers_do_not_make_a_copy_of_an_original_or_hide_a_copy` fails without the fix. Also `a_change_time_counts_only_apart_from_the_last_write_and_outlasts_reading`.

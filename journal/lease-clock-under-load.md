@@ -152,4 +152,4 @@ The runway watches only apply. The client thread has a lower priority, so its sh
 
 The last row passes, and was not kept. Its stop is free for a single lagging node, which breaks P7's bound. And a window of a sixteenth holds up every healthy mass expiry: a quarter already cost 0.19 s above. Not tried: a window that starts small and doubles while the leader's own front end keeps up.
 
-`voters_too_small_for_the_others_clients.py` did not show in the one run before these changes, so nothing was learnt of it. Its cause, a long line for handshakes, [now slows the clock](bug-floods-of-handshakes-and-logins.md#sessions-that-wait-for-a-handshake-04m22). `0.4/J10` and `0.4/J21` were not run again.
+`voters_too_small_for_the_others_clients.py` did not show in the one run before these changes, so nothing was learnt of it. Its cause is a long line for handshakes, and [an attempt at that was undone](bug-floods-of-handshakes-and-logins.md#sessions-that-wait-for-a-handshake-04m22). `0.4/J10` and `0.4/J21` were not run again.

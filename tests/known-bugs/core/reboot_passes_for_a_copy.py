@@ -1,10 +1,12 @@
 """A node's file system numbers its inodes anew at each mount, as libfuse does by default.
 
 It should serve after a clean stop, a `chmod -R` and a reboot. Control: no `chmod`.
+With `hardlink`, a `cp -al` of its folder takes the place of the `chmod`.
 Needs root, and Debian's unionfs-fuse.
 """
 
 import signal
+import sys
 
 import rig
 
@@ -25,7 +27,10 @@ rig.found([node])
 node.put("key")
 node.stop(signal.SIGTERM).reboot()
 if not rig.CONTROL:
-    rig.run("chmod", "-R", "g+r", node.data)
+    if "hardlink" in sys.argv:
+        rig.run("cp", "-al", node.data, top / "links")
+    else:
+        rig.run("chmod", "-R", "g+r", node.data)
 assert rig.until(lambda: rig.run("umount", top, check=False).returncode == 0)
 mount()
 commits = node.start().commits(20)
