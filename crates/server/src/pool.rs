@@ -77,6 +77,15 @@ impl Pool {
         receiver
     }
 
+    /// Gives the job that has waited longest the best rank.
+    pub fn promote_oldest(&self) {
+        let jobs = &mut self.shared.queue().jobs;
+        let oldest = jobs.keys().min_by_key(|(_, accepted)| accepted).copied();
+        if let Some(((_, accepted), job)) = oldest.and_then(|place| jobs.remove_entry(&place)) {
+            jobs.insert((Rank::default(), accepted), job);
+        }
+    }
+
     /// The rank of the job that runs next.
     pub fn first_rank(&self) -> Option<Rank> {
         let queue = self.shared.queue();

@@ -45,6 +45,8 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 
 /// How long the wait of one right password stands for those behind it.
 const WAIT_COUNTS_FOR: Duration = Duration::from_secs(1);
+/// While right passwords keep coming, the oldest check goes first this often.
+const PROMOTION_PERIOD: Duration = Duration::from_millis(300);
 
 const TOO_LONG: Status = Status::constant(
     Code::InvalidArgument,
@@ -70,8 +72,9 @@ struct Memory {
     by_host: HashMap<IpAddr, u32>,
     by_connection: HashMap<SocketAddr, u32>,
     counting_since: Instant,
-    /// When a check last found a right password, and how long after its first attempt it got a thread.
-    last_right: Option<(Instant, Duration)>,
+    /// When checks lately found a right password, and how long after its first attempt each got a thread.
+    lately_right: Vec<(Instant, Duration)>,
+    promoted: Instant,
 }
 
 enum Lookup {
@@ -88,7 +91,8 @@ impl Passwords {
             by_host: HashMap::new(),
             by_connection: HashMap::new(),
             counting_since: Instant::now(),
-            last_right: None,
+            lately_right: Vec::new(),
+            promoted: Instant::now(),
         };
         let cores = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
         Ok(Self {
@@ -134,9 +138,12 @@ impl Passwords {
     ///
     /// Guesses cannot keep this up, since a right password is checked only once.
     pub fn lag(&self, now: Instant) -> Duration {
-        let last_right = self.memory.lock().last_right;
-        let recent = last_right.filter(|(at, _)| now < *at + WAIT_COUNTS_FOR && self.queued() > 0);
-        recent.map_or(Duration::ZERO, |(_, waited)| waited)
+        if self.queued() == 0 {
+            return Duration::ZERO;
+        }
+        let memory = self.memory.lock();
+        let recent = (memory.lately_right.iter()).filter(|(at, _)| now < *at + WAIT_COUNTS_FOR);
+        recent.map(|&(_, waited)| waited).max().unwrap_or_default()
     }
 
     fn look_up_or_start(&self, hash: &[u8], password: &[u8], from: SocketAddr) -> Lookup {
@@ -153,6 +160,13 @@ impl Passwords {
             return Lookup::Running(check);
         }
         let asked = earlier.map_or_else(Instant::now, |&(_, asked)| asked);
+        // The wait of those who are overtaken can count only once one of them is known to be right.
+        // Each promotion takes a right password, so guesses earn none.
+        let due = memory.promoted + PROMOTION_PERIOD;
+        if memory.lately_right.last().is_some_and(|&(at, _)| at >= due) {
+            memory.promoted = Instant::now();
+            self.pool.promote_oldest();
+        }
 
         let (hash, password) = (Bytes::copy_from_slice(hash), password.to_vec());
         let shared_memory = Arc::clone(&self.memory);
@@ -163,7 +177,9 @@ impl Passwords {
             let mut memory = shared_memory.lock();
             memory.remember(hash, fingerprint, right);
             if right {
-                memory.last_right = Some((Instant::now(), waited));
+                let now = Instant::now();
+                (memory.lately_right).retain(|&(at, _)| now < at + WAIT_COUNTS_FOR);
+                memory.lately_right.push((now, waited));
             }
             right
         };
@@ -297,7 +313,7 @@ mod tests {
         };
         let impatient = passwords.hash("right".into(), 4).await.unwrap();
         let prompt = passwords.hash("right".into(), 4).await.unwrap();
-        let waited = || passwords.memory.lock().last_right.unwrap().1;
+        let waited = || passwords.memory.lock().lately_right.last().unwrap().1;
         let (release, released) = std::sync::mpsc::channel::<()>();
         let _ahead = passwords.pool.submit(Rank(0), move || released.recv());
         drop(passwords.look_up_or_start(&impatient, b"right", FROM));
@@ -311,6 +327,58 @@ mod tests {
         let asked = Instant::now();
         assert_eq!(passwords.verify(&prompt, "right", FROM).await, Ok(true));
         assert!(waited() <= asked.elapsed());
+    }
+
+    #[tokio::test]
+    async fn prompt_logins_do_not_hide_the_wait_of_a_right_password_that_they_overtake() {
+        for (password, counts) in [("right", true), ("wrong", false)] {
+            let passwords = Passwords {
+                pool: Pool::start("test", 1, MAX_QUEUED).unwrap(),
+                ..Passwords::start().unwrap()
+            };
+            let start = |password: &str, host: u8| {
+                let hash = bcrypt::hash("right", 4).unwrap();
+                let from = SocketAddr::from(([192, 0, 2, host], 1));
+                match passwords.look_up_or_start(hash.as_bytes(), password.as_bytes(), from) {
+                    Lookup::Running(check) => check,
+                    Lookup::Known(_) => unreachable!("each hash has its own salt"),
+                }
+            };
+            let block = |rank| {
+                let (release, released) = std::sync::mpsc::channel::<()>();
+                let (began, has_begun) = oneshot::channel();
+                let job = move || (began.send(()), released.recv());
+                ((release, passwords.pool.submit(Rank(rank), job)), has_begun)
+            };
+            let (ahead, _) = block(0);
+            // Its host has made many attempts, so it ranks behind the newcomers and these blocks.
+            let crowded = IpAddr::from([192, 0, 2, 1]);
+            (passwords.memory.lock().by_host).insert(crowded, MAX_HOST_PENALTY);
+            let overtaken = start(password, 1);
+            let asked = Instant::now();
+            let (between, is_between) = block(3);
+            let _behind = [4, 4].map(block);
+            tokio::time::sleep(PROMOTION_PERIOD).await;
+
+            let newcomers_came = Instant::now();
+            let first = start("right", 2);
+            drop(ahead);
+            assert_eq!(first.await, Ok(true));
+            is_between.await.unwrap();
+            let second = start("right", 3);
+            let released = Instant::now();
+            drop(between);
+            assert_eq!(second.await, Ok(true));
+
+            assert_eq!(overtaken.now_or_never(), Some(Ok(counts)));
+            let (lag, memory) = (passwords.lag(released), passwords.memory.lock());
+            if counts {
+                // Unless this machine was so slow that the wait had lapsed before the next check.
+                assert!(lag >= released - asked || released.elapsed() >= WAIT_COUNTS_FOR);
+            } else {
+                assert!(lag <= memory.lately_right.last().unwrap().0 - newcomers_came);
+            }
+        }
     }
 
     #[test]
