@@ -51,6 +51,22 @@ started, or something cheaper to guess at would have to be on its disk. A queue 
 
 Both scripts had stopped measuring this. Since a lease without keys is closed to other tenants, their users could not renew root's leases at all. They were given the root role for these runs.
 
+## Logins that are overtaken (0.4/fix17-1)
+
+**Found by** a tester of the fix above. 0.4.0 has it too. The first version of that fix, which failed, did not.
+
+**How it showed.** After a restart, 30 holders on one host logged in, while 400 users on hosts of their own did so three at a time. The holders waited 29 to 37 s, and 29 lost their leases of 8 s.
+
+**Cause.** The lag was the wait of the last right password. The queue goes by rank, so prompt newcomers hid the wait of those that they overtook.
+
+**Fix.** The age of a waiting check cannot count, since it may be a guess. So the oldest check goes first, at most once in 300 ms and once for each right password. The lag is the longest wait of the last second's right passwords. The holders then waited up to 10 s and lost nothing, in both runs. The impatient users lost nothing either, and a dead lease of 8 s lasted 8.2 s in the brisk stream.
+
+**Cost.** While right passwords keep coming, up to about three guesses a second can go ahead of them.
+
+**What is left.** If the oldest checks are guesses or have been given up, the wait of right ones behind them stays hidden.
+
+**Test:** `prompt_logins_do_not_hide_the_wait_of_a_right_password_that_they_overtake`.
+
 ## A queue of over four TTLs (0.4/M22)
 
 **How it showed.** 800 users took 60 s to log in on one thread, and 432 lost their leases of 8 s.

@@ -36,4 +36,4 @@ The rule is the node's, so it serves every library, and the released ones.
 
 **Test:** `TestSlowNodeAdmitsTheSessionsThatItSentAwayAndThatComeBack`.
 
-**What is left.** That fixes only a part. A tester (`0.4/fix17-3`) raised the script's delay from 0.15 to 0.22 s, so that renewals took 0.8 to 1.0 s. Then 19 to 32 of 100 holders lost their locks in three runs, against 90 with 0.4.0. At 0.3 and 0.4 s, 3 to 8 did. Holders that know only that node lost none, so it probably follows from being sent away. It was not traced, and no fix was tried. The Go test checks only the admission. `tests/known-bugs/holders_reach_only_a_slow_node.py` shows the loss.
+**What is left.** That fixes only a part. A tester (`0.4/fix17-3`) raised the script's delay from 0.15 to 0.22 s, so that renewals took 0.8 to 1.0 s. Then 19 to 32 of 100 holders lost their locks in three runs, against 90 with 0.4.0. At 0.3 and 0.4 s, 3 to 8 did. Later runs at 0.22 s on a busier machine lost 0, 57 and 73. Holders that know only that node lost none, so it probably follows from being sent away. It was not traced, and no fix was tried. The Go test checks only the admission. `tests/known-bugs/holders_reach_only_a_slow_node.py` shows the loss.
