@@ -218,6 +218,10 @@ func TestWatchersThatReadNothingMakeWayForOneThatDoes(t *testing.T) {
 		for _, prefix := range prefixes {
 			r.watchJSON(web, prefix)
 		}
+		for r.metric("tidewater_client_memory_bytes") <= 100<<20 {
+			r.must(r.ctx.Err())
+			time.Sleep(poll)
+		}
 	}), int64(mostGrowth))
 	require.Greater(t, r.metric("tidewater_client_memory_bytes"), 100<<20)
 	r.putShortValues(client, "read/")
