@@ -18,7 +18,7 @@ use tidewater_wire::{ClusterId, NodeId, Url, planted::Bug};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
+    time::{Instant, timeout, timeout_at},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -28,7 +28,7 @@ use super::{
     compatibility::{self, Format1Filter},
     frame, same_user,
 };
-use crate::PeerTls;
+use crate::{PeerTls, machine::takeover::Unwelcomed};
 
 /// Raised when two versions can no longer understand each other.
 const PROTOCOL_VERSION: u32 = 1;
@@ -207,7 +207,8 @@ impl Credentials {
         let socket =
             tidewater_dial::connect(url.bare_host(), url.port, None, CONNECT_TIMEOUT).await?;
         let address = socket.peer_addr()?;
-        timeout(GREETING_TIMEOUT, async {
+        let (deadline, mut is_secured) = (Instant::now() + GREETING_TIMEOUT, false);
+        let greeted = timeout_at(deadline, async {
             // The membership may still have the plain URLs of the time before certificates.
             let mut stream = if url.tls || self.tls.is_some() {
                 let name =
@@ -217,6 +218,7 @@ impl Credentials {
             } else {
                 Stream::Plain(socket)
             };
+            is_secured = matches!(stream, Stream::Tls(_));
             let hello = Hello {
                 version: PROTOCOL_VERSION,
                 cluster: self.cluster.0,
@@ -247,8 +249,18 @@ impl Credentials {
             self.check_bar(&stream, lane).map_err(refused)?;
             self.check_format(&hello, welcome.names).map_err(refused)?;
             Ok(self.connection(stream, welcome.id, welcome.names, lane))
-        })
-        .await?
+        });
+        match greeted.await.unwrap_or_else(|late| Err(late.into())) {
+            // The listener hangs up at a limit of its own, which may be noticed first.
+            Err(error)
+                if is_secured
+                    && Instant::now() >= deadline
+                    && error.kind() != io::ErrorKind::PermissionDenied =>
+            {
+                Err(io::Error::new(error.kind(), Unwelcomed))
+            }
+            outcome => outcome,
+        }
     }
 
     pub async fn accept(&self, socket: TcpStream, secure: bool) -> io::Result<Connection> {

@@ -3,6 +3,7 @@
 use std::{
     io::{self, Write},
     net::TcpStream,
+    pin::Pin,
     sync::Arc,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -136,6 +137,18 @@ async fn a_certificate_that_is_not_a_peers_gets_no_data() {
 
 #[tokio::test]
 async fn no_takeover_runs_beside_a_voter_that_refuses_the_callers_address() {
+    assert_no_takeover_beside_a_voter_that(|| Box::pin(async { Err("not a peer".to_owned()) }))
+        .await;
+}
+
+#[tokio::test]
+async fn no_takeover_runs_beside_a_voter_whose_name_server_is_silent() {
+    assert_no_takeover_beside_a_voter_that(|| Box::pin(std::future::pending())).await;
+}
+
+type Admission = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
+
+async fn assert_no_takeover_beside_a_voter_that(admits: fn() -> Admission) {
     let tls = shared_certificate();
     let mut cluster = Cluster::start_with(1, |config| secure(config, &tls)).await;
     put(cluster.node(0), "key").await;
@@ -144,7 +157,7 @@ async fn no_takeover_runs_beside_a_voter_that_refuses_the_callers_address() {
     let voter = &mut cluster.members[0];
     voter.stop().await;
     voter.config.peer_tls = Some(PeerTls {
-        admits: Arc::new(|_, _| Box::pin(async { Err("not a peer".to_owned()) })),
+        admits: Arc::new(move |_, _| admits()),
         ..tls.clone()
     });
     voter.start();

@@ -45,6 +45,6 @@ pub use fencing::Fence;
 pub(crate) use lending::Loan;
 pub use record::{Plan, Survivor};
 pub(crate) use record::{TakeoverCall, has_record};
-pub use sighting::Sighting;
+pub use sighting::{Sighting, Unwelcomed};
 pub use survivor::{Duty, PledgedNode, config_after_takeover};
 pub use waiting_copy::WaitingCopy;

@@ -4,9 +4,18 @@ use std::io;
 
 use crate::machine::Description;
 
+/// Why a dial failed that had got through the TLS handshake. A dead or paused node does not get that far.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it finished the TLS handshake, but did not answer the greeting in time; its name server may be \
+     silent about a name in the caller's certificate"
+)]
+pub struct Unwelcomed;
+
 pub enum Sighting {
     Answered(Box<Description>),
-    /// A TLS handshake failed, or a greeting was refused, for this reason. So a process runs there.
+    /// A TLS handshake failed, or a greeting was refused or [left unanswered](Unwelcomed), for this
+    /// reason. So a process runs there.
     Rejected(String),
     Silent,
 }
@@ -20,6 +29,9 @@ impl From<io::Result<Description>> for Sighting {
                 if matches!(error.kind(), InvalidData | PermissionDenied)
                     && error.raw_os_error().is_none() =>
             {
+                Self::Rejected(error.to_string())
+            }
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<Unwelcomed>()) => {
                 Self::Rejected(error.to_string())
             }
             Err(_) => Self::Silent,
