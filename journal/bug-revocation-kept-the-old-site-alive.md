@@ -21,3 +21,5 @@ Skipping only the revocation list was weighed. It leaves those other cases.
 **A clone stopped production (`0.4/fix16-2`),** which the fix had brought about. A takeover with only `--lost-members-stopped` is taken for a rehearsal if an old member says that the founder's original runs. A clone that did not trust production did not believe that, and kept calling until the original restarted. Now only a takeover or restore with `--no-rehearsal` calls nodes that it does not trust. The other has the operator's word that they cannot start, and logs a failed handshake. The unit test is `a_takeover_may_be_a_rehearsal_unless_it_is_declared_real`; only the find's script shows the whole case.
 
 **A takeover ran beside a serving majority (`0.4/fix16-1`),** as it did in 0.4.0. A node that refused a certificate for not naming the caller's address just hung up, which passed for silence. It now sends its reason, so the command refuses, and a successor logs it. A lost member of 0.4.0 still hangs up. `no_takeover_runs_beside_a_voter_that_refuses_the_callers_address` is the test.
+
+Two remainders have files of their own: [a silent name server](bug-silent-name-server-passed-for-a-dead-voter.md), and [a takeover that 0.4.0 made](bug-older-successor-spares-untrusted-members.md).

@@ -166,13 +166,16 @@ pub(super) fn open_and_fence(shared: &Shared) -> Result<(), Fatal> {
             opened.map(|mut call| fence.announce(&shared.store, &mut *call, is_trusted))
         };
         let mut outcome = announce(&caller, true);
-        if tls.is_some()
-            && !fence.may_be_a_rehearsal()
-            && outcome.as_ref().is_err_and(is_turned_away)
-        {
-            outcome = announce(&unverified, false);
-            if !url.tls && outcome.as_ref().is_err_and(is_turned_away) {
-                outcome = announce(&plain, false).or(outcome);
+        if tls.is_some() && outcome.as_ref().is_err_and(is_turned_away) {
+            if !fence.may_be_a_rehearsal() {
+                outcome = announce(&unverified, false);
+                if !url.tls && outcome.as_ref().is_err_and(is_turned_away) {
+                    outcome = announce(&plain, false).or(outcome);
+                }
+            } else if !url.tls && plain.open_on(&runtime, &url, None).is_ok() {
+                // It is told nothing, but its hanging up must not pass for silence.
+                let kind = io::ErrorKind::PermissionDenied;
+                outcome = Err(io::Error::new(kind, "it has no peer TLS"));
             }
         }
         if let Err(error) = outcome
