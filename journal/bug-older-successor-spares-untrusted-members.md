@@ -11,7 +11,7 @@
 1. Two of three voters are lost. The third takes over on 0.4.0, is upgraded, and is given peer TLS. The two return.
 2. The whole cluster is cloned at the same addresses, and the clones serve. The same steps are taken on them. Then the third clone reaches production while its own original is down.
 
-The plan of 0.4.0 has two marks. `is_rehearsal` needs a flag that neither run was given, and `may_be_copy` is false for any node that has served where it runs. So the successor's folder holds the same in both histories. The two callees hold the same too, and in both they cannot reach the founder's original. Whatever stops them in the first history stops production in the second. Waiting does not help, since the original may stay down for any time. Believing an untrusted answer does not either, since that answer is the same in both. Revocation in place of peer TLS changes nothing in this. Only a new statement by the operator could tell the two apart.
+The plan of 0.4.0 has two marks. `is_rehearsal` needs `--rehearsal`, which neither run was given, and `may_be_copy` is false for any node that has served where it runs. So the successor's folder holds the same in both histories. The two callees hold the same too, and in both they cannot reach the founder's original. Whatever stops them in the first history stops production in the second. Waiting does not help, since the original may stay down for any time. Believing an untrusted answer does not either, since that answer is the same in both. Revocation in place of peer TLS changes nothing in this. Only a new statement by the operator could tell the two apart.
 
 The second history was run on real processes, once with each build:
 
