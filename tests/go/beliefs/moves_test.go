@@ -84,7 +84,6 @@ func TestRuleOfMoves(t *testing.T) {
 			require.NoError(t, os.WriteFile(hosts+".new", []byte(strings.Join(append(addresses, ""), " store.test\n")), 0o600))
 			require.NoError(t, os.Rename(hosts+".new", hosts))
 		}
-		// A client rightly uses its last addresses if a look-up takes over a second, as in a stall.
 		for range 3 {
 			other.Kill()
 			name(ownHost, otherHost)
@@ -93,11 +92,19 @@ func TestRuleOfMoves(t *testing.T) {
 			name(ownHost)
 			time.Sleep(6 * time.Second)
 			require.NoError(t, errors.Join(other.Start(), other.WaitReady(s.ctx)))
+			killed := time.Now()
 			own.Kill()
-			outcome := s.member.ask("get")
-			if s.member.kill(); outcome == "failed" {
+			if s.member.ask("get") == "failed" {
+				// Nothing but the name kept it from the other cluster.
+				name(otherHost)
+				s.until("it follows the name", func() bool { return s.member.ask("get") == "done" })
 				return
 			}
+			// A client rightly uses its last addresses once it has waited a second, as in a stall.
+			waited := time.Since(killed)
+			require.GreaterOrEqual(t, waited, time.Second, "another cluster answered its read at once")
+			t.Log("another cluster answered after", waited)
+			s.member.kill()
 			require.NoError(t, errors.Join(own.Start(), own.WaitReady(s.ctx)))
 		}
 		require.Fail(t, "another cluster answered its read")
