@@ -6,7 +6,7 @@
 
 | Lead | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
-| A try straight after `lead` | Python refused a free lock in 6 of 500 rounds. With the deletion delayed, all four did | `lead` returned as the deletion of its key began. Python waited only if the work had returned | If the work ends while it leads, `lead` waits for the deletion, for a TTL at most. In Python, after an error, the session's next try waits instead | `try after resigning` |
+| A try straight after `lead` | Python refused a free lock in 6 of 500 rounds. With the deletion delayed, all four did | `lead` returned as the deletion of its key began. Python waited only if the work had returned | If the work ends while it leads, `lead` waits for the deletion, for a TTL at most. In asyncio, after an error, it waits 1 s and the session's next try waits for the rest | `try after resigning` |
 | A name server's outage and a rolling restart | Rust, Go and `register` lost their sessions, whether the server failed or was silent. Java and Python kept theirs | Each dial needed a new answer | They dial the address that they were on if the look-up fails for a time, or takes over 1 s. A denial of the name makes them forget it | `only_the_address_in_use_outlasts_its_name_server`, and its namesake in Go |
 | A plain Rust watch on a former cluster | A proxy sent the client's put to a new cluster, and its watch said nothing for a minute. Go's ended | Nothing compared the two | A connection is left when its replies name a second cluster, so its watches resume and find out | `watch on a former cluster` |
 | An error of Python work that `stop=` has stopped | `assign` returned `None` after a failed save | The cancellation came before the error | The blocking `assign` raises the error, and asyncio's logs it. Java raises it or the interrupt, and Go says that it ignores the result | `test_assign_raises_a_failure_of_work_that_it_has_stopped` |
@@ -21,6 +21,8 @@ In asyncio, the error of stopping work swallowed the cancellation of `assign`, a
 
 **Java and Python dialled old addresses too,** even with a sound name server: they moved first, and looked the name up meanwhile. One Java client of four then registered in the other cluster. A move now waits up to 1 s for a look-up if the last is over 5 s old (`address that its name has left`).
 After that second they still use any old address, which is open (0.4/fix15-1). Dialling only the address in use, as Rust and Go do, costs sessions instead (0.4/fix15-4). Checking the cluster's id at a recalled address should cure both, and was not tried.
+
+Later tests found [more in Python's ends of work](bug-pythons-ends-of-work.md) and [in the look-ups](bug-redial-without-a-look-up.md).
 
 **Left.** With a TTL of 3 s, a lost login still cost a Python session in 2 of 3 rounds. A `lead` that is cancelled still resigns in the background. A Rust client that only watches never meets the new cluster, so it follows the former for as long as the proxy keeps it there.
 

@@ -21,7 +21,7 @@ from ._store import Password
 from ._threads import WorkThreads
 from ._tls import Tls
 from ._views import Snapshot
-from ._worker import GATHER
+from ._worker import GATHER, Assignment
 from .errors import Closed, Stopped
 
 log = logging.getLogger("tidewater")
@@ -267,18 +267,26 @@ class Session:
                 return None if stop and stop.is_set() else grant
             return None
 
+        def resign() -> None:
+            with suppress(Stopped, Closed):
+                loop.run(candidacies[0].resign, stop)
+
         # As in `_block`, no signal can keep the place from being given up.
         stint = Stint(inner, stand_down)
         try:
             loop.call(lambda: candidacies.append(inner._stand(name, value)))
             stint.begin()
             while grant := next_tenure():
-                with grant._excusing_its_end():
-                    work(Grant(loop, grant))
+                try:
+                    with grant._excusing_its_end():
+                        work(Grant(loop, grant))
+                except Exception:
+                    # The caller's next try must not find this key ahead.
+                    if grant.is_held():
+                        resign()
+                    raise
                 if grant._ends_leading():
-                    with suppress(Stopped, Closed):
-                        loop.run(candidacies[0].resign, stop)
-                    return
+                    return resign()
         finally:
             try:
                 loop.clean_up(stint.end)
@@ -311,9 +319,10 @@ class Session:
             async def on_thread(number: int, grant: aio.Grant) -> None:
                 await threads.run(lambda stopping: work(number, _Partition(loop, grant), stopping))
 
-            loop.run(
-                lambda: inner.assign(name, partitions, on_thread, value=value, gather=gather), stop
+            assignment = Assignment(
+                name, partitions, on_thread, value, gather, raises_failure_if_cancelled=True
             )
+            loop.run(lambda: inner._assign(assignment), stop)
 
     def deregister(self, *, timeout: float | None = TIMEOUT) -> None:
         """Deletes the keys, so that no new work is sent here. Views and locks go on."""

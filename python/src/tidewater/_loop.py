@@ -14,8 +14,8 @@ from typing import Any, Generic, TypeVar
 
 from ._errands import Errands
 from ._starvation import Starvation
-from ._waiting import Tasks
-from .errors import Closed, Stopped
+from ._waiting import Tasks, log
+from .errors import Closed, Stopped, TidewaterError
 
 T = TypeVar("T")
 # Seconds between two looks at a caller's stop event.
@@ -62,6 +62,8 @@ class _Job(Generic[T]):
         self.cancel()
         if self._undo and self.results:
             asyncio.ensure_future(self._undo(self.results.pop()))
+        if self.errors and not isinstance(error := self.errors.pop(), TidewaterError):
+            log.error("an interrupted call failed", exc_info=error)
 
     def _finish(self, task: asyncio.Future[T]) -> None:
         # Freeing a task runs code that would swallow a Ctrl-C, so the caller's thread must not.

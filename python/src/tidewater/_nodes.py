@@ -20,7 +20,7 @@ SUSPECT_AFTER, KNOCK_WAIT = 0.2, 0.05
 SEARCH_COUNTS = 10
 # Seconds for which an idle connection is used again. A proxy may close an older one under a write.
 LONGEST_IDLE = 20
-# Seconds after which a move waits for a new look-up, and the longest that it waits.
+# Seconds after which a dial waits for a new look-up, and the longest that it waits.
 ADDRESSES_LAST, LOOK_UP_WAIT = 5, 1
 # Calls in flight to a node, besides urgent ones. Each takes a connection.
 MOST_CALLS = 8
@@ -62,12 +62,17 @@ class Node:
     def __str__(self) -> str:
         return f"{self.address} port {self.endpoint.port}"
 
-    async def connect(self) -> Connection:
+    def has_connection(self) -> bool:
         while self.idle:
-            connection, used = self.idle.pop()
+            connection, used = self.idle[-1]
             if connection.is_reusable() and now() < used + LONGEST_IDLE:
-                return connection
-            connection.close()
+                return True
+            self.idle.pop()[0].close()
+        return False
+
+    async def connect(self) -> Connection:
+        if self.has_connection():
+            return self.idle.pop()[0]
         tls = self.endpoint.tls.context() if self.endpoint.tls else None
         async with self.until_silent.block():
             return await Connection.open(self.address, self.endpoint.port, self.endpoint.host, tls)
@@ -122,14 +127,22 @@ class Nodes:
         self._tasks = Tasks()
         self._resolved_at = self._searches_count_until = 0.0
         self._search: asyncio.Task[None] | None = None
-        self._resolving: asyncio.Task[None] | None = None
+        # By name, the look-ups that a dial waits for.
+        self._resolving: dict[str, asyncio.Task[None]] = {}
 
     async def current(self) -> Node:
         if not self._order:
             await self._resolve()
-        if self._resolving and not self._resolving.done():
-            await asyncio.wait([self._resolving], timeout=self._resolved_at + LOOK_UP_WAIT - now())
-        return self._order[0]
+        # Another cluster may have an old address by now.
+        while (node := self._order[0]).address != node.endpoint.host and not node.has_connection():
+            if now() > self._resolved_at + ADDRESSES_LAST:
+                self._begin_look_ups()
+            look_up = self._resolving.get(node.endpoint.host)
+            time_left = self._resolved_at + LOOK_UP_WAIT - now()
+            if not look_up or look_up.done() or time_left <= 0:
+                break
+            await asyncio.wait([look_up], timeout=time_left)
+        return node
 
     @asynccontextmanager
     async def with_room(self) -> AsyncIterator[Node]:
@@ -162,11 +175,7 @@ class Nodes:
             if len(self._order) > 1:
                 node.until_left.interrupt()
             if now() > self._resolved_at + 1:
-                are_old = now() > self._resolved_at + ADDRESSES_LAST
-                self._resolved_at = now()
-                resolving = self._tasks.start(self._resolve())
-                # Another cluster may have the next address by now.
-                self._resolving = resolving if are_old else None
+                self._begin_look_ups()
 
     def suspect(self, node: Node) -> None:
         """Finds out whether a node that owes an answer is silent or only busy."""
@@ -215,6 +224,21 @@ class Nodes:
     async def _resolve(self) -> None:
         self._resolved_at = now()
         await asyncio.gather(*(host.refresh() for host in self._hosts.values()))
+        self._arrange()
+
+    def _begin_look_ups(self) -> None:
+        """A name that gets no answer does not hold back the others."""
+
+        async def refresh(host: Host) -> None:
+            await host.refresh()
+            self._arrange()
+
+        are_old = now() > self._resolved_at + ADDRESSES_LAST
+        self._resolved_at = now()
+        look_ups = {name: self._tasks.start(refresh(host)) for name, host in self._hosts.items()}
+        self._resolving = look_ups if are_old else {}
+
+    def _arrange(self) -> None:
         nodes = [
             Node(endpoint, address)
             for endpoint in self._endpoints

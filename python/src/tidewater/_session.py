@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import Self
 
@@ -15,6 +15,9 @@ from ._views import Views
 from ._waiting import Signal, log
 from ._worker import GATHER, Assignment
 from .errors import Closed, OutcomeUnknown, TimedOut
+
+# Seconds for which a resignation may hold back the work's error, which a deadline would replace.
+ERROR_WAITS = 1
 
 
 class Session:
@@ -113,7 +116,7 @@ class Session:
         stint = Stint(self, partial(self._stand_down, candidacy)).begin()
         try:
             while grant := await self._next_tenure(candidacy):
-                await work_while_held(work, grant)
+                await self._serve_tenure(candidacy, work, grant)
                 if grant._ends_leading():
                     await candidacy.resign()
                     return
@@ -137,13 +140,7 @@ class Session:
         If some work returns unasked or raises, or the session is closed, `assign` stops the rest,
         waits for it, and does the same.
         """
-        assignment = Assignment(name, partitions, work, value, gather)
-        self._workers += 1
-        stint = Stint(self, self._stop_working).begin()
-        try:
-            await assignment.serve(self._registrar)
-        finally:
-            await stint.end()
+        await self._assign(Assignment(name, partitions, work, value, gather))
 
     async def deregister(self, *, timeout: float | None = TIMEOUT) -> None:
         """Deletes the keys, so that no new work is sent here. Views and locks go on."""
@@ -218,11 +215,46 @@ class Session:
         except Closed:
             return None
 
+    async def _serve_tenure(
+        self, candidacy: Candidacy, work: Callable[[Grant], Awaitable[object]], grant: Grant
+    ) -> None:
+        """Resigns if the work fails. A cancellation comes before that error, which is then logged."""
+        caller = asyncio.current_task()
+        assert caller
+        cancellations = caller.cancelling()
+        try:
+            await work_while_held(work, grant)
+        except Exception as error:
+            may_wait = caller.cancelling() <= cancellations and grant.is_held()
+            if may_wait and (ends := self._withdraw(candidacy)):
+                with suppress(asyncio.CancelledError):
+                    await asyncio.wait(ends, timeout=ERROR_WAITS, return_when="FIRST_COMPLETED")
+            if caller.cancelling() <= cancellations:
+                raise
+            log.warning("work on %s failed as it stopped", candidacy.name, exc_info=error)
+            raise asyncio.CancelledError from error
+        # The error of a last save is excused if the grant has ended.
+        if caller.cancelling() > cancellations and not grant._ends_leading():
+            raise asyncio.CancelledError
+
+    async def _assign(self, assignment: Assignment) -> None:
+        self._workers += 1
+        stint = Stint(self, self._stop_working).begin()
+        try:
+            await assignment.serve(self._registrar)
+        finally:
+            await stint.end()
+
     async def _stop_working(self) -> None:
         self._workers -= 1
         self._work_ended.notify()
 
     async def _stand_down(self, candidacy: Candidacy) -> None:
+        self._withdraw(candidacy)
+        self._leaders.discard(candidacy)
+        self._work_ended.notify()
+
+    def _withdraw(self, candidacy: Candidacy) -> list[asyncio.Future[None]]:
         name, ends = candidacy.name, candidacy.withdraw()
 
         def forget(_: object) -> None:
@@ -232,5 +264,4 @@ class Session:
         for end in ends:
             self._resigning[name] = ends
             end.add_done_callback(forget)
-        self._leaders.discard(candidacy)
-        self._work_ended.notify()
+        return ends

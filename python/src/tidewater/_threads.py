@@ -22,7 +22,6 @@ class WorkThreads:
     def __init__(self, loop: Loop, stop: Event | None) -> None:
         self._loop, self._stop = loop, stop or Event()
         self._threads: set[Thread] = set()
-        self._first_failure: BaseException | None = None
 
     async def run(self, work: Callable[[Event], object]) -> None:
         """Runs work on a new thread. A cancellation sets its event, and waits for it to return."""
@@ -60,7 +59,6 @@ class WorkThreads:
         if isinstance(error, Closed) and stopping.is_set():
             raise error
         if error:
-            self._first_failure = self._first_failure or error
             raise _Escape(error)
 
     def __enter__(self) -> Self:
@@ -69,6 +67,6 @@ class WorkThreads:
     def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
         for thread in self._threads.copy():
             thread.join()
-        # Work may fail as `stop` ends it, which must not pass for a clean stop.
-        if (error is None or isinstance(error, _Escape)) and (raised := self._first_failure):
+        if isinstance(error, _Escape):
+            raised: BaseException = error.args[0]
             raise raised from raised.__cause__

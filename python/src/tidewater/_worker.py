@@ -28,6 +28,8 @@ class Assignment:
     work: Callable[[int, Grant], Awaitable[object]]
     value: str
     gather: float
+    # The blocking client's `stop` cancels it, and a failure must not pass for a clean stop.
+    raises_failure_if_cancelled: bool = False
 
     def __post_init__(self) -> None:
         check_name(self.name)
@@ -45,6 +47,8 @@ class Assignment:
                     await Worker(self, registrar, await registrar.current_roll(), finished).serve()
         except asyncio.CancelledError:
             if finished.done() and (error := finished.exception()):
+                if self.raises_failure_if_cancelled:
+                    raise error from error.__cause__
                 log.warning("work on %s failed as it stopped", self.name, exc_info=error)
             raise
         if finished.done():

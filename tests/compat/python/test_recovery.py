@@ -3,13 +3,16 @@
 import asyncio
 import socket
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from threading import Event
+from typing import Any
 from unittest.mock import patch
 from urllib.parse import urlsplit
 
 from rig import LONG_TTL, PATIENCE, NodeTest, until
-from tidewater import Client, Fenced, Grant, Stopped, TimedOut, aio
+from tidewater import Client, Fenced, Grant, OutcomeUnknown, Stopped, TimedOut, aio
 from tidewater._failures import Failure, parse_reply
 from tidewater._wire import encode, key_value
 
@@ -181,6 +184,94 @@ class RecoveryTest(NodeTest):
         worker.cancel()
         await asyncio.wait([worker])
         self.assertTrue(worker.cancelled())
+
+    async def test_a_stop_does_not_hide_an_earlier_failed_call_of_the_work(self) -> None:
+        session = self.enterContext(Client(self.cluster.endpoints)).join(ttl=LONG_TTL)
+        stop, began = Event(), Event()
+
+        def work(number: int, _grant: Grant, stopping: Event) -> None:
+            if number == 0:
+                began.wait()
+                raise OutcomeUnknown("the write may be applied")
+            began.set()
+            stopping.wait()
+            stop.set()
+            # The stop is seen while this work is still saving.
+            time.sleep(0.5)
+
+        with self.assertRaises(OutcomeUnknown):
+            await asyncio.to_thread(session.assign, "p", 2, work, gather=0, stop=stop)
+
+    async def test_a_leaders_failed_save_does_not_swallow_a_cancellation(self) -> None:
+        session = await self.client.join(ttl=LONG_TTL)
+        began: asyncio.Queue[None] = asyncio.Queue()
+
+        async def work(error: Exception, loses_grant: bool, grant: aio.Grant) -> None:
+            began.put_nowait(None)
+            try:
+                await asyncio.Event().wait()
+            finally:
+                if loses_grant:
+                    grant._end()
+                raise error
+
+        for failure in (OSError("the save failed"), False), (OutcomeUnknown("no answer"), True):
+            leader = asyncio.create_task(session.lead("e", partial(work, *failure)))
+            await began.get()
+            leader.cancel()
+            await asyncio.wait([leader], timeout=PATIENCE)
+            self.assertTrue(leader.cancelled())
+
+    async def test_lead_resigns_before_it_raises(self) -> None:
+        # The relay runs on this loop.
+        client = Client([self.relay.endpoint])
+        self.addAsyncCleanup(asyncio.to_thread, client.close)
+        blocking = await asyncio.to_thread(client.join, ttl=LONG_TTL)
+        session = await self.relayed.join(ttl=LONG_TTL)
+        self.enterContext(patch("tidewater._session.ERROR_WAITS", PATIENCE))
+
+        def fail(_: object) -> None:
+            self.relay.keeps = lambda request: b"request_delete_range" in request
+            raise OSError("the work failed")
+
+        async def work(grant: aio.Grant) -> None:
+            fail(grant)
+
+        for lead in asyncio.to_thread(blocking.lead, "a", fail), session.lead("b", work):
+            leader = asyncio.create_task(lead)
+            await until(lambda: self.relay.kept)
+            await asyncio.wait([leader], timeout=0.3)
+            was_early = leader.done()
+            self.relay.keeps = lambda _: False
+            self.relay.kept.clear()
+            with self.assertRaisesRegex(OSError, "the work failed"):
+                await leader
+            self.assertFalse(was_early)
+
+    async def test_a_new_connection_follows_its_name_though_another_name_is_silent(self) -> None:
+        addresses, is_answered, look_up = ["127.0.0.1"], Event(), socket.getaddrinfo
+
+        def from_test(host: str, *args: Any, **kwargs: Any) -> list[Any]:
+            if host == "silent.test":
+                is_answered.wait()
+            return look_up(addresses[0] if host.endswith(".test") else host, *args, **kwargs)
+
+        self.enterContext(patch("socket.getaddrinfo", from_test))
+        self.enterContext(patch("tidewater._nodes.LOOK_UP_WAIT", PATIENCE))
+        self.addCleanup(is_answered.set)
+        nodes = self.connect(["sound.test:1", "silent.test:1"])._store._nodes
+        is_answered.set()
+        while (await nodes.current()).endpoint.host != "sound.test":
+            nodes._order.reverse()
+        is_answered.clear()
+        addresses[0] = "127.0.0.2"
+        nodes._resolved_at -= 6
+        asking = asyncio.create_task(nodes.current())
+        await until(lambda: asking.done() or "127.0.0.2" in [it.address for it in nodes._order])
+        found = {node.endpoint.host: node.address for node in nodes._order}
+        self.assertEqual(found, {"sound.test": "127.0.0.2", "silent.test": "127.0.0.1"})
+        is_answered.set()
+        self.assertEqual((await asking).address, "127.0.0.2")
 
     async def test_lead_raises_its_works_error_without_waiting_for_the_store(self) -> None:
         session = await self.relayed.join(ttl=LONG_TTL)
