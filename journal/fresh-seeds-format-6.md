@@ -12,6 +12,9 @@ Seed 91051521 failed with "lost a log that no fault took". It was traced on that
 
 The simulator expected a new incarnation after such a rollback only if the data folder had a higher count. It now also allows one if that folder has no count, and has a checkpoint beyond the log. With that change the seed runs to its end on `01357114`, and passes every check.
 
+An independent check found that allowance looser than the node's rule. It took the log's end at its last opening for the real end, any checkpoint file for the one in use, and a damaged count for none, and it let an empty log pass. Each switched the check for a lost log off where the node keeps its incarnation.
+The simulator now reads the log's real end, which must be above 0 and before the newest checkpoint that is not set aside, and the count's file must be absent. It does not model the node's further conditions, which come from its peers at the next start. On `01357114` the seed passes with this rule, and fails without it.
+
 ## The finds of 0.4.0
 
 187 cases of the first testers' scripts ran on `01357114`, some with the flags that founding, restores and takeovers now need. 183 passed, two of them only on a second run. The eight largest were left out.

@@ -3,10 +3,12 @@
 use std::mem::swap;
 
 use tidewater_node::machine::Disks;
-use tidewater_storage::{MemDisk, StorageError, read_small_file};
+use tidewater_storage::{DamagedLog, LogOptions, MemDisk, StorageError, read_small_file};
 use tidewater_wire::{LogIndex, NodeId};
 
 use crate::copies::checkpoint_index;
+
+const MOVES_FILE: &str = "log-moves";
 
 /// Which folders a fault takes. With one disk, it always takes both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,12 +113,20 @@ impl Volumes {
     }
 
     /// Whether the data folder of `other` was too full to begin a count of moves, and has a checkpoint
-    /// beyond where this log ended when it was opened. It then passes for an older build's, and the log
-    /// for one that was left behind.
-    pub fn has_log_outrun_by(&self, other: &Self) -> bool {
-        let mut files = other.data.files().into_iter();
-        read_moves(&other.data, MovesField::Count).is_none()
-            && files.any(|(path, _)| checkpoint_index(&path) > Some(self.log_notes.opened.1))
+    /// in use beyond the last entry of this log. It then passes for an older build's, and the log for
+    /// one that was left behind.
+    pub fn has_log_outrun_by(&self, other: &Self, options: LogOptions) -> bool {
+        let files = other.data.files().into_iter();
+        let in_use = files.filter(|(path, _)| path.ends_with(".checkpoint"));
+        let newest = in_use.filter_map(|(path, _)| checkpoint_index(&path)).max();
+        let is_outrun = |last| LogIndex(0) < last && Some(last) < newest;
+        matches!(read_small_file(&other.data.disk(), MOVES_FILE), Ok(None))
+            && self.log_end(options).is_some_and(is_outrun)
+    }
+
+    fn log_end(&self, options: LogOptions) -> Option<LogIndex> {
+        let log = DamagedLog::open(self.log.as_ref()?.image().disk(), options).ok()?;
+        Some(log.last().index)
     }
 
     /// Whether the data folder records a later log of the same incarnation, or a later copy that
@@ -186,7 +196,7 @@ enum MovesField {
 }
 
 fn read_moves(disk: &MemDisk, field: MovesField) -> Option<u64> {
-    let bytes = read_small_file(&disk.disk(), "log-moves").ok()??;
+    let bytes = read_small_file(&disk.disk(), MOVES_FILE).ok()??;
     let (numbers, _) = bytes.as_chunks();
     numbers.get(field as usize).copied().map(u64::from_le_bytes)
 }

@@ -150,7 +150,8 @@ impl World {
         let machine = &self.machines[index];
         // The data folder notes each exchange, and takes a log from before one for superseded.
         let is_superseded = machine.has_moved_since && volumes.has_log_before(&machine.volumes);
-        if part == Part::Log && (is_superseded || volumes.has_log_outrun_by(&machine.volumes)) {
+        let is_outrun = || volumes.has_log_outrun_by(&machine.volumes, machine.tuning.log);
+        if part == Part::Log && (is_superseded || is_outrun()) {
             volumes.log_notes.incarnation = None;
         }
         if noticeably {
