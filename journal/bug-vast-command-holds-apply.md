@@ -30,3 +30,6 @@ A cap on a request's keys was not tried: it would refuse what etcd and 0.4.0 acc
 
 **Tests.** `a_large_deletion_takes_its_keys_and_no_others_from_their_leases` checks the new path's result, not its time. `a_transactions_largest_deletion_makes_no_tombstone_yet` fails without the later fix, and `a_vast_deletion_keeps_its_place_among_its_transactions_other_changes` reads such a revision back.
 `tests/known-bugs/vast_deletion_holds_up_writes.py` shows what is left.
+
+That script now deletes two ranges, where it had one deletion and a put. An independent check found the new case harder, under the same limit of 0.05 s. It also found that the old script still fails: in one run each, side by side, the wait was 0.07 s with the old, 0.18 s with the new and 0.03 s in the control.
+So the old case is shortened and not gone. No test times it, and the unit test above checks only its mechanism.
