@@ -19,7 +19,11 @@
 **The whole lag came in slices (`0.4/fix16-3`).** A script on real nodes then showed a voter that had missed 5 MB waiting for over 100 s, 20 ms from the holder, though two other voters had all but the last entry.
 After a request that brings nothing, the turn now also passes to voters that know of later committed entries. Only those entries are taken from them, and never from an abandoned history. That case now takes 5.3 s, against 3.8 on a sound link.
 
-**Cost.** Two new messages. Slices carry 512 bytes for each round trip, which is 10 KB a second at 50 ms. The holder keeps one encoded piece for up to 6 s.
+**The turn then stuck to a slow voter (`0.4/fix19-3`).** A script on real nodes paused a fast holder for 2 s, beside voters on links of 400 kbit/s. Their trickle postponed every retry, and nothing committed in 45 s.
+Now only a holder's trickle does that. Another voter keeps the turn only while its pieces come in time and fit the log, and is not asked again while one is arriving. That case takes 7 s, and the one above still takes 5.
+`slow_voters_do_not_keep_the_turn_from_a_holder_that_was_late_once` fails without this. A slow holder still keeps the turn beside faster voters, and a snapshot's sender is not chosen by speed.
+
+**Cost.** A piece may come from several voters at once. Two new messages. Slices carry 512 bytes for each round trip, which is 10 KB a second at 50 ms. The holder keeps one encoded piece for up to 6 s.
 
 **What is left.** Entries that no other voter knows to be committed still come at that rate. A holder that runs 0.4.0 sends no slices. A snapshot is not sliced, so one that is needed must come from another voter.
 

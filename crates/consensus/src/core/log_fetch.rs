@@ -17,6 +17,7 @@
 //! first, and acknowledges nothing. Committed entries may come from any voter.
 //! `journal/bug-floor-that-nobody-reaches.md` has the whole argument.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId};
@@ -37,6 +38,10 @@ const MOST_READS_PER_PIECE: usize = 8;
 pub struct LogFetch {
     /// The peer that is being asked. `None` while there is nothing to copy.
     holder: Option<NodeId>,
+    /// That peer has only committed entries to give.
+    asks_helper: bool,
+    /// Until when each peer counts as still sending a piece.
+    sending_until: BTreeMap<NodeId, Duration>,
     /// The last entry of the last piece that was taken.
     copied: LogIndex,
     next_request: Duration,
@@ -49,8 +54,10 @@ pub struct LogFetch {
 
 impl LogFetch {
     /// A repeated request would queue a second copy of a piece behind the one that is still arriving.
+    /// Nobody waits for a helper, though, since a holder may be faster. It only misses its turns.
     pub fn postpone_retry(&mut self, sender: NodeId, until: Duration) {
-        if self.awaits_reply && self.holder == Some(sender) {
+        self.sending_until.insert(sender, until);
+        if self.awaits_reply && self.holder == Some(sender) && !self.asks_helper {
             self.next_request = until;
         }
     }
@@ -91,7 +98,8 @@ impl Core {
         helpers: &[NodeId],
         after: u64,
     ) {
-        if std::mem::replace(&mut fetch.awaits_reply, true) {
+        let has_timed_out = std::mem::replace(&mut fetch.awaits_reply, true);
+        if has_timed_out {
             fetch.timeouts += 1;
             self.try_slices(&mut fetch.slices, holders);
             if let Some(peer) = fetch.holder
@@ -100,8 +108,16 @@ impl Core {
                 tracing::warn!(%peer, "a peer has entries that this node needs before it can vote, and does not send them: reconnect or upgrade that peer");
             }
         }
-        let sources = [holders, helpers].concat();
-        let holder = sources[fetch.timeouts % sources.len()];
+        let is_idle = |id: &NodeId| fetch.sending_until.get(id).is_none_or(|it| *it <= self.now);
+        // A piece on a helper's slow link holds up that voter's writes, so a mere delay is no reason to ask.
+        let is_narrow =
+            (fetch.slices.as_ref()).is_some_and(|it| self.have_slices_outrun_a_piece(it));
+        let spare = helpers.iter().filter(|id| is_narrow && is_idle(id));
+        let sources = Vec::from_iter(holders.iter().chain(spare).copied());
+        let turn = sources.iter().position(|id| fetch.holder == Some(*id));
+        let next = sources[turn.map_or(0, |it| (it + 1) % sources.len())];
+        let holder = fetch.holder.filter(|_| !has_timed_out).unwrap_or(next);
+        fetch.asks_helper = helpers.contains(&holder);
         if fetch.holder.replace(holder).is_none() {
             tracing::info!(peer = %holder, "no leader has come: copying a peer's newer log");
         }
@@ -176,9 +192,13 @@ impl Core {
         if !piece.entries.is_empty() && end <= fetch.copied {
             return;
         }
-        fetch.awaits_reply = false;
-        fetch.next_request = self.now + self.config.heartbeat;
-        if !self.raft.log().holds(previous) {
+        let fits = self.raft.log().holds(previous);
+        // A helper that has only a snapshot to give does not keep its turn.
+        if fits || last >= floor {
+            fetch.awaits_reply = false;
+            fetch.next_request = self.now + self.config.heartbeat;
+        }
+        if !fits {
             // The next request starts from the commit index, where all logs agree.
             fetch.copied = LogIndex(0);
             if piece.is_trimmed && previous.index > self.committed() {

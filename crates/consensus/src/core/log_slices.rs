@@ -28,6 +28,7 @@ pub struct Slices {
     after: u64,
     piece: u64,
     bytes: Vec<u8>,
+    first_heard_at: Option<Duration>,
     heard_at: Duration,
     next_request: Duration,
 }
@@ -45,6 +46,11 @@ impl Core {
         self.now >= since + self.timing.recovery.fetch_retry * MOST_RETRIES
     }
 
+    /// Whether they began to come a retry's time ago, so that the holder is not merely late.
+    pub(super) fn have_slices_outrun_a_piece(&self, slices: &Slices) -> bool {
+        (slices.first_heard_at).is_some_and(|it| self.now >= it + self.timing.recovery.fetch_retry)
+    }
+
     /// Begins with one of `holders`, unless slices are coming.
     pub(super) fn try_slices(&mut self, slices: &mut Option<Slices>, holders: &[NodeId]) {
         if (slices.as_ref()).is_none_or(|it| self.has_slicing_lapsed(it.heard_at)) {
@@ -53,6 +59,7 @@ impl Core {
                 after: 0,
                 piece: 0,
                 bytes: Vec::new(),
+                first_heard_at: None,
                 heard_at: self.now,
                 next_request: self.now,
             });
@@ -91,6 +98,7 @@ impl Core {
             return None;
         }
         slices.bytes.extend_from_slice(&slice.data);
+        slices.first_heard_at.get_or_insert(self.now);
         slices.heard_at = self.now;
         if !slice.is_last {
             slices.next_request = self.now;

@@ -164,23 +164,66 @@ fn slices_go_on_wherever_their_link_or_their_holder_fails() {
     }
 }
 
+/// Node 3 lacks ten committed entries, which nodes 4 and 5 may have trimmed, and the stranded one.
+fn lag_behind_large_entries(is_trimmed: bool) -> Cluster {
+    let mut cluster = cluster_with_small_messages();
+    cluster.stop(3);
+    for number in 0..10 {
+        cluster.write(1, &format!("{number:50000}"));
+    }
+    cluster.run(50 * MS);
+    if is_trimmed {
+        [4, 5].into_iter().for_each(|id| cluster.trim(id));
+    }
+    strand_an_entry_on_node_2(&mut cluster, &"x".repeat(2000));
+    cluster
+}
+
 /// In slices, the committed entries would take 200 s over this path.
 #[test]
 fn committed_entries_come_from_other_voters_if_the_holder_loses_large_packets() {
     for is_trimmed in [false, true] {
-        let mut cluster = cluster_with_small_messages();
-        cluster.stop(3);
-        for number in 0..10 {
-            cluster.write(1, &format!("{number:50000}"));
-        }
-        cluster.run(50 * MS);
-        if is_trimmed {
-            [4, 5].into_iter().for_each(|id| cluster.trim(id));
-        }
-        strand_an_entry_on_node_2(&mut cluster, &"x".repeat(2000));
+        let mut cluster = lag_behind_large_entries(is_trimmed);
         far_and_narrow_from_node_2(|| true).run(&mut cluster, 10 * SECOND);
         assert_eq!(cluster.payloads(4).len(), 11);
     }
+}
+
+/// From the other voters, each entry would take 25 s, and a snapshot does not come at all.
+#[test]
+fn slow_voters_do_not_keep_the_turn_from_a_holder_whose_link_is_mended() {
+    for is_trimmed in [false, true] {
+        let mut cluster = lag_behind_large_entries(is_trimmed);
+        cluster.snapshots_stalled = true;
+        let is_mended = std::cell::Cell::new(false);
+        let mut pipes = Pipes::new(|from, to| match (from, to) {
+            (4 | 5, 3) => Pipe::Shared(2000),
+            (2, _) if !is_mended.get() => Pipe::Narrow(1200),
+            (_, 2) => Pipe::Late(50 * MS),
+            _ => Pipe::Perfect,
+        });
+        pipes.run(&mut cluster, 8 * SECOND);
+        is_mended.set(true);
+        pipes.run(&mut cluster, 10 * SECOND);
+        assert_eq!(cluster.payloads(3).len(), 11);
+    }
+}
+
+/// A piece from another voter would be ahead of that voter's writes on its link.
+#[test]
+fn no_other_voter_is_asked_while_the_holder_is_only_late() {
+    let mut cluster = lag_behind_large_entries(false);
+    await_piece(&mut cluster);
+    cluster.loses_entries.insert(2);
+    for millis in 0..5500 {
+        if millis == 2500 {
+            cluster.loses_entries.clear();
+        }
+        cluster.run(MS);
+        let mut large = (cluster.in_flight.iter()).filter(|(.., bytes)| bytes.len() > 50_000);
+        assert!(large.all(|(from, ..)| *from < 4), "after {millis} ms");
+    }
+    assert_eq!(cluster.payloads(3).len(), 11);
 }
 
 fn far_and_narrow_from_node_2(is_narrow: impl Fn() -> bool) -> Pipes<impl Fn(u64, u64) -> Pipe> {
