@@ -20,12 +20,13 @@
 After a request that brings nothing, the turn now also passes to voters that know of later committed entries. Only those entries are taken from them, and never from an abandoned history. That case now takes 5.3 s, against 3.8 on a sound link.
 
 **The turn then stuck to a slow voter (`0.4/fix19-3`).** A script on real nodes paused a fast holder for 2 s, beside voters on links of 400 kbit/s. Their trickle postponed every retry, and nothing committed in 45 s.
-Now only a holder's trickle does that. Another voter keeps the turn only while its pieces come in time and fit the log, and is not asked again while one is arriving. That case takes 7 s, and the one above still takes 5.
-`slow_voters_do_not_keep_the_turn_from_a_holder_that_was_late_once` fails without this. A slow holder still keeps the turn beside faster voters, and a snapshot's sender is not chosen by speed.
+Now only a holder's trickle does that. Another voter keeps the turn only while its pieces come in time and fit the log, and is not asked again while one is arriving.
+That alone still failed one run of three. A slow voter had been asked for 8 MiB, and its forwarded writes share that connection. So other voters are asked only once slices have been coming for a second without a whole piece.
+The paused holder now takes 4.5 to 6.1 s in eight runs, and the narrow one 7.3 s. `slow_voters_do_not_keep_the_turn_from_a_holder_whose_link_is_mended` and `no_other_voter_is_asked_while_the_holder_is_only_late` fail without this.
 
-**Cost.** A piece may come from several voters at once. Two new messages. Slices carry 512 bytes for each round trip, which is 10 KB a second at 50 ms. The holder keeps one encoded piece for up to 6 s.
+**Cost.** Beside a narrow holder, several voters may send the same piece, and a slow one's writes wait behind it. Two new messages. Slices carry 512 bytes for each round trip, which is 10 KB a second at 50 ms. The holder keeps one encoded piece for up to 6 s.
 
-**What is left.** Entries that no other voter knows to be committed still come at that rate. A holder that runs 0.4.0 sends no slices. A snapshot is not sliced, so one that is needed must come from another voter.
+**What is left.** A slow holder keeps the turn beside faster voters, and a snapshot's sender is not chosen by speed. Entries that no other voter knows to be committed still come at that rate. A holder that runs 0.4.0 sends no slices. A snapshot is not sliced, so one that is needed must come from another voter.
 
 **Tests.** `a_log_is_copied_over_a_link_that_drops_large_packets`, `slices_go_on_wherever_their_link_or_their_holder_fails`, and on real processes `TestMajorityCommitsBesideAnUnelectableFollowerThatLosesLargePackets`. `committed_entries_come_from_other_voters_if_the_holder_loses_large_packets` fails with slices alone. `a_piece_comes_whole_once_the_link_is_mended` guards the third row.
 Three stories need a voter that gets no entries at all, so their network now drops slices too.
