@@ -17,7 +17,7 @@ use tokio::{
 use crate::{
     signals::metric,
     support::{LONG_TTL, TestCluster, eventually, prefix, soon, status},
-    web_client::base64,
+    web_client::{base64, get},
 };
 
 /// The BPF instruction `ret #0`.
@@ -341,21 +341,30 @@ async fn a_large_revision_waits_for_its_reader_whose_watch_then_counts_as_laggin
 
 #[tokio::test]
 async fn unread_replies_are_bounded_and_a_write_among_them_is_not_called_refused() {
-    let cluster = TestCluster::start(1).await;
-    fill_with_8192_keys(&cluster.client()).await;
     // Each reply lists 8,192 keys 127 times, and so holds 8 MiB.
     let lists = (0..127)
         .map(|_| Operation::get(prefix("k")))
         .fold(Txn::new(), Txn::then);
     let writing = lists.clone().then(Operation::put("written", ""));
     for (txn, error) in [(lists, errors::REFUSED), (writing, errors::TIMED_OUT)] {
+        let cluster = TestCluster::start(1).await;
+        fill_with_8192_keys(&cluster.client()).await;
         let connection = cluster.connection(0).await;
         let start =
             |_| connection.request(Method::Txn, frame::encode(&txn.0), &Metadata::default());
-        let mut calls: Vec<_> = (0..16).map(start).map(Result::unwrap).collect();
-        // By the last call's turn, those before it hold all that the connection may.
+        let _unread: Vec<_> = (0..15).map(start).map(Result::unwrap).collect();
+        // Workers finish in any order. Once a call has failed, the others hold all that the connection may.
+        eventually(async || {
+            let (_, page) = get(cluster.client_address(0), "/metrics").await;
+            page.lines().any(|line| {
+                line.contains("\"Txn\"")
+                    && line.contains("\"Unavailable\"")
+                    && !line.ends_with(" 0")
+            })
+        })
+        .await;
         let last: Result<pb::TxnResponse, _> =
-            soon(calls.pop().unwrap().next()).await.map(Option::unwrap);
+            soon(start(15).unwrap().next()).await.map(Option::unwrap);
         assert!(last.is_err_and(|status| status.is(&error)));
     }
 }
