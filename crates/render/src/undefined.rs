@@ -110,7 +110,6 @@ pub fn refuse_in_filters(environment: &mut Environment) {
         ("escape", Value::from_function(filters::escape)),
         ("format", Value::from_function(filters::format)),
         ("join", Value::from_function(join)),
-        ("replace", Value::from_function(filters::replace)),
     ] {
         environment.add_filter(
             name,

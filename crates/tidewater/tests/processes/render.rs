@@ -115,6 +115,7 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
             "{% autoescape true %}{{ '<a>' | safe | replace('a', '&') }}{% endautoescape %}",
             "<&amp;>",
         ),
+        ("{{ 'a.b.c' | replace('.', '-', 1) }}", "a-b.c"),
         (
             "{% autoescape 'json' %}{{ '[%s]' | safe | format('<') }}{% endautoescape %}",
             "[\"<\"]",
@@ -165,6 +166,8 @@ async fn templates_read_keys_services_and_leaders_and_an_id_adds_no_line() {
         ("\n{{ {'limit': typo} | tojson }}", "undefined"),
         ("\n{{ typo | indent(4) }}", "undefined"),
         ("\n{{ typo | e }}", "undefined"),
+        ("\n{{ typo | replace('a', 'b') }}", "undefined"),
+        ("\n{{ 'a' | replace('a', typo) }}", "undefined"),
         ("\n{{ [typo, 1] | max }}", "undefined"),
         ("\n{{ [typo, 1] | sum }}", "undefined"),
         ("\n{{ ['a', 'b'] | join(typo) }}", "undefined"),
