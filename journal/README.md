@@ -16,6 +16,7 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [A blip with real Go clients](go-fleet.md)
 - [A blip with two voters cut off](two-cut-off.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Where a restart's time goes](where-the-time-goes.md)
 - [Full-size runs of format 4](full-size-runs-of-format-4.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
 - [Figures of 0.4.0](figures-of-format-4.md)
@@ -569,6 +570,12 @@ Entries name releases by commit: `76b6cf1` is 0.1.0, `76c9deb` is 0.2.0, `d0e4c3
 - [An old disk voted twice in a term, after a kill just as it passed its survey](bug-note-before-the-forfeited-vote.md)
 - [A change of members seemed refused, and a new member reported lost disks](bug-two-wrong-words-about-members.md)
 - [100,000 fresh seeds for 0.5.0, and the finds again](fresh-seeds-format-6.md)
+- [A cut longer than `--hold` emptied a live service's list](bug-cut-emptied-a-list.md)
+- [The successor of a takeover that 0.4.0 made spares lost members that it does not trust](bug-older-successor-spares-untrusted-members.md)
+- [Python's `lead` and `assign` ended wrongly after a failure of their work](bug-pythons-ends-of-work.md)
+- [Python and Java dialled an address that a sound name had left](bug-redial-without-a-look-up.md)
+- [A voter whose name server was silent passed for dead](bug-silent-name-server-passed-for-a-dead-voter.md)
+- [Five failures on a crowded machine](failures-on-a-crowded-machine.md)
 - [Ten failures that had no trace](untraced-failures.md)
 - [Logins steered streams to a cut-off node](bug-login-steered-streams.md)
 - [Replicas that stayed behind stopped holding the lease clock](bug-outrun-replicas-stopped-counting.md)
