@@ -30,3 +30,7 @@ The paused holder now takes 4.5 to 6.1 s in eight runs, and the narrow one 7.3 s
 
 **Tests.** `a_log_is_copied_over_a_link_that_drops_large_packets`, `slices_go_on_wherever_their_link_or_their_holder_fails`, and on real processes `TestMajorityCommitsBesideAnUnelectableFollowerThatLosesLargePackets`. `committed_entries_come_from_other_voters_if_the_holder_loses_large_packets` fails with slices alone. `a_piece_comes_whole_once_the_link_is_mended` guards the third row.
 Three stories need a voter that gets no entries at all, so their network now drops slices too.
+
+## Beside 0.4.0 (0.4/fix21-2, open)
+
+A last check found that no helper is asked if the holder runs 0.4.0, which sends no slices. Nothing committed in 50 s, as in a cluster of 0.4.0 alone, nor beside a holder at 400 kbit/s. No fix was tried. `tests/known-bugs/core/older_log_behind_a_narrow_link.py` shows the wait beside 0.4.0.

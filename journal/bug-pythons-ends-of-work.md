@@ -10,3 +10,7 @@
 
 **Cost.** In an outage the work's error comes up to a TTL later, or 1 s in asyncio. A cancellation or deadline within that second is raised, and the error is logged.
 An asyncio program that exits without `close`, after a deletion that took longer, leaves its key until the lease expires.
+
+## Still open
+
+A check of these fixes found three more ends of the blocking client. No fix was tried. `assign` only logs a failed save after another partition's work has returned (`0.4/fix21-4`, `tests/known-bugs/python/failed_save_is_hidden.py`). `lead` does not wait to resign after `sys.exit` (`0.4/fix21-6`). 0.4.0 has both. And in an outage `lead` now raises its work's error a TTL late (`0.4/fix21-3`).

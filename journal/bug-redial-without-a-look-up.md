@@ -13,3 +13,9 @@
 The scenario `address that its name has left` passed if any of three tries failed its read. It now tries again only if the client waited its second, and requires that the client reaches the other cluster once the name leads there.
 
 **Cost.** While a name server is silent, Python's calls that need a new connection wait up to 1 s in every 5 s. An address that a name left under 5 s ago can still be dialled.
+
+## What a check of this fix found
+
+**Watches stayed on a node that its name had dropped (`0.4/fix21-1`).** Calls moved at the new look-up, so nothing suspected that node when it went silent, and a waiter got a free lock after 22 s. A dropped node now counts as left, which ends its watches, and they resume elsewhere. The test is `test_a_node_that_its_name_has_dropped_is_left`.
+
+With the name server silent, an idle client's call with a limit under 1 s times out (`0.4/fix21-5`), as in 0.4.0. That is the price of the look-up.

@@ -36,3 +36,9 @@ The resolver names the leader of an election whose name ends in a slash. With 20
 Nine recorded runs on `305a4690`, the last change to the product, made 2.0 million calls and timed 34,725 expiries, under 158 faults. Eight passed. One, with long round trips, failed the rule for dead waiters three times. There a clone had reset the clients' connections unseen by the real node, which seems to have granted their locks, as [it may](../docs/compatibility.md#leases-locks-and-elections). The same run with new faults passed.
 
 The runs that time expiries check only that none is early. Some were 6.6 to 8.2 s late, beside a cut or a node that kept pausing. That fits [the slack](bug-slack-after-an-outage.md), and was not traced.
+
+## After the last fixes
+
+30,000 fresh seeds from 92,000,000 passed on `646830ef`, and 5,000 from 93,000,000 on `a746821b`.
+
+A recorded check of `e579af26`, the last change to the server, made 1.3 million calls under 110 faults in four clusters. One rule failed once, for a waiter that was not woken. An older key of the same lease was ahead of it throughout, which that rule overlooks. Two earlier runs, on `cd6bee8f`, had a lease end 0.1 and 0.8 s past its bound. That fits the slack, and was not traced.

@@ -248,5 +248,6 @@ class Nodes:
         for node in self._order:
             if node not in nodes:
                 node.close_idle()
+                node.until_left.interrupt()
         known = [node for node in self._order if node in nodes]
         self._order = known + [node for node in nodes if node not in known]

@@ -273,6 +273,29 @@ class RecoveryTest(NodeTest):
         is_answered.set()
         self.assertEqual((await asking).address, "127.0.0.2")
 
+    async def test_a_node_that_its_name_has_dropped_is_left(self) -> None:
+        addresses, look_up = ["127.0.0.1"], socket.getaddrinfo
+
+        def from_test(host: str, *args: Any, **kwargs: Any) -> list[Any]:
+            return look_up(addresses[0] if host.endswith(".test") else host, *args, **kwargs)
+
+        self.enterContext(patch("socket.getaddrinfo", from_test))
+        self.enterContext(patch("tidewater._nodes.LOOK_UP_WAIT", PATIENCE))
+        nodes = self.connect(["sound.test:1"])._store._nodes
+        dropped = await nodes.current()
+
+        async def watch() -> None:
+            async with dropped.until_left.block():
+                await asyncio.Future()
+
+        watching = asyncio.create_task(watch())
+        await asyncio.sleep(0)
+        addresses[0] = "127.0.0.2"
+        nodes._resolved_at -= 6
+        self.assertEqual((await nodes.current()).address, "127.0.0.2")
+        await until(watching.done)
+        self.assertIsInstance(watching.exception(), TimeoutError)
+
     async def test_lead_raises_its_works_error_without_waiting_for_the_store(self) -> None:
         session = await self.relayed.join(ttl=LONG_TTL)
 
