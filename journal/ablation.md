@@ -1,5 +1,7 @@
 # Which overload mechanisms earn their place
 
+> Area: overload. Status: superseded. Result: Took each overload mechanism out in the storm model, to find those that a scenario needs.
+
 Each mechanism of the release was added for one failed run, and few were ever taken out again to see. A run on separate machines takes minutes, and two differ by a factor of two. `crates/storm` plays the shipping policies in simulated time, at about half a second a storm.
 
 The other option was to give `crates/sim` costs. It runs the real store for three sessions at 65 ms a seed, and cannot carry 10,000. So the two are separate, and the storm runs no store.
@@ -114,6 +116,6 @@ Every handshake is still made, and one that may bring a session can wait 2 s at 
 
 **Three constants have less room than a factor of two:** `crowded` halved and `longest_greeting` doubled as above, the second now
 with 10 sessions lost, and `handshake_turns` halved, with 65. Eight handshakes have that room, but take ready p50 in the wide flood
-from 0.23 to 0.30 s. `handshake_turns` has had that room since [moving sessions keep their places](bug-moving-sessions-passed-over.md), and the other two must now pass at nine tenths and at one and a half times.
+from 0.23 to 0.30 s. `handshake_turns` has had that room since [moving sessions keep their places](bugs/serving/moving-sessions-passed-over.md), and the other two must now pass at nine tenths and at one and a half times.
 The memory of a path's baseline and the figures of `freshness.rs` are not varied. The model has no path that
 changes, and the slack's limits are part of the stated guarantee.

@@ -1,5 +1,7 @@
 # What authentication and limits cost the apply thread
 
+> Area: security. Status: current. Result: Profiles what users and limits add to apply in a blip of a million instances.
+
 At 1,000,000 instances, [the player](player.md) has a ready p99 of 0.82 s and an expiry 12.4 s late. With 100 users and their limits it has 24 and 38 s
 ([parallel-apply.md](parallel-apply.md)). The target is to stay within a fifth of the plain figures.
 

@@ -1,5 +1,7 @@
 # Admission
 
+> Area: overload. Status: superseded. Result: Work waits where it is cheapest to keep; see [one design for overload](overload.md).
+
 ## The problem
 
 Stock clients do not back off, and a lost session makes more load. So overload must bring delay first and a safe refusal second, and must never reach renewals or heartbeats.

@@ -1,5 +1,7 @@
 # Apply in a mass expiry
 
+> Area: storage. Status: current. Result: Cuts the apply thread's CPU time while a dead fleet's leases expire.
+
 ## The problem
 
 Every node applies the log on one thread. From 100,000 instances on, the expiry of a dead fleet

@@ -1,5 +1,7 @@
 # The audit stream
 
+> Area: security. Status: current. Result: One file and one rate for each kind of record, and no call waits for either.
+
 A node kept no record of who logged in, was denied, or changed users and members, and a backup needed root. A record had
 to survive a blip, in which 40,000 logins and revocations are ordinary, and a client that floods on purpose.
 

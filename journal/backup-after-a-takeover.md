@@ -1,5 +1,7 @@
 # The backup after a takeover
 
+> Area: backup. Status: current. Result: The uploader follows the successor into the same archive.
+
 ## Problem
 
 The uploader exited about 35 s after a takeover, since the archive belonged to the old cluster. So a cluster that had just lost most of its copies also lost its backup. The delay came from asking each lost node for the old log until the call timed out.

@@ -1,5 +1,7 @@
 # A leader with a bad link
 
+> Area: consensus. Status: current. Result: A leader whose answers are overdue gives way to a better linked voter.
+
 ## The problem
 
 With 35% loss, or 850 ms of delay, on what it alone sent, a leader led for the whole 40 s of the fault. Heartbeats

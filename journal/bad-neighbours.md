@@ -1,5 +1,7 @@
 # One greedy client and a bystander
 
+> Area: overload. Status: current. Result: Measures what one greedy client costs a bystander.
+
 The promise is that one client that floods requests, opens a million watches or lists 2 GB cannot
 hurt the rest. `tests/go/cmd/gauge -neighbours` tries it on one node with 3 cores. A bystander in
 another process puts, gets and renews 200 times a second each, open loop, on three connections, and

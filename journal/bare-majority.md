@@ -1,5 +1,7 @@
 # A bare majority never passes the survey by time (K1, K6)
 
+> Area: recovery. Status: current. Result: After a reboot, a bare majority waits for another voter or for the operator.
+
 ## The problem
 
 A node that had heard from a bare majority for 3 s took part. The known issues called the resulting loss incurable, and it looked rare. It was not: machines seldom boot within 3 s of each other, so after a power cut the first three of five took that pass as a rule.
@@ -128,7 +130,7 @@ For the tie, a node that had passed a full survey could take the next count with
 
 Another 40,000, from 41,000,000 on, all passed at `b0ce957`.
 
-A later run at `b2a4c1b`, from 71,000,000 on, was stopped somewhere past its 58,000th seed, with five failures. Four were [one slip](bug-one-disk-goes-back.md#most-logs-overwritten-in-place-logs-1) in the start of a repaired log.
+A later run at `b2a4c1b`, from 71,000,000 on, was stopped somewhere past its 58,000th seed, with five failures. Four were [one slip](bugs/recovery/one-disk-goes-back.md#most-logs-overwritten-in-place-logs-1) in the start of a repaired log.
 The fifth, seed 71036783, was the simulator's mistake. A restored cluster had one voter, whose learners had received nothing, and both of its folders were put back from an old copy. It committed its first entry twice.
 No client had been served. That is the documented limit for old copies on most voters. The simulator allowed it because it counted the four learners, which awaited their votes.
 A trace confirmed that there was one voter when the copy was put back. The simulator now also refuses any old log that would leave most of the present voters with one.

@@ -1,5 +1,7 @@
 # The baseline, and the runs behind the published figures
 
+> Area: performance. Status: current. Result: The first full blip passed every check, with a ready p99 of 2,900 ms.
+
 The baseline is commit cf7f7e2. Its first full `blip` passed all 15 checks: all ready 30.2 s, leadership
 lag 0.32 s, ready p50 74 ms and p99 2,900 ms, put p99 272 ms, delivery p99 283 ms, global key 1,839 ms,
 12.0 cores, 3,474 MiB. In `burst` the fleet was not ready after 18 s.

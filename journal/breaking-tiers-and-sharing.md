@@ -1,5 +1,7 @@
 # Independent tests of the rules for starved replicas, and of shared names
 
+> Area: testing. Status: current. Result: Tests of starved replicas and shared names by someone who wrote neither.
+
 These tests of [starved replicas](starved-replicas.md) and [shared names](sharing.md) were by someone who wrote neither.
 They ran on three cores of a machine whose load average was 90 to 400, so times are rough.
 

@@ -1,5 +1,7 @@
 # What a call allocates
 
+> Area: serving. Status: current. Result: Traces and cuts the 460 to 570 allocations of an instance's start.
+
 ## The problem
 
 With [framing of our own](http2.md), an instance still made 460 to 570 allocations in a burst, where a toy server makes 13.

@@ -1,5 +1,7 @@
 # Taking chance out of the Rust tests
 
+> Area: testing. Status: current. Result: Tests have fixed seeds, and wait for conditions.
+
 **Problem.** A review of the gate found property tests without a seed, a test that passed if any of 20 tries did, fixed sleeps, and a simulator test that needed 600 seeds to reach 55 paths.
 
 ## The simulator

@@ -1,5 +1,7 @@
 # An independent check of claims, late writes, private leases and load reports
 
+> Area: testing. Status: current. Result: Checks six commits on real processes.
+
 It covered `121e22db`, `a0b5e512`, `e4bcf258`, `75b5a480`, `d86fad6f` and `f07e48b8`, on real processes. They were release builds without LTO, on four cores of a machine at a load of 130 to 270.
 
 ## What broke

@@ -1,5 +1,7 @@
 # An independent check of format 5, the listen queue and suspended takeovers
 
+> Area: testing. Status: current. Result: Found that a founder did not report its suspension.
+
 Real processes of `e775dddb` ran on four cores of a machine with a load average above 100. Each case ran once, unless it gives two figures.
 Not tested: authentication, TLS, continuous backups, and shrinking in place.
 
@@ -17,7 +19,7 @@ Each case ran against `d0e4c37` and `b4e3e54a`, with three voters and four clien
 | A takeover with a survivor of format 4 | It works if that one founds. Otherwise the command times out without the reason, and finishes once the node is upgraded |
 | A takeover by `b4e3e54a`'s command | The cluster serves, but refuses the command, which times out |
 
-## [A suspended takeover](bug-takeover-stops-the-wrong-cluster.md#the-wait-was-unsafe) held only once its command had ended
+## [A suspended takeover](bugs/backup/takeover-stops-the-wrong-cluster.md#the-wait-was-unsafe) held only once its command had ended
 
 A proxy let the founder, a replica, see one voter of a serving cluster. The command saw none. After 20 s that voter was stopped for 3 s.
 

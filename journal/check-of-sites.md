@@ -1,6 +1,8 @@
 # An independent check of pruning, and of the targets for sites
 
-Someone who wrote none of it ran real processes. What that found in takeovers is in [their entry](bug-takeover-stops-the-wrong-cluster.md#the-wait-was-unsafe).
+> Area: backup. Status: current. Result: Checks pruning, takeovers and the targets for sites on real processes.
+
+Someone who wrote none of it ran real processes. What that found in takeovers is in [their entry](bugs/backup/takeover-stops-the-wrong-cluster.md#the-wait-was-unsafe).
 
 ## The uploader
 

@@ -1,5 +1,7 @@
 # A check of shrinking in place, and of snapshots on old runs
 
+> Area: storage. Status: current. Result: Checks two paths that touch a node's only copy of its values.
+
 [Both](room-without-a-copy.md) touch a node's only copy of its values, and the simulator reaches neither. This check was not made by their author.
 
 ## Faults

@@ -1,5 +1,7 @@
 # Checkpoints: a base and a delta
 
+> Area: storage. Status: superseded. Result: Format 1's checkpoints; replaced by [keys first, values later](cold-start.md).
+
 This is format 1. [Keys first, values later](cold-start.md) replaced it.
 
 ## The problem

@@ -1,5 +1,7 @@
 # CI as a graph of steps with their own cores
 
+> Area: testing. Status: current. Result: Each step starts when its builds have passed, pinned to cores of its own.
+
 ## The problem
 
 A run took 35 minutes on 32 cores. Every build finished before any test began, twelve test steps ran in turn, and about 30 fault tests that are sized for two cores ran one at a time. Two changes had also been refused because a test failed by chance.

@@ -1,5 +1,7 @@
 # A waiter claims its key before its grant (K24, locks-1)
 
+> Area: leases. Status: current. Result: A waiter commits a claim before it answers, so the log orders grants and withdrawals.
+
 ## The problem
 
 Nothing in the log said whether a Lock or Campaign call had been granted. So a crashed node's key could be withdrawn

@@ -1,5 +1,7 @@
 # The client: what it believes, and saying when it does not know
 
+> Area: clients. Status: current. Result: Grants and views say when they are in doubt or stale.
+
 ## The problem
 
 Applications built on the client found the store right and the client wrong. The faults had three roots.

@@ -1,5 +1,7 @@
 # One specification for four clients
 
+> Area: clients. Status: current. Result: One harness plays the same scenarios against all four libraries.
+
 ## The problem
 
 Three harnesses checked the clients, and only one reached all four. Trusting a silent watch had been fixed in each language separately.

@@ -1,5 +1,7 @@
 # The client: when to retry, when to move, and who holds a lock
 
+> Area: clients. Status: current. Result: A write whose outcome is unknown is never repeated.
+
 ## The problem
 
 etcd's clients each get one of these wrong. npm's repeats writes whose outcome is unknown; Go's does so on a server-sent deadline; jetcd and npm resume a watch from a header that is ahead of what they have seen; Go's `Campaign` can tell a lapsed candidate that it won. The client also has to be a good citizen in a storm, when 40,000 copies of it make the same decision at once.

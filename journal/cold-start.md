@@ -1,5 +1,7 @@
 # Keys first, values later
 
+> Area: storage. Status: current. Result: A node serves from an index of its keys, and loads the values afterwards.
+
 ## The problem
 
 After a real power cut, on disks of 125 MiB/s, a node with 2,000,000 keys of 1 KiB served after 18 to

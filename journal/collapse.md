@@ -1,5 +1,7 @@
 # Why a full link collapsed, and what stops it
 
+> Area: overload. Status: current. Result: Explains why three voters with full links never recovered.
+
 [full-network.md](full-network.md) ends with three voters that never recovered under 40,000 instances, and a
 blackout that was still admitting clients after 64 s. Both broke P8. I had guessed at the cause and
 had proposed sending clients only to peers with room, and moving the leader. Neither was needed.

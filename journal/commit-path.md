@@ -1,5 +1,7 @@
 # The path of a commit and of a read
 
+> Area: consensus. Status: current. Result: Cuts the 58 wake-ups and nine threads of one put.
+
 ## The problem
 
 One put woke threads 58 times on five nodes, and passed through nine in a row. Consensus, the log and apply took half of a small blip's CPU.

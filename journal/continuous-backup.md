@@ -1,5 +1,7 @@
 # Continuous backup
 
+> Area: backup. Status: current. Result: An uploader copies the log to an archive, from which any second can be restored.
+
 ## Problem
 
 A backup was a plain local file. Losing every disk lost everything since somebody last took one, and a bad deletion could be undone only while history still held it.
@@ -66,7 +68,7 @@ It found three bugs:
 - **backup-2.** Having no key counts as a change of keys. Refusing that in `link_to` fixed it. Its test counted 19 passes in 20 runs whose output was mixed and not kept, then 40 in 40 with separate logs.
 - **backup-3.** Pruning goes by names. With the newer of two full backups cut short, it deleted the sound one.
 
-All are fixed in 0.4.0, each with a test. The third has [its own entry](bug-pruning-trusted-names.md).
+All are fixed in 0.4.0, each with a test. The third has [its own entry](bugs/backup/pruning-trusted-names.md).
 
 Each figure below is one run, encrypted, on nine cores of an overloaded machine.
 

@@ -1,5 +1,7 @@
 # What the fixes of format 6 cost
 
+> Area: performance. Status: current. Result: A contended lock passes on 29% less often, and the ready p99 after a blackout doubles.
+
 **A contended lock is handed over 29% less often, and after a blackout the ready p99 is twice as long.** Blips and failovers show no clear cost.
 
 `bc9ab468` (0.4.0) and `16f04d25` ran alternately, three times each, on loopback on 32 otherwise idle AMD EPYC vCPUs.
@@ -40,8 +42,8 @@
 
 No fix was timed by itself, so the causes are inferred.
 
-- Contended hand-overs probably fell through [the loss of the early claim](bug-abandoned-waiters.md).
-- After a blackout the nodes serve 0.15 s later, which fits [a restarted member's hold of 0.2 s](bug-old-majority-before-the-call.md). The instances that are due by then wait for it.
+- Contended hand-overs probably fell through [the loss of the early claim](bugs/leases/abandoned-waiters.md).
+- After a blackout the nodes serve 0.15 s later, which fits [a restarted member's hold of 0.2 s](bugs/backup/old-majority-before-the-call.md). The instances that are due by then wait for it.
   The last instance is ready no later, but the ramp of 30 s sets that time.
 - One client's locks and gets fell by 6% at the median, and every run is below the release's worst. The cause was not traced.
 - Event delivery in a failover was 15% slower at the median, but the best run of the six was also the new build's.

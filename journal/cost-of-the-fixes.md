@@ -1,5 +1,7 @@
 # What the fixes cost
 
+> Area: performance. Status: current. Result: Measures the sum of the fixes since `76c9deb`.
+
 Each bug's file says what its fix should cost. This one measures their sum, against `76c9deb`.
 
 A virtual machine with 32 AMD EPYC vCPUs ran nothing else, but shared its host. Both were release builds. The newer build's drill drove

@@ -1,5 +1,7 @@
 # A default quota that fits
 
+> Area: storage. Status: current. Result: The default quota follows the node's memory.
+
 The quota was 8 GiB on every machine, and all live data is in memory, so most nodes were killed before they refused a write.
 
 The quota counts a key's bytes, its value's and 64 more. That sum decides at apply which writes fail, so it cannot change while older nodes apply the same log. The limit can: each proposal carries its own.
@@ -23,4 +25,4 @@ So it held until the operator did the obvious thing about a full store. An event
 | 2.9 million, empty | 623 | 769 | 1,811 |
 | The same on a lease | 788 | 873 | 1,872 |
 
-What it does not cover: clients take about 100 KiB each and only some thousands fit in the reserve; and a replica is not protected from writes that larger voters accept. [Voters are](bug-quota-of-another-node.md).
+What it does not cover: clients take about 100 KiB each and only some thousands fit in the reserve; and a replica is not protected from writes that larger voters accept. [Voters are](bugs/storage/quota-of-another-node.md).

@@ -1,6 +1,8 @@
 # Grace only for the leases that need it
 
-This design was built and later [removed](bug-deferred-grace.md). "Now" and "kept" below describe the time when it was in the product.
+> Area: leases. Status: rejected. Result: Built, and removed because it cost live holders their leases.
+
+This design was built and later [removed](bugs/leases/deferred-grace.md). "Now" and "kept" below describe the time when it was in the product.
 
 ## The problem
 

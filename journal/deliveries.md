@@ -1,5 +1,7 @@
 # What an instance costs a shard: deliveries and lists
 
+> Area: watches. Status: current. Result: Brings an instance's 4.5 ms on a shard closer to the floor of 2.2.
+
 ## The problem
 
 An instance of a blip cost a shard 4.5 ms, against a counted floor of 2.2 and a toy server's 2.6 to 3.5. The drill's

@@ -1,5 +1,7 @@
 # Dialling through a slow resolver and past dead addresses
 
+> Area: clients. Status: current. Result: A look-up takes as long as it needs, and a name's addresses are tried side by side.
+
 A peer's dial gave one second to the look-up and all of a name's addresses together. With answers that take 1.2 s, or a first address that drops packets, no cluster formed, and nothing was logged because a time-out passed for "the peer is down". Both are ordinary after a power cut.
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # One budget for the disk
 
+> Area: storage. Status: current. Result: All I/O shares three quarters of the disk's measured speed, by priority.
+
 ## The problem
 Writers slept 1 ms after each 128 KiB, whatever the disk. That is 100 MB/s: all of a cloud volume, and a
 tenth of a local one. Reads were not paced at all. Once values load behind a serving node, 2 GB of reads

@@ -1,5 +1,7 @@
 # The drill: checking 800,000 watches for less than it costs to serve them
 
+> Area: testing. Status: current. Result: Clients keep digests, which are compared with one record at the end.
+
 ## The problem
 
 A full blip is 80,000 instance starts, 1.6 million lists and watches, and tens of millions of events.

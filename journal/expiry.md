@@ -1,5 +1,7 @@
 # The end of a large lease, and what else expiry could save
 
+> Area: leases. Status: current. Result: A large lease's keys are removed on all cores, and its events made in the background.
+
 ## The problem
 
 The end of one lease with 5,000,000 keys stalled every node for 6 s, and sessions were lost. Under the write lock,

@@ -1,5 +1,7 @@
 # Five failures on a crowded machine
 
+> Area: testing. Status: current. Result: Traces five failures of one CI run at a load average of 150 to 275.
+
 **Found by** one run of `.ci/run` on `646830ef`, beside other work that kept the load average at 150 to 275.
 
 | Test | How it failed | Outcome |

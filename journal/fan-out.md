@@ -1,5 +1,7 @@
 # Fan-out, and what else stood between the blip and 50 ms
 
+> Area: watches. Status: current. Result: Finds what made up the baseline's ready p99 of 2,900 ms.
+
 ## The problem
 
 The first full blip passed every check, with a ready p99 of 2,900 ms against a target of 50

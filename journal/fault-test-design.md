@@ -1,5 +1,7 @@
 # How the black-box fault test judges a run
 
+> Area: testing. Status: current. Result: One watch on every key is the record against which all calls are judged.
+
 ## The problem
 
 Nine promises cover keys, watches, locks and leases, and the test may use only the public API. Faults leave hundreds of writes with unknown outcomes in each run.
@@ -49,7 +51,7 @@ Five one-core servers and a two-core client, at 04ea741, with `--snapshot-count 
 | Run | Faults | Calls | Result |
 |---|---|---|---|
 | 250 s | 7 power cuts of all five and 3 of one; disks capped at 100 IOPS; links with 5% loss, reordering and duplicates; a two-way and a one-way partition; a wipe; a pause | 204,850 | Passed. The longest time without an acknowledged write was 4.8 s. |
-| 140 s, on the same data | 24 power cuts of all five, one node wiped in 9 of them; disks at 300 IOPS | 92,077 | Failed: the cluster stayed down after the 19th cut. See the checkpoint bug in [bugs-fault-test.md](bugs-fault-test.md). |
+| 140 s, on the same data | 24 power cuts of all five, one node wiped in 9 of them; disks at 300 IOPS | 92,077 | Failed: the cluster stayed down after the 19th cut. See the checkpoint bug in [bugs/testing/early-fault-test.md](bugs/testing/early-fault-test.md). |
 
 The fix was confirmed with simulated power cuts on one machine, not on separate ones: none could be had for a second try.
 
@@ -72,7 +74,7 @@ Known faults 3, 4, 9 and 25 (at 10ef4bc) and 5, 10, 13 and 14 (at 3c611bf) passe
 
 ## A second look at the simulator's corrections
 
-I read the last table of [bugs-consensus.md](bugs-consensus.md), not the code. The first and third rows change what the simulated operator does and no check, though the first means that a replica whose flags name only removed members is no longer tried. The second loosens the check on expiry by 200 ms for each forward jump of a monotonic clock. That is the bound which `docs/guarantees.md` states, for a fault that was not dealt before, and runs without a jump are judged as before.
+I read the last table of [bugs/consensus/early-consensus.md](bugs/consensus/early-consensus.md), not the code. The first and third rows change what the simulated operator does and no check, though the first means that a replica whose flags name only removed members is no longer tried. The second loosens the check on expiry by 200 ms for each forward jump of a monotonic clock. That is the bound which `docs/guarantees.md` states, for a fault that was not dealt before, and runs without a jump are judged as before.
 
 ## The last check
 
@@ -81,7 +83,7 @@ At a05c1e7, with the five runs below sharing one busy machine:
 | Run | Result |
 |---|---|
 | The 26 known faults, small size | All passed |
-| The other 9 tests, including every kind of fault once | 8 passed. `TestAnotherMembersFolderDoesNoHarm` failed; see [bugs-fault-test.md](bugs-fault-test.md). |
+| The other 9 tests, including every kind of fault once | 8 passed. `TestAnotherMembersFolderDoesNoHarm` failed; see [bugs/testing/early-fault-test.md](bugs/testing/early-fault-test.md). |
 | Seed 51, 4 minutes, 5 voters and 2 replicas | 38 rounds, 225,535 calls, passed |
 | Seed 52, 4 minutes, blackouts, wipes and crash loops | 45 rounds, 182,915 calls, passed |
 | Seed 53, 4 minutes, 3 voters and a replica, no compaction | 36 rounds, 148,458 calls, passed |

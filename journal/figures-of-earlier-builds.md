@@ -1,7 +1,9 @@
 # Figures of earlier builds
 
+> Area: performance. Status: superseded. Result: The published figures before 0.4.0.
+
 These were the published figures before 0.4.0 was measured. [Performance](../docs/performance.md) has the current ones.
-The short leadership lags of `23c336a` and `7f491ca` came from deferred grace, which [was removed](bug-deferred-grace.md).
+The short leadership lags of `23c336a` and `7f491ca` came from deferred grace, which [was removed](bugs/leases/deferred-grace.md).
 
 The fleet is [the drill's](../docs/drill.md#the-fleet): 40,000 instances and 2,000,000 keys of 1 KiB, on five nodes with fsync on
 and default settings. A figure is from a single run unless it has a range. No run lost a session or failed a check unless

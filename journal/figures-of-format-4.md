@@ -1,6 +1,8 @@
 # Figures of 0.4.0
 
-The published figures came from many builds, most of them two releases old. The leadership lags were measured with deferred grace, which [was then removed](bug-deferred-grace.md).
+> Area: performance. Status: superseded. Result: Every run of 0.4.0 beside 0.3.0.
+
+The published figures came from many builds, most of them two releases old. The leadership lags were measured with deferred grace, which [was then removed](bugs/leases/deferred-grace.md).
 These runs replace them. [Performance](../docs/performance.md) has the commands and the medians.
 
 Each sitting had a fresh virtual machine with 32 AMD EPYC vCPUs. The newer build's tools drove every server. 0.3.0 is `d0e4c37`.

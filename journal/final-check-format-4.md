@@ -1,5 +1,7 @@
 # The final check of format 4
 
+> Area: testing. Status: current. Result: Records clients under faults against the promises of 0.4.0.
+
 Someone who had not written the code listed the promises of 0.4.0, recorded clients' calls on real processes under
 faults, and checked the records. The *candidate*
 was `674e22b1` with the removal of deferred grace and the guards of takeover. The checks were
@@ -54,7 +56,7 @@ Only the fault test and the drill are in this repository.
 | Finding | Outcome |
 |---|---|
 | A second takeover inside a rehearsal's cluster stopped production | Fixed in `77518992`, and checked again |
-| A founder that was killed between converting its folders and serving later stopped the old majority, which had acknowledged a write: 5 times of 5 | [Fixed later](bug-takeover-stops-the-wrong-cluster.md): takeover-6 |
+| A founder that was killed between converting its folders and serving later stopped the old majority, which had acknowledged a write: 5 times of 5 | [Fixed later](bugs/backup/takeover-stops-the-wrong-cluster.md): takeover-6 |
 | A replica that was killed just after a move passed for a copy, so its takeover did not stop the old site | Fixed later: takeover-7 |
 | A waiter on a paused node lost its place in the line | Open: locks-1 |
 | A lone founder on loopback needs `tidewater init` if a proxy stands at its peer URL | Intended. The upgrade step named only other addresses |

@@ -1,5 +1,7 @@
 # The final check of format 5
 
+> Area: testing. Status: current. Result: Repeats the check of format 4 on format 5.
+
 Someone who had not written the code repeated [the check of format 4](final-check-format-4.md), which describes the checks and lists the older promises.
 **The builds checked were `e775dddb`, `b7cdaddf` and, briefly, `e8d4086c`.** No check found a lost write or a wrong answer.
 Later changes had none of these checks. They include `8c22259f` to replicas, and `36467f74` to partitions.

@@ -1,5 +1,7 @@
 # Counting the fleet against a baseline
 
+> Area: discovery. Status: current. Result: `tidewater fleet` takes its baseline from the store's history.
+
 Six services were killed and four came back. `status` exited with 0 throughout. Its count of sessions first rose from 36 to 60, since dead leases count, and then the two dead services vanished without a trace. So there were two questions: who is alive, and how many there should be.
 
 ## Who is alive

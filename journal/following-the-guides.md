@@ -1,5 +1,7 @@
 # Following the guides as a new user
 
+> Area: operations. Status: current. Result: Runs the manual's examples from a fresh clone.
+
 The examples of the README and of the operations, commands, security and configuration pages were run from a fresh clone, with a network namespace for each host and etcd 3.7 as the source of the import. So were the three installs and the client crate's examples.
 
 | What tripped | Remedy |

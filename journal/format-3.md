@@ -1,5 +1,7 @@
 # Format 3
 
+> Area: operations. Status: current. Result: How changes to apply and to files shared a cluster with format 2.
+
 Several fixes change what apply decides or how a file is laid out. Build `76c9deb` (format 2) must be able to share a
 cluster with them, and its logs must replay as they did.
 

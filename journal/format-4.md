@@ -1,5 +1,7 @@
 # Format 4
 
+> Area: operations. Status: current. Result: How changes to apply and to members' records shared a cluster with format 3.
+
 Several open bugs can be fixed only by changing what apply decides, or what members log about each other. A node of
 format 3 (`d0e4c37`) must be able to share a cluster with those fixes, and its logs must replay as they did.
 

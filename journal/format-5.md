@@ -1,6 +1,8 @@
 # Format 5
 
-[Claims](claims.md) and [private leases](bug-leases-of-other-users.md) were first added to format 4, which `b4e3e54a` already had. Old folders replayed alike.
+> Area: operations. Status: current. Result: Claims and private leases get a format of their own.
+
+[Claims](claims.md) and [private leases](bugs/security/leases-of-other-users.md) were first added to format 4, which `b4e3e54a` already had. Old folders replayed alike.
 But in a rolling upgrade from that build, the first write through an upgraded node stopped both other voters: "a proposal has unknown field 23".
 The manual says that builds of one format may be mixed. A test had pinned format 4's bytes, and was edited to expect the new ones.
 

@@ -1,5 +1,7 @@
 # Helping unchanged clients off a frozen node
 
+> Area: consensus. Status: current. Result: A second process resets the client connections of a frozen node.
+
 ## The problem
 
 With 10,000 of etcd's Go clients, a node that got SIGSTOP for 11 s cost 458 (the leader), 877 (a follower) or 1,489 (two followers) sessions at `d0e4c37`.

@@ -1,6 +1,8 @@
 # 100,000 fresh seeds for 0.4.0
 
-Seeds 82,000,000 to 82,099,999 ran on `14e2d56f` plus the two fixes from [the run before](bug-overtaken-load-report.md). That build has the guards for takeover, and lacks
+> Area: testing. Status: current. Result: The simulator's long run before 0.4.0.
+
+Seeds 82,000,000 to 82,099,999 ran on `14e2d56f` plus the two fixes from [the run before](bugs/leases/overtaken-load-report.md). That build has the guards for takeover, and lacks
 continuous backup. **99,997 passed, in 780 simulated hours, and three failed.** On the same build, 500 fresh seeds passed in each of six scenarios:
 `takeover`, `rehearsal`, `lost-site`, `gray-failures`, `replica-tiers` and `late-volumes`.
 

@@ -1,5 +1,7 @@
 # 100,000 fresh seeds for 0.5.0, and the finds again
 
+> Area: testing. Status: current. Result: 99,999 seeds passed and one failed, in 783 simulated hours.
+
 ## The simulator
 
 Seeds 91,000,000 to 91,099,999 ran on `01357114`. **99,999 passed, in 783 simulated hours, and one failed.** On `4076fb4b`, 150 seeds from 92,000,000 passed in each of the 30 other scenarios.
@@ -23,7 +25,7 @@ The simulator now reads the log's real end, which must be above 0 and before the
 |---|---|
 | 0.4/load-7, 0.4/discovery-18 | Known issues |
 | 0.4/python-16 | Fixed in a later commit |
-| 0.4/disks-2 | [A fault of the script](bug-next-checkpoint-has-no-room.md) |
+| 0.4/disks-2 | [A fault of the script](bugs/storage/next-checkpoint-has-no-room.md) |
 
 The recorder's rule for dead waiters passed with `long_narrow`, `full` and `mix`. Those two runs, on a very busy machine whose clock was stepped, failed other rules: six leases expired late, two writes took 8.95 s against 8.9, one waiter was not woken for 7 s, and dates were off. They were not traced.
 
@@ -35,7 +37,7 @@ The resolver names the leader of an election whose name ends in a slash. With 20
 
 Nine recorded runs on `305a4690`, the last change to the product, made 2.0 million calls and timed 34,725 expiries, under 158 faults. Eight passed. One, with long round trips, failed the rule for dead waiters three times. There a clone had reset the clients' connections unseen by the real node, which seems to have granted their locks, as [it may](../docs/compatibility.md#leases-locks-and-elections). The same run with new faults passed.
 
-The runs that time expiries check only that none is early. Some were 6.6 to 8.2 s late, beside a cut or a node that kept pausing. That fits [the slack](bug-slack-after-an-outage.md), and was not traced.
+The runs that time expiries check only that none is early. Some were 6.6 to 8.2 s late, beside a cut or a node that kept pausing. That fits [the slack](bugs/leases/slack-after-an-outage.md), and was not traced.
 
 ## After the last fixes
 

@@ -1,5 +1,7 @@
 # Full disks and large deletions
 
+> Area: storage. Status: current. Result: Deleting and compacting frees a full disk without taking the cluster down.
+
 **Problem.** Filling a 1 or 2 GiB disk, then deleting and compacting as the manual said, took the cluster down, once beyond a restart. A 512 MiB disk wedged on 4 MB of live data. One delete of 50,000 keys of 32 KiB stalled every node for 5 to 7 s, where 70,000 keys of 23 KiB took 8 ms. All had one shape: a circle of waits. The Compact waited for apply, apply for history to be sealed, the seal for room, room for a checkpoint, and the checkpoint for the seal.
 
 ## Deleted values are no backlog
@@ -46,7 +48,7 @@ Seed 100064 on `6fb46fa` lost a revision's history: a lone voter finished a chec
 
 The first exception was too wide: any revision up to the newest that any node had ever left unsealed, even if it was sealed a moment later. And the old check was weaker than it looked, since a loss showed only when it was the newest revision. Any other was compacted past, which the oracle followed. Now each retained revision that is given up must lie in a span that some process still had unsealed when it last ran. My first try left out "retained", and failed 4 seeds in about 2,000: a node fresh from a snapshot gives up what the others have just compacted, which loses nothing.
 
-Seed 4059966 showed a second cause, with no full disk in it. One voter of three had just taken a snapshot and had yet to fetch the history that it skipped. The other two had that history only in memory, and lost their checkpoints. Their logs held the entries, but no state was left to replay them on. The sender of a snapshot [now seals that history first](bug-history-that-could-be-kept.md).
+Seed 4059966 showed a second cause, with no full disk in it. One voter of three had just taken a snapshot and had yet to fetch the history that it skipped. The other two had that history only in memory, and lost their checkpoints. Their logs held the entries, but no state was left to replay them on. The sender of a snapshot [now seals that history first](bugs/storage/history-that-could-be-kept.md).
 
 ## What is left
 

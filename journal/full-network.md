@@ -1,5 +1,7 @@
 # What a node does when its network is full
 
+> Area: overload. Status: superseded. Result: A node times the queue on its link; see [one design for overload](overload.md).
+
 ## The problem
 
 On separate machines, 40,000 instances on five voters had a ready p99 of 10 to 13 s, with the servers

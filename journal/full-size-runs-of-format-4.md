@@ -1,5 +1,7 @@
 # Full-size runs of format 4
 
+> Area: performance. Status: superseded. Result: Full-size runs of the changes between 0.3.0 and 0.4.0.
+
 Most changes since `d0e4c37` had been measured only at small sizes. These runs are on a virtual machine with 32 AMD EPYC vCPUs, without LTO.
 
 ## The blip

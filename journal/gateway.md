@@ -1,5 +1,7 @@
 # The JSON gateway
 
+> Area: serving. Status: current. Result: A POST becomes a call inside the node, with no proxy to the gRPC port.
+
 etcd's gateway is a proxy that dials its own gRPC port, so it loses the client's certificate and encodes everything twice. Here a POST becomes a call to the same handler on the same thread, so access checks, admission and metrics cannot differ between the two. One table of calls tests both.
 
 JSON is translated by reflection over the descriptor set. Generated serde code would be faster, but would add a second generated copy of every message for a path that fleets do not use. It was not built, because reflection already beat etcd. Anything over 32 KiB is translated on a worker: a request of 800,000 empty comparisons takes 0.4 s to refuse, which would have been 0.4 s without renewals on that thread.

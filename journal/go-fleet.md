@@ -1,5 +1,7 @@
 # A blip with real Go clients
 
+> Area: performance. Status: current. Result: Plays the blip with etcd's real Go client, which dials every endpoint.
+
 The drill imitates etcd's Go client with one connection for each instance. The real client connects
 to every endpoint and sends each call to the next node, and it gives a session up by its own clock.
 `tests/go/cmd/gofleet` checks that the imitation hides nothing. On one machine it seemed to hide little, and

@@ -1,5 +1,7 @@
 # The Go module
 
+> Area: clients. Status: current. Result: `Join` takes three round trips on one connection, in place of 27 on five.
+
 ## The problem
 
 With etcd's client an instance makes 27 round trips over up to five connections, and a service needs about 100 lines to register,

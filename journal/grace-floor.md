@@ -1,9 +1,11 @@
 # The floor of leadership lag after a fault
 
+> Area: leases. Status: current. Result: Explains why leaderships pass on 1.5 to 3.6 s late after a fault.
+
 ## The problem
 
 After a fault at the peak of a blip, leaderships pass on 1.5 to 3.6 s late, and the targets are 0.7 to 2 s. Beside a stuttering leader an abandoned lease of 8 s lasts 13 s,
-and the target is 11. [Deferred grace](deferred-grace.md) met most of these, but [cost live holders their leases](bug-deferred-grace.md). Is there a design that does not?
+and the target is 11. [Deferred grace](deferred-grace.md) met most of these, but [cost live holders their leases](bugs/leases/deferred-grace.md). Is there a design that does not?
 
 None was found, and the targets stay **missed**.
 
@@ -25,7 +27,7 @@ So there are two floors. The first keeps only P7. The second also keeps every se
 The measured lags are [the earlier runs](figures-of-format-4.md) with 10,000 real clients. The servers are at the second floor in every row.
 The dial options add 0.4 s, which is how long they take to leave a silent node. That this is the cause was inferred, not traced, and removing it would meet no further target.
 
-The drill's `failover-pause` is the second row. In its `bad-link` the old leader goes on lagging with its clients, and [the clock loses 4.7 s](bug-deferred-grace.md#what-it-costs). That is the case below.
+The drill's `failover-pause` is the second row. In its `bad-link` the old leader goes on lagging with its clients, and [the clock loses 4.7 s](bugs/leases/deferred-grace.md#what-it-costs). That is the case below.
 
 ### A stuttering leader
 
@@ -58,7 +60,7 @@ A lease does not belong to a connection. A script that renews with `curl` closes
 A process may take a lease, hand it to another and exit. In each case the nodes see what a death shows them, and the holder is alive. All the holders in the next table had closed their connections
 7 s before the fault, and the slower ones kept their leases only through the grace. So the rule fails by example, and there was nothing to simulate.
 
-It would also gain little outside the benchmark, since a machine that loses power closes nothing. The question did find [a bug of the opposite kind](bug-holders-without-a-connection.md),
+It would also gain little outside the benchmark, since a machine that loses power closes nothing. The question did find [a bug of the opposite kind](bugs/leases/holders-without-a-connection.md),
 whose test now requires grace for such holders.
 
 ### A shorter grace

@@ -1,5 +1,7 @@
 # One model of health, and named durations
 
+> Area: consensus. Status: current. Result: Monitors report symptoms, and one table gives each symptom's consequences.
+
 **The problem.** Nine files of `consensus` held fifteen verdicts on a node or its links, each read by its own callers. A leader gave way by two paths with separate bookkeeping. And 25 constants in 14 files were multiples of the election timeout, so cutting that to 200 ms would have cut the lease clock's hold budget to 0.6 s, and made a 0.4 s pause of apply count as stuck.
 
 **What was built.** Monitors in `health/` measure. `core/checkup.rs` turns their readings into a `Report`, which is a set of symptoms. `health/table.rs` has one row for each symptom, and one column for each decision: serve, lead, count for a change of members, hold the lease clock. `core/leader/give_way.rs` acts on the second column. `timing.rs` names the durations, and a node's role is one enum.

@@ -1,5 +1,7 @@
 # History as part of a node's health
 
+> Area: watches. Status: current. Result: Readiness, promotion and removal wait for a node's history.
+
 **Problem.** A node serves 0.3 s after a snapshot and fetches its history afterwards: 4 s for 800 MB on loopback, minutes at the default budget. Nothing waited for that. Replacing members by the manual left revisions on no node; watches there got Unavailable for ever, which Go's client retries unseen, so lock waiters hung. A lone voter with a gap stopped at every start. And one bad bit made a whole segment a gap, so five nodes damaged in five different changes lost all of it. Reviews reproduced each on real nodes, and the tests in `node/tests/cluster/history.rs` fail on the first release.
 
 ## Damage
@@ -12,7 +14,7 @@
 
 The damaged file stays until no gap overlaps it, and any replaced file that overlaps a gap is salvaged again at start-up, which makes a crash half-way harmless.
 
-A bad item cannot be trusted to name its revision, so the revisions of both neighbours go with it, and so does that of the key's next change, whose previous value it was: at most 4 revisions in a test that damages every seventh byte, against 99 before. I wanted to infer the revision when the neighbours are exactly two apart. That is wrong after a restore or an import, where a revision may have no change: a transaction would be served short of one event. With five nodes each damaged in another change, a revision is lost on at most four. With three nodes damaged in three adjacent changes it can be lost on all, and is then [pieced together](bug-history-that-could-be-kept.md).
+A bad item cannot be trusted to name its revision, so the revisions of both neighbours go with it, and so does that of the key's next change, whose previous value it was: at most 4 revisions in a test that damages every seventh byte, against 99 before. I wanted to infer the revision when the neighbours are exactly two apart. That is wrong after a restore or an import, where a revision may have no change: a transaction would be served short of one event. With five nodes each damaged in another change, a revision is lost on at most four. With three nodes damaged in three adjacent changes it can be lost on all, and is then [pieced together](bugs/storage/history-that-could-be-kept.md).
 
 ## Who has what
 
@@ -31,4 +33,4 @@ That left a race: two removals sent at once could each count on the other's copy
 
 Removal of a dead member that alone may hold a revision is refused too, and the message names the compaction that gives it up. Letting it pass would make an ordinary repair drop history without anyone having chosen to.
 
-`/readyz` [waits only for the gaps that a member starts with](bug-ready-without-history.md): the node answers everything else correctly.
+`/readyz` [waits only for the gaps that a member starts with](bugs/storage/ready-without-history.md): the node answers everything else correctly.

@@ -1,5 +1,7 @@
 # Reading history costs what it delivers
 
+> Area: watches. Status: current. Result: A read of history costs about what it delivers.
+
 ## A hot key
 A page was charged for all of a key's later changes in a segment before it delivered one, so past 200,000 each page had one event.
 And one key was never dense, because the leaves at a range's ends were not counted. The footer has each leaf's outer keys, so it can tell

@@ -1,5 +1,7 @@
 # History's threads, larger chunks, and a larger expiry window
 
+> Area: watches. Status: current. Result: History gets threads of its own, and the expiry window grows with the fleet.
+
 In the expiry of a million instances, history gets 1.7 million changes a second at about 1.4 µs each, and it had one thread. The expiry window was 17 ms of the lease clock.
 
 **Together these changes took the expiry from 12 to 14 s late to about 10 s, in two runs each, which noise could explain. The target is 1 s.** Apply was full in every run, so history was not yet the limit, and its threads showed no gain in time.

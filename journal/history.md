@@ -1,5 +1,7 @@
 # History: key-indexed segments, not an LSM
 
+> Area: watches. Status: current. Result: History is immutable segments indexed by key, so compaction is an unlink.
+
 ## The problem
 
 Three hours of the fleet's writes are 32 million revisions. Thousands of clients resume from

@@ -1,5 +1,7 @@
 # An HPACK decoder of our own
 
+> Area: serving. Status: current. Result: The server decodes headers itself, without h2's private decoder.
+
 **Problem.** The server decoded headers with h2's private decoder, reached through its `unstable` feature. Any release may
 change what that exposes, so h2 was pinned at `=0.4.21`, and the Rust client could take none of its fixes. The feature also
 turned on an assertion that failed clients in debug builds, which needed a profile override.

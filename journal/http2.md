@@ -1,5 +1,7 @@
 # HTTP/2 framing of our own
 
+> Area: serving. Status: current. Result: Replies go straight into the socket's write, and an idle connection has no buffers.
+
 ## The problem
 
 A shard spent about a fifth of its time in h2 and in the tasks around it, and kept 44 KB for an idle

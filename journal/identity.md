@@ -1,5 +1,7 @@
 # Who a node is
 
+> Area: recovery. Status: current. Result: A Raft id names a log, so a member with a new disk is a new voter.
+
 ## The problem
 
 Raft's promises belong to a log, but peers credited them to an id that came from the flags. A review reproduced what follows from that: a cut-off pod beside its replacement gave two leaders in one term; a stale `--wal-dir` wrote another cluster's keys into a healthy majority; three nodes with damaged checkpoints founded the cluster again, empty; a folder put back with `cp -a` lost a write after the 3 s wait. [old-disks.md](old-disks.md) had turned down "rejoin under a new id" because it needs a quorum and a new identity for monitoring. The second reason was wrong: the id that people see can be a label.

@@ -1,5 +1,7 @@
 # One idle lease
 
+> Area: leases. Status: current. Result: An idle leader logs the lease clock once a second, not every 50 ms.
+
 While any lease existed, the leader logged the lease clock every 50 ms. Each entry is a sync of 4 KiB on every node, so 7 GB a day.
 
 | Option | Verdict |

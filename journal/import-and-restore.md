@@ -1,5 +1,7 @@
 # Import and restore
 
+> Area: backup. Status: current. Result: Every member builds its folder alone, from the file and an epoch.
+
 ## Every member builds its folder alone
 
 As with etcd, the operator runs the command once on each member. So the result may depend on nothing local. The restored leases' new ids and the cluster id are derived from the file and the options, and members that were given different ones refuse each other instead of diverging.
@@ -43,7 +45,7 @@ The price: a lock that was held in the backup is free after the hold plus its TT
 | From after it | Matches nothing, and is below every new one | The same, if its TTL is within the hold |
 | From before, asking again before it has heard | | etcd's `Mutex` puts its key if absent and otherwise reads it, so it would find the restored key and take it for a grant, in the hold. That transaction is refused with "lease not found" |
 
-An etcd `Mutex` waiter whose one read is in flight across the whole restore would find nobody with a lower create revision, and decide by itself that it has won. [That read is refused](bug-restore-and-import-tokens.md).
+An etcd `Mutex` waiter whose one read is in flight across the whole restore would find nobody with a lower create revision, and decide by itself that it has won. [That read is refused](bugs/backup/restore-and-import-tokens.md).
 
 ## How far should an import jump?
 

@@ -1,5 +1,7 @@
 # Instance records, health checks and drains
 
+> Area: discovery. Status: current. Result: An instance has a record with its health, and a drain outlasts restarts.
+
 ## Problem
 
 A registration proved only that `register` ran: a stopped PostgreSQL was still listed after 60 s. An instance had one opaque value, so there was nowhere to put a site, a weight, tags or a state.

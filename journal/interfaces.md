@@ -1,5 +1,7 @@
 # Each feature through each interface
 
+> Area: serving. Status: current. Result: Times each feature through each interface with `gauge`.
+
 All tuning had been for the drill: small values, short lists, gRPC. `tests/go/cmd/gauge` times
 everything else, on one node with 3 cores that holds 1,000,000 keys of 100 B.
 

@@ -1,5 +1,7 @@
 # The Java client
 
+> Area: clients. Status: current. Result: A library with one connection and one thread replaces the recipes.
+
 ## The problem
 
 The Java recipes were files to copy, in the default package, which a packaged class cannot import. A lock cost three threads and a

@@ -1,5 +1,7 @@
 # A lock's job
 
+> Area: leases. Status: current. Result: A lock covers every process that its command starts.
+
 ## The problem
 
 `tidewater lock` waited for its direct child and signalled one process group. With `sh -c './job; echo done'`, a

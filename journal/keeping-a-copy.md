@@ -1,5 +1,7 @@
 # What a node spends on keeping its copy
 
+> Area: storage. Status: current. Result: Cuts what every node spends on applying a fleet of 400,000.
+
 ## The problem
 
 At 400,000 instances every node ends 148,000 leases a second for 2.7 s, beside 13,000 starts, 150,000 renewals and 30,000 puts a second.

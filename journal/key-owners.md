@@ -1,5 +1,7 @@
 # One record of which call owns a lock's key (core-1, check-2, K24, core-11)
 
+> Area: leases. Status: current. Result: The state records which call put each lock key.
+
 ## The problem
 
 The log showed a Lock or Campaign call only as a transaction, so the state knew a call's key by its shape. Scripts showed four bugs.
@@ -87,7 +89,7 @@ With one rule taken out at a time, the simulator finds a live holder without its
 | A crashed node's key stays at the head | 142 |
 
 No cost showed above the noise, which was large: three nodes and the drill shared three cores of a busy machine. These are the ranges of
-three alternating runs. "After" includes [the check on lapsed candidates](bug-lapsed-candidate.md). A blip of 40,000 was not run.
+three alternating runs. "After" includes [the check on lapsed candidates](bugs/leases/lapsed-candidate.md). A blip of 40,000 was not run.
 
 | Measure | Before | After |
 |---|---|---|

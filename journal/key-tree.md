@@ -1,5 +1,7 @@
 # The tree of live keys
 
+> Area: storage. Status: current. Result: A copy-on-write tree, with snapshots in constant time.
+
 ## The problem
 
 Two million keys of 1 KiB live in memory, and one thread writes them. Four things pull on the structure:

@@ -1,5 +1,7 @@
 # One large event and many watchers
 
+> Area: watches. Status: current. Result: Streams share one encoded copy of a large event.
+
 Every stream encoded its own copy of an event, and every node gets the event at once. So one put of 1 MiB to a key with thousands of watchers killed all nodes together under a memory limit. With 600 streams that do not read, a node grew by 797 MiB (`TestLargeEventIsNotCopiedForEachWatcher`).
 
 | Option | Outcome |

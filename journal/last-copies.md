@@ -1,5 +1,7 @@
 # Recovery's loose ends
 
+> Area: recovery. Status: current. Result: Each suspicion about recovery became a test.
+
 Reading the recovery code left a list of suspicions. Each became a test in `crates/node/tests/cluster`.
 
 ## Joining without a leader

@@ -1,5 +1,7 @@
 # Leases that seemed to expire past the bound had the most slack
 
+> Area: leases. Status: current. Result: Six leases that seemed late had asked for the most slack.
+
 **Found by** a tester's recorded runs. In three of five, six leases ended up to 0.4 s later than the checker allowed for [P7](../docs/guarantees.md#how-late-a-lease-can-expire). The checker allows 2 s for the slack.
 
 **Traced** in two more runs under pauses, cuts and restarts, with a build that logged each renewal's slack and each hold of the lease clock. Four leases failed the same rule:

@@ -1,5 +1,7 @@
 # Sharing encoded lists
 
+> Area: watches. Status: current. Result: A node keeps encoded lists, and encodes only what has changed.
+
 ## The problem
 
 In a burst, lists were a tenth of the shards' time: 93 ns to look at each record and 120 ns to copy

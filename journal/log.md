@@ -1,5 +1,7 @@
 # The log: one frame per sync
 
+> Area: storage. Status: current. Result: Each sync writes one checksummed frame, so a torn tail is told from damage.
+
 ## The problem
 
 After a power cut all five logs may end in a torn write, and must heal unaided. Damage to anything

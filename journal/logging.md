@@ -1,5 +1,7 @@
 # A log that nobody reads
 
+> Area: operations. Status: current. Result: A thread of its own writes log lines, and drops those that nobody reads.
+
 Lines were written by the thread that logged them. With every stderr pipe full, the first line about a dead peer stopped the consensus thread for good, while `/livez` passed (`TestHungLogReaderStopsNeitherWritesNorAnExit`).
 
 | Option | Outcome |

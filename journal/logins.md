@@ -1,5 +1,7 @@
 # Logins must not reopen the storm
 
+> Area: security. Status: current. Result: bcrypt runs once for each password on a node.
+
 ## The problem
 
 etcd's Go client logs in again for every stream, and etcd runs bcrypt for each login. On three cores etcd 3.7.5 managed 40 to 45 logins a second. A blip of 40,000 instances with two streams each needs 120,000 in 30 seconds.
@@ -43,7 +45,7 @@ One node on three cores and a Go client on three others, bcrypt cost 10, single 
 
 The ranking does not touch renewals or remembered logins, so the differences between the first two columns in the first three rows are probably the other load.
 
-Not solved: each distinct password still costs one run on each node after it starts. At about 50 ms a run on two threads, 800 users with their own passwords would take 20 s after a blackout. Client certificates have no such cost. [Their leases wait for them](bug-floods-of-handshakes-and-logins.md).
+Not solved: each distinct password still costs one run on each node after it starts. At about 50 ms a run on two threads, 800 users with their own passwords would take 20 s after a blackout. Client certificates have no such cost. [Their leases wait for them](bugs/serving/floods-of-handshakes-and-logins.md).
 
 ## Tokens without wall clocks
 
@@ -57,6 +59,6 @@ A token's expiry was a date. With one node's clock a year behind, its tokens wor
 
 The clock slows under overload and stops in an outage, so a token may live longer than its TTL but never shorter.
 
-A second token format, switched on once every member is upgraded, would have had a moment at which one node issues what the next refuses, while the fleet reconnects to the last node. So the format stays, and only the meaning of its 64 bits of expiry changes: an old node reads a far date. The price is that old nodes do not expire new tokens during the upgrade, and that the cluster's name gets only 31 bits, which is enough because they are signed. The first of those prices [was too high](bug-certificates-and-tokens-outlived.md): a cluster of format 1 now dates its tokens.
+A second token format, switched on once every member is upgraded, would have had a moment at which one node issues what the next refuses, while the fleet reconnects to the last node. So the format stays, and only the meaning of its 64 bits of expiry changes: an old node reads a far date. The price is that old nodes do not expire new tokens during the upgrade, and that the cluster's name gets only 31 bits, which is enough because they are signed. The first of those prices [was too high](bugs/security/certificates-and-tokens-outlived.md): a cluster of format 1 now dates its tokens.
 
 Replacing the secret also raises every user's password revision. Open calls hold a checked caller and not a token, so they would otherwise go on. For the same reason a token that claims a revision still to come is refused.

@@ -1,6 +1,8 @@
 # Distance and jitter are not overload
 
-The discount that this entry chose [was removed](bug-full-link-lost-sessions.md), since a full queue that drops packets is level too.
+> Area: overload. Status: rejected. Result: Discounting a level delay was removed, since a full queue that drops packets is level too.
+
+The discount that this entry chose [was removed](bugs/overload/full-link-lost-sessions.md), since a full queue that drops packets is level too.
 
 ## The problem
 

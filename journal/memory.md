@@ -1,5 +1,7 @@
 # One memory budget
 
+> Area: overload. Status: current. Result: All buffers for clients draw on one budget.
+
 Each buffer had a cap for its connection or its shard, and each connection was always allowed one largest message. So memory grew with the number of clients, and with the number of cores. One connection could also defeat itself: its renewals sat unread behind its own reads, its Unlock behind its own Lock calls, and its interleaved uploads were refused half way.
 
 ## What was measured

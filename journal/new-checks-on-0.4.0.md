@@ -1,5 +1,7 @@
 # Three new checks, run on 0.4.0
 
+> Area: testing. Status: current. Result: Runs new checks on the code from before their fixes.
+
 A check that was written after its fixes may pass on the bugs too. So each was copied into a checkout of `bc9ab468`, whose product code was left as it was.
 
 ## Every start on old disks
@@ -38,6 +40,6 @@ An import is modelled only as the restore of a file without an epoch, here and i
 
 ## The finds' own scripts
 
-The scripts of `0.4/takeover-1` to 12 and 14 to 18, `raft-3`, `backup-4`, 5 and 10, `M1`, `founder-1`, `late-1`, `upgrade-1` and `upgrade-4` pass on 0.5.0, with the flags that founding, restores and takeovers now need. That of `0.4/raft-1` no longer reaches its verdict. It kills a voter while the leader syncs a promotion, which [is now sent only after that sync](bug-leader-lost-in-a-promotion.md). The first check above covers its case.
+The scripts of `0.4/takeover-1` to 12 and 14 to 18, `raft-3`, `backup-4`, 5 and 10, `M1`, `founder-1`, `late-1`, `upgrade-1` and `upgrade-4` pass on 0.5.0, with the flags that founding, restores and takeovers now need. That of `0.4/raft-1` no longer reaches its verdict. It kills a voter while the leader syncs a promotion, which [is now sent only after that sync](bugs/consensus/leader-lost-in-a-promotion.md). The first check above covers its case.
 
 One lead beside them was a founder with a damaged value that its conversion does not read. On real processes nothing was lost. Given 3 s before the takeover, the founder had the value again. With no time it exited after it had opened, and the other survivor took over with `--abandon` and had the value.

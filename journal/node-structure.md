@@ -1,5 +1,7 @@
 # Breaking up the node's shared state
 
+> Area: consensus. Status: current. Result: Each of the node's jobs has a folder and a handle.
+
 ## The problem
 
 At d0e4c37 `node/machine` had 35 flat files. `Notes` was 25 unrelated fields under one mutex, used on 95 lines in 19 files, and

@@ -1,5 +1,7 @@
 # The node's threads and peer links
 
+> Area: consensus. Status: superseded. Result: The first layout of threads; see [the path of a commit](commit-path.md).
+
 The threads have since been [redrawn](commit-path.md).
 
 ## The problem

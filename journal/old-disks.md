@@ -1,5 +1,7 @@
 # Letting a node with an old or empty disk back in
 
+> Area: recovery. Status: current. Result: Every start surveys the other voters. Its timed pass was later removed.
+
 The timed pass below has since been removed: see [bare-majority.md](bare-majority.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Rolling upgrades start from d0e4c37
 
+> Area: operations. Status: current. Result: Older peers are refused at the handshake, and every format's files still open.
+
 **Problem.** Every release could share a cluster with this one. That took a second kind of token, second ways to repair logs and values,
 a second way to send history, and checks of the format in many places. CI built two old releases to test them, and one had a known bug
 (core-63: a node that restarted soon after leaving format 1 refused the tokens from before).

@@ -1,5 +1,7 @@
 # The full-size drill after the redesign
 
+> Area: performance. Status: superseded. Result: Every run of the full-size drill after the redesign.
+
 Every run, in order, on the machine of [docs/performance.md](../docs/performance.md). Each sitting had a fresh machine.
 All used the newer build's drill, `--instances 40000 --give-up 30`. `d2b8e4f` and `c1c9ab7` have the code of `a0ec98a`.
 Times are in milliseconds unless marked. Checks passed unless a row says so.

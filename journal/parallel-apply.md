@@ -1,5 +1,7 @@
 # Deciding in order, and changing the tree on several threads
 
+> Area: storage. Status: current. Result: One thread decides the commands, and several change the key tree.
+
 ## The problem
 
 At 1,000,000 instances a dead fleet's leases come due at 375,000 a second, beside 33,000 starts and 75,000 puts. One thread took 5.8 µs

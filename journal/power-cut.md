@@ -1,5 +1,7 @@
 # Where a power cut's seconds went
 
+> Area: storage. Status: current. Result: Loading values gives way to the fleet that is starting.
+
 [cold-start.md](cold-start.md) and [starting.md](starting.md) made a node serve early. This is the fleet that then starts beside it:
 40,000 Go instances, five voters of 4 cores on separate machines, 2 GB, mutual TLS, disks of 125 MiB/s.
 The outage lasted 3 s. Each row is one run, and the first two and the warm one had link-time optimization, which the others lacked.

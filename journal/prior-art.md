@@ -1,5 +1,7 @@
 # What existing stores do, and what we do differently
 
+> Area: performance. Status: current. Result: Counts the load of a blip, and compares existing stores against it.
+
 ## The problem
 
 A fleet of 40,000 instances restarts in 30 s. Counted up, that is 1,333 new sessions, 6,700 writes

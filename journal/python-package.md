@@ -1,5 +1,7 @@
 # A Python package in place of the recipes
 
+> Area: clients. Status: current. Result: A typed package for blocking code and asyncio replaces the recipes.
+
 The Python recipes were four files to copy. They took three threads for a session and one more, with a connection, for each lock. They could not log in, try a lock, put a deleted key again or run under asyncio.
 
 ## The transport

@@ -1,5 +1,7 @@
 # Replacing a leader before the election timeout
 
+> Area: consensus. Status: current. Result: A majority that suspects its leader replaces it before the election timeout.
+
 ## The problem
 
 At `d0e4c37` a killed leader cost 0.3 s and a silent one 1 s, however good the network. A leader whose messages were 850 ms late was

@@ -1,5 +1,7 @@
 # raft-rs in one module
 
+> Area: consensus. Status: current. Result: Only `consensus/src/raft/` uses raft-rs.
+
 **The problem.** Nineteen files used raft-rs, and some overwrote its vote, its log's offsets and its followers' progress. The library brings an old protobuf and an unmaintained hasher, and could not be patched or replaced without reading them all.
 
 **What was built.** `consensus/src/raft/` is its only user. Its interface has `Term`, `LogIndex`, `NodeId` and `Position`, and each overwritten field became a method named for the reason, such as `forfeit_vote` and `reset_log`.

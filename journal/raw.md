@@ -1,5 +1,7 @@
 # A thousand clients that each wait for their answer
 
+> Area: serving. Status: current. Result: With one call on each connection, throughput is set by latency.
+
 ## The problem
 
 The target is five times etcd's throughput. With one call outstanding on each connection, throughput is 1,000 divided by the latency. At the start the shards used 1.0 to 1.3 of a node's 3 cores and the drill 5 to 7 of its 11, yet a get took 3.6 ms, against 0.3 ms alone. No function took over 4% of the profile apart from waking threads. So the calls were waiting, not working.

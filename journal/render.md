@@ -1,5 +1,7 @@
 # Templates
 
+> Area: discovery. Status: current. Result: All templates read one revision, and files are checked before they are replaced.
+
 `watch -- COMMAND` does not run at the start, and then runs for each revision, so a change made key by key wrote 199 half-finished files.
 
 - **Reads.** A template could be run repeatedly until its reads stop changing, over views that watches keep current. But separate watches are at separate revisions. Instead a template reads the store as it runs, every read at the revision of the first, and watches only say when to run again. The cost is that each rendering reads everything again: in a storm, once per `--max-settle`.

@@ -1,5 +1,7 @@
 # Renewals: in the leader's memory, or in the log
 
+> Area: leases. Status: current. Result: Renewals and the lease clock are in the log, so an election restarts no TTL.
+
 ## The problem
 
 The fleet renews 15,000 leases a second, and 80,000 in a storm. No renewal can have a log entry of

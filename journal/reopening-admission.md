@@ -1,5 +1,7 @@
 # A line before an idle shard
 
+> Area: overload. Status: current. Result: An idle shard with a line before it opens places quickly.
+
 ## The problem
 
 The window takes 0.64 s to grow by a factor of e, and each start keeps its place for at least 100 ms. So after an election, half of the tail was

@@ -1,5 +1,7 @@
 # Repairing logs and checkpoints
 
+> Area: recovery. Status: current. Result: Gaps in a log are fetched from peers, and nothing is erased before its replacement is durable.
+
 ## The problem
 Power cuts and failed calls lost nothing in some 3,500 trials. What recovery did next lost data.
 With one flipped bit in each of five logs, each in a different write, every node cut its log at
@@ -39,7 +41,7 @@ and that rewritten frames of 256 KiB let the next flipped bit cost hundreds of e
 
 What it does not do: protocol-aware recovery discards a lost entry once a majority says that it never
 had it. Here such a node waits for a leader instead, which saves a second voting protocol. If there can be none,
-it waits for an operator: [copying a peer's log lost writes](bug-damage-without-a-majority.md).
+it waits for an operator: [copying a peer's log lost writes](bugs/storage/damage-without-a-majority.md).
 
 ## Making the repair durable
 | Option | Verdict |

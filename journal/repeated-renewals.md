@@ -1,5 +1,7 @@
 # Ending the collapse at 400,000 (K26)
 
+> Area: leases. Status: current. Result: A repeated renewal is looked up, and not logged again.
+
 At 400,000 instances with a failover, 13% never started ([tenfold.md](tenfold.md)). That entry blamed equal shares of write credit, and replicas that shed clients.
 The storm model blamed repeated renewals ([storm-replicas.md](storm-replicas.md)). **The model was right.** All three were changed, and only the last ends the collapse. No real run of 400,000 has been made since.
 
@@ -75,5 +77,5 @@ The second would have passed the test's seed. None is clearly better over all th
 
 ## What is left
 
-A replica that is 3 s behind still ends all its streams, since P5 promises that ([bug-replicas-shed-together.md](bug-replicas-shed-together.md)). That happened 2 times in the model's failover, against 2,209.
+A replica that is 3 s behind still ends all its streams, since P5 promises that ([bugs/replicas/replicas-shed-together.md](bugs/replicas/replicas-shed-together.md)). That happened 2 times in the model's failover, against 2,209.
 Writes that come through the voters can still put every replica that far behind, because a replica never limits another node's credit.

@@ -1,5 +1,7 @@
 # A bound on replay
 
+> Area: storage. Status: current. Result: Checkpoints and write credit keep replay within a limit.
+
 ## The problem
 A start replays the log since the last checkpoint, and three things let that grow. A flood outran checkpoints. The checkpoint's thread,
 at niceness 12, ran for 3.5 s and waited 43 s beside busy cores. And during a load no checkpoint could finish, because it needs history sealed,

@@ -1,5 +1,7 @@
 # How a replica chooses its source
 
+> Area: replicas. Status: current. Result: A replica asks a source whether it is ready before it moves.
+
 ## The problem
 
 A stress run found three faults with one root: a replica moved blindly, and could learn whether a source was any good only by depending on it.

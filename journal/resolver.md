@@ -1,5 +1,7 @@
 # A resolver for programs that link no client
 
+> Area: discovery. Status: current. Result: A client of the store answers DNS and HTTP from memory, also in an outage.
+
 ## The problem
 
 Only a program with our library could find a service. curl, HAProxy and Prometheus found nothing, and CoreDNS's etcd plugin fails on the `host:port` values that the docs teach. A plain bridge would also make a power cut worse: leases expire before machines have booted, so it would tell every load balancer that every service is empty.

@@ -1,5 +1,7 @@
 # Restarting every node in turn
 
+> Area: consensus. Status: current. Result: Measures a restart of five nodes in turn under 40,000 instances.
+
 ```sh
 tidewater drill rolling-restart --instances 40000 --cores-per-node 3 --warm-up 15 --duration 30
 ```

@@ -1,8 +1,10 @@
 # Freeing a full disk without a second copy (storage-5, operator-41)
 
+> Area: storage. Status: current. Result: A run of values can shrink inside its own file.
+
 ## Problem
 
-Nothing is erased before its replacement is durable, and the replacement was a whole second copy. So [a small deletion from one large run](bug-no-way-out-of-a-full-disk.md) freed nothing, and [a full voter that missed a deletion](bug-outgrown-voter.md) had no room for a snapshot.
+Nothing is erased before its replacement is durable, and the replacement was a whole second copy. So [a small deletion from one large run](bugs/storage/no-way-out-of-a-full-disk.md) freed nothing, and [a full voter that missed a deletion](bugs/storage/outgrown-voter.md) had no room for a snapshot.
 
 ## A run shrinks inside its own file
 

@@ -1,5 +1,7 @@
 # Pacing rounds, and driving raft-rs
 
+> Area: consensus. Status: current. Result: An idle node sends at once, and a busy one gathers its rounds.
+
 ## The problem
 
 The leader's consensus thread shares three cores with 8,000 clients. Its profile is mostly kernel: wake-ups and small socket writes. So its cost is the number of messages, and that follows the number of rounds.

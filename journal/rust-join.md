@@ -1,5 +1,7 @@
 # `join` in the Rust client
 
+> Area: clients. Status: current. Result: One call starts an instance, and all its watches share a stream.
+
 ## The problem
 
 A service made 27 round trips before it was ready. Each view, grant and registration had a stream of its own, and each

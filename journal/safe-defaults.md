@@ -1,5 +1,7 @@
 # Where the defaults differ from etcd's, and why
 
+> Area: security. Status: current. Result: A node refuses to listen beyond loopback on an unprotected port.
+
 **An open port.** "Beyond loopback needs authentication" is easy to check for certificates, but password authentication is replicated state, not a flag. Checking the local data folder would stop a wiped node from rejoining with its usual flags. So a node that can learn the answer from peers starts, serves nobody remote, and exits if authentication turns out to be off; a new cluster of one is refused before it writes anything. `auth disable` would have opened the port again, so remote callers are refused from then on.
 
 **A shared authority.** With one authority for clients and peers, any client certificate could dial the peer port and bypass access control. etcd checks a peer's certificate against its address, but passes one with no names at all, which is the usual client certificate. Here such a certificate is refused unless its common name is listed.
@@ -37,7 +39,7 @@ A review listed every caveat in the manual that amounts to a wrong result, a los
 |---|---|
 | With no flags, any local user can use the client port | That is the quick start, and what every etcd client expects. Passwords or certificates close it, and nothing then leads round them. |
 | With certificates and authentication off, each certificate may do anything | Kubernetes runs etcd so. The operator chose the authority, and can list names. |
-| [Some users](bug-leases-of-other-users.md) may renew or revoke another's lease that has no keys | A lease has no owner in etcd's model, and programs hand leases from one user to another. One without keys guards nothing, and its holder is told that it has ended. |
+| [Some users](bugs/security/leases-of-other-users.md) may renew or revoke another's lease that has no keys | A lease has no owner in etcd's model, and programs hand leases from one user to another. One without keys guards nothing, and its holder is told that it has ended. |
 | `/metrics` needs no login | It holds no key, value or user name, and Prometheus cannot log in |
 | A peer certificate reads everything, a removed member's too, and replicas are in no list | A list would put a hundred replicas that come and go through the log, and an id proves nothing that the certificate does not. Certificates are often shared, so removing a member cannot revoke one. The remedy is revocation or a list of names, and both now hold in both directions; revocation also cuts open links. |
 | An unreadable revocation list leaves the old one in use | A file that is half written looks the same, and refusing everyone would turn each rotation into an outage. It is logged. |

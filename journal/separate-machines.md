@@ -1,5 +1,7 @@
 # Separate machines, and how far from ten times the fleet
 
+> Area: performance. Status: current. Result: The targets for 40,000 and for 400,000 instances were both missed.
+
 The goals were ready p99 of 100 ms for 40,000 instances on five voters, and 250 ms for 400,000 with
 replicas. **Neither was met:** they took 250 ms and 16.6 s. The first is the five links, and ten replicas bring it
 to 98 ms. The second is one apply thread. The last run at every size passed every check, which took

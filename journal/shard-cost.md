@@ -1,5 +1,7 @@
 # A shard's cost, and the Go fleet's tail
 
+> Area: serving. Status: current. Result: Profiles the shards, which took 6.6 of a blip's 9.9 cores.
+
 ## The problem
 
 Shards took 6.6 of a blip's 9.9 cores, and 3.0 of `steady`'s 5.2. With etcd's Go client, the ready p99 was 8 to 30 times the median.

@@ -1,5 +1,7 @@
 # Shared names in Go, Java and Python, and their check under faults
 
+> Area: clients. Status: current. Result: Permits and partitions reuse each library's grants and fences.
+
 The server [decides who holds](sharing.md). Each hold is one leased key, so each library's grants, fences and rules for doubt serve as they are.
 Two things were left to design: how to wait, and how to hand a partition to the user's code. The options that lost were ruled out on paper, and have no numbers.
 

@@ -1,5 +1,7 @@
 # Semaphores, read-write locks and partitions
 
+> Area: leases. Status: current. Result: The server decides who holds, and each grant is one leased key.
+
 ## The problem
 
 There was only the exclusive lock. With 256 locks as partitions, the first of four workers took all 256. Five locks as a semaphore cost

@@ -1,5 +1,7 @@
 # Sending clients away from a node that cannot serve
 
+> Area: overload. Status: current. Result: A node that cannot answer promptly sends its clients elsewhere.
+
 ## The problem
 
 A node that had long been cut off greeted new clients and answered them just as in an election, so the Go module waited 2 s on
@@ -44,7 +46,7 @@ its time-out ended the watch for good: 5 of 40 watches with two of five nodes cu
 
 Sessions were still lost, 7 to 9 of 30, by clients with one good endpoint. The login stops at that one, so round robin gives the stream to the next.
 The dial options now give streams their own turn, and lost none in the same three cuts. For unchanged clients, a cut-off node could send GOAWAY and stop
-greeting while authentication is on. That was not tried: after a lost majority it would cost every client a handshake, and hide `no leader` from them. [A narrower rule](bug-login-steered-streams.md) came later.
+greeting while authentication is on. That was not tried: after a lost majority it would cost every client a handshake, and hide `no leader` from them. [A narrower rule](bugs/overload/login-steered-streams.md) came later.
 
 ## What failed
 

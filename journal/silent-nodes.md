@@ -1,5 +1,7 @@
 # Clients that leave a silent node
 
+> Area: clients. Status: current. Result: A client knocks on a silent node, and moves if only another answers.
+
 ## The problem
 
 With a node frozen at the peak of a blip of 10,000, etcd's Go client lost 458 to 1,489 sessions. The Go module lost none, but had a

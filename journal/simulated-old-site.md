@@ -1,5 +1,7 @@
 # An old site that lives in the simulator
 
+> Area: testing. Status: current. Result: The takeover scenario keeps the old majority and its clients alive.
+
 The scenario `takeover` killed the lost site, stopped every client, and held grants for 2 s. So it reached neither a living old majority, nor the default hold, nor a holder that outlives a takeover. It also skipped its check for lost writes when all history was dropped.
 
 The old site is now dead, paused or cut off, and in three runs of four it returns at a random time. The oracle knows one history, so the old site's steps run with the old oracle and sessions swapped in. Teaching every check two histories was weighed, and would have touched all of them.

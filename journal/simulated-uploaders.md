@@ -1,5 +1,7 @@
 # Uploaders under simulated faults
 
+> Area: backup. Status: current. Result: The simulator runs the uploaders' election, position and pruning.
+
 ## Problem
 
 The simulator ran the export and the replay of the log. The uploader's election, position and pruning were tested only as processes, a few dozen faults at a time.
@@ -22,7 +24,7 @@ The first 100 seeds passed. These came among the 600 from 84,000,000, with the c
 |---|---|---|
 | 84000055, 84000166 | An uploader was paused between checking its number and creating the segment. Pruning had freed that number, so it went on in a dead branch and reported those seconds as saved | After each segment it lists the full backups. Pruning always leaves a later one. That is one more request an interval |
 | 84000168 | The age counted from the chain's oldest full backup, which nobody had checked | It counts from the first that this uploader relies on |
-| 84000114 | Going around a damaged full backup, a restore took one with an earlier number and a later time, and so gave a later state | It skips those. This fault came with [the fix for backup-3](bug-pruning-trusted-names.md) |
+| 84000114 | Going around a damaged full backup, a restore took one with an earlier number and a later time, and so gave a later state | It skips those. This fault came with [the fix for backup-3](bugs/backup/pruning-trusted-names.md) |
 
 Then 4 of 1,500 seeds failed because a full backup rotted just as the earlier ones were being deleted. No order of requests prevents that. The check now excuses it, but only if an uploader had read that backup intact when it was already old enough to replace them.
 

@@ -1,5 +1,7 @@
 # Simulating the rules of identity
 
+> Area: testing. Status: current. Result: Reckless seeds lose data on any number of nodes, and check safety alone.
+
 Rules 3 to 6 rested on argument, and the simulator lost data only on a minority, on one disk, with one process for each member.
 
 ## Choices
@@ -35,7 +37,7 @@ Rule 2 was at none in 1,000 with twins and random partitions. The swap needs the
 ## What I took for bugs, and were limits
 
 - Damage to the last frame, with the mark of what was synced lost in a power cut, is a silent rollback. Reckless seeds now try damage on an image first.
-- Of two voters, one whose damaged frame also holds an entry that never reached the other waited for it for ever. That [was a bug](bug-damage-without-a-majority.md) after all.
+- Of two voters, one whose damaged frame also holds an entry that never reached the other waited for it for ever. That [was a bug](bugs/storage/damage-without-a-majority.md) after all.
 - The identity file follows a change of membership by up to a second. A node that loses data or is copied in that moment may wait for a removed member, or take itself for the only voter.
 - One seed without faults lost a session, because history was sealed twenty times less often than in the real runtime and a value was several segments long.
 

@@ -1,5 +1,7 @@
 # Two of the simulator's checks were wrong
 
+> Area: testing. Status: current. Result: Two failures in 4,000 fresh seeds were faults of the checks.
+
 Both showed in 4,000 fresh seeds, from 30,000,000 on.
 
 **"Lost a log that no fault took"** (seeds 30000098, 30000810, 30001427, 30002576, 30002748). A node now notes each change of its
@@ -24,9 +26,9 @@ the product (K45).
 |---|---|---|
 | 3e7bfe6 | Faults on most nodes before each had saved a change of members | Dealt |
 | 3e7bfe6, b7728a0 | A damaged or restored node was allowed to stop as foreign | Only one on another cluster's folder may |
-| 3e7bfe6 | Damage to a frame that not every member had | Dealt only in reckless seeds. [A repair lost writes, and was undone](bug-damage-without-a-majority.md) |
+| 3e7bfe6 | Damage to a frame that not every member had | Dealt only in reckless seeds. [A repair lost writes, and was undone](bugs/storage/damage-without-a-majority.md) |
 | cbca601 | A trim whose sync failed counts as made | Kept, since that frame can survive. If a start finds that it did not, its entries count again |
-| a0e1583 | It narrowed an earlier excuse for lost history | See [the history that could be kept](bug-history-that-could-be-kept.md) |
+| a0e1583 | It narrowed an earlier excuse for lost history | See [the history that could be kept](bugs/storage/history-that-could-be-kept.md) |
 
 Nodes now sync their folders, enrol again after a repair, vote before they have read their checkpoint, and start a second time if that
 proves damaged, as the product does. Seed 40004415 failed because no simulated node ran the job that lets it fetch again the history

@@ -1,5 +1,7 @@
 # Six seeds in which a connected majority did not commit
 
+> Area: testing. Status: current. Result: All six were waits that the guarantees state.
+
 Each was replayed and traced at the commit where it failed. All are waits that the guarantees state, so no node code changed.
 
 | Seeds | What happened | What was wrong |

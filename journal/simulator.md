@@ -1,5 +1,7 @@
 # The simulator
 
+> Area: testing. Status: current. Result: The simulator drives the shipping state machines by hand, on one thread.
+
 ## The design
 
 The choice was between swapping the async runtime under the whole server, and driving the parts that decide anything by hand. I drove them by hand and did not build the other. A seed of about 17 simulated seconds costs 42 ms of CPU. The price is that the glue between threads is written twice, and the front end is not run at all.
@@ -22,7 +24,7 @@ The first 1,000 seeds all passed, and so did the planted bugs, by seeds 0 to 11.
 | `unconfirmed-read` | 5 | 63 |
 | `deposed-renewal` | 2 | 4; 5 after a later change |
 
-The last is still thin, so its test searches up to 3,000 seeds. The worst real bug, a lost entry, showed about once in 30,000 seeds. Nearly everything found lies where a change of membership meets a lost disk; `bugs-consensus.md` has the list.
+The last is still thin, so its test searches up to 3,000 seeds. The worst real bug, a lost entry, showed about once in 30,000 seeds. Nearly everything found lies where a change of membership meets a lost disk; `bugs/consensus/early-consensus.md` has the list.
 
 ## The long run
 

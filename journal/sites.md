@@ -1,5 +1,7 @@
 # Sites, and a leader that returns
 
+> Area: replicas. Status: current. Result: Voters stand in the order of their sites, and the leader returns to the preferred one.
+
 **The problem.** With three voters beside the clients and two 70 ms away, one or two crashes left a far voter leading for good, and puts went from 3 to 143 ms. A wiped voter 70 ms away took 41 s for 400 MB, where plain TCP took 11 s.
 
 ## Where the preference lives

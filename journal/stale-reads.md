@@ -1,5 +1,7 @@
 # Reads without a majority
 
+> Area: replicas. Status: current. Result: A cut-off node answers serializable reads, with their age.
+
 A node that was cut off refused everything, so a fleet could not read its settings during an outage that etcd would have
 let it read through. But sessions depend on those refusals: they are what moves a Go client to another node.
 

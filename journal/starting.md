@@ -1,5 +1,7 @@
 # From exec to the first answer
 
+> Area: storage. Status: current. Result: A start reads only the part of the log that it needs.
+
 [cold-start.md](cold-start.md) has the index and the runs. This is the rest of a start.
 
 ## The log

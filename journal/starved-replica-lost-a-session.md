@@ -1,5 +1,7 @@
 # A replica caught up slowly after a pause, and its client lost a session
 
+> Area: replicas. Status: current. Result: A replica that has been paused starts again from its first window.
+
 **Found by** `TestExpiryResumesWhenMostNodesAreNoLongerInTrouble`, which failed now and then: `die` on `20fdc373`, and `leave` on `f6486443`. The test is unchanged.
 
 **How it showed.** A replica that ran for 0.1 s in every 1.3 s took up to five such turns to answer a renewal, and its client gave up. With eight such clusters on four cores for 20 s, 2 of 16 lost a session on `f6486443`. `bc9ab468` lost none of 16, but 13 of its renewals took three turns.

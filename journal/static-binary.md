@@ -1,5 +1,7 @@
 # A static binary: glibc or musl
 
+> Area: operations. Status: current. Result: The release links glibc statically, not musl.
+
 The release's binary needed the builder's glibc, so it ran on no older system and in no empty image. Both ways of linking
 were built from `d7a12e6`, without LTO and with jemalloc: `--target x86_64-unknown-linux-musl`, and
 `-C target-feature=+crt-static` on the last crate only. Neither needs a change of code.

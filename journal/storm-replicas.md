@@ -1,5 +1,7 @@
 # Replicas in the storm model
 
+> Area: testing. Status: current. Result: A coarse model shows the collapse at 400,000 on one machine.
+
 K26 was seen once, on several hundred cores ([tenfold.md](tenfold.md)), and no cheap test showed it. `crates/storm/src/replicas` now does, in about 20 s of one core. No policy was changed.
 
 **In the model the collapse is fed by repeated renewals, more than by shedding.** [repeated-renewals.md](repeated-renewals.md) confirms that on real processes, and has the fix.

@@ -1,5 +1,7 @@
 # Storms with memory or history short
 
+> Area: overload. Status: current. Result: The storm model limits memory and history too, and found no bug.
+
 The storm model limited links and cores. It now limits memory and history too, to see whether a fleet that keeps trying still starts. It found no bug.
 
 - **Memory.** Each node has the shipping budget, of 1 MiB and not 256. A step's lists hold their bytes until they have left, and are refused with a hint if there is no room.

@@ -1,6 +1,8 @@
 # Takeover
 
-**Problem.** Following the guide for a lost majority took ten commands on three machines, and dropped all history. A successor made of replicas was never found by the old site ([sites-1](bug-lost-site-returns.md)).
+> Area: backup. Status: current. Result: One command makes a new cluster from the survivors, with their history.
+
+**Problem.** Following the guide for a lost majority took ten commands on three machines, and dropped all history. A successor made of replicas was never found by the old site ([sites-1](bugs/backup/lost-site-returns.md)).
 
 Only the chosen options below were built. The others were weighed on paper.
 
@@ -70,7 +72,7 @@ The first fix was checked by hand. The others have tests.
 
 ## Telling a rehearsal from a takeover
 
-[Later rules](bug-takeover-stops-the-wrong-cluster.md) replaced the copied replica's note and the interrupted founder's check.
+[Later rules](bugs/backup/takeover-stops-the-wrong-cluster.md) replaced the copied replica's note and the interrupted founder's check.
 
 A real founder leaves the old cluster for good, so an old member now asks the founder's address before it stops. The member id alone would not do: a cut-off site may
 refill that seat from an empty disk, and must still stop. So the answer must come from an incarnation that the founder knew.

@@ -1,5 +1,7 @@
 # The finds about memory, at ten times their load
 
+> Area: performance. Status: current. Result: Runs each memory bug's script with ten times its clients or keys.
+
 Each find's script ran with ten times its clients or keys, against nodes under `ulimit -d` of 3 GiB, which a node takes for 2 GiB of memory. Beside each
 node a bystander renewed an 8 s lease once a second, and read the metrics. These are single runs of release builds, on two or three cores of a machine whose load was 60 to 500.
 
@@ -27,8 +29,8 @@ No node crashed. storage-9 ran at three times its load, and not ten, for want of
 
 | How it showed | Fix |
 |---|---|
-| front-10 and the live case of front-1 cost bystanders their sessions. In one run of front-10 the term also rose | [Long messages take turns](bug-long-sends-crowd-out-renewals.md) |
-| front-6 counted 447 MiB for one connection, and its Observe calls took six times what they counted as | [Both are counted and bounded](bug-unbounded-connections-and-calls.md) |
+| front-10 and the live case of front-1 cost bystanders their sessions. In one run of front-10 the term also rose | [Long messages take turns](bugs/serving/long-sends-crowd-out-renewals.md) |
+| front-6 counted 447 MiB for one connection, and its Observe calls took six times what they counted as | [Both are counted and bounded](bugs/serving/unbounded-connections-and-calls.md) |
 | Beside front-2, `/metrics` did not answer for 40 s: it waited on the workers behind every list | It has a place of its own in their order, and took at most 4 s. The test is `a_short_read_passes_a_thousand_catch_ups_but_a_thousand_do_not_starve_them` |
 
 In one of api-1's two runs, at a load of over 100, all three nodes fell behind for about 2 s and ended their streams of renewals. No session ended, and there was no election.

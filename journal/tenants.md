@@ -1,5 +1,7 @@
 # Limits for tenants
 
+> Area: overload. Status: current. Result: Users and prefixes have limits, and sessions have a reserve beyond the quota.
+
 ## The problem
 
 One batch job could stop every instance from starting. Apply judged a lease grant and a session's key by the same quota

@@ -1,5 +1,7 @@
 # Tests for the last open bugs that had none
 
+> Area: testing. Status: current. Result: Six known issues each got an expected failure.
+
 Five known issues had no test. A sixth, K33, was listed with a script that shows a limit, X17. Each now has an expected failure for one of its cases. No bug was fixed.
 The scripts ran on `16f04d25`, on three or four cores of a busy machine.
 

@@ -1,5 +1,7 @@
 # An edge that runs itself
 
+> Area: replicas. Status: current. Result: The leader arranges replicas in tiers.
+
 ## The problem
 
 A hundred replicas needed four tiers, laid out by hand in each one's flags ([separate-machines.md](separate-machines.md), bottleneck 3).

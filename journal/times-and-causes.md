@@ -1,5 +1,7 @@
 # Times and causes of changes
 
+> Area: watches. Status: current. Result: The leader dates each entry, and the state records why each key went.
+
 An operator could not tell when a key changed, or whether it was deleted, revoked or expired. History had neither. Its retention has
 a clock, but that is each node's own, stands still while the node is down, and after a restart knows one time for each segment.
 

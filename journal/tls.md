@@ -1,5 +1,7 @@
 # Mutual TLS in a restart
 
+> Area: security. Status: current. Result: Finds why mutual TLS raised a blip's ready p99 to 1,303 ms.
+
 ## The problem
 
 `blip-secure` had a ready p99 of 1,303 ms, with the nodes at 13.3 cores against 9.8 in plain text. I

@@ -1,5 +1,7 @@
 # A blip with two voters cut off
 
+> Area: performance. Status: current. Result: Traces a blip of 40,000 on the three voters that are left.
+
 ## The problem
 
 Five voters of 4 cores, mutual TLS, the drill's `blip` of 40,000, and two voters cut off at the peak of the expiry.

@@ -1,5 +1,7 @@
 # Ten failures that had no trace
 
+> Area: testing. Status: current. Result: Runs ten failures again, and records what each showed.
+
 `0.4/J32` to `0.4/J34` and `0.4/J36` to `0.4/J42` were run again where that could be done, on `5ef1fd6c` or a few commits later. All ran on two cores of a machine whose load average was 40 to 240.
 *Crowded* means 60 busy loops on those two cores, which is the load for each core at which J32 first showed. No run lost a write or gave a wrong answer.
 
@@ -7,7 +9,7 @@
 |---|---|---|
 | J32 | The fault test's seed 4702 did not recover in an upgrade | It came back, and was the test's proxy. Fixed. That the first failure had this cause is likely, and not shown |
 | J33 | Live holders lost leases at a load of 240 | **Not settled.** It did not come back |
-| J34 | Four tests failed once each on crowded cores | The watcher's test [was wrong](bug-lagging-watcher-tests.md). **The other three are not settled,** and did not come back |
+| J34 | Four tests failed once each on crowded cores | The watcher's test [was wrong](bugs/testing/lagging-watcher-tests.md). **The other three are not settled,** and did not come back |
 | J36 | A lease of 8 s lasted up to 17.4 s beside a stuttering leader | Up to 16.6 s came back, which the stated bound allows. **The 17.4 s is not settled** |
 | J37 | The player left puts unacknowledged at a million instances | **Not settled.** It needs several machines, and was not run |
 | J38 | A blip, two fault tests and the npm client failed once each | **Not settled.** The two tests pass. The blip and the npm client were not run |
@@ -64,4 +66,4 @@ The 12,000 fresh seeds from 95,000,000 passed on `5ef1fd6c`, in 94 simulated hou
 - **J39.** The check still allows no member to stop as foreign on its own folders, and no fresh seed reached that case. By reading, it now excuses the case of 48630478, since members that have lost data count among the most voters whose full disks may cost history.
 - **J40.** A log that the data folder takes for superseded costs one more admission, and no entry. Seed 91051521 was a third way to that, and the node was right again.
 - **J41.** Twelve seeds of the 12,000 lost history within [the limit](../docs/guarantees.md#data-and-history): eight on a lone voter's full disk, and four on most voters'. A watch is then told "compacted". A takeover that undoes a compaction only makes true history readable again.
-- **J42.** Its last part is settled, since the long runs now have format 6. The case of 52052725 and 52061583 was since [fixed in the product](bug-old-image-displaces-its-original.md), as far as it can be.
+- **J42.** Its last part is settled, since the long runs now have format 6. The case of 52052725 and 52061583 was since [fixed in the product](bugs/recovery/old-image-displaces-its-original.md), as far as it can be.

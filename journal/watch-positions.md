@@ -1,5 +1,7 @@
 # What a watch tells its client about its place
 
+> Area: watches. Status: current. Result: Reply headers are chosen so that each stock client resumes without a gap.
+
 Stock clients keep their own place, and resume from it. Each reads our replies in its own way.
 
 | Client | After `created` with revision R | After a progress notice | Resumes |
@@ -22,7 +24,7 @@ etcd sends the store's revision, so jetcd and npm skip a backlog if the connecti
 | etcd's stamp, and ours for the user agents that need it | A client that is not on the list, or is behind a proxy that renames it, silently loses events. |
 | **Ours, and etcd's for `grpc-c++`** | Chosen. No one stamp suits all, and a stamp that is too low costs at most a repeat, in every client read but this one. |
 
-With it the real C++ client saw 20 of 20, and jetcd and npm still pass the broken catch-up. What is left: [some proxies](bug-cpp-client-behind-a-proxy.md) that replace the user agent bring the C++ fault back, and etcd's own `TestWatchResumeAfterDisconnect` expects its stamp.
+With it the real C++ client saw 20 of 20, and jetcd and npm still pass the broken catch-up. What is left: [some proxies](bugs/clients/cpp-client-behind-a-proxy.md) that replace the user agent bring the C++ fault back, and etcd's own `TestWatchResumeAfterDisconnect` expects its stamp.
 
 ## A quiet watch and compaction
 

@@ -1,5 +1,7 @@
 # WebSocket
 
+> Area: serving. Status: current. Result: Any gateway path can be upgraded, within the gateway's memory bounds.
+
 etcd upgrades any gateway path, and the release answered 405. The gateway's memory had just been bounded, by
 granting uploads and by writing long replies only as the client takes them. WebSocket had to keep that.
 

@@ -1,5 +1,7 @@
 # Where a restart's time goes
 
+> Area: performance. Status: current. Result: On one machine, the blip ends when its last instance arrives.
+
 The main job is the restart of 40,000 instances against five voters that hold 2 GB. **It ends when the last instance arrives, so it is at its limit. A burst, which shows what the nodes can do, takes 7.7 times its limit.** Nothing was made faster for this entry.
 
 ## Method

@@ -1,5 +1,7 @@
 # Taking a candidate out of the line
 
+> Area: leases. Status: current. Result: A Lock or Campaign call that ends takes its key out of the queue.
+
 A Lock or Campaign call puts a key. If the call ends and the key stays, it comes to hold the lock for a client that does not know, for as long as that client's session lives. Two ways were found by reading, and both reproduced on the first try (`tests/go/front/locks_test.go`).
 
 **The withdrawal failed.** It was tried once, and the outage that made the client give up failed it too. It is a guarded delete, so it is now repeated while the key is there. It is made as the node, since the caller's password may have changed, and a stopping node waits for it.

@@ -1,5 +1,7 @@
 # Write credit
 
+> Area: overload. Status: current. Result: One credit, returned at apply, replaces six limits on writes.
+
 ## The problem
 
 Six devices limited writes: round resizing, extra rounds, a split by size, a pause after scans, two backlogs at

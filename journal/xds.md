@@ -1,5 +1,7 @@
 # xDS
 
+> Area: discovery. Status: current. Result: The resolver pushes lists to Envoy and gRPC.
+
 gRPC resolves a DNS name again only when a connection fails, so stock clients missed new instances.
 
 - **Messages.** A crate generated from Envoy's whole API brings tonic, and would be compiled in each of the gate's builds. The resolver needs 25 small messages, so it declares those. grpc-go in the gate would reject a wrong field number.

@@ -63,7 +63,7 @@ pub struct ImportOptions {
     /// Keep every lease and leased key as it is, and hold no grants. This spares the fleet a
     /// restart and the hold. It is off because a lock that changed hands after the snapshot would
     /// have two holders. Turn it on when etcd took no client's write after the snapshot. See
-    /// `journal/bug-import-kept-lost-holders.md`.
+    /// `journal/bugs/backup/import-kept-lost-holders.md`.
     pub keep_sessions: bool,
 }
 

@@ -15,7 +15,7 @@
 //! a log is the start of a leader's, and holds all of those entries. Whatever it conflicts with, that
 //! leader's own appends would have replaced, and in pieces too. The node moves to that leader's term
 //! first, and acknowledges nothing. Committed entries may come from any voter.
-//! `journal/bug-floor-that-nobody-reaches.md` has the whole argument.
+//! `journal/bugs/consensus/floor-that-nobody-reaches.md` has the whole argument.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

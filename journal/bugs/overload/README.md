@@ -1,0 +1,13 @@
+# Overload and memory: bugs
+
+Written by `scripts/index-journal.py`.
+
+| Entry | Result | Status |
+|---|---|---|
+| [Calls kept gigabytes outside the memory budget](calls-kept-uncounted-memory.md) | A request is charged for its decoded size before it is decoded | current |
+| [A fleet that filled the voters' links lost its sessions](full-link-lost-sessions.md) | The discount for level delay is gone, and lost packets shrink the window | current |
+| [Every list was finished just after its caller had given up](lists-finished-for-nobody.md) | One mechanism, `crates/flow/src/long_work.rs`, admits work to both | current |
+| [Some long lists still all began at once](lists-that-passed-the-gate.md) | While four long replies share a connection, another begins only when the connection has nothing waiting to leave | current |
+| [Logins steered streams to a cut-off node](login-steered-streams.md) | A cut-off node that gets such a stream sends GOAWAY, and withholds its greeting from that address for 4 s, or until it is no longer cut off | current |
+| [Paths that grow by 20 ms make an idle cluster start a fleet slowly](longer-path-stalls-a-fleet.md) | Open: the change that was tried lost sessions on a narrow link | current |
+| [A few clients on a slow path kept others from listing](slow-path-starved-lists.md) | While replies are abandoned and the link shows no queue, a reply also stands in a second line if its address has had no slow reply for a minute | current |

@@ -1,0 +1,17 @@
+# Replicas and sites: bugs
+
+Written by `scripts/index-journal.py`.
+
+| Entry | Result | Status |
+|---|---|---|
+| [A cut-off replica took new clients for 3 s](cut-off-replica-took-clients.md) | A replica is out of reach once no read has been confirmed for 0.7 s, and its source has not answered or is out of reach too | current |
+| [A replica nine hops down was ready and could not write](deep-replica.md) | A source that is already eight tiers down counts as failed, as one in a loop does, and is not moved to | current |
+| [A guest on a slow path was never moved while the followers had queues](guest-on-a-slow-path.md) | A follower takes a replica that has kept asking | current |
+| [A replica never served again after a second link in its name](link-that-lost-its-slot.md) | When a slot's link closes, so do the links that it ousted | current |
+| [Replicas that stayed behind stopped holding the lease clock](outrun-replicas-stopped-counting.md) | After those 20 s, a node that had clients counts as 2 s behind while it still applies entries and clients still connect to it | current |
+| [A replica without sources reported a leader, and ignored a successor](replica-kept-its-leader.md) | One that does not serve, and that no leader has confirmed for two election timeouts, reports no leader in its metric and its status, and looks for a successor | current |
+| [A replica kept leaving the only source that took its writes](replica-left-its-only-source.md) | The replica remembers such sources | current |
+| [Replicas kept slow sources, hid slow links, and made overload worse](replicas-misjudged.md) | A replica leaves a source on which it gains no ground | current |
+| [Replicas that were seeded from one folder shared an id](replicas-shared-an-id.md) | A replica on a copied folder draws a new id | current |
+| [Replicas that were all behind sent their clients to each other](replicas-shed-together.md) | Open: the fix broke a promise about watches, and was undone | current |
+| [`kick`, `top` and `locks` left out a silent replica](silent-replica-left-out.md) | Each node remembers for ten minutes the replicas that have left its roster, and the commands ask those too | current |

@@ -1,0 +1,13 @@
+# Testing: bugs
+
+Written by `scripts/index-journal.py`.
+
+| Entry | Result | Status |
+|---|---|---|
+| [The drill deleted other people's keys](drill-deleted-keys.md) | The drill deletes only its own keys | current |
+| [The drill's Go-like client raised false alarms in partitions](drill-false-alarm.md) | The Go-like client now reopens its renewal stream and each watch stream separately | current |
+| [Bugs found by the black-box fault test](early-fault-test.md) | A table of early bugs, with their tests | current |
+| [What an independent review found](early-review.md) | Early bugs in the server, watches, the state, locks and restores | current |
+| [Two tests of a lagging watcher failed on a busy machine](lagging-watcher-tests.md) | The tests write first, and then start and pause the watcher | current |
+| [A node of `dev`, the drill or a test could find its port taken](port-taken.md) | Ports come from outside the kernel's own range | current |
+| [The test of a storm failed by chance (K44)](storm-test-clock.md) | The workload is the same, and the clock is now the count of the storm's answers | current |

@@ -1,0 +1,16 @@
+# Consensus and failover: decisions
+
+Written by `scripts/index-journal.py`.
+
+| Entry | Result | Status |
+|---|---|---|
+| [A leader with a bad link](../bad-link.md) | A leader whose answers are overdue gives way to a better linked voter | current |
+| [The path of a commit and of a read](../commit-path.md) | Cuts the 58 wake-ups and nine threads of one put | current |
+| [Helping unchanged clients off a frozen node](../freeze-guard.md) | A second process resets the client connections of a frozen node | current |
+| [One model of health, and named durations](../health-model.md) | Monitors report symptoms, and one table gives each symptom's consequences | current |
+| [Breaking up the node's shared state](../node-structure.md) | Each of the node's jobs has a folder and a handle | current |
+| [The node's threads and peer links](../node-threads.md) | The first layout of threads; see the path of a commit | superseded |
+| [Replacing a leader before the election timeout](../quick-failover.md) | A majority that suspects its leader replaces it before the election timeout | current |
+| [raft-rs in one module](../raft-module.md) | Only `consensus/src/raft/` uses raft-rs | current |
+| [Restarting every node in turn](../rolling-restart.md) | Measures a restart of five nodes in turn under 40,000 instances | current |
+| [Pacing rounds, and driving raft-rs](../rounds.md) | An idle node sends at once, and a busy one gathers its rounds | current |

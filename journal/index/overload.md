@@ -1,0 +1,19 @@
+# Overload and memory: decisions
+
+Written by `scripts/index-journal.py`.
+
+| Entry | Result | Status |
+|---|---|---|
+| [Which overload mechanisms earn their place](../ablation.md) | Took each overload mechanism out in the storm model, to find those that a scenario needs | superseded |
+| [Admission](../admission.md) | Work waits where it is cheapest to keep; see one design for overload | superseded |
+| [One greedy client and a bystander](../bad-neighbours.md) | Measures what one greedy client costs a bystander | current |
+| [Why a full link collapsed, and what stops it](../collapse.md) | Explains why three voters with full links never recovered | current |
+| [What a node does when its network is full](../full-network.md) | A node times the queue on its link; see one design for overload | superseded |
+| [Distance and jitter are not overload](../longer-paths.md) | Discounting a level delay was removed, since a full queue that drops packets is level too | rejected |
+| [One memory budget](../memory.md) | All buffers for clients draw on one budget | current |
+| [One design for overload](../overload.md) | Three queueing delays decide when events, new clients and writes wait | current |
+| [A line before an idle shard](../reopening-admission.md) | An idle shard with a line before it opens places quickly | current |
+| [Sending clients away from a node that cannot serve](../shedding.md) | A node that cannot answer promptly sends its clients elsewhere | current |
+| [Storms with memory or history short](../storms-short-of-memory-or-history.md) | The storm model limits memory and history too, and found no bug | current |
+| [Limits for tenants](../tenants.md) | Users and prefixes have limits, and sessions have a reserve beyond the quota | current |
+| [Write credit](../write-credit.md) | One credit, returned at apply, replaces six limits on writes | current |

@@ -1,0 +1,20 @@
+# Goals and full-size measurements: decisions
+
+Written by `scripts/index-journal.py`.
+
+| Entry | Result | Status |
+|---|---|---|
+| [The baseline, and the runs behind the published figures](../baseline.md) | The first full blip passed every check, with a ready p99 of 2,900 ms | current |
+| [What the fixes of format 6 cost](../cost-of-format-6.md) | A contended lock passes on 29% less often, and the ready p99 after a blackout doubles | current |
+| [What the fixes cost](../cost-of-the-fixes.md) | Measures the sum of the fixes since `76c9deb` | current |
+| [Figures of earlier builds](../figures-of-earlier-builds.md) | The published figures before 0.4.0 | superseded |
+| [Figures of 0.4.0](../figures-of-format-4.md) | Every run of 0.4.0 beside 0.3.0 | superseded |
+| [Full-size runs of format 4](../full-size-runs-of-format-4.md) | Full-size runs of the changes between 0.3.0 and 0.4.0 | superseded |
+| [A blip with real Go clients](../go-fleet.md) | Plays the blip with etcd's real Go client, which dials every endpoint | current |
+| [The full-size drill after the redesign](../one-machine.md) | Every run of the full-size drill after the redesign | superseded |
+| [What existing stores do, and what we do differently](../prior-art.md) | Counts the load of a blip, and compares existing stores against it | current |
+| [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed | current |
+| [The finds about memory, at ten times their load](../ten-times-the-finds.md) | Runs each memory bug's script with ten times its clients or keys | current |
+| [400,000 instances, through a failover](../tenfold.md) | Not achieved: 0.4.0 loses sessions at 400,000, and gets 200,000 through slowly | current |
+| [A blip with two voters cut off](../two-cut-off.md) | Traces a blip of 40,000 on the three voters that are left | current |
+| [Where a restart's time goes](../where-the-time-goes.md) | On one machine, the blip ends when its last instance arrives | current |

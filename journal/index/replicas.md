@@ -1,0 +1,11 @@
+# Replicas and sites: decisions
+
+Written by `scripts/index-journal.py`.
+
+| Entry | Result | Status |
+|---|---|---|
+| [How a replica chooses its source](../replica-sources.md) | A replica asks a source whether it is ready before it moves | current |
+| [Sites, and a leader that returns](../sites.md) | Voters stand in the order of their sites, and the leader returns to the preferred one | current |
+| [Reads without a majority](../stale-reads.md) | A cut-off node answers serializable reads, with their age | current |
+| [A replica caught up slowly after a pause, and its client lost a session](../starved-replica-lost-a-session.md) | A replica that has been paused starts again from its first window | current |
+| [An edge that runs itself](../tiers.md) | The leader arranges replicas in tiers | current |
