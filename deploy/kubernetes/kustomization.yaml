@@ -9,7 +9,7 @@ resources:
 images:
   - name: tidewater
     newName: registry.example.com/tidewater
-    newTag: 0.5.0
+    newTag: 0.6.0
 configMapGenerator:
   - name: tidewater
     literals:

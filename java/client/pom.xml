@@ -3,7 +3,7 @@
   <parent>
     <groupId>tidewater</groupId>
     <artifactId>tidewater-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>tidewater-client</artifactId>
   <description>Sessions, locks, elections, registration and views for Tidewater</description>

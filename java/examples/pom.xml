@@ -15,7 +15,7 @@
     <dependency>
       <groupId>tidewater</groupId>
       <artifactId>tidewater-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
     <!-- Only Service.java needs this. -->
     <dependency>

@@ -3,7 +3,7 @@
   <parent>
     <groupId>tidewater</groupId>
     <artifactId>tidewater-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>tidewater-spring-boot-starter</artifactId>
   <description>Tidewater's client, a DiscoveryClient and a LockRegistry as Spring beans</description>

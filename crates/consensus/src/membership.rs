@@ -17,7 +17,7 @@ use crate::health::Condition;
 use crate::{DecodeError, proto};
 
 /// The newest format of entries and messages.
-pub const FORMAT: u8 = 6;
+pub const FORMAT: u8 = 7;
 /// The most members, learners included. Replicas are not members.
 const MAX_MEMBERS: usize = 32;
 

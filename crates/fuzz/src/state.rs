@@ -264,7 +264,7 @@ pub fn sample_proposal() -> Proposal {
         slack: Duration::from_millis(150),
         quota_bytes: 10_000,
         reserve_bytes: 600,
-        rules: tidewater_state::Rules::Format6,
+        rules: tidewater_state::Rules::Format7,
         ..Proposal::of(caller, ops)
     }
 }

@@ -45,6 +45,8 @@ pub enum Rules {
     Format5,
     /// Those of format 6, which a node of format 5 cannot read.
     Format6,
+    /// Those of format 7, which a node of format 6 cannot read.
+    Format7,
 }
 
 impl Rules {
@@ -55,7 +57,8 @@ impl Rules {
             3 => Self::Format3,
             4 => Self::Format4,
             5 => Self::Format5,
-            6.. => Self::Format6,
+            6 => Self::Format6,
+            7.. => Self::Format7,
         }
     }
 }
@@ -237,18 +240,21 @@ const CALLER_TOKEN: u32 = 14;
 const CALLER_CERTIFICATE: u32 = 15;
 const CALLER_SERVER: u32 = 16;
 const RESERVE_BYTES: u32 = 17;
-/// Later rules must take another field, so that a node that lacks them stops.
-const RULES_OF_FORMAT_3: u32 = 18;
 /// A variant of `Op` too.
 const CHOSEN_GRANT: u32 = 19;
-const RULES_OF_FORMAT_4: u32 = 20;
 /// These three are variants of `Op` too.
 const JOIN: u32 = 21;
 const WITHDRAW: u32 = 22;
 const CLAIM: u32 = 30;
 const SHOW_CERTIFICATE: u32 = 40;
-const RULES_OF_FORMAT_5: u32 = 23;
-const RULES_OF_FORMAT_6: u32 = 24;
+/// Each set of rules has a field of its own, so that a node that lacks them stops.
+const RULES: [(u32, Rules); 5] = [
+    (18, Rules::Format3),
+    (20, Rules::Format4),
+    (23, Rules::Format5),
+    (24, Rules::Format6),
+    (25, Rules::Format7),
+];
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -287,12 +293,8 @@ impl Proposal {
         if self.reserve_bytes != 0 {
             encoding::uint64::encode(RESERVE_BYTES, &self.reserve_bytes, &mut out);
         }
-        match self.rules {
-            Rules::Original => {}
-            Rules::Format3 => encoding::uint64::encode(RULES_OF_FORMAT_3, &1, &mut out),
-            Rules::Format4 => encoding::uint64::encode(RULES_OF_FORMAT_4, &1, &mut out),
-            Rules::Format5 => encoding::uint64::encode(RULES_OF_FORMAT_5, &1, &mut out),
-            Rules::Format6 => encoding::uint64::encode(RULES_OF_FORMAT_6, &1, &mut out),
+        if let Some((field, _)) = RULES.iter().find(|(_, rules)| *rules == self.rules) {
+            encoding::uint64::encode(*field, &1, &mut out);
         }
         let renewals: Vec<i64> = self.renewals.iter().map(|id| id.0).collect();
         encoding::sfixed64::encode_packed(RENEWALS, &renewals, &mut out);
@@ -337,15 +339,6 @@ impl Proposal {
                 }
                 QUOTA_BYTES => proposal.quota_bytes = number(kind, input)?,
                 RESERVE_BYTES => proposal.reserve_bytes = number(kind, input)?,
-                RULES_OF_FORMAT_3 | RULES_OF_FORMAT_4 | RULES_OF_FORMAT_5 | RULES_OF_FORMAT_6 => {
-                    number(kind, input)?;
-                    proposal.rules = proposal.rules.max(match field {
-                        RULES_OF_FORMAT_3 => Rules::Format3,
-                        RULES_OF_FORMAT_4 => Rules::Format4,
-                        RULES_OF_FORMAT_5 => Rules::Format5,
-                        _ => Rules::Format6,
-                    });
-                }
                 CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,
                 CALLER_TOKEN => {
                     let user = text(kind, input)?;
@@ -363,7 +356,12 @@ impl Proposal {
                     number(kind, input)?;
                     caller = Caller::Server;
                 }
-                _ => return Err(MalformedProposal::UnknownField(field)),
+                _ => {
+                    let named = RULES.iter().find(|(known, _)| *known == field);
+                    let (_, rules) = named.ok_or(MalformedProposal::UnknownField(field))?;
+                    number(kind, input)?;
+                    proposal.rules = proposal.rules.max(*rules);
+                }
             }
         }
         proposal.renewals = renewals.into_iter().map(LeaseId).collect();

@@ -29,7 +29,7 @@ const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
 
 const SMALL_FILE: Format = Format {
     magic: *b"tidewater-sf",
-    version: 6,
+    version: 7,
 };
 
 /// Replaces a small file atomically and durably, adding a version and a checksum.

@@ -27,7 +27,7 @@ var (
 	lastRelease   = release{"TIDEWATER_LAST_RELEASE_BIN", 5}
 )
 
-const newestFormat = 6
+const newestFormat = 7
 
 func (r release) server(t *testing.T) string {
 	path := os.Getenv(r.env)

@@ -1,13 +1,13 @@
 use bytes::Bytes;
-use tidewater_consensus::{DecodeError, Message};
+use tidewater_consensus::{DecodeError, FORMAT, Message};
 
 use crate::cluster::*;
 
 #[test]
 fn another_version_is_refused_by_name() {
     assert!(matches!(
-        Message::decode(Bytes::from_static(&[7, 0])),
-        Err(DecodeError::Version(7))
+        Message::decode(Bytes::from_static(&[FORMAT + 1, 0])),
+        Err(DecodeError::Version(version)) if version == FORMAT + 1
     ));
     assert!(Message::decode(Bytes::new()).is_err());
 }

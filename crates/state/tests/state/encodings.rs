@@ -100,6 +100,7 @@ fn a_proposal_names_no_rules_until_the_cluster_is_in_format_3() {
     assert_eq!(encoded(4), [&original[..], &[0xa0, 1, 1]].concat());
     assert_eq!(encoded(5), [&original[..], &[0xb8, 1, 1]].concat());
     assert_eq!(encoded(6), [&original[..], &[0xc0, 1, 1]].concat());
+    assert_eq!(encoded(7), [&original[..], &[0xc8, 1, 1]].concat());
 }
 
 #[test]

@@ -59,7 +59,8 @@ impl RandomLog {
                 Rules::Format4,
                 Rules::Format5,
                 Rules::Format6,
-            ][random.random_range(0..5)],
+                Rules::Format7,
+            ][random.random_range(0..6)],
             last_lease: 1 << 60,
             random,
         }
