@@ -11,6 +11,7 @@
 //! is at the same revision, so a file never shows half of a transaction.
 
 mod changes;
+mod contact;
 mod functions;
 mod install;
 mod services;

@@ -10,12 +10,12 @@ use std::{
 };
 
 use tidewater_client::{
-    Result, Revision,
+    Client, Result, Revision,
     discovery::{DRAINS, LISTINGS, RECORDS},
 };
 use tidewater_resolver::{Entries, Listing, Lists, ServiceLists};
 
-use crate::snapshot::Snapshot;
+use crate::{contact::Contact, snapshot::Snapshot};
 
 /// The lists that are carried from one rendering to the next.
 pub struct Services {
@@ -24,6 +24,8 @@ pub struct Services {
     looks_back: bool,
     /// By what follows `/services/` in the prefix: `NAME/`, or nothing for every service.
     tracked: BTreeMap<String, Tracked>,
+    /// Kept while any list is held.
+    contact: Option<Contact>,
 }
 
 struct Tracked {
@@ -39,6 +41,7 @@ impl Services {
             hold,
             looks_back: looks_back && !hold.is_zero(),
             tracked: BTreeMap::new(),
+            contact: None,
         }
     }
 
@@ -49,10 +52,14 @@ impl Services {
     }
 
     /// Forgets the lists that the rendering did not use, and returns when the first instance's hold ends.
-    pub fn end_rendering(&mut self) -> Option<Instant> {
+    pub fn end_rendering(&mut self, client: &Client) -> Option<Instant> {
         self.tracked.retain(|_, tracked| tracked.is_current);
-        let tracked = self.tracked.values();
-        tracked.filter_map(|it| it.lists.next_release()).min()
+        let first = (self.tracked.iter())
+            .filter_map(|(suffix, it)| Some((it.lists.next_release()?, suffix)))
+            .min();
+        let keep = |suffix| Contact::keep(client.clone(), format!("{LISTINGS}{suffix}"));
+        self.contact = first.map(|(_, suffix)| self.contact.take().unwrap_or_else(|| keep(suffix)));
+        first.map(|(end, _)| end)
     }
 
     /// Lists that include that of `service`, or those of every service.
@@ -68,15 +75,26 @@ impl Services {
             has_to_look_back: self.looks_back,
         });
         if !tracked.is_current {
-            tracked.update(snapshot, prefixes.into()).await?;
+            tracked
+                .update(snapshot, prefixes.into(), self.contact.as_ref())
+                .await?;
         }
         Ok(tracked.lists.lists().clone())
     }
 }
 
 impl Tracked {
-    async fn update(&mut self, snapshot: &mut Snapshot, prefixes: Vec<String>) -> Result<()> {
+    async fn update(
+        &mut self,
+        snapshot: &mut Snapshot,
+        prefixes: Vec<String>,
+        contact: Option<&Contact>,
+    ) -> Result<()> {
         let views = snapshot.prefixes(&prefixes).await?;
+        let read = Instant::now();
+        if let Some(returned) = contact.and_then(|contact| contact.returned(read)) {
+            self.lists.restart_holds(returned);
+        }
         let listing = Listing {
             prefixes,
             entries: views.iter().flat_map(|view| Entries::clone(view)).collect(),
@@ -88,7 +106,7 @@ impl Tracked {
             self.lists.read_history(&snapshot.client, &listing).await?;
         }
         self.lists.catch_up(&snapshot.client, listing).await;
-        self.lists.settle(Instant::now(), Duration::ZERO);
+        self.lists.settle(Instant::now(), read.elapsed());
         (self.is_current, self.has_to_look_back) = (true, false);
         Ok(())
     }

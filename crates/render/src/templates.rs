@@ -145,13 +145,13 @@ fn render_all(
             text,
         });
     }
-    let mut store = store.lock();
+    let store = &mut *store.lock();
     Ok(Rendering {
         texts,
         revision: store.snapshot.revision,
         cluster: store.snapshot.cluster,
         ranges: store.snapshot.ranges().cloned().collect(),
-        hold_end: store.services.end_rendering(),
+        hold_end: store.services.end_rendering(&store.snapshot.client),
     })
 }
 

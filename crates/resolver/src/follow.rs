@@ -19,7 +19,7 @@ use crate::{
     leaders,
     list::{BadRecords, Entries, Lists},
     scope::{Kind, Scope},
-    services::{Listing, ServiceLists},
+    services::{LATE_AFTER, Listing, ServiceLists},
 };
 
 /// Changes are gathered for this long, so that a storm builds each list at most 50 times a second.
@@ -49,6 +49,7 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
         candidates: Entries::new(),
         lists,
         bad_records: BadRecords::new(),
+        confirmed: now,
         has_logged_failure: false,
     };
     let wanted = scope.prefixes();
@@ -86,6 +87,8 @@ struct Follower<'a> {
     candidates: Entries,
     lists: Lists,
     bad_records: BadRecords,
+    /// Every change before this has been published.
+    confirmed: Instant,
     has_logged_failure: bool,
 }
 
@@ -99,7 +102,7 @@ impl Follower<'_> {
         if std::mem::take(&mut self.has_logged_failure) {
             tracing::info!(?prefixes, "reading the store again");
         }
-        let (mut first, mut confirmed) = (Update::Replace(copies), Instant::now());
+        let mut first = Update::Replace(copies);
         loop {
             let batch_end = tokio::time::Instant::now() + BATCH_TIME;
             self.take(first, &mirror, prefixes).await;
@@ -113,7 +116,7 @@ impl Follower<'_> {
             let reached = reached.expect("a prefix is followed");
             // An outage is waited out, since giving up would mean listing everything again.
             while let Err(error) = (self.services)
-                .apply_backlog(self.client, &mut self.backlog, reached, confirmed)
+                .apply_backlog(self.client, &mut self.backlog, reached, self.confirmed)
                 .await
             {
                 match error {
@@ -123,7 +126,6 @@ impl Follower<'_> {
             }
             self.level(&mut mirror);
             self.publish(reached, mirror.age());
-            confirmed = Instant::now() - mirror.age();
             first = mirror.step().await?;
         }
     }
@@ -136,6 +138,9 @@ impl Follower<'_> {
     }
 
     async fn take(&mut self, update: Update, mirror: &Mirror, prefixes: &[String]) {
+        if self.confirmed.elapsed() > LATE_AFTER {
+            self.services.restart_holds(Instant::now());
+        }
         match (update, self.scope.kind()) {
             (Update::Nothing, _) => {}
             (Update::Apply(_, events), Kind::Service) => self.backlog.0.extend(events),
@@ -168,6 +173,7 @@ impl Follower<'_> {
 
     fn publish(&mut self, revision: Revision, age: Duration) {
         let now = Instant::now();
+        self.confirmed = now - age;
         if self.scope.kind() == Kind::Service {
             self.services.settle(now, age);
             self.lists = self.services.lists().clone();

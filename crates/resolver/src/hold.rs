@@ -156,6 +156,13 @@ impl ServiceState {
         }
     }
 
+    /// Has a running hold count none of its time before `returned`.
+    pub fn restart_hold(&mut self, returned: Instant) {
+        for (_, gone) in each(&mut self.departed) {
+            gone.held_since = gone.held_since.map(|since| since.max(returned));
+        }
+    }
+
     /// Starts, continues or ends the hold, and returns the list to answer with.
     pub fn settle(&mut self, hold: Duration, times: Times) -> List {
         self.forget_old(hold, times.confirmed);

@@ -39,6 +39,6 @@ pub use leaders::own_leader;
 pub use list::{Entries, Instance, Lists};
 pub use resolver::{Addresses, Config, MAX_HOLD, Resolver};
 pub use scope::Scope;
-pub use services::{Listing, ServiceLists};
+pub use services::{LATE_AFTER, Listing, ServiceLists};
 pub use state_file::Owner;
 pub use tls::TlsFiles;

@@ -23,6 +23,9 @@ use crate::{
     list::{BadRecords, Entries, Lists, log_bad_records},
 };
 
+/// Lists that have not been confirmed for this long have lost the store.
+pub const LATE_AFTER: Duration = Duration::from_secs(10);
+
 /// The lists of some services, with the instances that are held.
 #[derive(Default)]
 pub struct ServiceLists {
@@ -81,6 +84,18 @@ impl ServiceLists {
     pub fn next_release(&self) -> Option<Instant> {
         let reviews = self.held.iter().filter_map(|it| self.reviews.get(it));
         reviews.min().copied()
+    }
+
+    /// Call it when the store answers after [`LATE_AFTER`] without it, before taking in any news. The
+    /// held instances may have been cut off too, and what was left of a hold may be too short for
+    /// their return.
+    pub fn restart_holds(&mut self, returned: Instant) {
+        for (service, state) in &mut self.states {
+            if self.held.contains(service) || self.unsettled.contains(service) {
+                state.restart_hold(returned);
+                self.unsettled.insert(service.clone());
+            }
+        }
     }
 
     /// Takes in one revision. Call [`Self::settle`] after a batch.

@@ -13,7 +13,7 @@ use tidewater_client::{
 };
 use tokio::time::timeout;
 
-use super::{Occasion, ServiceLists};
+use super::{LATE_AFTER, Occasion, ServiceLists};
 use crate::{
     history::{self, Backlog, History, Step},
     hold::{Times, WINDOW},
@@ -23,8 +23,6 @@ use crate::{
 /// Fresh lists wait no longer than this for the history that says why instances have gone.
 const HISTORY_TIME: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(10);
-/// Lists that are followed without a break are confirmed more often than this.
-const LATE_AFTER: Duration = Duration::from_secs(10);
 /// The revision of a store that has never been written to.
 const EMPTY_STORE: i64 = 1;
 

@@ -353,6 +353,45 @@ async fn a_resolver_that_was_paused_or_stopped_counts_a_hold_from_its_return() {
     tokio::join!(miss_an_expiry(false), miss_an_expiry(true));
 }
 
+#[tokio::test]
+async fn a_hold_that_began_before_a_cut_starts_again_when_the_store_returns() {
+    let cluster = TestCluster::start(1).await;
+    list_together(&cluster, &["a"]).await;
+    std::fs::write(
+        cluster.dir().join("in"),
+        "{{ service('api') | map(attribute='held') | list }}",
+    )
+    .unwrap();
+    let mut render = cluster.tidewater(&["render", "in:out", "--watch", "--hold=12s"]);
+    render.current_dir(cluster.dir());
+    let _render = Background::start(render);
+    let rendered = || {
+        std::fs::read_to_string(cluster.dir().join("out"))
+            .unwrap_or_default()
+            .to_lowercase()
+    };
+    let (_resolver, at) = start(&cluster, &["--hold=12s"]);
+    eventually(async || live_and_held(&at) == (1, 0) && rendered() == "[false]").await;
+    cluster.expire("/services/").await;
+    eventually(async || live_and_held(&at) == (0, 1) && rendered() == "[true]").await;
+
+    cluster.pause(0).unwrap();
+    tokio::time::sleep(Duration::from_secs(13)).await;
+    cluster.resume(0).unwrap();
+    let returned = std::time::Instant::now();
+
+    let resolved = async {
+        eventually(async || live_and_held(&at) == (0, 0)).await;
+        returned.elapsed()
+    };
+    let written = async {
+        eventually(async || rendered() == "[]").await;
+        returned.elapsed()
+    };
+    let held = <[Duration; 2]>::from(tokio::join!(resolved, written));
+    assert!(held.iter().all(|it| it.as_secs() >= 11), "{held:?}");
+}
+
 /// The pause outlasts `--hold` and the minute within which instances vanish together.
 #[tokio::test]
 async fn after_a_long_pause_only_those_that_vanished_together_are_held() {
