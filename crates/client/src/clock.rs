@@ -29,7 +29,11 @@ impl Moment {
     }
 
     pub fn elapsed(self) -> Duration {
-        Self::now().since_boot.saturating_sub(self.since_boot)
+        Self::now().since(self)
+    }
+
+    pub fn since(self, earlier: Self) -> Duration {
+        self.since_boot.saturating_sub(earlier.since_boot)
     }
 
     /// When `span` will have elapsed, on tokio's clock, unless the machine is suspended again.

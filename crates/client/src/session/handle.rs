@@ -162,7 +162,7 @@ impl Session {
         self.lease().id
     }
 
-    /// The TTL that the cluster granted.
+    /// The TTL that the cluster granted. Under strain a renewal can last up to three times as long.
     pub fn ttl(&self) -> Duration {
         self.lease().ttl
     }

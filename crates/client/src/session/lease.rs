@@ -9,6 +9,9 @@
 //!      0                  1/4              4/5        TTL
 //! ```
 //!
+//! Each answer names its own TTL, which a node under strain lengthens. Renewals then space out with
+//! it, while the time in doubt stays a fifth of the granted TTL.
+//!
 //! Doubt is not loss. Leases do not age while the cluster has no leader, so a session keeps
 //! trying, and is lost only when the cluster says so. For the same reason a session that is closed
 //! keeps trying to revoke: otherwise its locks would outlast an outage by a whole TTL.
@@ -56,6 +59,8 @@ const LATE_DIVISOR: u32 = 3;
 const SLOW_DIVISOR: u32 = 8;
 /// Doubt begins with this share of the TTL left, so that the holder has time to stop.
 const WARNING_DIVISOR: u32 = 5;
+/// No answer is believed for more than this many granted TTLs.
+const MOST_TTLS: u32 = 3;
 /// More leases than a cluster grants while one of them lives.
 const SIBLINGS_WITHIN: u64 = 1 << 40;
 
@@ -86,6 +91,10 @@ pub(crate) struct Lease {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Renewal {
     pub sent: Moment,
+    /// What its answer said.
+    ttl: Duration,
+    /// From `sent` until the lease may expire. An earlier answer may have promised more than `ttl`.
+    lasts: Duration,
     link: LinkId,
     /// Renewals share this number if they came over one connection, with no doubt in between.
     pub run: u64,
@@ -103,15 +112,18 @@ pub(crate) enum Standing {
 impl Lease {
     /// Takes over a lease that the last of `attempts` was granted.
     pub fn start(client: Client, granted: &pb::LeaseGrantResponse, attempts: &Attempts) -> Self {
+        let ttl = Duration::from_secs(granted.ttl.unsigned_abs());
         let lease = Self {
             strays: client.strays.open(LeaseId(granted.id)),
             client,
             id: LeaseId(granted.id),
-            ttl: Duration::from_secs(granted.ttl.unsigned_abs()),
+            ttl,
             granted_at: revision_of(granted.header),
             cluster: Arc::new(granted.header.unwrap_or_default().cluster_id.into()),
             standing: watch::Sender::new(Standing::Renewed(Renewal {
                 sent: attempts.last_sent,
+                ttl,
+                lasts: ttl,
                 link: attempts.last_link,
                 run: 0,
             })),
@@ -151,8 +163,8 @@ impl Lease {
         self.ttl / WARNING_DIVISOR
     }
 
-    fn time_to_doubt(&self) -> Duration {
-        self.ttl - self.warning()
+    fn time_to_doubt(&self, renewal: Renewal) -> Duration {
+        renewal.lasts.saturating_sub(self.warning())
     }
 
     /// How soon the session falls into doubt, unless it has already.
@@ -161,16 +173,19 @@ impl Lease {
     }
 
     pub fn time_left_after(&self, renewal: Renewal) -> Option<Duration> {
-        self.time_to_doubt().checked_sub(renewal.sent.elapsed())
+        self.time_to_doubt(renewal)
+            .checked_sub(renewal.sent.elapsed())
     }
 
     pub fn expiry_after(&self, renewal: Renewal) -> Instant {
-        renewal.sent.instant_after(self.ttl)
+        renewal.sent.instant_after(renewal.lasts)
     }
 
     pub fn state_after(&self, renewal: Option<Renewal>) -> SessionState {
         match renewal {
-            Some(renewal) if renewal.sent.elapsed() < self.time_to_doubt() => SessionState::Alive,
+            Some(renewal) if renewal.sent.elapsed() < self.time_to_doubt(renewal) => {
+                SessionState::Alive
+            }
             Some(_) => SessionState::InDoubt,
             None => SessionState::Lost,
         }
@@ -188,7 +203,7 @@ impl Lease {
             match (self.state_after(renewal), renewal) {
                 (state, _) if state != known => return state,
                 (SessionState::Alive, Some(renewal)) => tokio::select! {
-                    () = renewal.sent.sleep_for(self.time_to_doubt()) => {}
+                    () = renewal.sent.sleep_for(self.time_to_doubt(renewal)) => {}
                     _ = changes.changed() => {}
                 },
                 _ => _ = changes.changed().await,
@@ -351,11 +366,10 @@ impl Lease {
         backoff: &mut Backoff,
     ) -> std::result::Result<(), Status> {
         let mut stream = RenewalStream::open(route)?;
-        let interval = self.ttl / self.client.renewals_per_ttl;
         let (dialler, mut was_timely) = (&self.client.router.dialler, false);
         while let Some(last) = self.renewal() {
             tokio::select! {
-                () = last.sent.sleep_for(interval) => {}
+                () = last.sent.sleep_for(last.ttl / self.client.renewals_per_ttl) => {}
                 cause = stream.ended() => {
                     // Coming back to the same node would only cost a wait in its line of new clients.
                     let may_stay = cause.is(&errors::BADLY_LINKED) && take(&mut was_timely);
@@ -371,17 +385,25 @@ impl Lease {
                 }
             }
             let answer = self.renew_once(route, stream).await?;
-            if !answer.is_alive {
+            if answer.ttl.is_zero() {
                 break;
             }
             self.cluster.store(answer.cluster, Ordering::Relaxed);
             let (sent, link) = (answer.sent, route.id());
+            let ttl = answer.ttl.min(self.ttl * MOST_TTLS);
             (stream, was_timely) = (answer.stream, sent.elapsed() < self.ttl / SLOW_DIVISOR);
             self.advance(|last| {
                 let had_gap =
                     link != last.link || self.state_after(Some(last)) != SessionState::Alive;
                 let run = last.run + u64::from(had_gap);
-                Standing::Renewed(Renewal { sent, link, run })
+                let lasts = ttl.max(last.lasts.saturating_sub(sent.since(last.sent)));
+                Standing::Renewed(Renewal {
+                    sent,
+                    ttl,
+                    lasts,
+                    link,
+                    run,
+                })
             });
             *backoff = Backoff::default();
         }
@@ -394,9 +416,10 @@ impl Lease {
         stream: RenewalStream,
     ) -> std::result::Result<Answer, Status> {
         let mut answer = pin!(route.probing(stream.renew(route, self.id, || self.time_left())));
+        let ttl = self.renewal().map_or(self.ttl, |last| last.ttl);
         loop {
             let began = Instant::now();
-            if let Ok(answer) = timeout(self.ttl / LATE_DIVISOR, &mut answer).await {
+            if let Ok(answer) = timeout(ttl / LATE_DIVISOR, &mut answer).await {
                 return answer.inspect(|answer| {
                     let sent = answer.sent.instant_after(Duration::ZERO);
                     route.note_renewal(sent);

@@ -30,7 +30,8 @@ pub(crate) struct Answer {
     /// The one that brought it.
     pub stream: RenewalStream,
     pub sent: Moment,
-    pub is_alive: bool,
+    /// Zero if the lease has ended.
+    pub ttl: Duration,
     pub cluster: u64,
 }
 
@@ -93,7 +94,7 @@ impl RenewalStream {
         let reply: Option<pb::LeaseKeepAliveResponse> = self.replies.next().await?;
         let reply = reply.ok_or(ENDED)?;
         Ok(Answer {
-            is_alive: reply.ttl > 0,
+            ttl: Duration::from_secs(reply.ttl.max(0).unsigned_abs()),
             cluster: reply.header.unwrap_or_default().cluster_id,
             stream: self,
             sent,
