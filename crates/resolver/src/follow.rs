@@ -108,7 +108,8 @@ impl Follower<'_> {
             self.take(first, &mirror, prefixes).await;
             self.level(&mut mirror);
             while tokio::time::Instant::now() < batch_end
-                && let Ok(update) = timeout_at(batch_end, mirror.step()).await
+                && let Ok(update) =
+                    timeout_at(batch_end, mirror.step(|| self.copies(prefixes))).await
             {
                 self.take(update?, &mirror, prefixes).await;
             }
@@ -126,8 +127,23 @@ impl Follower<'_> {
             }
             self.level(&mut mirror);
             self.publish(reached, mirror.age());
-            first = mirror.step().await?;
+            first = mirror.step(|| self.copies(prefixes)).await?;
         }
+    }
+
+    fn copies(&self, prefixes: &[String]) -> Vec<Entries> {
+        let entries = match self.scope.kind() {
+            Kind::Service => self.services.entries().iter(),
+            Kind::Leader => self.candidates.iter(),
+        };
+        let under = |prefix: &String| {
+            let own = entries
+                .clone()
+                .filter(|(key, _)| key.starts_with(prefix.as_bytes()));
+            own.map(|(key, entry)| (key.clone(), entry.clone()))
+                .collect()
+        };
+        prefixes.iter().map(under).collect()
     }
 
     /// A quiet watch does not say by itself that it has passed the events that wait.

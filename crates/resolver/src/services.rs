@@ -80,6 +80,10 @@ impl ServiceLists {
         &self.lists
     }
 
+    pub(crate) fn entries(&self) -> &Entries {
+        &self.entries
+    }
+
     /// When time alone may first take a held instance out of a list.
     pub fn next_release(&self) -> Option<Instant> {
         let reviews = self.held.iter().filter_map(|it| self.reviews.get(it));

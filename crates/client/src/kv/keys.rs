@@ -57,23 +57,25 @@ impl Client {
     }
 
     /// Reads several ranges at one revision, in one call unless they are many or large.
-    pub(crate) async fn list_together(&self, ranges: &[KeyRange]) -> Result<Vec<Listing>> {
-        if let [range] = ranges {
-            return Ok(vec![self.list(range.clone()).await?]);
+    pub(crate) async fn list_together(&self, reads: Vec<pb::RangeRequest>) -> Result<Vec<Listing>> {
+        if let [read] = &reads[..] {
+            return Ok(vec![self.scan_from(read.clone()).finish(Vec::new()).await?]);
         }
-        let read =
-            |range: &KeyRange| Operation(Request::RequestRange(first_page(range.clone(), None)));
-        let mut batches = Batches::new(self, ranges.iter().map(read));
+        let operations = reads.iter().cloned().map(Request::RequestRange);
+        let mut batches = Batches::new(self, operations.map(Operation));
         let began = Instant::now();
         let (revision, mut pages) = batches.next().await?.unwrap_or_default();
         batches.read_at(revision);
         pages.extend(batches.finish().await?.into_iter().map(|(_, page)| page));
         let (mut listings, took) = (Vec::new(), began.elapsed());
-        for (place, range) in ranges.iter().enumerate() {
+        for (place, read) in reads.into_iter().enumerate() {
             let Some(Response::ResponseRange(page)) = pages.get_mut(place) else {
                 return Err(Error::Rejected(MISCOUNTED));
             };
-            let mut scan = self.scan(range.clone(), Some(revision));
+            let mut scan = self.scan_from(pb::RangeRequest {
+                revision: revision.0,
+                ..read
+            });
             scan.pass(page, took);
             let entries = scan.finish(std::mem::take(&mut page.kvs)).await?.entries;
             listings.push(Listing { entries, revision });
@@ -83,9 +85,13 @@ impl Client {
 
     /// Reads a range of any size, as it is now or as it was `at` a revision.
     pub fn scan(&self, range: KeyRange, at: Option<Revision>) -> Scan {
+        self.scan_from(first_page(range, at))
+    }
+
+    fn scan_from(&self, first_page: pb::RangeRequest) -> Scan {
         Scan {
             client: self.clone(),
-            request: Some(first_page(range, at)),
+            request: Some(first_page),
             source: None,
             cluster: 0,
         }
@@ -154,7 +160,7 @@ impl Client {
     }
 }
 
-fn first_page(range: KeyRange, at: Option<Revision>) -> pb::RangeRequest {
+pub(crate) fn first_page(range: KeyRange, at: Option<Revision>) -> pb::RangeRequest {
     pb::RangeRequest {
         revision: at.unwrap_or_default().0,
         limit: FIRST_PAGE_KEYS as i64,

@@ -202,7 +202,7 @@ async fn follow(client: &Client, ranges: &[KeyRange], show: &watch::Sender<Shown
             }
         }
         let confirmed = mirror.confirmed();
-        step = mirror.step().await;
+        step = mirror.step(|| show.borrow().copies()).await;
         if mirror.confirmed() != confirmed {
             rejections = Rejections::default();
         }
@@ -242,6 +242,10 @@ impl Shown {
         };
         (self.cluster, self.stage) = (mirror.cluster(), Stage::Watching);
         self.failure = None;
+    }
+
+    fn copies(&self) -> Vec<Entries> {
+        self.panels.iter().map(|it| it.entries.clone()).collect()
     }
 
     fn mark(&self, place: usize) -> Mark {

@@ -15,9 +15,7 @@ use crate::{
     Event, EventType, KeyRange, KeyValue, Revision,
     client::calls::{Attempts, Client, revision_of},
     clock::Moment,
-    error::Result,
-    kv::keys::Listing,
-    routing::link::LinkId,
+    error::{Error, Result},
     task::Task,
     txn::range_request,
     watch::{
@@ -34,11 +32,13 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 pub(crate) type Entries = BTreeMap<Bytes, KeyValue>;
 
 /// If it falls behind compaction, finds that the cluster has been replaced, or gets nothing from
-/// its watches, it lists all its ranges again.
+/// its watches, it lists all its ranges again, [without the values](super::resume) that it has.
 pub struct Mirror {
     client: Client,
     ranges: Vec<KeyRange>,
     watches: Watches,
+    /// The cluster that the copies came from. The watches may since have met another.
+    origin: u64,
     /// Every change committed before this has been passed on.
     confirmed: Moment,
     errand: Errand,
@@ -54,13 +54,6 @@ pub enum Update {
     Replace(Vec<Entries>),
 }
 
-/// Ranges at one revision, which are not being watched yet.
-pub(crate) struct Listed {
-    listings: Vec<Listing>,
-    began: Moment,
-    link: LinkId,
-}
-
 /// What the mirror is doing besides watching.
 enum Errand {
     Resting,
@@ -73,16 +66,6 @@ enum Errand {
     Listing(Task<Result<(Mirror, Vec<Entries>)>>),
 }
 
-impl Listed {
-    async fn read(client: &Client, ranges: &[KeyRange]) -> Result<Self> {
-        Ok(Self {
-            link: client.route().await?.id(),
-            began: Moment::now(),
-            listings: client.list_together(ranges).await?,
-        })
-    }
-}
-
 impl Mirror {
     /// Lists and watches at least one range, and calls `on_listed` between the two.
     pub async fn start(
@@ -90,28 +73,44 @@ impl Mirror {
         ranges: &[KeyRange],
         on_listed: impl Fn(),
     ) -> Result<(Self, Vec<Entries>)> {
+        Self::start_from(client, ranges, (0, Vec::new()), on_listed).await
+    }
+
+    /// As [`Self::start`], with any earlier copies and the id of the cluster that they came from.
+    async fn start_from(
+        client: &Client,
+        ranges: &[KeyRange],
+        (origin, mut earlier): (u64, Vec<Entries>),
+        on_listed: impl Fn(),
+    ) -> Result<(Self, Vec<Entries>)> {
         loop {
             let attempt = async {
-                let listed = Listed::read(client, ranges).await?;
+                let (link, began) = (client.route().await?.id(), Moment::now());
+                let listings = client.list_from(ranges, &earlier).await?;
                 on_listed();
-                let watches = client.watch_after(ranges, &listed.listings, listed.link);
-                Result::Ok((watches.await?, listed))
+                let watches = client.watch_after(ranges, &listings, link).await?;
+                if !earlier.is_empty() && watches.cluster() != origin {
+                    return Err(Error::Replaced);
+                }
+                Ok((watches, listings, began))
             };
-            let (watches, listed) = match attempt.await {
+            let (watches, listings, began) = match attempt.await {
+                Err(Error::Replaced) => {
+                    earlier.clear();
+                    continue;
+                }
                 Err(error) if error.needs_listing() => continue,
                 outcome => outcome?,
             };
             let mirror = Self {
                 client: client.patient(),
                 ranges: ranges.to_vec(),
+                origin: watches.cluster(),
                 watches,
-                confirmed: listed.began,
+                confirmed: began,
                 errand: Errand::Resting,
             };
-            let copies = listed
-                .listings
-                .iter()
-                .map(|listing| index(&listing.entries));
+            let copies = listings.iter().map(|listing| index(&listing.entries));
             return Ok((mirror, copies.collect()));
         }
     }
@@ -141,13 +140,15 @@ impl Mirror {
     }
 
     /// Waits for one thing to happen. Cancelling the wait loses nothing.
-    pub async fn step(&mut self) -> Result<Update> {
-        let update = self.work().await;
+    ///
+    /// Before it lists again, it asks for the holder's `copies` of the ranges, which may be behind.
+    pub async fn step(&mut self, copies: impl FnOnce() -> Vec<Entries>) -> Result<Update> {
+        let update = self.work(copies).await;
         self.settle();
         update
     }
 
-    async fn work(&mut self) -> Result<Update> {
+    async fn work(&mut self, copies: impl FnOnce() -> Vec<Entries>) -> Result<Update> {
         let Self {
             watches,
             errand,
@@ -157,9 +158,9 @@ impl Mirror {
         if let Errand::Listing(listing) = errand {
             let fresh = listing.output().await;
             *errand = Errand::Resting;
-            let copies;
-            (*self, copies) = fresh?;
-            return Ok(Update::Replace(copies));
+            let listed;
+            (*self, listed) = fresh?;
+            return Ok(Update::Replace(listed));
         }
         let pause = self.client.stale_after / CONFIRMATIONS_PER_LIMIT;
         let errand_is_due = async {
@@ -172,25 +173,31 @@ impl Mirror {
             }
             None
         };
-        tokio::select! {
-                    answer = errand_is_due => self.continue_errand(answer)?,
-                    changes = watches.advance() => match changes {
-                        Ok(Some((place, changes))) => return Ok(Update::Apply(place, changes.events)),
-        Ok(None) if self.watches.mute_for() >= self.client.stale_after => {
-        self.list_again(&"watches are accepted, but bring nothing");
+        let changes = tokio::select! {
+            answer = errand_is_due => return self.continue_errand(answer).map(|()| Update::Nothing),
+            changes = watches.advance() => changes,
+        };
+        match changes {
+            Ok(Some((place, changes))) => return Ok(Update::Apply(place, changes.events)),
+            Ok(None) if self.watches.mute_for() >= self.client.stale_after => {
+                self.list_again(&"watches are accepted, but bring nothing", copies());
+            }
+            Ok(None) => self.ask_for_progress(),
+            Err(Error::Replaced) => self.list_again(&Error::Replaced, Vec::new()),
+            Err(error) if error.needs_listing() => self.list_again(&error, copies()),
+            Err(error) => return Err(error),
         }
-        Ok(None) => self.ask_for_progress(),
-                        Err(error) if error.needs_listing() => self.list_again(&error),
-                        Err(error) => return Err(error),
-                    },
-                }
         Ok(Update::Nothing)
     }
 
-    fn list_again(&mut self, cause: &dyn std::fmt::Display) {
+    fn list_again(&mut self, cause: &dyn std::fmt::Display, copies: Vec<Entries>) {
         tracing::info!(ranges = ?self.ranges, %cause, "listing the view again");
-        let (client, ranges) = (self.client.clone(), self.ranges.clone());
-        let listing = async move { Self::start(&client, &ranges, || {}).await };
+        let (client, ranges, earlier) = (
+            self.client.clone(),
+            self.ranges.clone(),
+            (self.origin, copies),
+        );
+        let listing = async move { Self::start_from(&client, &ranges, earlier, || {}).await };
         self.errand = Errand::Listing(Task::spawn(listing));
     }
 
@@ -203,7 +210,7 @@ impl Mirror {
             let (reply, read) = answer?;
             // A proxy may leave the watches with one cluster, and take new calls to another.
             if reply.header.unwrap_or_default().cluster_id != self.cluster() {
-                self.list_again(&"another cluster answers the reads");
+                self.list_again(&"another cluster answers the reads", Vec::new());
                 return Ok(());
             }
             // A connection that is being wound down says nothing of the cluster behind the next.

@@ -3,6 +3,7 @@
 pub(crate) mod board;
 pub(crate) mod landmark;
 pub(crate) mod mirror;
+pub(crate) mod resume;
 pub(crate) mod saved;
 pub(crate) mod view;
 pub(crate) mod view_file;

@@ -17,8 +17,8 @@ use crate::{
 /// The keys of a range as they were at one revision, brought forward by [`View::changed`] or
 /// [`View::updated`].
 ///
-/// It lists the range and then watches it. If it falls behind compaction, or finds that the cluster
-/// has been replaced, it lists it again.
+/// It lists the range and then watches it. If it falls behind compaction, it fetches the keys and
+/// the values that have changed. If it finds that the cluster has been replaced, it lists it again.
 pub struct View {
     range: KeyRange,
     entries: Entries,
@@ -165,7 +165,7 @@ impl View {
             entries, source, ..
         } = self;
         let update = match source {
-            Source::Own(mirror) => mirror.step().await?,
+            Source::Own(mirror) => mirror.step(|| vec![entries.clone()]).await?,
             Source::Shared(reader) => return reader.step(entries).await.map(ChangedKeys::any_if),
         };
         Ok(match update {
