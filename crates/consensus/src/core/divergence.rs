@@ -45,7 +45,7 @@ impl Core {
             ..EntryBody::default()
         };
         let data = bytes::Bytes::from(prost::Message::encode_to_vec(&body));
-        self.raft.set_first_entry(&data);
+        self.raft.take_office(&data);
         self.divergence.dispute = None;
     }
 

@@ -169,7 +169,7 @@ impl Core {
         self.timing.give_way.unfit_candidate_delay * u32::from(is_unfit)
     }
 
-    /// A node whose disk is stalled would make a poor leader, and raft-rs needs its log synced.
+    /// A node whose disk is stalled would make a poor leader, and Raft needs its log synced.
     fn may_stand(&self) -> bool {
         self.raft.is_voter()
             && !self.role.is_recovering()
@@ -290,11 +290,6 @@ impl Core {
     }
 
     pub(super) fn handle_vote(&mut self, from: NodeId, vote: Message) {
-        let grants_pre_vote = vote.kind == Kind::PreVote && !vote.reject;
-        // raft-rs would count a late one for another term, and stand where no majority was polled.
-        if grants_pre_vote && vote.term.0 != self.term().0 + 1 {
-            return;
-        }
         let before = self.raft.state();
         self.step(from, vote);
         if before == State::PreCandidate && self.raft.state() == State::Candidate {

@@ -1,6 +1,6 @@
 //! The border between peers' messages and Raft: what is let in, and what waits for the disk.
 
-use tidewater_wire::{LogIndex, NodeId, Term};
+use tidewater_wire::NodeId;
 
 use super::Core;
 use crate::proto::{self, Body, Mark};
@@ -9,7 +9,7 @@ use crate::{Event, Position, RunId};
 
 impl Core {
     pub(super) fn handle_raft(&mut self, from: NodeId, mut wire: proto::Raft) {
-        let Some(mut message) = Message::take_from(&mut wire) else {
+        let Some(message) = Message::take_from(&mut wire) else {
             return;
         };
         let has_no_teacher = !self.may_take_part() || self.leader().is_none();
@@ -24,8 +24,7 @@ impl Core {
             return;
         }
         self.note_settled(wire.settled_version);
-        // raft-rs takes term zero to mean that the message is local.
-        if message.term == Term(0) || !self.may_take_part() {
+        if !self.may_take_part() {
             return;
         }
         if wire.is_unheard && self.leader() == Some(from) {
@@ -42,10 +41,7 @@ impl Core {
                 if self.ignores_leader_of(message.term) {
                     return;
                 }
-                if kind == Kind::Heartbeat {
-                    // It rests on what this node once acknowledged, which it may no longer hold.
-                    message.commit = LogIndex(0);
-                } else if !message.entries.is_empty() && self.disk_is_backed_up() {
+                if !message.entries.is_empty() && self.disk_is_backed_up() {
                     return self.count(Event::AppendDropped);
                 }
                 if message.term >= self.term() {

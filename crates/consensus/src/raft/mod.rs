@@ -104,7 +104,18 @@ impl Raft {
     }
 
     /// Handles a peer's message. Vote requests, and replies to a leader, have methods of their own.
-    pub fn step(&mut self, from: NodeId, message: Message) {
+    pub fn step(&mut self, from: NodeId, mut message: Message) {
+        // The library takes term zero to mean that the message is local.
+        if message.term == Term(0) {
+            return;
+        }
+        match message.kind {
+            // It rests on what this node once acknowledged, which it may no longer hold.
+            Kind::Heartbeat => message.commit = LogIndex(0),
+            // The library would count a late one for another term, and stand where no majority was polled.
+            Kind::PreVote if !message.reject && message.term.0 != self.0.term + 1 => return,
+            _ => {}
+        }
         self.step_library(message.into_library(from, NodeId(self.0.id)));
     }
 
@@ -182,8 +193,13 @@ impl Raft {
         assert!(is_accepted, "raft-rs has no limit of its own");
     }
 
-    /// Fills in a new leader's first entry, which the library has left empty and already queued.
-    pub fn set_first_entry(&mut self, data: &Bytes) {
+    /// Call once on winning an election. Fills in the leader's first entry, which the library has left
+    /// empty and already queued.
+    pub fn take_office(&mut self, data: &Bytes) {
+        // The library fears that an inherited entry changes the members, and sends an empty append for
+        // each commit until it is told that all are applied, which it never is. The core itself allows
+        // one change at a time, and announces commits.
+        self.0.pending_conf_index = 0;
         let term = self.0.term;
         let fill = |entries: &mut [eraftpb::Entry]| {
             let own = entries.iter_mut().filter(|entry| entry.term == term);

@@ -105,6 +105,14 @@ impl Raft {
         }
     }
 
+    /// Whether a reply to a leader may be stepped. The library would believe one that goes beyond this
+    /// log, and then name entries that do not exist.
+    pub fn accepts_reply(&self, from: NodeId, reply: &Message) -> bool {
+        let is_beyond_the_log =
+            reply.term == self.term() && reply.log.index > self.log().last().index;
+        self.progress(from).is_some() && !is_beyond_the_log
+    }
+
     /// Handles a member's reply to an append of this term. Returns whether the member lacks an
     /// entry that it had acknowledged.
     pub fn step_append_reply(&mut self, from: NodeId, reply: Message) -> bool {

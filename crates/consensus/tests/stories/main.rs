@@ -2,6 +2,7 @@
 
 mod batches;
 mod cluster;
+mod commit_cost;
 mod divergence;
 mod downgrades;
 mod elections;

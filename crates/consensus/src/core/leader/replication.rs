@@ -85,9 +85,7 @@ impl Core {
     }
 
     pub(in crate::core) fn handle_response(&mut self, from: NodeId, response: Message) {
-        // raft-rs would believe it, and then name entries that do not exist.
-        let beyond_the_log = response.term == self.term() && response.log.index > self.last_index();
-        if self.raft.progress(from).is_none() || beyond_the_log {
+        if !self.raft.accepts_reply(from, &response) {
             return;
         }
         if !self.role.is_leader() || response.term != self.term() {
