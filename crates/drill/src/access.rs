@@ -47,7 +47,11 @@ pub struct Dialer {
     pub endpoints: Vec<Endpoint>,
     options: Options,
     login: Option<Arc<pb::AuthenticateRequest>>,
+    headers: Headers,
 }
+
+/// The names and values of headers.
+pub type Headers = &'static [(&'static str, &'static str)];
 
 impl Dialer {
     pub fn new(access: &Access) -> anyhow::Result<Self> {
@@ -85,7 +89,13 @@ impl Dialer {
             endpoints,
             options,
             login,
+            headers: &[],
         })
+    }
+
+    /// Sends these with every call.
+    pub fn with_headers(self, headers: Headers) -> Self {
+        Self { headers, ..self }
     }
 
     /// For clients that will stop reading.
@@ -167,7 +177,10 @@ impl Dialer {
         Ok(Link {
             connection,
             login: self.login.clone(),
-            metadata: parking_lot::Mutex::default(),
+            metadata: parking_lot::Mutex::new(Metadata {
+                headers: self.headers,
+                ..Metadata::default()
+            }),
         })
     }
 }
@@ -185,9 +198,13 @@ impl Link {
         let Some(login) = &self.login else {
             return Ok(());
         };
+        let anonymous = Metadata {
+            token: None,
+            ..self.metadata.lock().clone()
+        };
         let reply: pb::AuthenticateResponse = self
             .connection
-            .unary(Method::Authenticate, &**login, &Metadata::default())
+            .unary(Method::Authenticate, &**login, &anonymous)
             .await?;
         let token = reply.token.try_into().map_err(|_| {
             Status::constant(Code::Internal, "the token cannot be sent in a header")
@@ -247,14 +264,24 @@ impl Link {
         method: Method,
         require_leader: bool,
     ) -> Result<(Sender, Receiver), Status> {
+        let headers = self.metadata.lock().headers;
+        self.stream_with(method, require_leader, headers).await
+    }
+
+    /// Like [`Self::stream`], with these headers in place of the dialer's.
+    pub async fn stream_with(
+        &self,
+        method: Method,
+        require_leader: bool,
+        headers: Headers,
+    ) -> Result<(Sender, Receiver), Status> {
         Box::pin(self.log_in()).await?;
-        self.connection.stream(
-            method,
-            &Metadata {
-                require_leader,
-                ..self.metadata.lock().clone()
-            },
-        )
+        let metadata = Metadata {
+            require_leader,
+            headers,
+            ..self.metadata.lock().clone()
+        };
+        self.connection.stream(method, &metadata)
     }
 
     /// Tells a busy node from a frozen one: any answer will do. An HTTP/2 ping would serve, but

@@ -14,6 +14,7 @@ use crate::access::Access;
 use crate::fleet::{Campaign, FULL_SIZE, Shape, Start};
 use crate::generator::Assignment;
 use crate::keys::KeyStyle;
+use crate::values::Values;
 use crate::workload::Workload;
 
 /// Carries an [`Assignment`] to the generators that the coordinator starts. It may hold a password,
@@ -79,6 +80,9 @@ pub(crate) struct FleetArgs {
     /// Size of each leased value
     #[arg(long, value_name = "BYTES", default_value_t = 200, value_parser = value_size())]
     value_size: u32,
+    /// What the leased values hold
+    #[arg(long, value_enum, default_value = "random")]
+    values: Values,
     /// Size of background and config values
     #[arg(long, value_name = "BYTES", default_value_t = 256, value_parser = value_size())]
     put_size: u32,
@@ -105,6 +109,9 @@ pub(crate) struct FleetArgs {
     /// Open a stream for each watch, as jetcd does
     #[arg(long)]
     stream_per_watch: bool,
+    /// Let events wait for the next renewal's answer, except the global key's and the predecessor's
+    #[arg(long)]
+    patient: bool,
     /// Behave as etcd's Go client does, with up to N endpoints each
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
     pub go_client: Option<u8>,
@@ -359,6 +366,8 @@ impl DrillArgs {
             start: fleet.start,
             campaign: fleet.campaign,
             stream_per_watch: fleet.stream_per_watch,
+            patient: fleet.patient,
+            values: fleet.values,
             go_endpoints: fleet.go_client,
             waves: fleet.waves,
             ttl: Duration::from_secs(fleet.ttl.into()),

@@ -9,6 +9,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{KeyStyle, Keys, Topic};
+use crate::values::Values;
 use crate::workload::Workload;
 
 pub const FULL_SIZE: u32 = 40_000;
@@ -36,6 +37,8 @@ pub struct Shape {
     pub start: Start,
     pub campaign: Campaign,
     pub stream_per_watch: bool,
+    pub patient: bool,
+    pub values: Values,
     /// If instances behave as etcd's Go client does, the most endpoints that each is given.
     pub go_endpoints: Option<u8>,
     pub waves: Option<u32>,

@@ -31,6 +31,7 @@ pub mod parts;
 mod report;
 mod requests;
 mod scan;
+mod values;
 mod workload;
 
 use std::process::ExitCode;

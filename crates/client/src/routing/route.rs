@@ -216,6 +216,7 @@ impl Router {
         let metadata = Metadata {
             token: self.log_in(link.connection()).await?,
             require_leader: true,
+            ..Metadata::default()
         };
         if is_new || self.shared().route.is_none() {
             self.dialler.vet(link.connection(), &metadata).await?;
@@ -292,7 +293,7 @@ impl Router {
             .map_err(|error| Status::new(Code::Unavailable, error.to_string()))?;
         let metadata = Metadata {
             token: self.log_in(&connection).await?,
-            require_leader: false,
+            ..Metadata::default()
         };
         Ok((connection, metadata))
     }

@@ -96,6 +96,8 @@ pub struct Metadata {
     pub token: Option<HeaderValue>,
     /// Fail rather than wait while the node has no leader.
     pub require_leader: bool,
+    /// Further headers, as lower-case names and their values.
+    pub headers: &'static [(&'static str, &'static str)],
 }
 
 impl Connection {
@@ -279,6 +281,9 @@ impl Connection {
             HeaderValue::from_static("application/grpc"),
         );
         headers.insert(header::TE, HeaderValue::from_static("trailers"));
+        for &(name, value) in metadata.headers {
+            headers.insert(name, HeaderValue::from_static(value));
+        }
         if let Some(token) = &metadata.token {
             headers.insert(TOKEN, token.clone());
         }

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::World;
-use crate::access::{Dialer, Link, decode};
+use crate::access::{Dialer, Headers, Link, decode};
 
 const DIAL_LIMIT: Duration = Duration::from_secs(20);
 const FIRST_DIAL_PAUSE: Duration = Duration::from_secs(1);
@@ -96,11 +96,16 @@ impl Channel {
         &self,
         method: Method,
         require_leader: bool,
+        headers: Headers,
     ) -> Result<(Sender, Receiver), Status> {
         match self {
-            Self::One(link) => link.stream(method, require_leader).await,
+            Self::One(link) => link.stream_with(method, require_leader, headers).await,
             Self::Rotation { rotation, .. } => {
-                rotation.pick().await.stream(method, require_leader).await
+                rotation
+                    .pick()
+                    .await
+                    .stream_with(method, require_leader, headers)
+                    .await
             }
         }
     }

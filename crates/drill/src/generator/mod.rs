@@ -3,6 +3,7 @@
 mod campaign;
 mod channel;
 mod instance;
+mod persona;
 mod quick;
 mod session;
 mod watches;
@@ -84,7 +85,9 @@ async fn take_part(assignment: Assignment) -> anyhow::Result<()> {
         shape,
         access,
     } = assignment;
-    let dialer = Dialer::new(&access)?.with_own_address(part.index);
+    let dialer = Dialer::new(&access)?
+        .with_own_address(part.index)
+        .with_headers(shape.start.headers());
     let mut coordinator = reach(&coordinator).await?;
     meeting::send(
         &mut coordinator,

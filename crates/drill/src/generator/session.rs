@@ -1,5 +1,6 @@
 //! An instance's lease, renewed as etcd's Go client does it: at once, then every third of the TTL,
 //! and again every 500 ms while an answer is overdue. The quick start leaves out the first of those.
+//! The TTL is that of the last answer, which a node under strain may lengthen.
 
 use std::cell::RefMut;
 use std::collections::VecDeque;
@@ -84,7 +85,7 @@ impl Instance {
         if let Some(granted) = granted {
             self.world
                 .clock
-                .sleep_until(self.next_renewal(granted))
+                .sleep_until(self.next_renewal(granted, ttl))
                 .await;
         }
     }
@@ -104,7 +105,9 @@ impl Instance {
         lease: i64,
     ) -> Result<Infallible, Status> {
         let (clock, shape) = (&self.world.clock, &self.world.fleet.shape);
-        let (mut requests, mut replies) = channel.stream(Method::LeaseKeepAlive, true).await?;
+        let (mut requests, mut replies) = channel
+            .stream(Method::LeaseKeepAlive, true, shape.start.headers())
+            .await?;
         let renewal = frame::encode(&pb::LeaseKeepAliveRequest { id: lease });
         // When each unanswered renewal was due: at most a third of a TTL's worth.
         let mut unanswered = VecDeque::new();
@@ -119,14 +122,15 @@ impl Instance {
             tokio::select! {
                 biased;
                 reply = replies.next::<pb::LeaseKeepAliveResponse>() => {
-                    if reply?.ok_or(STREAM_ENDED)?.ttl <= 0 {
-                        return Err(errors::LEASE_NOT_FOUND);
-                    }
+                    let ttl = match reply?.ok_or(STREAM_ENDED)?.ttl {
+                        ..=0 => return Err(errors::LEASE_NOT_FOUND),
+                        seconds => Duration::from_secs(seconds.unsigned_abs()),
+                    };
                     let sent = unanswered.pop_front().ok_or(UNASKED)?;
-                    self.renewed(sent);
+                    self.renewed(sent, ttl);
                     probe = None;
                     if unanswered.is_empty() {
-                        due = self.next_renewal(sent);
+                        due = self.next_renewal(sent, ttl);
                     }
                 }
                 () = &mut timer => {
@@ -158,9 +162,8 @@ impl Instance {
         }
     }
 
-    fn renewed(&self, sent: Moment) {
-        self.gives_up_at
-            .set(self.world.clock.now() + self.world.fleet.shape.ttl);
+    fn renewed(&self, sent: Moment, ttl: Duration) {
+        self.gives_up_at.set(self.world.clock.now() + ttl);
         self.served.set(true);
         self.world
             .measures
@@ -168,13 +171,13 @@ impl Instance {
             .renewal
             .record(sent, self.world.clock.now());
         if let Some(mut session) = self.session() {
-            session.safe_until = session.safe_until.max(sent + self.world.fleet.shape.ttl);
+            session.safe_until = session.safe_until.max(sent + ttl);
         }
     }
 
-    fn next_renewal(&self, last: Moment) -> Moment {
+    fn next_renewal(&self, last: Moment, ttl: Duration) -> Moment {
         let shape = &self.world.fleet.shape;
-        let usual = last + shape.ttl / 3;
+        let usual = last + ttl / 3;
         match self.world.origin.get() {
             Some(&origin) if shape.workload == Workload::RenewalStorm => {
                 let beats = if last < origin {

@@ -1,5 +1,7 @@
 //! The drill end to end, on fleets too small to load anything.
 
+mod client;
+
 use std::{fs, process::Command};
 
 use serde_json::Value;
@@ -13,8 +15,10 @@ const SMALL: &str = "--instances 20 --services 2 --config-keys 30 --warm-up 0.2 
 
 fn drill(options: &str) -> Command {
     let mut command = tidewater(["drill"]);
+    let small: Vec<_> = SMALL.split_whitespace().collect();
+    let unless_given = |flag: &&[&str]| !options.split_whitespace().any(|word| word == flag[0]);
     command
-        .args(SMALL.split_whitespace())
+        .args(small.chunks(2).filter(unless_given).flatten())
         .args(options.split_whitespace());
     command
 }
@@ -87,7 +91,8 @@ fn the_quick_start_passes_the_same_checks_through_a_blip_and_a_failover() {
 
 #[test]
 fn an_unusual_fleet_survives_a_silent_blip() {
-    let shape = "--campaign call --stream-per-watch --key-style deep --service-skew 1 --waves 2";
+    let shape = "--campaign call --stream-per-watch --key-style deep --service-skew 1 --waves 2 \
+                 --patient --values json";
     assert_eq!(passes(&format!("blip-silent --nodes 1 {shape}")), 1);
 }
 
