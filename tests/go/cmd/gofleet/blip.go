@@ -33,8 +33,8 @@ type share struct {
 // synchronized clocks, and agree through the store on when a fleet is ready.
 type blip struct {
 	share
-	blipAfter, outage, giveUp time.Duration
-	once                      bool
+	blipAfter, outage, giveUp, lifetime time.Duration
+	once                                bool
 }
 
 // play returns a record of each fleet that it started.
@@ -69,6 +69,10 @@ func (b blip) play(ctx context.Context) (records []*record, err error) {
 		return nil, err
 	}
 	fleets = append(fleets, fresh)
+	if b.lifetime != 0 {
+		fresh.end(ctx, b.Start.Add(b.lifetime))
+		return nil, nil
+	}
 	allReady, err := fresh.awaitAll(ctx, b.giveUp)
 	fresh.end(ctx, allReady.Add(b.session()+lingerTime+countTime))
 	return nil, err
@@ -94,6 +98,8 @@ func (b *blip) settle() error {
 		return fmt.Errorf("-endpoints-each must be from 1 to %d", len(b.Endpoints))
 	case b.blipAfter != 0 && b.blipAfter < b.Ramp+countTime:
 		return fmt.Errorf("-blip-after must be at least %s more than -ramp", countTime)
+	case b.lifetime != 0 && b.lifetime < b.Ramp+countTime:
+		return fmt.Errorf("-lifetime must be at least %s more than -ramp", countTime)
 	case time.Now().After(b.Start):
 		return errors.New("give every share the same -start, in the future")
 	}

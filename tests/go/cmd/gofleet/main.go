@@ -68,6 +68,7 @@ func playCommand(ctx context.Context, flags *flag.FlagSet, args []string) error 
 	flags.DurationVar(&b.blipAfter, "blip-after", 0, "kill the first fleet this long after the start (default once it is ready)")
 	flags.DurationVar(&b.outage, "outage", launchTime, "the time from that kill until the second fleet starts")
 	flags.BoolVar(&b.once, "once", false, "start one fleet, with no blip before it")
+	flags.DurationVar(&b.lifetime, "lifetime", 0, "kill the last fleet this long after its start, ready or not (default a TTL after it is ready)")
 	flags.Func("share", "play share `I/N` of the fleet, from 1/N to N/N (default 1/1)", func(text string) error {
 		_, err := fmt.Sscanf(text, "%d/%d", &b.Share, &b.Shares)
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"regexp"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -20,6 +21,8 @@ type record struct {
 	Reached map[kind]map[int]time.Duration
 	// Counts holds how often each message came with timedOut, retried and broken.
 	Counts map[kind]map[string]int
+	// Doubts holds when a session of the module was in doubt, counted from the fleet's start.
+	Doubts []time.Duration
 	// Serving holds when each endpoint first answered.
 	Serving     map[string]time.Duration
 	Puts, Heard []time.Duration
@@ -45,6 +48,9 @@ func newRecord(p plan, shares ...int) *record {
 }
 
 func (r *record) note(news report) {
+	if news.Kind == retried && strings.Contains(news.Error, "in doubt") {
+		r.Doubts = append(r.Doubts, news.After)
+	}
 	if counts, isCounted := r.Counts[news.Kind]; isCounted {
 		counts[socketAddresses.ReplaceAllString(news.Error, "")]++
 	} else if news.Kind == heard {
@@ -83,6 +89,7 @@ func (r *record) merge(other *record) error {
 		}
 	}
 	r.Puts, r.Heard = append(r.Puts, other.Puts...), append(r.Heard, other.Heard...)
+	r.Doubts = append(r.Doubts, other.Doubts...)
 	maps.Copy(r.Terms, other.Terms)
 	r.FailedPuts += other.FailedPuts
 	r.Registered += other.Registered
