@@ -15,7 +15,6 @@ coordinator is done.
 import argparse
 import contextlib
 import gzip
-import http.client
 import json
 import re
 import shlex
@@ -25,11 +24,11 @@ import sys
 import tempfile
 import threading
 import time
-import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
 from machine_sampler import sampling
+from node_pages import fetch, parse_metrics
 from run_progress import REPORT_INTERVAL_S, Announcer, follow
 
 VOTERS = 5
@@ -94,24 +93,11 @@ def running(command: list[str], log: Path) -> Iterator[subprocess.Popen[bytes]]:
     log.unlink()
 
 
-def fetch(host: str, path: str) -> str | None:
-    """Returns a page of a node's client port, or None if it gives none within a second."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(url(host, CLIENT_PORT) + path, timeout=1) as response:
-            return str(response.read().decode())
-    except (OSError, http.client.HTTPException):
-        return None
-
-
 def update_metrics(host: str, metrics: dict[str, float]) -> None:
     """Reads a node's series, without histogram buckets and labelled series that were always zero."""
-    for line in (fetch(host, "/metrics") or "").splitlines():
-        series, _, value = line.rpartition(" ")
-        if not SAMPLED_SERIES.match(series) or "_bucket{" in series:
-            continue
-        if float(value) or "{" not in series or series in metrics:
-            metrics[series] = round(float(value), 3)
+    for series, value in parse_metrics(fetch(url(host, CLIENT_PORT) + "/metrics") or "").items():
+        if SAMPLED_SERIES.match(series) and (value or "{" not in series or series in metrics):
+            metrics[series] = round(value, 3)
 
 
 def serve_command(args: argparse.Namespace, data: str) -> list[str]:
@@ -185,7 +171,7 @@ def run_node(args: argparse.Namespace) -> int:
 def wait_for_replicas(args: argparse.Namespace) -> None:
     deadline = time.monotonic() + REPLICAS_READY_WITHIN_S
     for host in args.replica_hosts:
-        while fetch(host, "/readyz") is None:
+        while fetch(url(host, CLIENT_PORT) + "/readyz") is None:
             if time.monotonic() > deadline:
                 sys.exit(f"the replica on {host} did not become ready")
             time.sleep(0.5)

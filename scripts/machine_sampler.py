@@ -12,7 +12,7 @@ import os
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -26,11 +26,12 @@ def read_rows(path: str) -> list[list[str]]:
     return [line.replace(":", " ").split() for line in Path(path).read_text().splitlines()]
 
 
-def read_cpu() -> dict[str, float]:
-    """Returns the seconds for which all cores together were busy, awaited a disk or were stolen."""
-    ticks = read_rows("/proc/stat")[0][1:9]
+def read_cpu(cores: Collection[int] = ()) -> dict[str, float]:
+    """Returns the seconds for which those cores, or all, were busy, awaited a disk or were stolen."""
+    names = {f"cpu{core}" for core in cores} or {"cpu"}
+    rows = [row[1:9] for row in read_rows("/proc/stat") if row[0] in names]
     user, nice, system, _idle, iowait, irq, softirq, steal = (
-        int(count) / os.sysconf("SC_CLK_TCK") for count in ticks
+        sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK") for ticks in zip(*rows, strict=True)
     )
     busy = round(user + nice + system + irq + softirq, 2)
     return {"busy_s": busy, "iowait_s": iowait, "steal_s": steal}
@@ -56,11 +57,17 @@ def read_machine(data: Path) -> dict[str, float]:
         counters[f"{interface}.received_bytes"] = int(columns[0])
         counters[f"{interface}.sent_bytes"] = int(columns[8])
         counters[f"{interface}.sent_packets"] = int(columns[9])
+    return counters | read_tcp(TCP_COUNTERS)
+
+
+def read_tcp(wanted: Collection[str], process: int | str = "self") -> dict[str, int]:
+    """Returns those of the kernel's TCP counters, in the network namespace of a process."""
+    counters: dict[str, int] = {}
     # In these two files, each row of names is followed by a row of values.
-    rows = read_rows("/proc/net/snmp") + read_rows("/proc/net/netstat")
+    rows = read_rows(f"/proc/{process}/net/snmp") + read_rows(f"/proc/{process}/net/netstat")
     for names, values in zip(rows[::2], rows[1::2], strict=True):
         pairs = zip(names, values, strict=True)
-        counters.update((name, int(value)) for name, value in pairs if name in TCP_COUNTERS)
+        counters.update((name, int(value)) for name, value in pairs if name in wanted)
     return counters
 
 

@@ -1,0 +1,149 @@
+#!/usr/bin/env python3
+"""Starts fleets on clusters that are short of packets or CPU, and prints figures beside targets.
+
+    bench-saturation.py --build TIDEWATER,GOFLEET burst:module 'weak-three:*'
+    bench-saturation.py --build OLD,OLD_GOFLEET --build NEW,NEW_GOFLEET --runs 3 'crowd:*'
+
+Real nodes and clients run on one machine, each node in a network namespace with a limited link and
+a share of a core. A case takes about a minute on 4 to 8 cores. saturation/cases.py has the cases.
+
+It exits with 0 if the last build met every target, with 1 if not, and with 2 if a case could not
+be played. It needs root, version 1 of control groups, tun and loop devices, cc, ip and openssl. It
+has its own network, mounts and process ids, so nothing outlives it.
+"""
+
+import argparse
+import dataclasses
+import fnmatch
+import json
+import os
+import resource
+import signal
+import subprocess
+import sys
+import traceback
+import uuid
+from pathlib import Path
+
+from saturation import figures, report, trial
+from saturation.cases import CASES, Case, Trouble
+from saturation.limits import Group
+
+# Names the control group, once the script runs in its own namespaces.
+GROUP_VARIABLE = "SATURATION_GROUP"
+WEIGHT = 64
+
+
+def programs(text: str) -> list[Path]:
+    paths = [Path(part).resolve() for part in text.split(",")]
+    if len(paths) > 2 or not all(it.is_file() and os.access(it, os.X_OK) for it in paths):
+        raise argparse.ArgumentTypeError(f"{text!r} is not one or two programs")
+    return paths
+
+
+def setting(text: str) -> tuple[str, object]:
+    name, _, value = text.partition("=")
+    names = [it.name for it in dataclasses.fields(Case) if "target" not in it.name]
+    if name not in names:
+        raise argparse.ArgumentTypeError(f"{name!r} is not one of {', '.join(names)}")
+    if isinstance(getattr(Case, name), str):
+        return name, value
+    parsed = json.loads(value)
+    return name, tuple(Trouble(**it) for it in parsed) if name == "troubles" else parsed
+
+
+def parse_options() -> tuple[argparse.Namespace, dict[str, Case]]:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="cases:\n  " + "\n  ".join(sorted(CASES)),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    add = parser.add_argument
+    add("cases", nargs="+", metavar="CASE", help="a name, or a pattern with *")
+    add(
+        "--build",
+        type=programs,
+        action="append",
+        required=True,
+        metavar="TIDEWATER[,GOFLEET]",
+        help="give several to run them alternately",
+    )
+    add("--drill", type=programs, help="play the drill from this program, for every build")
+    add("--runs", type=int, default=1, help="of each case and build, each with the next seed")
+    add(
+        "--set",
+        type=setting,
+        action="append",
+        default=[],
+        metavar="FIELD=VALUE",
+        help="change a field of the cases, such as cores=0.2 or fleet_flags=-patient",
+    )
+    add("--keep", type=Path, help="a folder for each run's logs, records and samples")
+    options = parser.parse_args()
+    cases: dict[str, Case] = {}
+    for pattern in options.cases:
+        if not (names := fnmatch.filter(CASES, pattern)):
+            parser.error(f"there is no case {pattern!r}; --help lists them")
+        cases |= {name: CASES[name] for name in names}
+    cases = {name: dataclasses.replace(it, **dict(options.set)) for name, it in cases.items()}
+    if any(it.client != "drill" for it in cases.values()) and min(map(len, options.build)) < 2:
+        parser.error("Go clients need --build TIDEWATER,GOFLEET")
+    if options.runs < 1:
+        parser.error("--runs must be at least 1")
+    return options, cases
+
+
+def run_in_own_namespaces() -> int:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    environment = {k: v for k, v in os.environ.items() if not k.startswith(("ETCD", "TIDEWATER_"))}
+    unshare = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    group = Group(f"saturation-{uuid.uuid4().hex}")
+    try:
+        group.set_weight(WEIGHT)
+        command = [*unshare, sys.executable, *sys.argv]
+        return subprocess.call(command, env=environment | {GROUP_VARIABLE: group.name})
+    finally:
+        group.remove()
+
+
+def run_all(options: argparse.Namespace, cases: dict[str, Case], group: Group) -> int:
+    builds = [
+        trial.Build(f"build {n}", server, (options.drill or [server])[0], next(iter(rest), None))
+        for n, (server, *rest) in enumerate(options.build, 1)
+    ]
+    results: report.Results = {}
+    status = 0
+    for run in range(options.runs):
+        for name, case in cases.items():
+            seeded = dataclasses.replace(case, seed=case.seed + run)
+            for build in builds:
+                title = f"{name}, {build.name}, seed {seeded.seed}"
+                print(title, flush=True)
+                keep = options.keep and options.keep / title.replace(", ", "_").replace(" ", "")
+                try:
+                    outcome = trial.run(seeded, build, group, keep)
+                except (OSError, RuntimeError, ValueError, subprocess.SubprocessError):
+                    traceback.print_exc()
+                    status = 2
+                    continue
+                found = figures.work_out(outcome)
+                report.print_run(outcome, found)
+                results.setdefault(name, {}).setdefault(build.name, []).append(found)
+    all_met = report.print_summary(cases, results)
+    return status or int(not all_met)
+
+
+def main() -> int:
+    options, cases = parse_options()
+    if GROUP_VARIABLE in os.environ:
+        return run_all(options, cases, Group(os.environ[GROUP_VARIABLE]))
+    try:
+        return run_in_own_namespaces()
+    except OSError as error:
+        print(f"cannot set up: {error}", file=sys.stderr)
+        return 2
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,158 @@
+"""The nodes: real `tidewater serve` processes, each on a machine of its own."""
+
+import http.client
+import itertools
+import json
+import os
+import shlex
+import ssl
+import subprocess
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from node_pages import fetch, parse_metrics
+
+from .cases import Case
+from .limits import Group, own_disk
+from .network import CLIENT_PORT, METRICS_PORT, PEER_PORT, Machine, Network, spawn
+
+START_LIMIT_S = 30
+NODE_WEIGHT = 8
+
+
+def node_names(case: Case) -> list[str]:
+    return [f"v{n}" for n in range(case.voters)] + [f"r{n}" for n in range(case.replicas)]
+
+
+@dataclass(frozen=True)
+class Node:
+    machine: Machine
+    group: Group
+    process: subprocess.Popen[str]
+
+    def page(self, path: str) -> str | None:
+        return fetch(f"http://{self.machine.host}:{METRICS_PORT}{path}")
+
+    def metrics(self) -> dict[str, float]:
+        return parse_metrics(self.page("/metrics") or "")
+
+
+class Cluster:
+    def __init__(
+        self,
+        server: Path,
+        case: Case,
+        network: Network,
+        folder: Path,
+        group: Group,
+        cleanup: ExitStack,
+    ) -> None:
+        self._server, self._case, self._network = server, case, network
+        self._folder, self._group, self._cleanup = folder, group, cleanup
+        # One core each, so that a node has as many threads on any machine.
+        self._cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
+        machines = [network.machines[name] for name in node_names(case)]
+        voters, replicas = machines[: case.voters], machines[case.voters :]
+        if case.mutual_tls:
+            self._issue_certificates(machines)
+        peers = {it.name: self._url(it, PEER_PORT) for it in voters}
+        members = ",".join(f"{name}={url}" for name, url in peers.items())
+        founding = [f"--initial-cluster={members}", "--initial-cluster-state=new"]
+        self.voters = self._start_all(voters, founding)
+        self.replicas = self._start_all(replicas, [f"--replica-of={','.join(peers.values())}"])
+        self.put_leader_last()
+
+    def serving(self) -> list[Node]:
+        return self.replicas or self.voters
+
+    def put_leader_last(self) -> None:
+        self.voters.sort(key=lambda node: node.metrics().get("etcd_server_is_leader", 0))
+
+    def client_flags(self, nodes: list[Node]) -> list[str]:
+        """Returns the flags with which the drill or gofleet reaches those nodes."""
+        flags = [f"--endpoints={','.join(self._url(it.machine, CLIENT_PORT) for it in nodes)}"]
+        tls = ["--cacert=ca.pem", "--cert=all.pem", "--key=all.key"]
+        return flags + tls * self._case.mutual_tls
+
+    def post(self, node: Node, path: str, body: object) -> http.client.HTTPResponse:
+        """Calls the JSON gateway, past every limit on the node's link."""
+        connection = http.client.HTTPConnection(node.machine.host, CLIENT_PORT)
+        if self._case.mutual_tls:
+            tls = ssl.create_default_context(cafile=self._folder / "ca.pem")
+            tls.load_cert_chain(self._folder / "all.pem", self._folder / "all.key")
+            connection = http.client.HTTPSConnection(node.machine.host, CLIENT_PORT, context=tls)
+        connection.request("POST", path, json.dumps(body))
+        return connection.getresponse()
+
+    def limit(self, second: int | None) -> None:
+        """Gives each serving node what it has at that second of the case. None lifts all limits."""
+        for place, node in enumerate(self.serving()):
+            link, cores, loss = 0, 0.0, 0.0
+            if second is not None:
+                link, cores = self._case.link, self._case.cores
+                for it in self._case.troubles:
+                    if place in it.nodes and it.is_on(second):
+                        link, cores, loss = it.link or link, it.cores or cores, it.loss or loss
+            self._network.limit(node.machine, link, loss)
+            node.group.limit_cores(cores)
+
+    def check_alive(self) -> None:
+        for node in self.voters + self.replicas:
+            if node.process.poll() is not None:
+                raise RuntimeError(f"{node.machine.name} has ended: {self._log_tail(node)}")
+
+    def _url(self, machine: Machine, port: int) -> str:
+        return f"http{'s' * self._case.mutual_tls}://{machine.host}:{port}"
+
+    def _log_tail(self, node: Node) -> str:
+        return (self._folder / f"{node.machine.name}.log").read_text()[-1000:]
+
+    def _issue_certificates(self, machines: list[Machine]) -> None:
+        """Everyone shares one certificate, which costs a handshake the same as many would."""
+        hosts = ",".join(f"IP:{it.host}" for it in machines)
+        leaf = "-CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE"
+        for name, more in ("ca", ""), ("all", f"{leaf} -addext subjectAltName={hosts}"):
+            command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes "
+            command += f"-subj /CN={name} -keyout {name}.key -out {name}.pem {more}"
+            subprocess.run(command.split(), cwd=self._folder, check=True, capture_output=True)
+
+    def _start_all(self, machines: list[Machine], role: list[str]) -> list[Node]:
+        nodes = [self._start(machine, role) for machine in machines]
+        deadline = time.monotonic() + START_LIMIT_S
+        for node in nodes:
+            while node.page("/readyz") is None:
+                if time.monotonic() > deadline or node.process.poll() is not None:
+                    raise RuntimeError(
+                        f"{node.machine.name} does not serve: {self._log_tail(node)}"
+                    )
+                time.sleep(0.1)
+        return nodes
+
+    def _start(self, machine: Machine, role: list[str]) -> Node:
+        case, data = self._case, self._folder / machine.name
+        group = self._group.child(machine.name, NODE_WEIGHT)
+        if case.disk:
+            self._cleanup.enter_context(own_disk(data))
+            group.limit_disk(data, *case.disk)
+        client, peer = self._url(machine, CLIENT_PORT), self._url(machine, PEER_PORT)
+        flags = [
+            f"--name={machine.name}",
+            f"--data-dir={data}/data",
+            f"--listen-client-urls={client}",
+            f"--advertise-client-urls={client}",
+            f"--listen-peer-urls={peer}",
+            f"--initial-advertise-peer-urls={peer}",
+            f"--listen-metrics-urls=http://{machine.host}:{METRICS_PORT}",
+            f"--auto-compaction-retention={case.history}",
+        ]
+        for side in ("--", "--peer-") if case.mutual_tls else ():
+            files = ["cert-file=all.pem", "key-file=all.key", "trusted-ca-file=ca.pem"]
+            flags += [side + flag for flag in [*files, "client-cert-auth"]]
+        flags += ["--allow-unauthenticated", *role, *shlex.split(case.serve_flags)]
+        pinned = ["taskset", "-c", str(next(self._cores))]
+        command = [*group.enter(), *machine.enter(), *pinned, str(self._server), "serve", *flags]
+        with open(self._folder / f"{machine.name}.log", "w") as log:
+            process = spawn(self._cleanup, command, cwd=self._folder, stdout=log, stderr=log)
+        return Node(machine, group, process)
