@@ -25,6 +25,8 @@ class Connection:
         self._http = h11.Connection(h11.CLIENT)
         self._unread = bytearray()
         self._process = os.getpid()
+        # Its owner has made sure which cluster it leads to.
+        self.is_vetted = False
 
     @classmethod
     async def open(cls, address: str, port: int, name: str, tls: ssl.SSLContext | None) -> Self:

@@ -20,8 +20,8 @@ SUSPECT_AFTER, KNOCK_WAIT = 0.2, 0.05
 SEARCH_COUNTS = 10
 # Seconds for which an idle connection is used again. A proxy may close an older one under a write.
 LONGEST_IDLE = 20
-# Seconds after which a dial waits for a new look-up, and the longest that it waits.
-ADDRESSES_LAST, LOOK_UP_WAIT = 5, 1
+# Seconds after which a dial also begins a new look-up.
+ADDRESSES_LAST = 5
 # Calls in flight to a node, besides urgent ones. Each takes a connection.
 MOST_CALLS = 8
 
@@ -46,6 +46,12 @@ def parse_endpoint(text: str, tls: Tls | None) -> Endpoint:
     raise ValueError(f"an endpoint must be {forms}, not {text!r}")
 
 
+def is_literal(host: str) -> bool:
+    with suppress(ValueError):
+        return bool(ipaddress.ip_address(host))
+    return False
+
+
 @dataclass
 class Node:
     endpoint: Endpoint
@@ -58,6 +64,13 @@ class Node:
     room: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MOST_CALLS), compare=False
     )
+    # The cluster that it showed before a look-up gave its address again, and that look-up.
+    confirmed: str | None = field(default=None, compare=False)
+    confirming: asyncio.Task[None] | None = field(default=None, compare=False)
+
+    @property
+    def is_of_name(self) -> bool:
+        return not is_literal(self.endpoint.host)
 
     def __str__(self) -> str:
         return f"{self.address} port {self.endpoint.port}"
@@ -70,8 +83,9 @@ class Node:
             self.idle.pop()[0].close()
         return False
 
-    async def connect(self) -> Connection:
-        if self.has_connection():
+    async def connect(self, spare: int = 0) -> Connection:
+        """Dials, unless it has more idle connections than it is to spare."""
+        if self.has_connection() and len(self.idle) > spare:
             return self.idle.pop()[0]
         tls = self.endpoint.tls.context() if self.endpoint.tls else None
         async with self.until_silent.block():
@@ -104,15 +118,19 @@ class Host:
         self.look_ups = Errands("tidewater-names")
 
     async def refresh(self) -> None:
-        with suppress(ValueError):
+        if is_literal(self._name):
             self.addresses = [str(ipaddress.ip_address(self._name))]
             return
         with suppress(OSError):
-            await asyncio.wait_for(self.look_ups.run(self._look_up), 2)
+            await asyncio.wait_for(self.look_up(), 2)
 
-    def _look_up(self) -> None:
+    async def look_up(self) -> list[str]:
+        return await self.look_ups.run(self._look_up)
+
+    def _look_up(self) -> list[str]:
         found = socket.getaddrinfo(self._name, None, type=socket.SOCK_STREAM)
         self.addresses = sorted({str(address[0]) for *_, address in found})
+        return self.addresses
 
 
 class Nodes:
@@ -127,22 +145,34 @@ class Nodes:
         self._tasks = Tasks()
         self._resolved_at = self._searches_count_until = 0.0
         self._search: asyncio.Task[None] | None = None
-        # By name, the look-ups that a dial waits for.
-        self._resolving: dict[str, asyncio.Task[None]] = {}
 
     async def current(self) -> Node:
         if not self._order:
             await self._resolve()
-        # Another cluster may have an old address by now.
-        while (node := self._order[0]).address != node.endpoint.host and not node.has_connection():
-            if now() > self._resolved_at + ADDRESSES_LAST:
-                self._begin_look_ups()
-            look_up = self._resolving.get(node.endpoint.host)
-            time_left = self._resolved_at + LOOK_UP_WAIT - now()
-            if not look_up or look_up.done() or time_left <= 0:
-                break
-            await asyncio.wait([look_up], timeout=time_left)
+        node = self._order[0]
+        if (
+            node.is_of_name
+            and now() > self._resolved_at + ADDRESSES_LAST
+            and not node.has_connection()
+        ):
+            self._begin_look_ups()
         return node
+
+    def is_still_named(self, node: Node, cluster: str) -> bool:
+        """Tells whether a look-up has given the node's address since it showed this cluster.
+
+        If not, it begins one.
+        """
+
+        async def confirm() -> None:
+            with suppress(OSError):
+                if node.address in await self._hosts[node.endpoint.host].look_up():
+                    node.confirmed = cluster
+            self._arrange()
+
+        if node.confirmed != cluster and (not node.confirming or node.confirming.done()):
+            node.confirming = self._tasks.start(confirm())
+        return node.confirmed == cluster
 
     @asynccontextmanager
     async def with_room(self) -> AsyncIterator[Node]:
@@ -233,10 +263,9 @@ class Nodes:
             await host.refresh()
             self._arrange()
 
-        are_old = now() > self._resolved_at + ADDRESSES_LAST
         self._resolved_at = now()
-        look_ups = {name: self._tasks.start(refresh(host)) for name, host in self._hosts.items()}
-        self._resolving = look_ups if are_old else {}
+        for host in self._hosts.values():
+            self._tasks.start(refresh(host))
 
     def _arrange(self) -> None:
         nodes = [

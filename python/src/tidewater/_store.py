@@ -10,6 +10,7 @@ from functools import partial
 
 from ._failures import EXPIRED_LOGINS, Failure, parse_reply
 from ._http import BROKEN, Connection
+from ._lineage import GENERATION, UNKNOWN, Lineage
 from ._nodes import SUSPECT_AFTER, Node, Nodes
 from ._waiting import Tasks, log, now, pause
 from ._wire import Json, Origin
@@ -19,8 +20,9 @@ Password = str | Callable[[], str]
 Answer = tuple[Json, Origin]
 Exchange = Callable[[], Awaitable[Answer]]
 
-# The header in which a restored cluster names its generation, as text that sorts by age.
-GENERATION = "tidewater-generation"
+# These harm no other cluster, so their own answers may show where a new connection leads.
+HARMLESS = ("cluster/member/list", "lease/keepalive", "auth/authenticate")
+NO_LOGINS = "etcdserver: authentication is not enabled"
 # Seconds of silence that end an attempt at first, and at most after several have timed out.
 USUAL_TIMEOUT, LONGEST_TIMEOUT = 5.0, 30.0
 # A transaction may have 128 operations, of which some are left for those that are nested.
@@ -62,7 +64,7 @@ class Store:
         # None before a login, and empty if the cluster asks for none.
         self._token: str | None = None
         self._logging_in = asyncio.Lock()
-        self._generation = self._last_problem = ""
+        self._lineage, self._last_problem = Lineage(nodes), ""
         self._is_closed = self._has_logged_in = False
         # These are cancelled when the client closes.
         self.tasks = Tasks()
@@ -152,7 +154,8 @@ class Store:
         node, connection = await self._node(), None
         try:
             async with self._login(node, USUAL_TIMEOUT) as token, node.until_left.block():
-                connection = await node.connect()
+                # Each response shows its cluster, so a vetted connection is better left to calls.
+                connection = await node.connect(spare=1 if node.is_of_name else 0)
                 status, headers = await self._post(node, connection, "watch", body, token)
                 while True:
                     response = parse_reply(status, headers, await connection.read_line(on_data))
@@ -212,11 +215,14 @@ class Store:
         try:
             yield token
         except Rejected as error:
-            if not error.message.endswith(EXPIRED_LOGINS):
+            if not self._wants_login(error):
                 raise
             if self._token == token:
                 self._token = None
             raise Failure(error.message, is_refusal=True, is_everywhere=True) from None
+
+    def _wants_login(self, error: Rejected) -> bool:
+        return self._user is not None and error.message.endswith(EXPIRED_LOGINS)
 
     async def _log_in(self, node: Node, timeout: float) -> str:
         try:
@@ -224,7 +230,7 @@ class Store:
             request = {"name": self._user, "password": password}
             reply, _ = await self._exchange(node, "auth/authenticate", request, "", Call(), timeout)
         except Exception as error:
-            if str(error) == "etcdserver: authentication is not enabled":
+            if str(error) == NO_LOGINS:
                 return ""
             if isinstance(error, Failure) or not self._has_logged_in:
                 raise
@@ -249,7 +255,7 @@ class Store:
     async def _exchange(
         self, node: Node, path: str, request: Json, token: str, call: Call, timeout: float
     ) -> Answer:
-        body, connection = json.dumps(request), None
+        connection, is_sent = None, False
 
         def suspect() -> None:
             call.late_node = node
@@ -264,18 +270,25 @@ class Store:
         try:
             async with asyncio.timeout(call.wait + timeout) as deadline:
                 connection = await node.connect()
-                sent = now()
+                ask = partial(self._ask, node, connection, token, allow_more_time)
+                if not connection.is_vetted and self._lineage.doubts(node) and path not in HARMLESS:
+                    try:
+                        async with node.until_silent.block():
+                            await ask("cluster/member/list", {})
+                    except Rejected as error:
+                        # Any other comes from a node that is still named, and is not this call's.
+                        if self._wants_login(error):
+                            raise
+                    connection.is_vetted = True
+                sent, is_sent = now(), True
                 call.unanswered += 1
                 # The answer to a write that cannot be repeated is worth the whole wait.
                 async with node.until_silent.block() if call.is_repeatable else nullcontext():
-                    status, headers = await self._post(node, connection, path, body, token)
-                    reply = parse_reply(
-                        status, headers, await connection.read_body(allow_more_time)
-                    )
+                    reply = await ask(path, request)
         except BROKEN as error:
             raise Failure(str(error) or "no answer") from None
         except (Failure, Rejected) as error:
-            if isinstance(error, Rejected) or error.is_refusal:
+            if is_sent and (isinstance(error, Rejected) or error.is_refusal):
                 call.unanswered -= 1
             raise
         finally:
@@ -285,6 +298,31 @@ class Store:
         call.unanswered -= 1
         header = reply["header"]
         return reply, Origin(header.get("cluster_id", ""), int(header.get("revision", 0)), sent)
+
+    async def _ask(
+        self,
+        node: Node,
+        connection: Connection,
+        token: str,
+        on_data: Callable[[], None],
+        path: str,
+        request: Json,
+    ) -> Json:
+        # The first answer of all may come while this request is out, which was then rightly sent.
+        is_doubted = not connection.is_vetted and self._lineage.doubts(node)
+        status, headers = await self._post(node, connection, path, json.dumps(request), token)
+        try:
+            reply = parse_reply(status, headers, await connection.read_body(on_data))
+        except Rejected as error:
+            if is_doubted and not self._wants_login(error) and error.message != NO_LOGINS:
+                self._lineage.admit(node, UNKNOWN)
+            raise
+        shown = reply["header"].get("cluster_id", UNKNOWN), headers.get(GENERATION, "")
+        if is_doubted:
+            self._lineage.admit(node, *shown)
+        connection.is_vetted = True
+        self._lineage.note(*shown)
+        return reply
 
     async def _post(
         self, node: Node, connection: Connection, path: str, body: str, token: str
@@ -296,9 +334,7 @@ class Store:
             "grpc-metadata-hasleader": "true",
             "authorization": token,
             # A cluster that the newest generation has superseded then refuses the call.
-            GENERATION: self._generation,
+            GENERATION: self._lineage.generation,
         }
         given = {name: value for name, value in fields.items() if value}
-        status, headers = await connection.post(f"/v3/{path}", given, body.encode())
-        self._generation = max(self._generation, headers.get(GENERATION, ""))
-        return status, headers
+        return await connection.post(f"/v3/{path}", given, body.encode())

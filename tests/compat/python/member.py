@@ -2,28 +2,13 @@
 
 import logging
 import os
-import socket
 import sys
 import time
 from contextlib import suppress
 from logging.handlers import BufferingHandler
-from pathlib import Path
 from threading import Thread
-from typing import Any
 
 from tidewater import Client, Grant, OutcomeUnknown, Session, TidewaterError, Tls
-
-if "HOSTS" in os.environ:
-    look_up = socket.getaddrinfo
-
-    def from_file(host: str, *args: Any, **kwargs: Any) -> list[Any]:
-        known = [line.split() for line in Path(os.environ["HOSTS"]).read_text().splitlines()]
-        addresses = [address for address, name in known if name == host]
-        # As long as a name server may take.
-        time.sleep(0.1 if addresses else 0)
-        return [found for each in addresses or [host] for found in look_up(each, *args, **kwargs)]
-
-    socket.getaddrinfo = from_file  # type: ignore[assignment, unused-ignore]
 
 tls = None
 if folder := os.environ.get("TLS"):

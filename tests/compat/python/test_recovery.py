@@ -248,7 +248,7 @@ class RecoveryTest(NodeTest):
                 await leader
             self.assertFalse(was_early)
 
-    async def test_a_new_connection_follows_its_name_though_another_name_is_silent(self) -> None:
+    async def test_a_dial_has_its_name_looked_up_though_another_name_is_silent(self) -> None:
         addresses, is_answered, look_up = ["127.0.0.1"], Event(), socket.getaddrinfo
 
         def from_test(host: str, *args: Any, **kwargs: Any) -> list[Any]:
@@ -257,7 +257,6 @@ class RecoveryTest(NodeTest):
             return look_up(addresses[0] if host.endswith(".test") else host, *args, **kwargs)
 
         self.enterContext(patch("socket.getaddrinfo", from_test))
-        self.enterContext(patch("tidewater._nodes.LOOK_UP_WAIT", PATIENCE))
         self.addCleanup(is_answered.set)
         nodes = self.connect(["sound.test:1", "silent.test:1"])._store._nodes
         is_answered.set()
@@ -266,12 +265,10 @@ class RecoveryTest(NodeTest):
         is_answered.clear()
         addresses[0] = "127.0.0.2"
         nodes._resolved_at -= 6
-        asking = asyncio.create_task(nodes.current())
-        await until(lambda: asking.done() or "127.0.0.2" in [it.address for it in nodes._order])
+        await nodes.current()
+        await until(lambda: "127.0.0.2" in [it.address for it in nodes._order])
         found = {node.endpoint.host: node.address for node in nodes._order}
         self.assertEqual(found, {"sound.test": "127.0.0.2", "silent.test": "127.0.0.1"})
-        is_answered.set()
-        self.assertEqual((await asking).address, "127.0.0.2")
 
     async def test_a_node_that_its_name_has_dropped_is_left(self) -> None:
         addresses, look_up = ["127.0.0.1"], socket.getaddrinfo
@@ -280,7 +277,6 @@ class RecoveryTest(NodeTest):
             return look_up(addresses[0] if host.endswith(".test") else host, *args, **kwargs)
 
         self.enterContext(patch("socket.getaddrinfo", from_test))
-        self.enterContext(patch("tidewater._nodes.LOOK_UP_WAIT", PATIENCE))
         nodes = self.connect(["sound.test:1"])._store._nodes
         dropped = await nodes.current()
 
@@ -292,8 +288,9 @@ class RecoveryTest(NodeTest):
         await asyncio.sleep(0)
         addresses[0] = "127.0.0.2"
         nodes._resolved_at -= 6
-        self.assertEqual((await nodes.current()).address, "127.0.0.2")
+        await nodes.current()
         await until(watching.done)
+        self.assertEqual((await nodes.current()).address, "127.0.0.2")
         self.assertIsInstance(watching.exception(), TimeoutError)
 
     async def test_lead_raises_its_works_error_without_waiting_for_the_store(self) -> None:

@@ -3,14 +3,10 @@
 package beliefs
 
 import (
-	"errors"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -55,59 +51,6 @@ func TestRuleOfMoves(t *testing.T) {
 		s.do(clientv3.OpPut("v/x", "1"))
 		s.untilKeys(1)
 		require.Equal(t, 1, (<-silent).count("watch"))
-	})
-	scenario(t, "one name for all nodes", func(t *testing.T, member client) {
-		if member == "rust" || member == "go" {
-			t.Skip("it resolves names through the system, which takes no file of names from a test")
-		}
-		s := &memberSite{rig: newRig(t, cluster.Config{Size: 3}, 4*patience), client: member}
-		var lines, host, port string
-		for _, node := range s.Nodes() {
-			host, port, _ = strings.Cut(cluster.Address(node.ClientURL), ":")
-			lines += host + " store.test\n"
-		}
-		hosts := filepath.Join(t.TempDir(), "hosts")
-		require.NoError(t, os.WriteFile(hosts, []byte(lines), 0o600))
-		s.joinAt("http://store.test:"+port, "VIEWS=v/", "HOSTS="+hosts, "JAVA_TOOL_OPTIONS=-Djdk.net.hosts.file="+hosts)
-		s.followPastEachPause()
-	})
-	scenario(t, "address that its name has left", func(t *testing.T, member client) {
-		if member == "rust" || member == "go" {
-			t.Skip("it resolves names through the system, which takes no file of names from a test")
-		}
-		s := member.site(t)
-		own, other := s.Nodes()[0], cluster.StartT(t, cluster.Config{Size: 1}).Nodes()[0]
-		ownHost, port, _ := strings.Cut(cluster.Address(own.ClientURL), ":")
-		otherHost, _, _ := strings.Cut(cluster.Address(other.ClientURL), ":")
-		hosts := filepath.Join(t.TempDir(), "hosts")
-		name := func(addresses ...string) {
-			require.NoError(t, os.WriteFile(hosts+".new", []byte(strings.Join(append(addresses, ""), " store.test\n")), 0o600))
-			require.NoError(t, os.Rename(hosts+".new", hosts))
-		}
-		for range 3 {
-			other.Kill()
-			name(ownHost, otherHost)
-			s.joinAt("http://store.test:"+port, "HOSTS="+hosts, "JAVA_TOOL_OPTIONS=-Dsun.net.inetaddr.ttl=0 -Djdk.net.hosts.file="+hosts)
-			s.until("it connects", func() bool { return s.member.ask("get") == "done" })
-			name(ownHost)
-			time.Sleep(6 * time.Second)
-			require.NoError(t, errors.Join(other.Start(), other.WaitReady(s.ctx)))
-			killed := time.Now()
-			own.Kill()
-			if s.member.ask("get") == "failed" {
-				// Nothing but the name kept it from the other cluster.
-				name(otherHost)
-				s.until("it follows the name", func() bool { return s.member.ask("get") == "done" })
-				return
-			}
-			// A client rightly uses its last addresses once it has waited a second, as in a stall.
-			waited := time.Since(killed)
-			require.GreaterOrEqual(t, waited, time.Second, "another cluster answered its read at once")
-			t.Log("another cluster answered after", waited)
-			s.member.kill()
-			require.NoError(t, errors.Join(own.Start(), own.WaitReady(s.ctx)))
-		}
-		require.Fail(t, "another cluster answered its read")
 	})
 	scenario(t, "paused node is left", func(t *testing.T, member client) {
 		s := &memberSite{rig: newRig(t, cluster.Config{Size: 3}, 4*patience), client: member}

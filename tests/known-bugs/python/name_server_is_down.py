@@ -1,33 +1,14 @@
 """A name server is down, and so is the client's node. In the control the name server works.
 
-`lost`: `register` has a name for each of three nodes, and must keep its session.
-`astray`: one name had the node's address and another, which has since passed to another cluster.
-A Python client must not read from that one.
-`cached`: likewise for a Java client's put, but the name server works, and the JVM keeps its old
-answer. In the control the JVM keeps no answers.
+`register` has a name for each of three nodes, and must keep its session.
 """
 
-import shutil
 import socket
 import struct
-import sys
-import time
-from pathlib import Path
 
 import common
 import rig
 
-READER = """
-import sys, tidewater
-
-client = tidewater.Client(sys.argv[1])
-for _ in range(2):
-    try:
-        print("read", client.get("cluster"))
-    except tidewater.TimedOut:
-        print("read nothing")
-    input()
-"""
 COMMAND = "import os, sys; os.execv(sys.argv[1], sys.argv[1:])"
 ETC = {"resolv.conf": f"nameserver {rig.NET}.53\n", "nsswitch.conf": "hosts: dns\n"}
 names, is_down = {}, False
@@ -47,42 +28,6 @@ def serve():
 
 
 rig.background(serve)
-if "astray" in sys.argv:
-    [own], other = rig.cluster(1), rig.Node(2)
-    own.put("cluster", "own")
-    names["all"] = [own, other]
-    reader = common.Program(READER, f"all.test:{rig.CLIENT_PORT}", etc=ETC).must_say("read own")
-    names["all"] = [own]
-    rig.found([other])[0].put("cluster", "other")
-    time.sleep(6)
-    is_down = not rig.CONTROL
-    own.stop()
-    reader.tell()
-    assert rig.until(lambda: len(reader.lines()) == 2)
-    rig.verdict("read other" in reader.lines(), f"with its node down, it {reader.lines()[1]}")
-
-if "cached" in sys.argv:
-    sys.path.append(str(Path(__file__).resolve().parent.parent / "java"))
-    import jvm
-
-    java = [shutil.which(jvm.JAVA), "-XX:-UsePerfData", "-cp", jvm.classpath("Writer", "plain")]
-    java += ["-Dsun.net.inetaddr.ttl=0"] * rig.CONTROL
-    [own], other = rig.cluster(1), rig.Node(2)
-    names["all"] = [own, other]
-    writer = common.Program(
-        COMMAND, *java, "cases.Writer", f"http://all.test:{rig.CLIENT_PORT}", etc=ETC
-    )
-    writer.tell("first")
-    writer.must_say("put done")
-    names["all"] = [own]
-    time.sleep(6)
-    rig.found([other])
-    own.stop()
-    time.sleep(0.5)
-    writer.tell("second")
-    assert rig.until(lambda: len(writer.lines("put")) == 2, 30)
-    rig.verdict(other.has("second"), f"its put is in the other cluster: {other.has('second')}")
-
 nodes = rig.cluster(3)
 names |= {it.name: [it] for it in nodes}
 first, *others = [f"{it.name}.test:{rig.CLIENT_PORT}" for it in nodes]

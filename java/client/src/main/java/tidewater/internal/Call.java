@@ -95,6 +95,15 @@ public final class Call<Q, R> {
         lateAttempts++;
         router.seekOther(link, "a call is unanswered", () -> !turn.hasEnded());
       }));
+      // A renewal harms no other cluster, and must not wait behind a question that may be refused.
+      if (method == Methods.RENEW || method == Methods.CLUSTER) {
+        logIn();
+      } else {
+        link.entrance.whenOpen(turn, this::logIn);
+      }
+    }
+
+    private void logIn() {
       link.login.withToken(turn, this::send, this::failed);
     }
 
@@ -104,11 +113,25 @@ public final class Call<Q, R> {
       unanswered++;
       long sentAt = Time.now();
       Consumer<R> answered = reply -> {
-        unanswered--;
-        scope.end();
-        onAnswer.accept(new Answer<>(reply, sentAt, link));
+        var answer = new Answer<>(reply, sentAt, link);
+        if (method == Methods.CLUSTER || Methods.clusterOf(reply) == router.cluster) {
+          accept(answer);
+        } else {
+          link.entrance.whenOpen(scope, () -> accept(answer));
+        }
       };
       link.send(scope, method, request, token, owedAfter, download, answered, this::failed);
+    }
+
+    private void accept(Answer<R> answer) {
+      long cluster = Methods.clusterOf(answer.reply);
+      if (cluster != Entrance.UNKNOWN
+          && (!link.use.hasEnded() || router.cluster == Entrance.UNKNOWN)) {
+        router.cluster = cluster;
+      }
+      unanswered--;
+      scope.end();
+      onAnswer.accept(answer);
     }
 
     private void failed(Failure failure) {

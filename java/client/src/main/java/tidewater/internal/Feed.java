@@ -125,7 +125,9 @@ public final class Feed {
 
   private void logIn(Link link) {
     streaming.onOutliving(link.use, () -> reopenAfter(0));
-    link.login.withToken(streaming, token -> open(link, token), cause -> failed(cause, link, ""));
+    link.entrance.whenOpen(streaming, () -> {
+      link.login.withToken(streaming, token -> open(link, token), cause -> failed(cause, link, ""));
+    });
   }
 
   private void open(Link link, String token) {

@@ -1,6 +1,7 @@
 package tidewater.internal;
 
 import io.grpc.Metadata;
+import java.util.Objects;
 
 /**
  * The metadata of a client's calls.
@@ -33,10 +34,20 @@ final class Headers {
     return headers;
   }
 
-  void learnFrom(Metadata reply) {
-    var named = reply.get(GENERATION);
-    if (named != null && named.compareTo(generation) > 0) {
+  /** It is empty unless the cluster was restored. */
+  static String generationIn(Metadata reply) {
+    return Objects.toString(reply.get(GENERATION), "");
+  }
+
+  void learn(String named) {
+    if (named.compareTo(generation) > 0) {
       generation = named;
     }
+  }
+
+  /** A generation ends with the id of the first cluster of its line. */
+  boolean isInLine(String named, long ownCluster) {
+    var own = generation.isEmpty() ? String.format("-%016x", ownCluster) : generation;
+    return named.endsWith(own.substring(Math.max(own.indexOf('-'), 0)));
   }
 }

@@ -26,6 +26,7 @@ public final class Link {
 
   final Nodes.Node node;
   final Login login;
+  final Entrance entrance;
 
   private final Router router;
   private final ManagedChannel channel;
@@ -92,6 +93,7 @@ public final class Link {
       open.after(LINGER, () -> traffic.whenIdle(open, open::end));
     });
     login = new Login(this, router);
+    entrance = new Entrance(this, router);
   }
 
   /** Calls back once the node has greeted, or the dial has failed. */
@@ -119,7 +121,7 @@ public final class Link {
     call.start(new ClientCall.Listener<>() {
       @Override
       public void onHeaders(Metadata headers) {
-        router.headers.learnFrom(headers);
+        entrance.hearGeneration(Headers.generationIn(headers));
       }
 
       @Override
@@ -133,7 +135,7 @@ public final class Link {
 
       @Override
       public void onClose(Status status, Metadata trailers) {
-        router.headers.learnFrom(trailers);
+        entrance.hearGeneration(Headers.generationIn(trailers));
         if (!stream.hasEnded()) {
           stream.end();
           var cause =

@@ -73,6 +73,9 @@ final class Login {
     failure = cause.unsent(
         isRejected && router.hasLoggedIn ? Failure.Meaning.LOGIN_REFUSED : cause.meaning());
     link.use.after(isRejected ? Time.SECOND : 0, () -> failure = null);
+    if (isRejected) {
+      link.entrance.meet(Entrance.UNKNOWN);
+    }
     finish(null);
   }
 

@@ -14,6 +14,7 @@ import tidewater.wire.LeaseGrantResponse;
 import tidewater.wire.LeaseKeepAliveRequest;
 import tidewater.wire.LeaseKeepAliveResponse;
 import tidewater.wire.LeaseRevokeRequest;
+import tidewater.wire.LeaseRevokeResponse;
 import tidewater.wire.RangeRequest;
 import tidewater.wire.RangeResponse;
 import tidewater.wire.TurnRequest;
@@ -48,6 +49,10 @@ public final class Methods {
   static final MethodDescriptor<AuthenticateRequest, AuthenticateResponse> LOG_IN =
       unary("etcdserverpb.Auth/Authenticate", AuthenticateRequest.getDefaultInstance(),
           AuthenticateResponse.getDefaultInstance());
+  /** Only the header of the list is read, as that of a reply which has nothing else. */
+  static final MethodDescriptor<Empty, LeaseRevokeResponse> CLUSTER =
+      unary("etcdserverpb.Cluster/MemberList", Empty.getDefaultInstance(),
+          LeaseRevokeResponse.getDefaultInstance());
   static final MethodDescriptor<Empty, Empty> PROBE =
       unary("grpc.health.v1.Health/Check", Empty.getDefaultInstance(), Empty.getDefaultInstance());
   static final MethodDescriptor<WatchRequest, WatchResponse> WATCH =
@@ -55,6 +60,20 @@ public final class Methods {
           WatchRequest.getDefaultInstance(), WatchResponse.getDefaultInstance());
 
   private Methods() {}
+
+  /** A client's first call has one of these replies, and so have those that it keeps making. */
+  static long clusterOf(Object reply) {
+    if (reply instanceof LeaseKeepAliveResponse renewed) {
+      return renewed.getHeader().getClusterId();
+    } else if (reply instanceof LeaseGrantResponse granted) {
+      return granted.getHeader().getClusterId();
+    } else if (reply instanceof RangeResponse read) {
+      return read.getHeader().getClusterId();
+    } else if (reply instanceof TxnResponse applied) {
+      return applied.getHeader().getClusterId();
+    }
+    return Entrance.UNKNOWN;
+  }
 
   private static <Q extends Message, R extends Message> MethodDescriptor<Q, R> unary(
       String name, Q request, R reply) {

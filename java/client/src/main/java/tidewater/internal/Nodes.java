@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The nodes to dial, in a random order. Each address of a name counts as a node. */
 final class Nodes {
@@ -22,25 +23,24 @@ final class Nodes {
     }
   }
 
-  /** After so long another cluster may have an address, so a dial waits for a new look-up. */
-  private static final long ADDRESSES_LAST = 5 * Time.SECOND;
-  private static final long LONGEST_WAIT = Time.SECOND;
+  private static final AtomicInteger SPELLINGS = new AtomicInteger();
 
   private final Loop loop;
   private final List<Node> line = new ArrayList<>();
   /** The endpoints that have a name, and no look-up in progress. */
   private final Set<URI> idleNames = new HashSet<>();
   private final Set<URI> names;
-  /** When each name's latest look-up began. */
-  private final Map<URI, Long> askedAt = new HashMap<>();
-  /** The names whose look-ups are waited for. */
-  private final Set<URI> outdated = new HashSet<>();
+  /** The nodes whose address is being confirmed, or was within the last second. */
+  private final Set<Node> doubted = new HashSet<>();
+  /** The cluster that a node showed before a look-up gave its address again. */
+  private final Map<Node, Long> confirmed = new HashMap<>();
+  private final Signal hasConfirmed = new Signal();
 
   Nodes(Loop loop, List<URI> endpoints) {
     this.loop = loop;
     for (var endpoint : endpoints) {
       if (endpoint.getHost().matches("[0-9.]+|\\[.*")) {
-        replace(endpoint, lookUp(endpoint));
+        replace(endpoint, lookUp(endpoint, endpoint.getHost()));
       } else {
         idleNames.add(endpoint);
       }
@@ -50,6 +50,38 @@ final class Nodes {
 
   void forgetLookUps() {
     idleNames.addAll(names);
+    doubted.clear();
+  }
+
+  boolean isOfName(Node node) {
+    return names.contains(node.endpoint);
+  }
+
+  /**
+   * Runs a step once a look-up, begun after the node showed this cluster, has given its address.
+   */
+  void whenStillNamed(Node node, long cluster, Scope scope, Runnable step) {
+    if (Long.valueOf(cluster).equals(confirmed.get(node))) {
+      step.run();
+      return;
+    }
+    hasConfirmed.once(scope, () -> whenStillNamed(node, cluster, scope, step));
+    if (doubted.add(node)) {
+      Loop.CALLBACKS.execute(() -> {
+        var found = lookUp(node.endpoint, respelt(node.endpoint.getHost()));
+        loop.execute(() -> {
+          loop.root.after(Time.SECOND, () -> doubted.remove(node));
+          if (found.contains(node)) {
+            confirmed.put(node, cluster);
+            hasConfirmed.fire();
+          }
+        });
+      });
+    }
+  }
+
+  void forgetDoubt(Node node) {
+    confirmed.remove(node);
   }
 
   /** The node that was dialled longest ago, or null if its name has yet to be looked up. */
@@ -59,9 +91,6 @@ final class Nodes {
       return null;
     }
     var node = line.get(0);
-    if (outdated.contains(node.endpoint) && Time.since(askedAt.get(node.endpoint)) < LONGEST_WAIT) {
-      return null;
-    }
     putLast(node);
     return node;
   }
@@ -78,15 +107,10 @@ final class Nodes {
 
   private void refresh(URI endpoint) {
     idleNames.remove(endpoint);
-    var earlier = askedAt.put(endpoint, Time.now());
-    if (earlier != null && Time.since(earlier) > ADDRESSES_LAST) {
-      outdated.add(endpoint);
-    }
     Loop.CALLBACKS.execute(() -> {
-      var found = lookUp(endpoint);
+      var found = lookUp(endpoint, endpoint.getHost());
       loop.execute(() -> {
         replace(endpoint, found);
-        outdated.remove(endpoint);
         loop.root.after(Time.SECOND, () -> idleNames.add(endpoint));
       });
     });
@@ -104,9 +128,26 @@ final class Nodes {
     }
   }
 
-  private static List<Node> lookUp(URI endpoint) {
+  /**
+   * The same name with other letters in capitals. The JVM keeps the answer to each spelling for 30
+   * s, whatever the record says, and a library cannot turn that off.
+   */
+  private static String respelt(String name) {
+    var letters = name.toCharArray();
+    long count = Math.min(name.chars().filter(Character::isLetter).count(), 30);
+    int flips = 1 + Math.floorMod(SPELLINGS.getAndIncrement(), Math.max((1 << count) - 1, 1));
+    for (int place = 0; place < letters.length; place++) {
+      if (Character.isLetter(letters[place])) {
+        letters[place] ^= (char) ((flips & 1) * ('a' ^ 'A'));
+        flips >>= 1;
+      }
+    }
+    return new String(letters);
+  }
+
+  private static List<Node> lookUp(URI endpoint, String spelling) {
     try {
-      return Arrays.stream(InetAddress.getAllByName(endpoint.getHost()))
+      return Arrays.stream(InetAddress.getAllByName(spelling))
           .map(address -> new Node(endpoint, new InetSocketAddress(address, endpoint.getPort())))
           .toList();
     } catch (UnknownHostException unknown) {

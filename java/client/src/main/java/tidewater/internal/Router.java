@@ -23,12 +23,14 @@ public final class Router {
 
   final Settings settings;
   final Headers headers = new Headers();
+  final Nodes nodes;
+  /** The id of the cluster that last answered a call. */
+  long cluster = Entrance.UNKNOWN;
   boolean hasLoggedIn;
   boolean hasRestarted;
   /** The waiters whose answers the node is putting off. Each takes a stream. */
   int longPolls;
 
-  private final Nodes nodes;
   private final List<Complaint> complaints = new ArrayList<>();
   private Link current;
   private Search search;
@@ -174,6 +176,7 @@ public final class Router {
       }
       current = link;
       finish();
+      link.entrance.begin();
       moved.fire();
     }
 
