@@ -107,7 +107,6 @@ class View:
             with suppress(Closed):
                 self._loop.call(cancel_inner)
 
-        self._loop.call(self._loop.callbacks.start)
         cancel_inner = self._loop.call(lambda: self._inner.on_change(deliver))
         return cancel
 
@@ -280,10 +279,9 @@ class Session:
                 try:
                     with grant._excusing_its_end():
                         work(Grant(loop, grant))
-                except Exception:
-                    # The caller's next try must not find this key ahead.
+                except BaseException:
                     if grant.is_held():
-                        resign()
+                        loop.clean_up(lambda: inner._resign_after_failure(candidacies[0]))
                     raise
                 if grant._ends_leading():
                     return resign()
@@ -359,6 +357,9 @@ class Client:
             endpoints, tls=tls, user=user, password=password, stale_after=stale_after
         )
         self._loop = Loop()
+        # CPython 3.12.0 to 3.12.2 start no thread once the main one has returned.
+        self._loop.callbacks.start()
+        self._inner._nodes.start_threads()
 
     def join(
         self,

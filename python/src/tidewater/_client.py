@@ -39,7 +39,8 @@ class Client:
     ) -> None:
         if not stale_after >= 1:
             raise ValueError(f"stale_after must be at least 1 s, not {stale_after!r}")
-        self._store, self._stale_after = Store(Nodes(endpoints, tls), user, password), stale_after
+        self._nodes, self._stale_after = Nodes(endpoints, tls), stale_after
+        self._store = Store(self._nodes, user, password)
         self._sessions: set[Session] = set()
         self._views: WeakSet[Views] = WeakSet()
         self._listings = Tasks()

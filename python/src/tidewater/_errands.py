@@ -17,7 +17,7 @@ T = TypeVar("T")
 
 
 class Errands:
-    """Runs functions one at a time. Only the event loop's thread may call it."""
+    """Runs functions one at a time. Once it is in use, only the event loop's thread may call it."""
 
     def __init__(self, name: str, *, delays_exit: bool = False) -> None:
         """With `delays_exit`, the program's exit waits for a function that has begun."""

@@ -146,6 +146,11 @@ class Nodes:
         self._resolved_at = self._searches_count_until = 0.0
         self._search: asyncio.Task[None] | None = None
 
+    def start_threads(self) -> None:
+        for name, host in self._hosts.items():
+            if not is_literal(name):
+                host.look_ups.start()
+
     async def current(self) -> Node:
         if not self._order:
             await self._resolve()

@@ -225,10 +225,9 @@ class Session:
         try:
             await work_while_held(work, grant)
         except Exception as error:
-            may_wait = caller.cancelling() <= cancellations and grant.is_held()
-            if may_wait and (ends := self._withdraw(candidacy)):
+            if caller.cancelling() <= cancellations and grant.is_held():
                 with suppress(asyncio.CancelledError):
-                    await asyncio.wait(ends, timeout=ERROR_WAITS, return_when="FIRST_COMPLETED")
+                    await self._resign_after_failure(candidacy)
             if caller.cancelling() <= cancellations:
                 raise
             log.warning("work on %s failed as it stopped", candidacy.name, exc_info=error)
@@ -236,6 +235,11 @@ class Session:
         # The error of a last save is excused if the grant has ended.
         if caller.cancelling() > cancellations and not grant._ends_leading():
             raise asyncio.CancelledError
+
+    async def _resign_after_failure(self, candidacy: Candidacy) -> None:
+        """Waits briefly, since the error may end the program and leave the election held."""
+        if ends := self._withdraw(candidacy):
+            await asyncio.wait(ends, timeout=ERROR_WAITS, return_when="FIRST_COMPLETED")
 
     async def _assign(self, assignment: Assignment) -> None:
         self._workers += 1

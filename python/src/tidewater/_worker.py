@@ -14,7 +14,7 @@ from ._sharing import check_count
 from ._store import Call
 from ._waiting import insist, log, now, pause
 from ._wire import EXHAUSTED, Json, Origin, check_name, decode, delete_op, encode
-from .errors import Closed, Fenced, PlainKey, Rejected
+from .errors import Closed, Fenced, PlainKey, Rejected, Stopped
 
 MAX_PARTITIONS = 4096
 # Seconds for which the first worker waits for others, by default and at most.
@@ -40,19 +40,37 @@ class Assignment:
 
     async def serve(self, registrar: Registrar) -> None:
         """Makes one claim after another, until the session closes or some work ends by itself."""
-        finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        ending = Ending(self.name)
         try:
-            while not (finished.done() or registrar.closing.done()):
+            while not (ending.begun.done() or registrar.closing.done()):
                 with suppress(Closed):
-                    await Worker(self, registrar, await registrar.current_roll(), finished).serve()
+                    await Worker(self, registrar, await registrar.current_roll(), ending).serve()
         except asyncio.CancelledError:
-            if finished.done() and (error := finished.exception()):
+            if error := ending.error:
                 if self.raises_failure_if_cancelled:
                     raise error from error.__cause__
                 log.warning("work on %s failed as it stopped", self.name, exc_info=error)
             raise
-        if finished.done():
-            finished.result()
+        if ending.error:
+            raise ending.error
+
+
+class Ending:
+    """The first work to end by itself stops the rest, which may still fail as it saves."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self.begun: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.error: Exception | None = None
+
+    def note(self, error: Exception | None) -> None:
+        if not self.begun.done():
+            self.begun.set_result(None)
+        # The blocking client takes these two for a clean end.
+        if error and (not self.error or isinstance(self.error, (Closed, Stopped))):
+            self.error = error
+        elif error:
+            log.warning("more work on %s failed", self._name, exc_info=error)
 
 
 class Ownership(Candidacy):
@@ -75,10 +93,8 @@ class Ownership(Candidacy):
 class Worker:
     """Serves for as long as one claim lasts."""
 
-    def __init__(
-        self, terms: Assignment, registrar: Registrar, roll: Roll, finished: asyncio.Future[None]
-    ) -> None:
-        self._terms, self._registrar, self._roll, self._finished = terms, registrar, roll, finished
+    def __init__(self, terms: Assignment, registrar: Registrar, roll: Roll, ending: Ending) -> None:
+        self._terms, self._registrar, self._roll, self._ending = terms, registrar, roll, ending
         self._claim = Claim(roll, terms.name, terms.value, f"+partitions={terms.partitions}")
         # A task for each partition of the latest reply, by its key, even if it was released since.
         self._owned: dict[str, asyncio.Task[None]] = {}
@@ -91,7 +107,7 @@ class Worker:
         """Returns when all the work has, even if it is cancelled."""
         lease = self._roll.lease
         polling = lease.tasks.start(self._poll_until_gone())
-        ends: list[asyncio.Future[Any]] = [polling, self._finished, self._registrar.closing]
+        ends: list[asyncio.Future[Any]] = [polling, self._ending.begun, self._registrar.closing]
         try:
             await asyncio.wait(ends, return_when="FIRST_COMPLETED")
         finally:
@@ -111,15 +127,6 @@ class Worker:
         if cancellation:
             raise cancellation
 
-    def _finish(self, error: Exception | None) -> None:
-        if self._finished.done():
-            if error:
-                log.warning("more work on %s failed", self._terms.name, exc_info=error)
-        elif error:
-            self._finished.set_exception(error)
-        else:
-            self._finished.set_result(None)
-
     async def _poll_until_gone(self) -> None:
         while True:
             try:
@@ -128,7 +135,7 @@ class Worker:
                 if self._roll.lease.has_ended:
                     return None
                 if not (isinstance(error, Rejected) and error.code == EXHAUSTED):
-                    return self._finish(error)
+                    return self._ending.note(error)
                 log.warning("cannot yet take partitions of %s: %s", self._terms.name, error)
                 await pause(1)
 
@@ -196,10 +203,10 @@ class Worker:
             while is_wanted() and (grant := await ownership.win()):
                 await work_while_held(lambda held: self._terms.work(number, held), grant)
                 if is_wanted() and grant.is_held():
-                    return self._finish(None)
+                    return self._ending.note(None)
         except Exception as error:  # noqa: BLE001 - `assign` raises it again.
             if is_wanted() or not is_excused(error):
-                self._finish(error)
+                self._ending.note(error)
 
     async def _leave(self) -> None:
         """Withdraws the claim, and then releases what was given to a call that had no answer."""

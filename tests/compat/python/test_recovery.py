@@ -5,14 +5,15 @@ import socket
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
-from threading import Event
+from threading import Barrier, Event
 from typing import Any
 from unittest.mock import patch
 from urllib.parse import urlsplit
 
 from rig import LONG_TTL, PATIENCE, NodeTest, until
-from tidewater import Client, Fenced, Grant, OutcomeUnknown, Stopped, TimedOut, aio
+from tidewater import Client, Closed, Fenced, Grant, OutcomeUnknown, Stopped, TimedOut, aio
 from tidewater._failures import Failure, parse_reply
 from tidewater._wire import encode, key_value
 
@@ -202,6 +203,29 @@ class RecoveryTest(NodeTest):
         with self.assertRaises(OutcomeUnknown):
             await asyncio.to_thread(session.assign, "p", 2, work, gather=0, stop=stop)
 
+    async def test_a_failed_save_is_raised_whatever_ended_the_assignment(self) -> None:
+        session = self.enterContext(Client(self.cluster.endpoints)).join(ttl=LONG_TTL)
+
+        def work(began: Barrier, number: int, _grant: Grant, stopping: Event) -> None:
+            began.wait()
+            if number:
+                stopping.wait()
+                time.sleep(0.1 * (number - 1))
+                raise Closed("the session is closed") if number == 1 else OSError("the save failed")
+
+        async def aio_work(began: asyncio.Barrier, number: int, _grant: aio.Grant) -> None:
+            await began.wait()
+            if number:
+                with suppress(asyncio.CancelledError):
+                    await asyncio.Future()
+                raise OSError("the save failed")
+
+        with self.assertRaisesRegex(OSError, "the save failed"):
+            await asyncio.to_thread(session.assign, "p", 3, partial(work, Barrier(3)), gather=0)
+        aio_session = await self.client.join(ttl=LONG_TTL)
+        with self.assertRaisesRegex(OSError, "the save failed"):
+            await aio_session.assign("q", 2, partial(aio_work, asyncio.Barrier(2)), gather=0)
+
     async def test_a_leaders_failed_save_does_not_swallow_a_cancellation(self) -> None:
         session = await self.client.join(ttl=LONG_TTL)
         began: asyncio.Queue[None] = asyncio.Queue()
@@ -230,14 +254,30 @@ class RecoveryTest(NodeTest):
         session = await self.relayed.join(ttl=LONG_TTL)
         self.enterContext(patch("tidewater._session.ERROR_WAITS", PATIENCE))
 
-        def fail(_: object) -> None:
+        def fail(_: object, kind: type[BaseException] = OSError) -> None:
             self.relay.keeps = lambda request: b"request_delete_range" in request
-            raise OSError("the work failed")
+            raise kind("the work failed")
 
         async def work(grant: aio.Grant) -> None:
             fail(grant)
 
-        for lead in asyncio.to_thread(blocking.lead, "a", fail), session.lead("b", work):
+        def stop_and_exit(grant: Grant) -> None:
+            stop.set()
+            fail(grant, SystemExit)
+
+        def lead_until_exit() -> None:
+            try:
+                blocking.lead("c", stop_and_exit, stop=stop)
+            except SystemExit as error:
+                raise OSError(error) from None
+
+        stop, on_thread = Event(), asyncio.to_thread
+        leads = (
+            on_thread(blocking.lead, "a", fail),
+            session.lead("b", work),
+            on_thread(lead_until_exit),
+        )
+        for lead in leads:
             leader = asyncio.create_task(lead)
             await until(lambda: self.relay.kept)
             await asyncio.wait([leader], timeout=0.3)
@@ -303,6 +343,28 @@ class RecoveryTest(NodeTest):
         with self.assertRaisesRegex(OSError, "the work failed"):
             await asyncio.wait_for(session.lead("e", work), PATIENCE)
         self.relay.loses_replies = False
+
+    async def test_blocking_lead_raises_without_waiting_for_the_store(self) -> None:
+        client = Client([self.relay.endpoint])
+        self.addAsyncCleanup(asyncio.to_thread, client.close)
+        self.addCleanup(setattr, self.relay, "loses_replies", False)
+        session = await asyncio.to_thread(client.join, ttl=LONG_TTL)
+
+        def work(_: Grant) -> None:
+            self.relay.loses_replies = True
+            raise OSError("the work failed")
+
+        with self.assertRaisesRegex(OSError, "the work failed"):
+            await asyncio.wait_for(asyncio.to_thread(session.lead, "e", work), PATIENCE)
+
+    async def test_a_blocking_client_starts_its_own_threads_at_once(self) -> None:
+        client, heard = Client(f"localhost:{self.relay.endpoint.split(':')[1]}"), Event()
+        self.addAsyncCleanup(asyncio.to_thread, client.close)
+        # As CPython 3.12.0 to 3.12.2 do once the main thread has returned.
+        with patch("tidewater._errands.Thread", side_effect=RuntimeError("no new threads")):
+            views = await asyncio.to_thread(client.follow, ["k"])
+            views["k"].on_change(lambda _: heard.set())
+            await until(heard.is_set)
 
     async def test_callbacks_outlast_the_main_thread(self) -> None:
         script = f"""
