@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.springframework.boot.context.event.ApplicationReadyEvent;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.ApplicationListener;
 import org.springframework.context.SmartLifecycle;
 import tidewater.Client;
@@ -14,13 +15,15 @@ import tidewater.Plan;
  * Lists the service once its runners have finished, and unlists it before its web server drains.
  */
 final class ServiceLifecycle implements SmartLifecycle, ApplicationListener<ApplicationReadyEvent> {
+  private final ApplicationContext context;
   private final Client client;
   private final Plan plan;
   private volatile boolean isRunning;
   private final AtomicBoolean isReady = new AtomicBoolean();
   private final AtomicReference<Instance> instance = new AtomicReference<>();
 
-  ServiceLifecycle(Client client, Plan plan) {
+  ServiceLifecycle(ApplicationContext context, Client client, Plan plan) {
+    this.context = context;
     this.client = client;
     this.plan = plan;
   }
@@ -34,9 +37,10 @@ final class ServiceLifecycle implements SmartLifecycle, ApplicationListener<Appl
     }
   }
 
+  /** A child context's events come here too. */
   @Override
   public void onApplicationEvent(ApplicationReadyEvent ready) {
-    if (!isReady.getAndSet(true) && isRunning) {
+    if (ready.getApplicationContext() == context && !isReady.getAndSet(true) && isRunning) {
       join();
     }
   }

@@ -7,6 +7,7 @@ import org.springframework.boot.context.properties.EnableConfigurationProperties
 import org.springframework.cloud.client.CommonsClientAutoConfiguration;
 import org.springframework.cloud.client.ReactiveCommonsClientAutoConfiguration;
 import org.springframework.cloud.client.discovery.ReactiveDiscoveryClient;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.integration.support.locks.LockRegistry;
 import tidewater.Client;
@@ -46,7 +47,8 @@ public class TidewaterAutoConfiguration {
 
   @Bean
   @ConditionalOnProperty("tidewater.service")
-  ServiceLifecycle tidewaterRegistration(Client client, TidewaterProperties properties) {
-    return new ServiceLifecycle(client, properties.registration());
+  ServiceLifecycle tidewaterRegistration(
+      ApplicationContext context, Client client, TidewaterProperties properties) {
+    return new ServiceLifecycle(context, client, properties.registration());
   }
 }

@@ -19,6 +19,7 @@ import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.cloud.client.discovery.DiscoveryClient;
 import org.springframework.cloud.client.discovery.ReactiveDiscoveryClient;
+import org.springframework.context.ApplicationContextInitializer;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.core.NestedExceptionUtils;
 import org.springframework.integration.leader.Context;
@@ -84,9 +85,16 @@ class StarterTest {
   void applicationIsListedOnlyOnceItsRunnersHaveFinished() throws Exception {
     try (var observer = start()) {
       var client = observer.getBean(Client.class);
-      ApplicationRunner warmUp = arguments -> assertEquals(List.of(), client.services());
+      ApplicationContextInitializer<ConfigurableApplicationContext> warmUp = context -> {
+        ApplicationRunner runner = arguments -> {
+          // A child's events reach its parent's listeners.
+          builder("tidewater.enabled=false").parent(context).run().close();
+          assertEquals(List.of(), client.services());
+        };
+        context.getBeanFactory().registerSingleton("warm", runner);
+      };
       try (var api = builder("tidewater.service=api", "tidewater.address=10.0.0.7:8080")
-               .initializers(context -> context.getBeanFactory().registerSingleton("warm", warmUp))
+               .initializers(warmUp)
                .run()) {
         assertEquals(List.of("api"), client.services());
         api.stop();
