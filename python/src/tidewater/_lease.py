@@ -12,6 +12,8 @@ from .errors import Rejected
 
 # More leases than a cluster grants while one of them lives.
 SIBLINGS_WITHIN = 1 << 40
+# Work must stop in the rest of a TTL.
+SAFE_SHARE = 0.8
 
 
 class Lease:
@@ -26,8 +28,10 @@ class Lease:
         self._holders: set[object] = set()
         self._revoked = asyncio.Event()
         self.waiters = Waiters()
-        # Counted from the send, since an answer may be delayed by any amount.
-        self._renewed_at = granted.sent
+        # When the last answered renewal was sent, since an answer may be delayed by any amount,
+        # and the TTL in that answer. A node under strain gives a longer one.
+        self._renewed_at, self._told = granted.sent, ttl
+        self._doubt_at = granted.sent + ttl * SAFE_SHARE
         self._round_trip = 0.0
         self._changed = Signal()
         self.tasks.repeat("renew the session", self._renew)
@@ -41,7 +45,7 @@ class Lease:
 
     def time_left(self) -> float:
         """Returns the seconds until only a fifth of the TTL is left, in which work must stop."""
-        return self._renewed_at + self.ttl * 0.8 - now()
+        return self._doubt_at - now()
 
     def is_safe(self) -> bool:
         return self.time_left() > 0 and not self.has_ended
@@ -107,8 +111,11 @@ class Lease:
         self.tidying.cancel()
         self._revoked.set()
 
+    def _due_at(self) -> float:
+        return self._renewed_at + self._told / (3 if self._told > self.ttl else 4)
+
     async def _renew(self) -> None:
-        while (wait := self._renewed_at + self.ttl / 4 - now()) > 0:
+        while (wait := self._due_at() - now()) > 0:
             # The event loop's clock does not count a suspend.
             await asyncio.sleep(min(wait, 1))
         # The short timeout leaves time for two silent nodes, unless the link is slow.
@@ -145,8 +152,10 @@ class Lease:
     def _note_renewal(self, answer: Answer) -> None:
         reply, origin = answer
         self.check_cluster(origin)
-        if int(reply.get("TTL", 0)) > 0:
-            self._renewed_at = max(self._renewed_at, origin.sent)
+        if (told := int(reply.get("TTL", 0))) > 0:
+            if origin.sent > self._renewed_at:
+                self._renewed_at, self._told = origin.sent, told
+            self._doubt_at = max(self._doubt_at, origin.sent + told * SAFE_SHARE)
             self._changed.notify()
         else:
             log.warning("the session's lease %x is lost", self.id)

@@ -22,6 +22,7 @@ Exchange = Callable[[], Awaitable[Answer]]
 
 # These harm no other cluster, so their own answers may show where a new connection leads.
 HARMLESS = ("cluster/member/list", "lease/keepalive", "auth/authenticate")
+ABILITIES = "moves, resumes, ttl"
 NO_LOGINS = "etcdserver: authentication is not enabled"
 # Seconds of silence that end an attempt at first, and at most after several have timed out.
 USUAL_TIMEOUT, LONGEST_TIMEOUT = 5.0, 30.0
@@ -169,6 +170,8 @@ class Store:
             raise WatchCancelled(error.message) from None
         except (Failure, *BROKEN) as error:
             self._note("watch", node, error)
+            if isinstance(error, Failure) and not error.is_everywhere:
+                self._nodes.leave(node)
             raise Failure(str(error)) from None
         finally:
             if connection:
@@ -333,6 +336,7 @@ class Store:
             # A node that has no leader then refuses the call, where it would otherwise hold it.
             "grpc-metadata-hasleader": "true",
             "authorization": token,
+            "tidewater-client": ABILITIES,
             # A cluster that the newest generation has superseded then refuses the call.
             GENERATION: self._lineage.generation,
         }

@@ -219,6 +219,8 @@ class Views:
                 view._advance(int(response["header"].get("revision", 0)))
         elif events := response.get("events"):
             views[watch_id - 1]._apply(events)
+        elif not response.get("created"):
+            views[watch_id - 1]._advance(int(response["header"].get("revision", 0)))
         self._check_goal()
 
     def _set_goal(self, goal: Origin) -> None:

@@ -10,6 +10,7 @@ import java.util.Objects;
  * sends the greatest that it has seen, so the clusters that were superseded refuse its calls.
  */
 final class Headers {
+  private static final Metadata.Key<String> ABILITIES = key("tidewater-client");
   private static final Metadata.Key<String> GENERATION = key("tidewater-generation");
   private static final Metadata.Key<String> REQUIRE_LEADER = key("hasleader");
   private static final Metadata.Key<String> TOKEN = key("token");
@@ -23,6 +24,7 @@ final class Headers {
   /** The token is empty without a login. */
   Metadata forCall(String token) {
     var headers = new Metadata();
+    headers.put(ABILITIES, "moves, resumes, ttl");
     // A node that has no leader then refuses the call, where it would otherwise hold it.
     headers.put(REQUIRE_LEADER, "true");
     if (!generation.isEmpty()) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tidewater.TidewaterException;
 import tidewater.TidewaterException.Kind;
@@ -52,6 +53,9 @@ public final class Lease {
   private final Map<ByteString, RequestOp> unconfirmed = new ConcurrentHashMap<>();
   private Scope renewing;
   private volatile Run run;
+  /** When the last answered renewal was sent, and the TTL in its answer, which strain lengthens. */
+  private long renewedAt;
+  private long told;
   private long roundTrip;
 
   private Lease(Router router, Feed feed, Call.Answer<LeaseGrantResponse> granted) {
@@ -61,8 +65,9 @@ public final class Lease {
     tidying = router.loop.root.child();
     life = tidying.child();
     grantedAt = granted.reply().getHeader().getRevision();
-    run =
-        new Run(ttl, granted.link(), granted.reply().getHeader().getClusterId(), granted.sentAt());
+    renewedAt = granted.sentAt();
+    told = ttl;
+    run = new Run(ttl, granted.link(), granted.reply().getHeader().getClusterId(), renewedAt, told);
     roll = new Roll(this, feed);
     renewing = life.child();
     awaitRenewal();
@@ -230,7 +235,8 @@ public final class Lease {
   }
 
   private void awaitRenewal() {
-    var rest = renewing.after(Time.jitter(ttl / 4) - Time.since(run.renewedAt), this::renew);
+    var rest = renewing.after(
+        Time.jitter(told / (told > ttl ? 3 : 4)) - Time.since(renewedAt), this::renew);
     rest.onOutliving(run.link.use, () -> {
       rest.end();
       renewing.after(0, this::renew);
@@ -249,7 +255,7 @@ public final class Lease {
   private long patience() {
     long left = run.untilDoubt();
     long wanted = left > 0 ? Math.max(left / 3, roundTrip * 3 / 2) : ttl;
-    return Math.max(Math.min(wanted, ttl / 4), LEAST_PATIENCE);
+    return Math.max(Math.min(wanted, told / 4), LEAST_PATIENCE);
   }
 
   private void count(Call.Answer<LeaseKeepAliveResponse> answer) {
@@ -257,12 +263,16 @@ public final class Lease {
       lose();
       return;
     }
-    roundTrip = Time.since(answer.sentAt());
+    renewedAt = answer.sentAt();
+    told = TimeUnit.SECONDS.toNanos(answer.reply().getTTL());
+    roundTrip = Time.since(renewedAt);
     long cluster = answer.reply().getHeader().getClusterId();
     if (answer.link() == run.link && cluster == run.cluster && run.untilDoubt() > 0) {
-      run.renewedAt = answer.sentAt();
+      run.extend(renewedAt, told);
     } else {
-      run = new Run(ttl, answer.link(), cluster, answer.sentAt());
+      var next = new Run(ttl, answer.link(), cluster, renewedAt, told);
+      next.inherit(run);
+      run = next;
       roll.call();
     }
     awaitRenewal();

@@ -12,29 +12,47 @@ final class Run {
 
   final Link link;
   final long cluster;
-  /** When the last acknowledged renewal was sent, since an answer may be delayed by any amount. */
-  volatile long renewedAt;
 
   private final long ttl;
+  private volatile long doubtAt;
 
-  Run(long ttl, Link link, long cluster, long renewedAt) {
+  /** The TTL is the granted one. */
+  Run(long ttl, Link link, long cluster, long sentAt, long told) {
     this.ttl = ttl;
     this.link = link;
     this.cluster = cluster;
-    this.renewedAt = renewedAt;
+    doubtAt = sentAt + safePartOf(told);
+  }
+
+  /** Counts from when a renewal was sent, since its answer may be delayed by any amount. */
+  void extend(long sentAt, long told) {
+    extendTo(sentAt + safePartOf(told));
+  }
+
+  /** What a cluster has promised holds on any of its nodes. */
+  void inherit(Run earlier) {
+    if (earlier.cluster == cluster) {
+      extendTo(earlier.doubtAt);
+    }
   }
 
   long untilDoubt() {
     Time.noteSuspends();
-    return untilDoubtAfter(renewedAt);
+    return -Time.since(doubtAt);
   }
 
   long untilDoubtOfKey(long readAt) {
-    return Math.min(untilDoubt(), untilDoubtAfter(readAt + PROOF_TTLS * ttl));
+    return Math.min(untilDoubt(), safePartOf(ttl) - Time.since(readAt + PROOF_TTLS * ttl));
+  }
+
+  private void extendTo(long moment) {
+    if (moment - doubtAt > 0) {
+      doubtAt = moment;
+    }
   }
 
   /** Doubt begins with a fifth of the TTL left, so that a holder has time to stop. */
-  private long untilDoubtAfter(long renewal) {
-    return ttl - ttl / 5 - Time.since(renewal);
+  private static long safePartOf(long ttl) {
+    return ttl - ttl / 5;
   }
 }
