@@ -26,7 +26,7 @@ Nodes ran in namespaces on four cores of a machine whose load was 110 to 300, wi
 
 ## The backup's cost
 
-The method is in [the manual](../docs/backup.md#cost). These are the single runs, in order.
+The method is in [the manual](figures-published-with-0.5.0.md#continuous-backup). These are the single runs, in order.
 
 | | With backup | Without |
 |---|---|---|

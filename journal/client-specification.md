@@ -48,6 +48,6 @@ They now begin with a read.
 
 ## The time of `join`
 
-`scripts/bench-join.py` gives Go, Java and Python the same plans. The [figures](../docs/client-specification.md#the-time-of-join) were taken at a load average of about 200 on 32 cores,
+`scripts/bench-join.py` gives Go, Java and Python the same plans. The [figures](figures-published-with-0.5.0.md#the-time-of-join) were taken at a load average of about 200 on 32 cores,
 so they need repeating on a quiet machine. Java misses the aim, as it did [before](java-client.md#the-time-of-join) in a new JVM. Nothing was profiled or tuned.
 The resolver of `tidewater dev` runs beside the nodes, and warns of each instance, whose value is no address.

@@ -45,7 +45,7 @@ before  shard > consensus > leader > follower > log > follower > leader > consen
 now     shard > consensus > leader > follower (syncs) > leader > consensus (applies) > shard
 ```
 
-The other missed targets have rougher floors. "Now" is from [the manual](../docs/performance.md) and [the comparison with ZooKeeper](../docs/zookeeper.md).
+The other missed targets have rougher floors. "Now" is from [the manual](../docs/performance.md) and [the comparison with ZooKeeper](../docs/performance.md#beside-etcd-and-zookeeper).
 
 | Miss | Now | Floor | Times the floor | Tried |
 |---|---|---|---|---|

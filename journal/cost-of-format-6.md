@@ -5,7 +5,7 @@
 **A contended lock is handed over 29% less often, and after a blackout the ready p99 is twice as long.** Blips and failovers show no clear cost.
 
 `bc9ab468` (0.4.0) and `16f04d25` ran alternately, three times each, on loopback on 32 otherwise idle AMD EPYC vCPUs.
-[Performance](../docs/performance.md#050-beside-040) has the build and the command. All six runs passed every check, and lost no live session.
+[Performance](figures-published-with-0.5.0.md#050-beside-040) has the build and the command. All six runs passed every check, and lost no live session.
 
 | Workload | Figure, runs in order | `bc9ab468` | `16f04d25` |
 |---|---|---|---|

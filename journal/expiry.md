@@ -45,7 +45,7 @@ wall time. All ended with the same state hash.
 | 3 | 0.73, 0.91, 0.73 s | 0.37, 0.21, 0.27 s |
 | 16 | 0.98, 0.82, 0.81 s | 0.11, 0.09, 0.10 s |
 
-On three cores that were shared with other work it took 0.62 s. [Limits by prefix](../docs/tenants.md) add a pass over the keys on one thread, which was not timed.
+On three cores that were shared with other work it took 0.62 s. [Limits by prefix](../docs/capacity.md#tenants) add a pass over the keys on one thread, which was not timed.
 
 The wait is still linear in the keys. Ghosts were not built, for the reason above.
 

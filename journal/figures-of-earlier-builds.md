@@ -109,11 +109,11 @@ Single runs. "Twice `blip`'s" is twice the 48 ms above. None is within twice `bl
 **`overload` varies widely:** three runs of `7208c6f`, without link-time optimization, served 74,000 to 146,000 puts a second. In the one that was sampled, [write credit](../docs/overload.md#write-credit) held writes to the pace of checkpoints and sealing, with cores to spare.
 In the table's run other clients' puts had a p99 of 4.2 s. The drill said that it may have been the bottleneck in every `burst`, and in `overload` and `renewal-storm`.
 
-With passwords, `--audit-writes` on the config keys, [limits](../docs/tenants.md) on the fleet's user and two prefixes, and `tidewater top` running throughout, a `blip` of `29d4149` had a ready p99 of 63 ms
+With passwords, `--audit-writes` on the config keys, [limits](../docs/capacity.md#tenants) on the fleet's user and two prefixes, and `tidewater top` running throughout, a `blip` of `29d4149` had a ready p99 of 63 ms
 and a median of 27 ms, on 10.3 cores. With none of them it had 109 and 24 ms, on 9.5 cores. That is one pair, with 2.2% and 1.1% of steal, so it cannot show that they cost nothing.
 
 **Not run** at full size on this design: a warm `catch-up`, any other workload with `--go-client`, and 0.1.0 beside the single runs.
-[Starting cold](../docs/node.md#starting-cold) has the time to serve for other shapes of data.
+[Starting cold](../docs/internals/node.md#starting-cold) has the time to serve for other shapes of data.
 
 ### Beside etcd and the baseline
 
@@ -165,7 +165,7 @@ The journal has [every run](shard-cost.md), and how that build differs from what
 
 ## A fault at the peak
 
-[`scripts/bench-fault.py`](../docs/go-fleet.md#a-fault-at-the-peak): 10,000 real Go clients and five nodes of 2 cores, on one machine with 32 AMD EPYC cores, built without LTO.
+[`scripts/bench-fault.py`](../docs/internals/benchmarks.md#a-fault-at-the-peak): 10,000 real Go clients and five nodes of 2 cores, on one machine with 32 AMD EPYC cores, built without LTO.
 No session was lost. Steal was under 5% in the runs of `23c336a` and `d0e4c37`.
 
 etcd's client, unchanged. Three runs of each build, alternately:
@@ -176,13 +176,13 @@ etcd's client, unchanged. Three runs of each build, alternately:
 | The leader is killed | Ready p99, ms | 458, 330, 378 | 196, 116, 98 | Within 50 ms of no fault, **met twice**. The miss had 4% of steal |
 | | Leadership lag, s | 1.54, 1.51, 1.50 | 0.29, 0.26, 0.23 | 0.7, met |
 
-Silent nodes. Each cell has the ready p99, the slowest start and the leadership lag, in seconds, from one run. [The freeze guard](../docs/freeze-guard.md#measured) has etcd's client unchanged.
+Silent nodes. Each cell has the ready p99, the slowest start and the leadership lag, in seconds, from one run. [The freeze guard](figures-published-with-0.5.0.md#the-freeze-guard) has etcd's client unchanged.
 
 | Client | Silent | `--silence freeze-all` | `--silence drop` | Target |
 |---|---|---|---|---|
 | The Go module | The leader | 0.24; 0.39; 0.52 † | 0.28; 0.41; 0.54 † | 0.5; any; 1, met |
 | | Two followers | 0.22; 0.35; 0.18 † | 0.22; 0.39; 0.20 † | |
-| etcd's, with the [dial options](../docs/client-failover.md) | The leader | 0.41; 1.6; 1.0 † | 0.41; 1.5; 1.0 | 1; 2; 2, met |
+| etcd's, with the [dial options](../docs/clients.md#dial-options-for-etcds-go-client) | The leader | 0.41; 1.6; 1.0 † | 0.41; 1.5; 1.0 | 1; 2; 2, met |
 | | One follower | Not run | 0.07; 1.2; 0.58 | |
 | | Two followers | 0.21; 1.2; 0.60 † | 0.18; 1.3; 0.68 | |
 
@@ -197,7 +197,7 @@ A † marks a run of `7f491ca`. The others, and these single runs, are of `23c33
 
 ## On separate machines
 
-Five voters of 4 cores, with mutual TLS, and twenty machines of [real Go clients](../docs/go-fleet.md). At 40,000 each knows two nodes, since a node
+Five voters of 4 cores, with mutual TLS, and twenty machines of [real Go clients](../docs/internals/benchmarks.md#real-go-clients). At 40,000 each knows two nodes, since a node
 has 20,000 descriptors. **The test network is a tunnel that takes about 1.3 of a loaded voter's cores,** a round trip takes 2 ms, and the hosts withheld
 up to half a core more, so the voters had little CPU to spare. Machines differ in speed. A ‡ marks a figure of 0.1.0 from another set of them.
 [The journal](go-fleet.md#a-second-sitting-on-separate-machines) has every run.
@@ -250,7 +250,7 @@ One more `blip` of the Go fleet, at `75ea3aa`, had a ready p99 of 1.4 s. A † m
 
 ## With replicas
 
-The drill's fleet on separate machines, without TLS, with 4,000 instances for each [replica](../docs/scaling.md) of 6 cores. A round trip takes 2 to 3 ms, and the
+The drill's fleet on separate machines, without TLS, with 4,000 instances for each [replica](../docs/capacity.md) of 6 cores. A round trip takes 2 to 3 ms, and the
 tunnel takes about 1.3 cores of each replica. Each size is a single run on other machines. [The journal](tenfold.md) has every run.
 The targets are a ready p99 of 250 ms and a lag of 1 s, or 2 s and 4 s with the leader and a fifth of the replicas killed. **No size met them.**
 
@@ -263,7 +263,7 @@ The targets are a ready p99 of 250 ms and a lag of 1 s, or 2 s and 4 s with the 
 | 400,000: `tenfold` | 2 GB | | 20 s | 39 s | **Failed:** 4% of the background puts were not acknowledged | `c33563b` |
 | 400,000 | 2 GB | Leader and a fifth | 66 s | No leaders after 65 s | **Failed:** 13% never got ready, and views were incomplete | `c33563b` |
 
-None lost a session or gave a wrong answer. At 400,000 the limit is [the apply thread](../docs/scaling.md#what-limits-it), which is nearly full even on a voter
+None lost a session or gave a wrong answer. At 400,000 the limit is [the apply thread](../docs/capacity.md#what-limits-it), which is nearly full even on a voter
 with no fleet. Waiting for a core, which is the test network's share, is a sixth of its time on a replica. On yet other machines, 0.1.0
 [passed every check of `tenfold`](separate-machines.md) without a fault, with 17 s and 29 s.
 
@@ -280,4 +280,4 @@ Moving 2,000,000 keys of 1 KiB ([commands](import-and-restore.md)):
 | `tidewater backup`, under the fleet | 7.4 s |
 | Rebuilding a wiped node, under the fleet, until it serves | 11.0 s |
 
-[Every call beside etcd](../docs/calls.md), [the comparison with ZooKeeper](../docs/zookeeper.md) and [frozen nodes](../docs/freeze-guard.md#measured) have pages of their own.
+[Every call beside etcd](figures-published-with-0.5.0.md#every-call-beside-etcd), [the comparison with ZooKeeper](../docs/performance.md#beside-etcd-and-zookeeper) and [frozen nodes](figures-published-with-0.5.0.md#the-freeze-guard) have pages of their own.

@@ -19,17 +19,17 @@ Everything ran on eight cores of one busy machine, in builds without link-time o
 | P7: no lease ends early, or later than its bound. Every lease gets its grace | Recorder, fault test, holders |
 | P8: a majority commits, and a storm costs no session | Fault test, drill |
 | P9: a wiped, copied, rolled-back or damaged disk gives no wrong answer | Recorder, fault test, restarts |
-| [Rights and passwords](../docs/security.md) apply on every node at once. [Tenants](../docs/tenants.md) stay within their limits | Recorder |
-| [Times and causes](../docs/history.md) agree on all nodes. The Go module's views and leaderships are true | Fault test |
+| [Rights and passwords](../docs/security.md) apply on every node at once. [Tenants](../docs/capacity.md#tenants) stay within their limits | Recorder |
+| [Times and causes](../docs/commands.md#history) agree on all nodes. The Go module's views and leaderships are true | Fault test |
 | [A rolling upgrade](../docs/upgrading.md) from 0.3.0 keeps all of these | Recorder, fault test |
-| [A takeover](../docs/takeover.md) loses only the last writes, reuses no revision or token, ends sessions and logins, holds grants, and stops the old site | Lost site, guards |
+| [A takeover](../docs/sites.md#take-over) loses only the last writes, reuses no revision or token, ends sessions and logins, holds grants, and stops the old site | Lost site, guards |
 | A rehearsed or interrupted takeover stops no live cluster | Guards |
-| The leader stays in its [preferred site](../docs/datacenters.md) | Earlier bugs' scripts |
+| The leader stays in its [preferred site](../docs/sites.md) | Earlier bugs' scripts |
 
 | Check | What it does |
 |---|---|
 | Recorder | Five voters and three replicas in two sites, with mutual TLS and password logins. It records every gRPC and JSON call, and replays each answer against a model. It caught all of 23 forged records |
-| Fault test | [`faulttest`](../docs/fault-testing.md) with `-tls -replicas 2 -instances 300 -duration 4m`, upgrading from 0.3.0 |
+| Fault test | [`faulttest`](../docs/internals/testing.md#the-fault-test) with `-tls -replicas 2 -instances 300 -duration 4m`, upgrading from 0.3.0 |
 | Lost site | Three or five voters and two replicas in two sites, with TLS and logins. 48 clients write, renew, lock and watch while the majority's site dies, the other takes over, and the first returns. In half of the runs the survivors lag by 1 s |
 | Drill | A storm of 2,000 instances, with two replicas: `blip-secure`, `blip-password`, `failover` and `two-silent` |
 | Holders | 120 holders with TTLs of 2, 3 and 8 s, of which 30 renew a second before the end. One or two voters of five are killed, paused or cut off, or the leader stutters, or all restart in turn |

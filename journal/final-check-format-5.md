@@ -13,7 +13,7 @@ Up to seven checks ran at once, so they caused some of that load.
 
 | Promise | Checked by |
 |---|---|
-| [A semaphore](../docs/sharing.md) has at most its limit, claims are granted in order, and no reader holds beside a writer | Recorder, sharing test |
+| [A semaphore](../docs/locks.md#semaphores-and-read-write-locks) has at most its limit, claims are granted in order, and no reader holds beside a writer | Recorder, sharing test |
 | A partition has one owner, with a rising token. Turn and Assign are linearizable | Recorder, sharing test |
 | A waiter on a paused node keeps its place until its turn comes | Recorder |
 | An abandoned write does not undo a later one, while clocks run | Recorder, for rights and passwords |

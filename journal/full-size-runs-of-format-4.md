@@ -24,6 +24,6 @@ Puts were slow in the same runs, so the shared disk is a suspect. It was not tra
 
 ## The rest
 
-- [The resolver](../docs/resolver.md#performance) ran once alone and once in a blip. Alone it ran first, on a disturbed host, and took 20 µs of CPU a query.
+- [The resolver](figures-published-with-0.5.0.md#the-resolver) ran once alone and once in a blip. Alone it ran first, on a disturbed host, and took 20 µs of CPU a query.
   An earlier run on another machine answered more: 105,000 A and 88,000 SRV queries a second. The blip had a ready p99 of 47 ms; the script does not print its checks. CoreDNS was not run.
-- [The player](../docs/player.md#measured) and [the comparison with ZooKeeper](../docs/zookeeper.md#measured) have their runs on their pages, or in [the later figures](figures-of-format-4.md) where those replaced them. The slower lock hand-over was not traced.
+- [The player](figures-published-with-0.5.0.md#the-player) and [the comparison with ZooKeeper](figures-published-with-0.5.0.md#beside-zookeeper) have their runs on their pages, or in [the later figures](figures-of-format-4.md) where those replaced them. The slower lock hand-over was not traced.

@@ -108,7 +108,7 @@ under that.
 
 ## Beside etcd, in nine shapes
 
-The gRPC and JSON rows above gave way to [a comparison](../docs/calls.md) that alternates the two servers and checks answers
+The gRPC and JSON rows above gave way to [a comparison](figures-published-with-0.5.0.md#every-call-beside-etcd) that alternates the two servers and checks answers
 against a model. The command line's rows are now `-commands`. On a machine with a load average of 50 to 300, wall times
 showed only what recurred in every shape, so each row also has the CPU time of its scenario.
 
@@ -123,7 +123,7 @@ twice is harmless, so half a revision had been a safe place to start from; subtr
 
 ## The commands and the libraries
 
-[A script](../docs/calls.md#the-commands-and-the-libraries) now times them. Three gaps were fixed, each in a different program, so each row is one change by itself.
+[A script](figures-published-with-0.5.0.md#the-commands-and-the-libraries) now times them. Three gaps were fixed, each in a different program, so each row is one change by itself.
 They were found with seed 1 and 50,000 keys, and measured with seed 2 and 100,000. The builds took turns. Times are in ms. The third run of the new build was cut off by a time limit.
 
 | Found | Change | Row | Before | After |

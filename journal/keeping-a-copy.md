@@ -59,7 +59,7 @@ then 3.0 (2.8–3.6), and matching 2.3 s (2.2–2.5) and then 1.9 (1.9–2.0). A
 | Removing ordinary leases' keys on several threads | It adds CPU, and a replica of four cores has none idle in an expiry | Not built |
 
 The core was tried without code: a node started on one core fewer, and `taskset` then moved apply to the spare one. Those are single runs of
-[the burst on one node](../docs/scaling.md#sizing), in which apply is far from full. On 16 cores the busiest generator was full too.
+[the burst on one node](../docs/capacity.md#sizing), in which apply is far from full. On 16 cores the busiest generator was full too.
 
 ## What is left
 

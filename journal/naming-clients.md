@@ -2,7 +2,7 @@
 
 > Area: operations. Status: current. Result: `top`, `kick` and `locks` ask every node, and cost the leader nothing.
 
-An operator could see that the store was flooded or a lock was stuck, and not by whom. [The commands](../docs/top.md)
+An operator could see that the store was flooded or a lock was stuck, and not by whom. [The commands](../docs/commands.md#finding-a-client)
 that say so must cost a restarting fleet next to nothing.
 
 ## Choices

@@ -40,7 +40,7 @@ The switches are in [a patch](patches/delivery-pacing-switches.patch).
 
 | Change | What it does | Verdict |
 |---|---|---|
-| Muting | [An expected renewal does not wake the shard](../docs/http2.md#periodic-renewals) | Ships: 8% of the shards in `steady`. In a blip it saved no wake-ups, and kept renewals from the early rounds that starts cause. So it now stops while clients start, which was checked only on one shard |
+| Muting | [An expected renewal does not wake the shard](../docs/internals/architecture.md#http2) | Ships: 8% of the shards in `steady`. In a blip it saved no wake-ups, and kept renewals from the early rounds that starts cause. So it now stops while clients start, which was checked only on one shard |
 | Prefetching | The deliveries of a pass fetch their connections' memory side by side | Ships: 6% and 2% of a shard's blip in two pairs side by side, and probably the 5 to 7% above. Nothing sure in `steady` |
 | The descriptor table | It is grown at the start | Ships. In a small program with two threads, each doubling from 256 to 8,192 took 24 to 32 ms. A node met those as its first fleet arrived. The gain in a power cut was not measured |
 | The alarm | A `timerfd` in place of short time-outs on `epoll_wait` | Dropped. Waiting was 3.6% of a shard without it and 4.6% with it |

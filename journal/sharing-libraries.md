@@ -31,7 +31,7 @@ After a doubt the key is kept, and the work runs again with the same token. Rele
 
 ## The check
 
-[Fault testing](../docs/fault-testing.md#shared-names) describes it. It passed 20 runs of 20, with about 23,000 grants, two runs at a time on three cores of a machine whose load was about 200. One run with `-full` passed too, with 11,823 grants in 400 s.
+[Fault testing](tests-of-0.5.0.md#shared-names) describes it. It passed 20 runs of 20, with about 23,000 grants, two runs at a time on three cores of a machine whose load was about 200. One run with `-full` passed too, with 11,823 grants in 400 s.
 Of 20 runs of its first version, one failed because a JVM printed a warning among its reports. The JVMs now run with `-XX:-UsePerfData`.
 
 The checker's own test has 13 planted records. These bugs were planted in the libraries, for one run each:

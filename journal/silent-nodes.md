@@ -6,7 +6,7 @@
 
 With a node frozen at the peak of a blip of 10,000, etcd's Go client lost 458 to 1,489 sessions. The Go module lost none, but had a
 ready p99 of 1.1 s, and 5.0 s with two frozen: a new client waited 0.9 s for the first and 3.6 s for the second.
-[The rules that resulted](../docs/client-failover.md) and [the figures](figures-of-earlier-builds.md#a-fault-at-the-peak) are in the docs.
+[The rules that resulted](../docs/clients.md#dial-options-for-etcds-go-client) and [the figures](figures-of-earlier-builds.md#a-fault-at-the-peak) are in the docs.
 Options without figures below were reasoned, not built. Small runs had four cores of a crowded machine.
 
 ## Dial options

@@ -65,5 +65,5 @@ The 12,000 fresh seeds from 95,000,000 passed on `5ef1fd6c`, in 94 simulated hou
 
 - **J39.** The check still allows no member to stop as foreign on its own folders, and no fresh seed reached that case. By reading, it now excuses the case of 48630478, since members that have lost data count among the most voters whose full disks may cost history.
 - **J40.** A log that the data folder takes for superseded costs one more admission, and no entry. Seed 91051521 was a third way to that, and the node was right again.
-- **J41.** Twelve seeds of the 12,000 lost history within [the limit](../docs/guarantees.md#data-and-history): eight on a lone voter's full disk, and four on most voters'. A watch is then told "compacted". A takeover that undoes a compaction only makes true history readable again.
+- **J41.** Twelve seeds of the 12,000 lost history within [the limit](../docs/guarantees.md#what-the-promises-do-not-cover): eight on a lone voter's full disk, and four on most voters'. A watch is then told "compacted". A takeover that undoes a compaction only makes true history readable again.
 - **J42.** Its last part is settled, since the long runs now have format 6. The case of 52052725 and 52061583 was since [fixed in the product](bugs/recovery/old-image-displaces-its-original.md), as far as it can be.

@@ -14,6 +14,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: tidewater, instance: overloaded}
             exp_annotations:
+              runbook: docs/runbook.md#a-flood
               summary: overloaded has been overloaded for longer than a restart storm lasts.
   - name: a node that keeps turning clients away alerts, however few files it has open
     interval: 1m
@@ -32,6 +33,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: tidewater, instance: full}
             exp_annotations:
+              runbook: docs/runbook.md
               summary: full turns clients away, or soon will. Raise its limit on open files or its memory, or add replicas.
   - name: one early compaction alerts, and so does a tenant that stays at its limit but not a burst
     interval: 1m
@@ -52,18 +54,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: tidewater}
             exp_annotations:
+              runbook: docs/runbook.md#a-flood
               summary: Writes to tidewater have filled the history's budget ahead of its retention. Find the writer with tidewater top, and slow it with tidewater limit.
       - eval_time: 12m
         alertname: TidewaterTenantLimited
         exp_alerts:
           - exp_labels: {severity: warning, job: tidewater, kind: user, tenant: batch, resource: writes}
             exp_annotations:
+              runbook: docs/capacity.md#tenants
               summary: The user batch keeps running into its limit on writes.
       - eval_time: 12m
         alertname: TidewaterTenantNearLimit
         exp_alerts:
           - exp_labels: {severity: warning, job: tidewater, kind: prefix, tenant: /batch/, resource: bytes}
             exp_annotations:
+              runbook: docs/capacity.md#tenants
               summary: The prefix /batch/ uses over 85% of its bytes.
   - name: one dropped audit record is reported
     interval: 1m
@@ -78,6 +83,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n1, kind: denials}
             exp_annotations:
+              runbook: docs/security.md#audit
               summary: n1 has dropped audit records of denials. The stream says whose, or the log why.
   - name: an election pages nobody, and a lost majority does
     interval: 15s
@@ -92,6 +98,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: tidewater, instance: alone}
             exp_annotations:
+              runbook: docs/runbook.md#a-wait-after-a-power-cut
               summary: alone has no leader. It is cut off, or a majority is down.
   - name: a new node that fetches history pages nobody, and history that all nodes lack does
     interval: 1m
@@ -112,6 +119,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: wiped}
             exp_annotations:
+              runbook: docs/runbook.md
               summary: No running node of wiped has all of the history, so watches and lock waiters may hang. Start every member, or compact.
   - name: a renewed certificate, one bad handshake and a finished upgrade page nobody
     interval: 1m
@@ -140,24 +148,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: old, flag: cert-file}
             exp_annotations:
+              runbook: docs/security.md#tls-flags
               summary: The --cert-file of old expires within 14 days. Replace the file in place.
       - eval_time: 20m
         alertname: TidewaterClientHandshakesFailing
         exp_alerts:
           - exp_labels: {severity: warning, instance: often}
             exp_annotations:
+              runbook: docs/security.md#tls-flags
               summary: Clients keep failing their TLS handshakes with often. Its log says who and why.
       - eval_time: 20m
         alertname: TidewaterPeerHandshakesFailing
         exp_alerts:
           - exp_labels: {severity: warning, instance: often}
             exp_annotations:
+              runbook: docs/security.md#tls-flags
               summary: A peer keeps failing to connect to often. Its log says who and why.
       - eval_time: 245m
         alertname: TidewaterVersionsMixed
         exp_alerts:
           - exp_labels: {severity: warning, job: mixed}
             exp_annotations:
+              runbook: docs/upgrading.md
               summary: The nodes of mixed run different versions. Finish the upgrade.
   - name: a backup is stale only if no node has heard of a recent one
     interval: 1m
@@ -176,6 +188,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: restarted}
             exp_annotations:
+              runbook: docs/backup.md#monitor-it
               summary: The continuous backup of restarted has fallen behind. See the log of `tidewater backup --follow`.
   - name: a backup is missing if no node has heard of one
     interval: 1m
@@ -194,4 +207,5 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: never}
             exp_annotations:
+              runbook: docs/backup.md#monitor-it
               summary: No continuous backup of never has worked in the last week. Run `tidewater backup --follow`, or see its log.

@@ -13,3 +13,4 @@ Written by `scripts/index-journal.py`.
 | [Naming clients](../naming-clients.md) | `top`, `kick` and `locks` ask every node, and cost the leader nothing | current |
 | [Rolling upgrades start from d0e4c37](../oldest-peer.md) | Older peers are refused at the handshake, and every format's files still open | current |
 | [A static binary: glibc or musl](../static-binary.md) | The release links glibc statically, not musl | current |
+| [Upgrading from releases before 0.5.0](../upgrading-early-releases.md) | What changed for users of 0.1.0 to 0.4.0, and how mixed clusters behaved | current |

@@ -11,6 +11,7 @@ Written by `scripts/index-journal.py`.
 | [What a node does when its network is full](../full-network.md) | A node times the queue on its link; see one design for overload | superseded |
 | [Distance and jitter are not overload](../longer-paths.md) | Discounting a level delay was removed, since a full queue that drops packets is level too | rejected |
 | [One memory budget](../memory.md) | All buffers for clients draw on one budget | current |
+| [The overload rules of 0.5.0](../overload-rules-of-0.5.0.md) | Every threshold of admission, event delay, shedding, credit and memory, as released | current |
 | [One design for overload](../overload.md) | Three queueing delays decide when events, new clients and writes wait | current |
 | [A line before an idle shard](../reopening-admission.md) | An idle shard with a line before it opens places quickly | current |
 | [Sending clients away from a node that cannot serve](../shedding.md) | A node that cannot answer promptly sends its clients elsewhere | current |

@@ -9,6 +9,7 @@ Written by `scripts/index-journal.py`.
 | [What the fixes cost](../cost-of-the-fixes.md) | Measures the sum of the fixes since `76c9deb` | current |
 | [Figures of earlier builds](../figures-of-earlier-builds.md) | The published figures before 0.4.0 | superseded |
 | [Figures of 0.4.0](../figures-of-format-4.md) | Every run of 0.4.0 beside 0.3.0 | superseded |
+| [The figures that were published with 0.5.0](../figures-published-with-0.5.0.md) | Every figure of that manual, with its build and method; most are from earlier builds | current |
 | [Full-size runs of format 4](../full-size-runs-of-format-4.md) | Full-size runs of the changes between 0.3.0 and 0.4.0 | superseded |
 | [A blip with real Go clients](../go-fleet.md) | Plays the blip with etcd's real Go client, which dials every endpoint | current |
 | [The full-size drill after the redesign](../one-machine.md) | Every run of the full-size drill after the redesign | superseded |

@@ -14,6 +14,7 @@ Written by `scripts/index-journal.py`.
 | [What a node spends on keeping its copy](../keeping-a-copy.md) | Cuts what every node spends on applying a fleet of 400,000 | current |
 | [The tree of live keys](../key-tree.md) | A copy-on-write tree, with snapshots in constant time | current |
 | [The log: one frame per sync](../log.md) | Each sync writes one checksummed frame, so a torn tail is told from damage | current |
+| [The finer rules of a node and its files in 0.5.0](../node-and-storage-rules-of-0.5.0.md) | The rarer cases of identity, checkpoints, full disks and recovery, as released | current |
 | [Deciding in order, and changing the tree on several threads](../parallel-apply.md) | One thread decides the commands, and several change the key tree | current |
 | [Where a power cut's seconds went](../power-cut.md) | Loading values gives way to the fleet that is starting | current |
 | [A bound on replay](../replay-bound.md) | Checkpoints and write credit keep replay within a limit | current |

@@ -26,4 +26,5 @@ Written by `scripts/index-journal.py`.
 | [A fleet behind starved replicas never settled, and lost live sessions (scale-1)](../starved-replicas.md) | The cause was how replicas chose and shared their sources | current |
 | [Replicas in the storm model](../storm-replicas.md) | A coarse model shows the collapse at 400,000 on one machine | current |
 | [Tests for the last open bugs that had none](../tests-for-the-last-open-bugs.md) | Six known issues each got an expected failure | current |
+| [What the test harnesses of 0.5.0 play and check](../tests-of-0.5.0.md) | A catalogue of the faults, checks and scenarios of each harness, as released | current |
 | [Ten failures that had no trace](../untraced-failures.md) | Runs ten failures again, and records what each showed | current |

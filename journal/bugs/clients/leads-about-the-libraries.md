@@ -54,7 +54,7 @@ None of these is a wrong answer of a library's.
 | A replica that a takeover leaves behind traps Go clients | The replica exited, and all of 378 later looks were right |
 | Java under a tenant's limits | Of 60 puts, 42 failed as `OUT_OF_ROOM`, and none of those was applied |
 | Java with a certificate that expires in use | It stopped leading at its next connection, and came back once the file was renewed |
-| Java behind nginx with a silent node, and Python with renewed certificates or a restore | The [specification](../../../docs/client-specification.md) plays them |
+| Java behind nginx with a silent node, and Python with renewed certificates or a restore | The [specification](../../../docs/clients.md) plays them |
 | A suspend | Fixed for [grants](grants-after-suspend-or-fork.md) and [views](../serving/age-left-out-a-suspend.md) |
 
 **Not tried.** Java's watches of claims that were in flight during a move, which cost only memory and reads. Python on replicas, across a takeover or among mixed versions. Go and Rust on replicas under the load with faults.

@@ -15,6 +15,6 @@
 
 **Cost.** A template that relied on such a name now fails, as `map(attribute='port') | max` does if an instance has no port. An `assign` that starts under a limit which is never raised waits for good.
 
-**Left.** `watch` and `discover --watch` still exit with the limit's error, as [tenants](../../../docs/tenants.md) says of a refused watch.
+**Left.** `watch` and `discover --watch` still exit with the limit's error, as [tenants](../../../docs/capacity.md#tenants) says of a refused watch.
 
 An undefined name still passes inside a list, and through `range`, `groupby`, `is true` and `is none` (`0.4/fix18-6`). No fix was tried. `tests/known-bugs/discovery/undefined_name_passes.py` shows it.

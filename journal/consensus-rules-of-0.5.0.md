@@ -1,21 +1,8 @@
-# Consensus
+# The thresholds of consensus in 0.5.0
 
-This page explains how `crates/consensus` keeps the [guarantees](guarantees.md). It assumes that you know Raft. The crate's main type, `Core`, is the state machine of one member or replica. It does no I/O and reads no clock. The [node](node.md) passes it messages, proposals and the results of disk writes, and `poll` returns what to send, write and apply.
+> Area: consensus. Status: current. Result: The finer rules for rounds, health, failover, membership and replicas, as released.
 
-The raft-rs library decides who leads and what is committed, and only the module `raft/` calls it. Tidewater has its own timers, forwarding, flow control and message encoding, so raft-rs never parses bytes from a peer.
-
-Times on this page are for the default heartbeat of 100 ms and election timeout of 1 s. `timing.rs` names each duration that follows from the election timeout, and checks the relations between them.
-
-## A write
-
-1. A node gathers its clients' writes into numbered *batches*, and sends all waiting batches to the leader in one message.
-2. The leader merges the batches of all nodes into one log entry, and adds the lease clock's advance and [the date](history.md#whose-clock). It sends the entry to its followers while it writes its own copy.
-3. Each follower syncs its log, and sends one acknowledgement for all the entries that the sync covered.
-4. The leader announces the commit, in a message of its own or with the next entry. Each node applies the entry at once, even if its own sync has not finished.
-
-Each batch is applied at most once. The node tags it with a term, and only that term's leader accepts it, in the order of the batch numbers. The leader drops duplicates. The node gives the batch a later term only after the log shows that the earlier term ended without it.
-
-If a batch has made no progress for three heartbeats, the node asks the leader whether it arrived, and sends it again only if it did not. After 7 s the node gives up, and reports whether the batch can still be applied. Pauses count towards that time. The batch carries its deadline by the leader's clock, which comes with every heartbeat, and the leader drops a batch that arrives later.
+[Consensus](../docs/internals/consensus.md) has the design and its arguments. These are the details of `25792395`.
 
 ## A read
 
@@ -23,19 +10,9 @@ Linearizable reads use Raft's ReadIndex method. A node sends the leader one requ
 
 The leader first asks only the followers that answered soonest last time, and asks the rest after 2 ms. Each round has an id that is never reused, so a duplicate or late message confirms nothing.
 
-From format 4 on, a voting follower usually saves one of those two round trips. It asks the leader for its commit index. At the same time it asks enough other followers for their term to make a majority with the leader and itself. All of them must be in the follower's term and have its version of the membership. None may be in a [run](#runs-and-the-restart-note) that the leader knows to have been displaced.
+From format 4 on, a voting follower usually saves one of those two round trips. It asks the leader for its commit index. At the same time it asks enough other followers for their term to make a majority with the leader and itself. All of them must be in the follower's term and have its version of the membership. None may be in a [run](../docs/internals/consensus.md#runs-and-the-restart-note) that the leader knows to have been displaced.
 
 The follower picks its quickest peers five times a second. If they take 2 ms longer to answer than a round through the leader would, it reads through the leader instead. A learner always reads through the leader.
-
-Every node also makes a read of its own through the leader, every second heartbeat. A node is *current* if it has applied such a read's index within the last three election timeouts, and it serves clients only while it is.
-
-## A grant
-
-Before a node tells a candidate that it holds a lock, the node checks that its state is up to date. It asks a majority, as for a read. It skips that if it has just applied a write that it proposed at most 50 ms earlier, or 150 ms or more if the write was the candidate's own.
-
-The candidate's lease must also have more time left than has passed since the node proposed its latest applied write. If it has not, the node commits an empty renewal and checks again. The lease can still be revoked while the grant is on its way.
-
-A node grants a lock or a lease, or acknowledges a renewal, only once the client's HTTP/2 flow-control windows have room for the reply. Until then, the connection's other streams may not use the last 1 KiB of its window.
 
 ## Rounds
 
@@ -48,9 +25,9 @@ A *round* is one exchange with peers that carries all the waiting writes, or all
 | Is either of those, and 32 reads or 8 KiB of writes are waiting | After 0.3 ms |
 | Was a lone write, less than 0.3 ms ago | At once, so that a lock changes hands in one commit |
 
-While entries wait to be applied on the leader, it spaces new entries by a third of that wait, up to 5 ms. While it cannot end leases as fast as they come due, it spaces them by 5 ms. That makes entries large enough for [parallel apply](apply.md).
+While entries wait to be applied on the leader, it spaces new entries by a third of that wait, up to 5 ms. While it cannot end leases as fast as they come due, it spaces them by 5 ms. That makes entries large enough for [parallel apply](../docs/internals/architecture.md#parallel-apply).
 
-Otherwise a loaded leader runs 700 to 3,000 rounds a second of each kind, however many clients there are. One message usually brings a follower both a new entry and the commit of the previous one. A voter forwards its writes at once while commits take under 1.5 ms, and otherwise every 0.3 ms. While any lease exists or authentication is on, an idle leader [logs empty entries](#the-lease-clock) to move the lease clock.
+Otherwise a loaded leader runs 700 to 3,000 rounds a second of each kind, however many clients there are. One message usually brings a follower both a new entry and the commit of the previous one. A voter forwards its writes at once while commits take under 1.5 ms, and otherwise every 0.3 ms. While any lease exists or authentication is on, an idle leader [logs empty entries](../docs/internals/consensus.md#the-lease-clock) to move the lease clock.
 
 While rounds carry three or more requests and commit within 1.5 ms, only a majority syncs each entry. The other followers are *spares*. They apply every entry at once, but sync only after 20 ms or 256 KiB, and acknowledge nothing before that sync. If an entry takes twice the usual time to commit (at least 1.5 ms and at most 3 ms), the leader asks the spares to sync. It then relies on whichever followers were quickest.
 
@@ -58,12 +35,12 @@ While rounds carry three or more requests and commit within 1.5 ms, only a major
 
 A node measures its log, its apply thread, its links to peers and its front end, which serves clients. A measurement that passes its limit is a *symptom*. A leader also finds symptoms in its followers, from their load reports and acknowledgements, and followers find symptoms in their leader. One table, in `health/table.rs`, gives the consequences of each symptom. If a node has several, the worst consequence applies.
 
-| The node | Serves | Leads | In a [change of members](#membership) | [The lease clock](#the-lease-clock) |
+| The node | Serves | Leads | In a [change of members](../docs/internals/consensus.md#membership) | [The lease clock](../docs/internals/consensus.md#the-lease-clock) |
 |---|---|---|---|---|
 | Awaits its vote, was removed, or has a history that contradicts the leader's | Nothing | | | |
 | Has applied no confirmed read for 3 s | Only serializable reads, if it knows no leader | Last choice | | Stops if most nodes are in this state |
 | Cannot get its writes to the leader | The same | | | |
-| Hears no majority, or is answered over 400 ms late while another voter is not | [Sends starting clients away](overload.md#a-node-that-cannot-serve) | | | |
+| Hears no majority, or is answered over 400 ms late while another voter is not | [Sends starting clients away](../docs/overload.md#a-node-that-cannot-serve) | | | |
 | Stays in that state while another voter does better, or has no read confirmed for 1.3 s while others do | Sends all clients away | | | |
 | Has much worse links than another voter | Sends sessions away | | | |
 | Is paused again and again, and another voter is not | Sends sessions away | Steps down, and stands late | | |
@@ -74,11 +51,11 @@ A node measures its log, its apply thread, its links to peers and its front end,
 | Has a stuck apply thread | | Transfers leadership, and stands late | Does not count | |
 | Is 1,000 entries and over a second behind | | | Is not promoted | |
 | Leads, and its log is much slower than the others' | | Transfers leadership | | |
-| Leads, and a voter in a [preferred site](datacenters.md#where-the-leader-is) is ready | | Transfers leadership | | |
+| Leads, and a voter in a [preferred site](../docs/sites.md#where-the-leader-is) is ready | | Transfers leadership | | |
 | Leads, and the links that a majority needs are late or blocked | | Steps down | | |
 | Leads, and nothing commits though a majority could go on | | Steps down | | |
 | Leads, and nothing commits or no voter serves | | | | Stops |
-| Leads, and a majority finds it gone, silent or late | | [Is replaced](#replacing-a-leader) | | |
+| Leads, and a majority finds it gone, silent or late | | [Is replaced](../docs/internals/consensus.md#replacing-a-leader) | | |
 
 A leader gives way only if a suitable successor answers. In a *transfer*, it holds up writes for at most 1 s, until the successor has the whole log. It tries that at most every 3 s. When it *steps down*, it tells the successor to stand for election at once, and does not stand itself for 3 s. Until it learns of a further commit, it then stands 1 s later than the others, and is not handed the job back.
 
@@ -134,37 +111,15 @@ If the blocked followers are a majority, the successor is one that they can elec
 
 If the link of a follower or a replica loses its writes in that way, or those that it relays, or if they reset the connection, the node is told after 2 s. It then serves no client until the lost write commits, or until a large test message gets through. It sends one twice a second. A replica also changes its source, and takes the former one only as a last choice until such a message reaches it.
 
-A member is *stuck* if it has applied nothing for 2 s while entries wait. It is also stuck if it has acknowledged nothing while more entries commit, for 1 s or for four of the leader's syncs, whichever is longer. A stuck member does not count as up in a [change of members](#membership), and is the last choice as a successor. A voter that cannot apply stands for election 1 s later than the others.
+A member is *stuck* if it has applied nothing for 2 s while entries wait. It is also stuck if it has acknowledged nothing while more entries commit, for 1 s or for four of the leader's syncs, whichever is longer. A stuck member does not count as up in a [change of members](../docs/internals/consensus.md#membership), and is the last choice as a successor. A voter that cannot apply stands for election 1 s later than the others.
 
 ## The lease clock
 
-Leases expire by a logical clock that only the log moves, so every node ends the same leases at the same entry. Each entry carries an advance of this *lease clock*. A renewal sets its lease's deadline to the clock plus the TTL and the slack. The lease expires at the first entry that takes the clock past that deadline. A leader with nothing else to log advances the clock every 50 ms, or once a second if no lease ends within a minute.
-
-The clock cannot run ahead of real time. Each advance is the time that the leader measured between two of its own entries, less 0.1%. A new leader starts measuring when it is elected, which is after every entry in its log was made. So the measured intervals that follow a renewal in the log never overlap, and all lie after that renewal. A deposed leader can neither acknowledge a renewal nor expire a lease, since neither would commit.
-
-The leader holds the clock back whenever a live client might be unable to renew. If only a few nodes are in trouble, their clients can move to others, so the time that is held for them comes out of a *budget*. Each leader's budget starts at 3 s, and refills by a quarter of the time for which the clock runs. [P7](guarantees.md#how-late-a-lease-can-expire) gives the resulting bound.
-
-| Case | The clock | From the budget |
-|---|---|---|
-| A leader has just been elected, and had served since it started | Stops for 1 s of [grace](#grace), and for as long as the election came before the timeout | Yes |
-| A node with clients has been silent for 0.3 s | Stops for 1 s of grace, or 3 s if several have | Yes |
-| A node without clients has been silent for 0.3 s | Stops for 1 s of grace | Yes, leaving 2 s |
-| A node's front end, writes or reads are 0.5 s behind | Stops while they are, or until it counts as a [slow replica](scaling.md#slow-replicas) | Yes |
-| A node cannot end leases as fast as they run out | Slows to its pace, unless it is among the slowest tenth | Yes, leaving 2 s |
-| Most nodes cannot end leases that fast | Slows to the pace of the slowest serving node outside the slowest tenth, but to no less than a third of the pace that most need | No |
-| The leader has logged the expiry of 32,768 leases and keys that it has not applied yet. Above 200,000 leases that number grows in proportion, up to four times | Stops, unless the leader is 3 s behind | No |
-| Most nodes are 2 s behind | Runs at a quarter of its speed, or of their pace. A node that has stopped serving counts so while it still applies entries, and a client has been connected to it in the last 4 s | No |
-| Most nodes' front ends are N seconds behind, as when logins wait that long | Runs at 1/N of its speed, from a quarter down to 1/64 | No |
-| Most nodes have just fallen silent, or stopped serving less than 20 s ago | Stops | No |
-| There is no leader, no voter serves, or nothing has committed for 0.5 s and one sync | Stops | No |
-
 In this table, *one sync* is the time that the leader's last sync took, up to 2 s. A write may wait for two such syncs before its node counts as behind, so disks that are slow but steady do not hold the clock. A node's *pace* is the clock speed that would keep its apply thread 90% busy. It is lower while entries wait for that thread.
 
-A node *has clients* while a client is connected, and after it has granted or renewed a lease, for that lease's TTL or a minute, whichever is shorter. The leader counts a node once that node has reported for 75 ms, or from its second burst if it runs only in shorter ones. A replica that changes its source stops counting at the former one as soon as it or the [topology](#replicas) says so, however late its old reports arrive.
+A node *has clients* while a client is connected, and after it has granted or renewed a lease, for that lease's TTL or a minute, whichever is shorter. The leader counts a node once that node has reported for 75 ms, or from its second burst if it runs only in shorter ones. A replica that changes its source stops counting at the former one as soon as it or the [topology](../docs/internals/consensus.md#replicas) says so, however late its old reports arrive.
 
-### Grace
-
-*Grace* is time for the clients of a failed node to move to another. The leader gives it by stopping the lease clock as soon as it is elected, or finds a node silent. Every lease gets it, however little time that lease has left, because the leader cannot tell a dead holder from one that renews late. So a fault also delays the end of leases that were already abandoned. A lease that is granted after the grace is not delayed.
+The slack is normally 150 ms. A node whose renewals commit slowly asks for twice the time that they take, up to 5 s. That leaves out a pause of the node or a time without a leader, unless another came in the 10 s before. Once they take 300 ms, it asks for four times that time for any lease that keeps being renewed less than 750 ms apart. The node may then answer a [repeated renewal](../docs/overload.md#repeated-renewals) without logging it, with the same promises. The slack of such a renewal is what the lease has left beyond one TTL, and is at least 150 ms.
 
 ## Limits
 
@@ -178,11 +133,11 @@ A node *has clients* while a client is connected, and after it has granted or re
 | Committed entries in memory | 32 MiB | Older ones are read from disk, off the consensus thread. |
 | Members, learners included | 32 | The addition is refused. |
 
-If a peer needs entries that have been trimmed from the log, it is told so, and fetches a snapshot itself. With `--site` it first asks a node in its own site, and waits up to 1.2 s for the [topology](#replicas) to show one. After three requests to its leader or source, it sends every second request to one of the voters.
+If a peer needs entries that have been trimmed from the log, it is told so, and fetches a snapshot itself. With `--site` it first asks a node in its own site, and waits up to 1.2 s for the [topology](../docs/internals/consensus.md#replicas) to show one. After three requests to its leader or source, it sends every second request to one of the voters.
 
 ## Membership
 
-A node's Raft id is not its member id. It is an *incarnation*, which names one log of one member, so a member that loses its log returns with a new one ([rule 1](#old-and-empty-disks)). Operators and clients see only member ids. The leader makes these changes by itself:
+A node's Raft id is not its member id. It is an *incarnation*, which names one log of one member, so a member that loses its log returns with a new one ([rule 1](../docs/internals/consensus.md#old-and-empty-disks)). Operators and clients see only member ids. The leader makes these changes by itself:
 
 | When | The leader |
 |---|---|
@@ -197,48 +152,14 @@ An operator may send a change of members to any node. The leader checks the chan
 
 - an id or peer URL that is in use;
 - the promotion of a learner that is over 1,000 entries and over a second behind;
-- any change after which fewer than a majority of the voters would be up and recovered, apart from adding a second voter. A voter counts as up only if it is not [stuck](#a-leader-whose-work-stands-still), and syncs an entry that was logged after the request. Writes wait during this check: three heartbeats for a silent voter, and an election timeout or four syncs for one that answers;
+- any change after which fewer than a majority of the voters would be up and recovered, apart from adding a second voter. A voter counts as up only if it is not [stuck](../docs/internals/consensus.md#a-leader-whose-work-stands-still), and syncs an entry that was logged after the request. Writes wait during this check: three heartbeats for a silent voter, and an election timeout or four syncs for one that answers;
 - the removal of the leader, unless another voter hears a majority without it.
 
 The leader of two voters syncs the promotion of a third before it sends it. So the other voter knows that it is committed once it has synced it, and goes on with the third if the leader is lost.
 
 A leader that removes itself hands over its leadership. A removal or a promotion is acknowledged once a majority of the new voters has recorded on disk that it committed. A removed member stops only then, or after any later change, so leave it running until it stops. One that was away learns of its removal from any peer. A learner that the leader promotes by itself serves clients once it has recorded on disk that its promotion committed.
 
-## Old and empty disks
-
-Raft is safe only if a voter remembers its entries, votes and terms. A wiped or rolled-back disk breaks that assumption. Seven rules restore it, and so keep [P9](guarantees.md#p9-old-and-empty-disks).
-
-1. **A Raft id names a log.** This *incarnation* is a random number that is stored with the log. A log gets a new one if it is empty, cut short by damage, restored, imported or copied. A copy is recognised by its inode's number, and its birth time or else its generation. A damaged entry whose index and term are known is fetched from a peer instead, and the log keeps its id. The member id is only a label.
-2. **An incarnation gets its vote only through committed changes of membership.** The leader admits it as a learner, lets it catch up, retires the old incarnation, and then promotes the new one. It does so only if the member's peer URL leads to the new incarnation and the old one is silent. A retired process stops, and keeps its folder.
-3. **A cluster is founded once, by all its founders.** Each founder syncs at most one record, which lists the founders' incarnations and a random number, the *lineage*. It starts only when all founders report the same record. Any other empty node saves nothing until it finds a cluster with a leader.
-4. **The lineage marks everything:** both folders, every peer connection, lease ids and login tokens. A node refuses to start on folders that disagree. A node whose lineage differs from a majority's serves no client, and stops if that majority lists it as a member.
-5. **Nothing is erased before its replacement is durable.** A node that lacks only its checkpoint keeps its log and its vote. It may stand for election once it has fetched a snapshot from any peer.
-6. **A node whose committed entries differ from the leader's stops** before it answers any client. A node whose state differs from a majority's stops when hashes are next compared, which is every 6 s. Either marks its folder so that it stays stopped, and a backup can still be made from that folder.
-7. **Every start begins with a [survey](#the-survey) of the other voters,** because a disk that was rolled back *silently*, as by a block snapshot, looks healthy.
-
-By rule 1, a voter never forgets anything: Raft sees a lost disk as a voter that crashed for good, and a second process on a copy as an unknown node. By rule 2, voters change one at a time, so Raft's proof of safety applies. Any number of wipes and copies therefore costs only availability, as long as rule 1 can be kept. [The limit](guarantees.md#the-limit) lists where it cannot: a clone of a machine with its memory, and copies on a majority that the operator has accepted. By rule 3, a second cluster can be founded only if every founder has a new folder, and by rule 4 it shares nothing with the first.
-
-### The survey
-
-A starting node takes no part in Raft until enough other voters have told it their terms and last entries. The most up-to-date log position among those answers is the node's *floor*. The node then votes only in later terms, and only for candidates whose logs reach its floor. Once its own synced log reaches the floor, the node is *sound*, and may stand for election. With five voters, any of these sets of answers is enough:
-
-| Answers | Usual wait |
-|---|---|
-| All four, and any learner that may have been promoted | One round trip |
-| Three, one of them the leader of the highest term | One round trip |
-| Three that it has *fenced*, by moving them to a later term. A voter refuses that while it hears a leader | 0.3 s |
-| Two, if its log has all that its [restart note](#runs-and-the-restart-note) records. From format 4 on, it then needs no floor | One round trip with a leader, and 0.3 s without |
-| Two that it has fenced, if the operator has vouched for its disk. It logs a warning | 0.3 s, or 3 s with `--trust-disk` |
-
-That table assumes that no log is known to be old. The rule behind it is: **every majority that may have committed a write must include an intact log that has answered.** The asker's own log is one of those that answer.
-
-| A log that is | Counts as intact |
-|---|---|
-| Sound | Yes |
-| Still in its own survey | All but one of them, since one disk may be silently old. A sole voter's does count |
-| A copy, or older than its restart note, its data folder or a peer has seen it | No |
-
-So five voters need three intact logs. Four rebooted voters have those, unless one of them is known to be old. A node whose log is a copy or was rolled back cannot be vouched for, but passes if every voter answers and the operator [accepts a loss](runbook.md#a-wait-after-a-power-cut).
+## The survey and runs
 
 During a change of members, the rule must also hold for each set of voters that may be or have been in force:
 
@@ -263,27 +184,13 @@ Runs also keep a clone and its original from both voting. Before a peer answers 
 
 A node that hears of a later run of its own log repeats its survey, and the operator can then vouch for it only with `vouch --despite-later-run`. But a run with the same number as one that witnesses have passed can never have taken part, so the node then needs only a majority. The rule also covers an old note that was left on one machine while the volume ran on another. A log whose disk was detached begins a new run, even if no peer knows of a later one.
 
-A release before 0.4.0 leaves the note in place, erases the log's run number, and records no peer's run. Three rules make that safe in a mixed cluster:
-
-- A peer that gets a survey without a run records that member's last run as ended.
-- A node whose log has no run number does not take a higher number as a sign of a rollback, until it has caught up.
-- Until the cluster reaches format 4, a restart note counts only as much as an operator's vouching: the node needs just a majority, but keeps a floor.
-
-## Telling histories apart
-
-Two logs can have the same terms and indexes but different entries, if a majority was rolled back and then wrote on. To detect that, each leader's first entry carries a random number, and checkpoints keep the last 256 of them. Messages that carry entries, pre-votes and offers of a snapshot include these numbers.
-
-A node confirms no read until the entries of its leader or source have matched its own committed entries. If they contradict them, the node accepts no more entries, and it stops once that leader has had a read confirmed.
-
-The first entry of a new cluster also carries the seed of the cluster's signing secret.
-
 ## Replicas
 
 A replica is not a member, and no commit waits for it. It copies committed entries from one *source*, which is a follower or another replica. Its batches, reads and load reports travel to the leader along the same path, and each node on the path merges them with its own. The leader exchanges messages only with members. So a replica adds little to the leader's work: its listing, and about 30 bytes in the log for each batch.
 
 Twice a second, each node sends a *listing* towards the leader. It gives the node's URLs, source and sessions, and whether it serves or is slow. The leader combines the listings into the *topology*, and sends that back to every node. While a node with clients is silent, it also sends one within a heartbeat of hearing that a replica has changed its source. The topology holds at most 1,024 nodes, and drops a node after 1.5 s of silence. It is not written to the log. Without a leader, each node keeps the last topology that it received.
 
-In the topology, the leader assigns a source, or *place*, to each replica that lists a majority of the voters. It arranges replicas in tiers, with four under each member and two under each replica, and fills each tier evenly before it begins the next. Each [site](datacenters.md#traffic-between-sites) has its own tiers. Replicas keep their places where they can. A free place goes first to a replica that has lost its source, and then to one that feeds no other. A new leader waits a second for listings, and starts from the places that its predecessor assigned.
+In the topology, the leader assigns a source, or *place*, to each replica that lists a majority of the voters. It arranges replicas in tiers, with four under each member and two under each replica, and fills each tier evenly before it begins the next. Each [site](../docs/sites.md#traffic-between-sites) has its own tiers. Replicas keep their places where they can. A free place goes first to a replica that has lost its source, and then to one that feeds no other. A new leader waits a second for listings, and starts from the places that its predecessor assigned.
 
 A replica that feeds others is a *relay*. Each replica lists how long its own network queue and pauses have held messages up, at worst over the last 10 to 20 s. One with a delay of 30 ms or more changes places with a replica in a later tier that feeds nobody and has under half that delay. A relay counts as 500 ms slower if a replica has left it for being slow, and has kept up since.
 
@@ -300,4 +207,4 @@ A replica also looks for another source, other than the leader, if its source is
 
 A node that already feeds four replicas accepts a move by others only five times a second, and only while its network queue is under 10 ms. With a longer queue it accepts one replica every 2 s that has stopped serving in its place, while most others serve and all that it feeds acknowledge entries within 0.3 s. One that has stopped serving elsewhere must first have asked for 8 s, in which no fewer came to lag at its source. A replica whose source has failed comes without asking. If the queue is longer and most of the node's own four take 0.3 s to acknowledge entries, it feeds only those until they have caught up. The others then return to relays as those become ready. A new feed may have 128 KiB in flight, which grows by what is acknowledged, up to 8 MiB.
 
-A *load report* tells the leader how many nodes need the lease clock at each speed, so its size does not grow with the number of replicas. A node sends one every heartbeat, or after 10 ms if it has changed. A slow or dead replica delays expiry only within [the same bound](guarantees.md#how-late-a-lease-can-expire) as a member does.
+A *load report* tells the leader how many nodes need the lease clock at each speed, so its size does not grow with the number of replicas. A node sends one every heartbeat, or after 10 ms if it has changed. A slow or dead replica delays expiry only within [the same bound](../docs/guarantees.md#how-late-a-lease-can-expire) as a member does.
