@@ -40,9 +40,9 @@ expect() {
 
 rust_project() {
   cargo init --quiet --vcs none --name example
-  block client rust >src/main.rs
+  block rust rust >src/main.rs
   sed -i '/^\[dependencies\]/d' Cargo.toml
-  block client toml | sed "s|^tidewater-client = .*|tidewater-client = $1|" >>Cargo.toml
+  block rust toml | sed "s|^tidewater-client = .*|tidewater-client = $1|" >>Cargo.toml
 }
 
 rust_from_git() {

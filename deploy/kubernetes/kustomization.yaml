@@ -1,4 +1,4 @@
-# See docs/containers.md.
+# See docs/deploying.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: tidewater

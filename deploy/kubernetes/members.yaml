@@ -3,7 +3,7 @@ kind: StatefulSet
 metadata:
   name: tidewater
 spec:
-  # Scaling this changes no membership: see docs/containers.md.
+  # Scaling this changes no membership: see docs/deploying.md.
   replicas: 5
   serviceName: members
   # A cluster is founded only by all of its members, and no member is ready without a majority.
@@ -69,7 +69,7 @@ spec:
                 fieldRef: {fieldPath: metadata.name}
           envFrom:
             - configMapRef: {name: tidewater}
-            # It exists only while the cluster is being founded: see docs/containers.md.
+            # It exists only while the cluster is being founded: see docs/deploying.md.
             - configMapRef: {name: tidewater-first-start, optional: true}
           ports:
             - {name: client, containerPort: 2379}

@@ -1,4 +1,4 @@
-# Traefik in front of Tidewater: the dynamic half. See docs/proxies.md.
+# Traefik in front of Tidewater: the dynamic half. See docs/deploying.md.
 #
 # TLS passes through to the nodes. An HTTP router would not tell a silent client that its stream had
 # ended, so a watch would stop for good when its node restarted.

@@ -1,4 +1,4 @@
-# Traefik in front of Tidewater: the static half. See docs/proxies.md.
+# Traefik in front of Tidewater: the static half. See docs/deploying.md.
 global:
   checkNewVersion: false
   sendAnonymousUsage: false

@@ -1,5 +1,5 @@
 //! A whole service: it registers, follows its peers and, while it leads, writes to a database that
-//! refuses any earlier leader. SIGTERM stops it in order. docs/client.md has its settings and tables.
+//! refuses any earlier leader. SIGTERM stops it in order. docs/rust.md has its settings and tables.
 
 use std::{env::var, error::Error, time::Duration};
 

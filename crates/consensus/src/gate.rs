@@ -16,7 +16,7 @@
 //!
 //! The fence is for acknowledgements sent before the rollback. A leader that was not asked may
 //! still count one, and complete its majority with a node that has already answered. Nodes in a
-//! later term no longer acknowledge that leader. `docs/consensus.md` has the whole argument.
+//! later term no longer acknowledge that leader. `docs/internals/consensus.md` has the whole argument.
 //!
 //! The log that sets the floor may be that of a node which cannot be elected. So if no leader comes,
 //! the floor leaves out what the answers prove that nobody can have been promised: see [`claim_of`].

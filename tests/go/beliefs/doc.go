@@ -1,4 +1,4 @@
-// Package beliefs plays the specification of a client, docs/client-specification.md, against the
+// Package beliefs plays the specification of a client, docs/clients.md, against the
 // Rust, Go, Java and Python clients, as real processes on real nodes. The tests are behind the build
 // tag "thirdparty", and `tests/compat/run beliefs` installs what they need.
 //

@@ -333,7 +333,7 @@ async fn the_documented_monitor_sees_the_fleet_and_changes_nothing() {
         command.current_dir(cluster.dir());
         command
     };
-    let documented = include_str!("../../../../docs/fleet.md").lines();
+    let documented = include_str!("../../../../docs/monitoring.md").lines();
     let documented = documented
         .filter_map(|line| line.strip_prefix("tidewater "))
         .filter(|line| line.starts_with("role ") || line.starts_with("user "));

@@ -225,7 +225,7 @@ async fn no_file_shows_half_of_a_transaction() {
 #[tokio::test]
 async fn haproxy_checks_the_documented_template_and_a_bad_value_replaces_nothing() {
     let cluster = TestCluster::start(1).await;
-    let (_, page) = include_str!("../../../../docs/render.md")
+    let (_, page) = include_str!("../../../../docs/discovery.md")
         .split_once("```jinja\n")
         .unwrap();
     write(&cluster, "in", page.split_once("```").unwrap().0);

@@ -11,7 +11,7 @@
 //	gofleet sample -pid PID -metrics URL > node.jsonl                 on each node's machine
 //	gofleet report *.json
 //
-// docs/go-fleet.md has the workloads, figures and checks.
+// docs/internals/benchmarks.md has the workloads, figures and checks.
 package main
 
 import (

@@ -1,4 +1,4 @@
-//! HAProxy and Prometheus, configured as docs/resolver.md says.
+//! HAProxy and Prometheus, configured as docs/discovery.md says.
 
 use std::{
     collections::BTreeSet,
