@@ -1,5 +1,7 @@
 # Resuming a compacted view
 
+> Area: clients. Status: current. Result: One transaction reads the changed entries and the bare keys of the rest.
+
 **Problem.** A view whose position had been compacted listed its whole range again. When a slow network healed, such lists were half of all bytes, just when links were fullest.
 
 | Option | Cost for a service of 50, whose list is 13.5 KB | Verdict |

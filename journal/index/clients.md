@@ -12,6 +12,7 @@ Written by `scripts/index-journal.py`.
 | [The Go module](../go-module.md) | `Join` takes three round trips on one connection, in place of 27 on five | current |
 | [The Java client](../java-client.md) | A library with one connection and one thread replaces the recipes | current |
 | [A Python package in place of the recipes](../python-package.md) | A typed package for blocking code and asyncio replaces the recipes | current |
+| [Resuming a compacted view](../resuming-views.md) | One transaction reads the changed entries and the bare keys of the rest | current |
 | [`join` in the Rust client](../rust-join.md) | One call starts an instance, and all its watches share a stream | current |
 | [Shared names in Go, Java and Python, and their check under faults](../sharing-libraries.md) | Permits and partitions reuse each library's grants and fences | current |
 | [Clients that leave a silent node](../silent-nodes.md) | A client knocks on a silent node, and moves if only another answers | current |

@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [Java and Python wrote into a cluster that had taken over an old address](a-stranger-at-an-old-address.md) | Each new connection to a name checks the cluster's id | current |
 | [Hundreds of busy partitions starved a blocking Python client](busy-partitions-starved-python.md) | A partition's `is_held()`, which work calls before each step, asks the client's thread for a sign of life five times a second | current |
 | [Clients dialled the wrong nodes while their time ran out (clients-62, clients-66)](clients-dialled-the-wrong-nodes.md) | A node that was left for not serving is tried after the others | current |
 | [Go and Python clients lost sessions, or were stuck, beside healthy nodes](clients-stuck-beside-healthy-nodes.md) | Left nodes and failed dials count, so clients turn to other endpoints | current |
@@ -49,4 +50,5 @@ Written by `scripts/index-journal.py`.
 | [A view lacked changes after a moment of low memory, and said that it was current](view-skips-a-change-when-memory-is-short.md) | A delivery that throws puts the watch's revision back, so the changes come again | current |
 | [Instances mistook whose key it was](whose-key-it-is.md) | Only a restore lets an instance take back a key with its value | current |
 | [Work ended for good after a passing fault](work-ended-after-a-passing-fault.md) | A failed login is repeated once one has worked, among other fixes | current |
+| [Python's `assign` returned cleanly after its work had failed](work-that-failed-unheard.md) | The first failure is raised, whatever ended the work | current |
 | [A write was applied twice behind HAProxy](write-repeated-behind-haproxy.md) | The file uses `mode tcp`, which protects every client | current |

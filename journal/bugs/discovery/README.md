@@ -12,6 +12,7 @@ Written by `scripts/index-journal.py`.
 | [One GET ended the resolver](duration-that-panicked.md) | All of them use `tidewater_host::parse_duration` | current |
 | [After a takeover, `fleet` said that all were back](fleet-after-a-takeover.md) | A growth of more than the time that has passed is no standstill, and is not counted | current |
 | [`fleet` misread blocked elections, and showed false outages](fleet-misread-elections-and-nodes.md) | Blocked elections and crashes are told apart; accidental clean stops are not | current |
+| [A hold that began before a cut ended as the cut healed](hold-ended-as-a-cut-healed.md) | A preserved list gets its full time again when the store returns | current |
 | [A resolver's restart dropped held instances after a compaction or an upgrade](holds-across-a-compaction.md) | An instance from the state file does not count as an arrival | current |
 | [The new rule for holds emptied a list, ended a hold and froze a file](holds-after-the-new-rule.md) | Without records, every deletion counts as vanishing | current |
 | [Lists mixed revisions, and holds and baselines counted the wrong instances](holds-and-baselines.md) | There were three rules for who is missing, and now there is one: `resolver/src/succession.rs`, a pure function of arrivals and departures | current |

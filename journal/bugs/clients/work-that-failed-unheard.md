@@ -1,6 +1,8 @@
 # Python's `assign` returned cleanly after its work had failed
 
-These were left open by [the last fixes](bug-pythons-ends-of-work.md) of `lead` and `assign`.
+> Area: clients. Status: current. Result: The first failure is raised, whatever ended the work.
+
+These were left open by [the last fixes](pythons-ends-of-work.md) of `lead` and `assign`.
 
 | How it showed | Cause | Fix | Test in `test_recovery.py` |
 |---|---|---|---|

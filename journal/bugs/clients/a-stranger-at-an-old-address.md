@@ -1,8 +1,10 @@
 # Java and Python wrote into a cluster that had taken over an old address
 
+> Area: clients. Status: current. Result: Each new connection to a name checks the cluster's id.
+
 **The problem** (0.4/fix15-1). A name once had an address that has since passed to another cluster. When the client's node failed,
 it dialled that address, and read, wrote and registered there. Python needed a name server that was down or slow. Java needed none,
-since the JVM keeps each answer for 30 s. Two [earlier fixes](bug-redial-without-a-look-up.md) made a dial wait for a look-up, which only narrowed the window.
+since the JVM keeps each answer for 30 s. Two [earlier fixes](redial-without-a-look-up.md) made a dial wait for a look-up, which only narrowed the window.
 
 **The rule.** A new connection to an address of a name asks for the member list, and compares the cluster's id with that of the last answer.
 Another cluster is entered only if its generation is of the client's line, or if a look-up that began after the meeting still gives the address.

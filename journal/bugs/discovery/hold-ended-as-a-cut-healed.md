@@ -1,6 +1,8 @@
 # A hold that began before a cut ended as the cut healed
 
-**Found by** the check of [an earlier fix](bug-cut-emptied-a-list.md), which left this case (0.4/fix18-1).
+> Area: discovery. Status: current. Result: A preserved list gets its full time again when the store returns.
+
+**Found by** the check of [an earlier fix](cut-emptied-a-list.md), which left this case (0.4/fix18-1).
 
 **How it showed.** A site's instances vanished, and its resolver or `render --watch` then lost the store too, for longer than `--hold`. Half a second after the store answered again the list was empty, though the instances were about to register.
 
