@@ -50,7 +50,7 @@
               <target>
                 <copy todir="${project.build.directory}/proto">
                   <fileset dir="${project.basedir}/../../crates/wire/proto"
-                      includes="access.proto auth.proto header.proto kv.proto lease.proto mvcc.proto sharing.proto watch.proto"/>
+                      includes="access.proto auth.proto cluster.proto header.proto kv.proto lease.proto maintenance.proto mvcc.proto sharing.proto watch.proto"/>
                   <filterchain>
                     <replaceregex pattern="^(package .*)"
                         replace="\1 option java_package = 'tidewater.wire'; option java_multiple_files = true;"/>

@@ -12,6 +12,8 @@ from .errors import Rejected
 
 # More leases than a cluster grants while one of them lives.
 SIBLINGS_WITHIN = 1 << 40
+# The bits of a lease's id that a restore or a takeover keeps.
+KEPT_BITS = (1 << 20) - 1
 # Work must stop in the rest of a TTL.
 SAFE_SHARE = 0.8
 
@@ -69,6 +71,10 @@ class Lease:
             leased_by(key, self.id - SIBLINGS_WITHIN) | {"result": "GREATER"},
             leased_by(key, min(self.id + SIBLINGS_WITHIN, 2**63 - 1)) | {"result": "LESS"},
         ]
+
+    def is_renamed_to(self, other: int) -> bool:
+        """One other lease in a million passes too."""
+        return other != 0 and (other ^ self.id) & KEPT_BITS == 0
 
     def end(self) -> None:
         self._stop()

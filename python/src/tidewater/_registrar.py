@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping
+from contextlib import suppress
 from enum import Enum
 
 from ._claim import Claim
@@ -58,8 +59,8 @@ class Registrar:
         self._keys = dict(keys)
         self._roll: Roll | None = None
         self._sightings: list[Sighting] = []
-        # The keys that were the session's at the last look, each with its cluster's id.
-        self._owned: dict[str, str] = {}
+        # The keys that were the session's at the last look, each with the lease that it was under.
+        self._owned: dict[str, Lease] = {}
         self._keeping: asyncio.Task[None] | None = None
         self._putting: asyncio.Task[list[Answer]] | None = None
         self._has_deregistered = False
@@ -169,17 +170,27 @@ class Registrar:
 
     async def _delete_leftovers(self) -> None:
         """Deletes the keys that a restore or a takeover has moved to another lease."""
-        deletions = []
+        alike = []
         for response, origin in await self.store.transact([get_op(key) for key in self._owned]):
             kv = key_in(response)
             if kv and kv.value == self._keys[kv.key] and self._is_restored(kv.key, origin):
-                deletions.append(
-                    if_op([not_put_since(kv.key, kv.mod_revision)], [delete_op(kv.key)])
-                )
-        await self.store.transact(deletions)
+                alike.append(kv)
+        own = [kv for kv in alike if self._owned[kv.key].is_renamed_to(kv.lease)]
+        # A backup may have an earlier run's key. During the hold, it cannot be a newer one's.
+        if own != alike and await self._are_grants_held():
+            own = alike
+        await self.store.transact(
+            [if_op([not_put_since(kv.key, kv.mod_revision)], [delete_op(kv.key)]) for kv in own]
+        )
+
+    async def _are_grants_held(self) -> bool:
+        with suppress(Rejected):
+            status, _ = await self.store.call("maintenance/status", {})
+            return int(status.get("node", {}).get("grants_held_seconds", 0)) > 0
+        return False
 
     def _is_restored(self, key: str, origin: Origin) -> bool:
-        return self._owned.get(key, origin.cluster) != origin.cluster
+        return key in self._owned and self._owned[key].granted.cluster != origin.cluster
 
     def _deletions(self, lease: Lease) -> list[Json]:
         return [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
@@ -231,6 +242,6 @@ class Registrar:
         if lease.has_ended:
             return
         own = [each.kv.key for each in self._sightings if each.kv.lease == lease.id]
-        self._owned = dict.fromkeys(own, lease.granted.cluster)
+        self._owned = dict.fromkeys(own, lease)
         if theirs := [each.kv.key for each in self._sightings if each.kv.lease != lease.id]:
             log.warning("another instance has %s", theirs)

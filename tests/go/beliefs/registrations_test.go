@@ -4,13 +4,23 @@ package beliefs
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/tests/internal/cluster"
 )
+
+// These clients still delete any key with their value when they leave a restored cluster.
+var deletesByValue = []client{
+	"rust",
+
+	"go",
+}
 
 // leaseOf is 0 for a key that is absent.
 func (s *memberSite) leaseOf(key string) clientv3.LeaseID {
@@ -35,17 +45,25 @@ func registered(t *testing.T, member client) *memberSite {
 	return s
 }
 
-// restore leads the gate to a restored cluster, which grants no lease until the gate lets it.
-func (s *memberSite) restore() {
-	s.front.set("grant", unanswered)
-	successor, err := s.StartSuccessor(s.ctx)
+func (s *memberSite) succeed(flags ...string) *cluster.Node {
+	successor, err := s.StartSuccessor(s.ctx, flags...)
 	require.NoError(s.t, err)
+	return successor
+}
+
+func (s *memberSite) giveWayTo(successor *cluster.Node) {
 	s.front.leadTo(successor)
 	s.Nodes()[0].Kill()
 	s.admin = s.dial(successor.ClientURL)
-	// A long hold would keep the key in the same way, under an id that the cluster has not picked.
-	const inherited = 1
-	_, err = pb.NewLeaseClient(s.admin.ActiveConnection()).LeaseGrant(s.ctx, &pb.LeaseGrantRequest{ID: inherited, TTL: 600})
+}
+
+// restore leads the gate to a restored cluster, which grants no lease until the gate lets it.
+func (s *memberSite) restore() {
+	s.front.set("grant", unanswered)
+	// A long hold would keep the key in the same way, under an id that has only the low bits of its own.
+	inherited := 1<<21 | s.leaseOf("instance")&(1<<20-1)
+	s.giveWayTo(s.succeed())
+	_, err := pb.NewLeaseClient(s.admin.ActiveConnection()).LeaseGrant(s.ctx, &pb.LeaseGrantRequest{ID: int64(inherited), TTL: 600})
 	require.NoError(s.t, err)
 	s.do(clientv3.OpPut("instance", "member", clientv3.WithLease(inherited)))
 }
@@ -105,17 +123,37 @@ func TestRuleOfRegistrations(t *testing.T) {
 	})
 	scenario(t, "newer instance beside a kept session", func(t *testing.T, member client) {
 		s := registered(t, member)
-		successor, err := s.StartSuccessor(s.ctx, "--keep-lease-ids")
-		require.NoError(t, err)
-		s.front.leadTo(successor)
-		s.Nodes()[0].Kill()
-		s.admin = s.dial(successor.ClientURL)
+		s.giveWayTo(s.succeed("--keep-lease-ids"))
 		s.untilMore("keepalive", 4)
 		revocations, newer := s.front.count("revoke"), s.putAsNewer()
 		s.untilMore("keepalive", 3)
 		require.Equal(t, revocations, s.front.count("revoke"), "it gave up its session")
 		require.Equal(t, "done", s.member.ask("leave"))
 		require.Equal(t, newer, s.leaseOf("instance"))
+	})
+	scenario(t, "leaving beside a newer instance after a restore", func(t *testing.T, member client) {
+		if slices.Contains(deletesByValue, member) {
+			t.Skip("it goes by the value alone")
+		}
+		s := registered(t, member)
+		s.restore()
+		newer := s.putAsNewer()
+		s.untilDone("get")
+		require.Equal(t, "done", s.member.ask("leave"))
+		require.Equal(t, newer, s.leaseOf("instance"))
+	})
+	scenario(t, "leaving during the hold of an older backup", func(t *testing.T, member client) {
+		s := member.site(t)
+		// The backup has the key of an earlier run.
+		s.putAsNewer()
+		successor := s.succeed("--hold-grants=10m")
+		s.join("KEY=instance")
+		s.state()
+		s.giveWayTo(successor)
+		require.NotZero(t, s.leaseOf("instance"))
+		s.untilDone("get")
+		require.Equal(t, "done", s.member.ask("leave"))
+		require.Zero(t, s.leaseOf("instance"))
 	})
 	scenario(t, "leaving after a restore", func(t *testing.T, member client) {
 		s := registered(t, member)

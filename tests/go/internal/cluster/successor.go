@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 var restoredCluster = regexp.MustCompile(`in cluster (\w+)`)
@@ -23,10 +24,13 @@ func (c *Cluster) StartSuccessor(ctx context.Context, restoreFlags ...string) (*
 	if err := first.Stop(ctx); err != nil {
 		return nil, err
 	}
+	if !strings.Contains(strings.Join(restoreFlags, " "), "--hold-grants") {
+		restoreFlags = append(restoreFlags, "--hold-grants=0s")
+	}
 	var output []byte
 	for _, arguments := range [][]string{
 		{"backup", backup, "--from-data-dir=" + first.DataDir},
-		slices.Concat([]string{"restore", backup, "--no-rehearsal", "--hold-grants=0s"}, restoreFlags, successor.Flags),
+		slices.Concat([]string{"restore", backup, "--no-rehearsal"}, restoreFlags, successor.Flags),
 	} {
 		if output, err = exec.CommandContext(ctx, os.Getenv(BinaryEnv), arguments...).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%s: %w: %s", arguments[0], err, output)

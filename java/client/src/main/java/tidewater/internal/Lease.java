@@ -32,6 +32,8 @@ public final class Lease {
   private static final int MOST_LONG_POLLS = 64;
   /** More leases than a cluster grants while one of them lives. */
   private static final long SIBLINGS_WITHIN = 1L << 40;
+  /** The bits of a lease's id that a restore or a takeover keeps. */
+  private static final long KEPT_BITS = (1L << 20) - 1;
 
   public final long id;
   public final long ttl;
@@ -176,6 +178,11 @@ public final class Lease {
   boolean isSiblingOf(KeyValue kv) {
     long distance = kv.getLease() - id;
     return -SIBLINGS_WITHIN < distance && distance < SIBLINGS_WITHIN;
+  }
+
+  /** Whether the key is under this lease or what a restore has made of it, to one in a million. */
+  boolean hasPassedOn(KeyValue kv) {
+    return kv.getLease() != 0 && ((kv.getLease() ^ id) & KEPT_BITS) == 0;
   }
 
   /** For operations that are safe to repeat, and name no other lease. */

@@ -63,6 +63,10 @@ final class Listing {
     return left(kv, next.cluster()) && (lease.owns(kv) || !next.isSiblingOf(kv));
   }
 
+  boolean isCertainlyLeft(KeyValue kv) {
+    return lease.hasPassedOn(kv);
+  }
+
   Stray asStray() {
     return new Stray(key, seen, isPutting || hasLooseCopy ? value : null);
   }

@@ -14,9 +14,10 @@ import tidewater.wire.LeaseGrantResponse;
 import tidewater.wire.LeaseKeepAliveRequest;
 import tidewater.wire.LeaseKeepAliveResponse;
 import tidewater.wire.LeaseRevokeRequest;
-import tidewater.wire.LeaseRevokeResponse;
+import tidewater.wire.MemberListResponse;
 import tidewater.wire.RangeRequest;
 import tidewater.wire.RangeResponse;
+import tidewater.wire.StatusResponse;
 import tidewater.wire.TurnRequest;
 import tidewater.wire.TurnResponse;
 import tidewater.wire.TxnRequest;
@@ -49,10 +50,12 @@ public final class Methods {
   static final MethodDescriptor<AuthenticateRequest, AuthenticateResponse> LOG_IN =
       unary("etcdserverpb.Auth/Authenticate", AuthenticateRequest.getDefaultInstance(),
           AuthenticateResponse.getDefaultInstance());
-  /** Only the header of the list is read, as that of a reply which has nothing else. */
-  static final MethodDescriptor<Empty, LeaseRevokeResponse> CLUSTER =
+  static final MethodDescriptor<Empty, MemberListResponse> CLUSTER =
       unary("etcdserverpb.Cluster/MemberList", Empty.getDefaultInstance(),
-          LeaseRevokeResponse.getDefaultInstance());
+          MemberListResponse.getDefaultInstance());
+  static final MethodDescriptor<Empty, StatusResponse> STATUS =
+      unary("etcdserverpb.Maintenance/Status", Empty.getDefaultInstance(),
+          StatusResponse.getDefaultInstance());
   static final MethodDescriptor<Empty, Empty> PROBE =
       unary("grpc.health.v1.Health/Check", Empty.getDefaultInstance(), Empty.getDefaultInstance());
   static final MethodDescriptor<WatchRequest, WatchResponse> WATCH =

@@ -1,6 +1,7 @@
 package tidewater.internal;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import tidewater.Registration;
 import tidewater.TidewaterException;
 import tidewater.wire.KeyValue;
 import tidewater.wire.RequestOp;
+import tidewater.wire.StatusResponse;
 
 /** Keeps an instance's lease and keys, and takes another lease if one is lost. */
 public final class Registrar {
@@ -139,20 +141,35 @@ public final class Registrar {
       Loop.LOG.warning("cannot make sure that the keys are gone: " + cause.getMessage());
       removed.complete(null);
     };
-    Consumer<List<Batch.Result>> delete = results -> {
-      var deletions = new ArrayList<RequestOp>();
-      for (var result : results) {
-        var kv = Ops.keyIn(result.response());
-        if (isLeftover(kv, result.from().cluster())) {
-          var isAsRead = Ops.changedAt(kv.getKey(), kv.getModRevision());
-          deletions.add(Ops.when(isAsRead, List.of(Ops.delete(kv.getKey()))));
-        }
-      }
+    Consumer<List<KeyValue>> delete = kvs -> {
+      var deletions = kvs.stream().map(Registrar::deletionIfUnchanged).toList();
       new Batch(router, router.loop.root, deletions).start(done -> removed.complete(null), failed);
     };
     var reads = settled.keySet().stream().map(Ops::get).toList();
-    new Batch(router, router.loop.root, reads).start(delete, failed);
+    new Batch(router, router.loop.root, reads).start(found -> pickOwn(found, delete), failed);
     return removed;
+  }
+
+  /** A backup may have an earlier run's key. During the hold, it cannot be a newer instance's. */
+  private void pickOwn(List<Batch.Result> results, Consumer<List<KeyValue>> onOwn) {
+    var alike = results.stream()
+                    .filter(one -> isLeftover(Ops.keyIn(one.response()), one.from().cluster()))
+                    .map(one -> Ops.keyIn(one.response()))
+                    .toList();
+    var own = alike.stream().filter(kv -> settled.get(kv.getKey()).isCertainlyLeft(kv)).toList();
+    if (own.size() == alike.size()) {
+      onOwn.accept(own);
+      return;
+    }
+    Consumer<Call.Answer<StatusResponse>> decide =
+        status -> onOwn.accept(status.reply().getNode().getGrantsHeldSeconds() > 0 ? alike : own);
+    new Call<>(router, router.loop.root, Methods.STATUS, Empty.getDefaultInstance())
+        .start(decide, rejection -> onOwn.accept(own));
+  }
+
+  private static RequestOp deletionIfUnchanged(KeyValue kv) {
+    return Ops.when(
+        Ops.changedAt(kv.getKey(), kv.getModRevision()), List.of(Ops.delete(kv.getKey())));
   }
 
   private boolean isLeftover(KeyValue kv, long cluster) {
