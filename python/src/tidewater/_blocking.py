@@ -367,6 +367,7 @@ class Client:
         ttl: int = TTL,
         keys: Mapping[str, str] | None = None,
         follow: Sequence[str] = (),
+        patient: bool = False,
         elections: Mapping[str, str] | None = None,
         timeout: float | None = None,
         stop: Event | None = None,
@@ -378,7 +379,12 @@ class Client:
         """
         session = self._loop.run(
             lambda: self._inner.join(
-                ttl=ttl, keys=keys, follow=follow, elections=elections, timeout=timeout
+                ttl=ttl,
+                keys=keys,
+                follow=follow,
+                patient=patient,
+                elections=elections,
+                timeout=timeout,
             ),
             stop,
             aio.Session.close,
@@ -386,11 +392,21 @@ class Client:
         return Session(self._loop, session)
 
     def follow(
-        self, names: Sequence[str], *, timeout: float | None = None, stop: Event | None = None
+        self,
+        names: Sequence[str],
+        *,
+        patient: bool = False,
+        timeout: float | None = None,
+        stop: Event | None = None,
     ) -> Views:
-        """Keeps views without a session. A name that ends in a slash is a prefix."""
+        """Keeps views without a session. A name that ends in a slash is a prefix.
+
+        The changes of `patient` views may come up to 3 s late, in fewer packets.
+        """
         views = self._loop.run(
-            lambda: self._inner.follow(names, timeout=timeout), stop, aio.Views.close
+            lambda: self._inner.follow(names, patient=patient, timeout=timeout),
+            stop,
+            aio.Views.close,
         )
         return Views(self._loop, views)
 

@@ -52,6 +52,7 @@ class Client:
         ttl: int = TTL,
         keys: Mapping[str, str] | None = None,
         follow: Sequence[str] = (),
+        patient: bool = False,
         elections: Mapping[str, str] | None = None,
         timeout: float | None = None,
     ) -> Session:
@@ -63,7 +64,7 @@ class Client:
         if self._closing:
             raise Closed("the client is closed")
         registrar = Registrar(self._store, ttl, keys or {}, elections or {})
-        views = Views(self._store, follow, self._stale_after)
+        views = Views(self._store, follow, self._stale_after, patient)
         session = Session(registrar, views, self._sessions)
         self._views.add(views)
         listing = self._listings.start(views._start())
@@ -77,9 +78,14 @@ class Client:
             raise
         return session
 
-    async def follow(self, names: Sequence[str], *, timeout: float | None = None) -> Views:
-        """Keeps views without a session. A name that ends in a slash is a prefix."""
-        views = Views(self._store, names, self._stale_after)
+    async def follow(
+        self, names: Sequence[str], *, patient: bool = False, timeout: float | None = None
+    ) -> Views:
+        """Keeps views without a session. A name that ends in a slash is a prefix.
+
+        The changes of `patient` views may come up to 3 s late, in fewer packets.
+        """
+        views = Views(self._store, names, self._stale_after, patient)
         self._views.add(views)
         async with self._store.limit(timeout):
             await views._start()

@@ -144,6 +144,7 @@ class Store:
         cluster: str,
         take: Callable[[Json], None],
         on_data: Callable[[], None] = lambda: None,
+        is_patient: bool = False,
     ) -> None:
         """Passes on the responses of one stream until it raises Failure. It may also fall silent.
 
@@ -157,7 +158,9 @@ class Store:
             async with self._login(node, USUAL_TIMEOUT) as token, node.until_left.block():
                 # Each response shows its cluster, so a vetted connection is better left to calls.
                 connection = await node.connect(spare=1 if node.is_of_name else 0)
-                status, headers = await self._post(node, connection, "watch", body, token)
+                status, headers = await self._post(
+                    node, connection, "watch", body, token, is_patient
+                )
                 while True:
                     response = parse_reply(status, headers, await connection.read_line(on_data))
                     if response.get("canceled"):
@@ -328,7 +331,13 @@ class Store:
         return reply
 
     async def _post(
-        self, node: Node, connection: Connection, path: str, body: str, token: str
+        self,
+        node: Node,
+        connection: Connection,
+        path: str,
+        body: str,
+        token: str,
+        is_patient: bool = False,
     ) -> tuple[int, dict[str, str]]:
         fields = {
             "host": node.endpoint.authority,
@@ -337,6 +346,7 @@ class Store:
             "grpc-metadata-hasleader": "true",
             "authorization": token,
             "tidewater-client": ABILITIES,
+            "tidewater-patient": "1" if is_patient else "",
             # A cluster that the newest generation has superseded then refuses the call.
             GENERATION: self._lineage.generation,
         }

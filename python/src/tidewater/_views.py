@@ -14,11 +14,14 @@ from ._failures import Failure
 from ._store import Call, Store, WatchCancelled
 from ._waiting import Backoff, Signal, Tasks, now
 from ._wire import Json, KeyValue, Origin, check_name, encode, key_value, keys_in, range_of
+from .errors import Rejected
 
 log = logging.getLogger("tidewater")
 
 # All ranges are listed in one transaction, which may have this many operations.
 MOST_VIEWS = 128
+# The least `stale_after` that leaves room for a patient stream's changes to come 3 s late.
+PATIENT_STALE_AFTER = 10
 
 
 @dataclass(frozen=True)
@@ -101,6 +104,20 @@ class View:
             contents = Contents(MappingProxyType(by_key), [])
         self._state = contents, revision
 
+    def _reads_to_resume(self, name: str) -> list[Json]:
+        changed = {"min_mod_revision": self._revision + 1}
+        kept = {"max_mod_revision": self._revision, "keys_only": True}
+        return [{"request_range": range_of(name) | part} for part in (changed, kept)]
+
+    def _resumed(self, changed: Json, kept: Json) -> list[KeyValue] | None:
+        """Returns None if the store's past is not the view's, as after etcd's restore."""
+        known, kvs = self._state[0].kvs(), keys_in(changed)
+        for key in keys_in(kept):
+            if (kv := known.get(key.key)) is None or kv.mod_revision != key.mod_revision:
+                return None
+            kvs.append(kv)
+        return sorted(kvs, key=lambda kv: kv.key.encode(errors="surrogateescape"))
+
     def _apply(self, events: list[Json]) -> None:
         changes = [(key_value(event["kv"]), event.get("type") == "DELETE") for event in events]
         self._state = self._state[0].after(changes), changes[-1][0].mod_revision
@@ -117,7 +134,9 @@ class View:
 class Views:
     """Views that begin at one revision and share a watch. Index it by name."""
 
-    def __init__(self, store: Store, names: Sequence[str], stale_after: float) -> None:
+    def __init__(
+        self, store: Store, names: Sequence[str], stale_after: float, is_patient: bool = False
+    ) -> None:
         if isinstance(names, str):
             raise TypeError(f"give a list of names to follow, such as [{names!r}]")
         self._store, self._tasks = store, Tasks()
@@ -126,11 +145,14 @@ class Views:
             check_name(name)
         if len(self._views) > MOST_VIEWS:
             raise ValueError(f"at most {MOST_VIEWS} names can be followed together")
+        if is_patient and stale_after < PATIENT_STALE_AFTER:
+            raise ValueError(f"patient views need a stale_after of {PATIENT_STALE_AFTER} s or more")
+        self._is_patient = is_patient
         self._period = stale_after / 3
         # The latest read of the store's revision. Views that reach it were current when it was sent.
         self._goal = Origin("", 0, 0)
         self._goal_set_at = self._heard_at = 0.0
-        self._is_goal_reached = self._must_list = False
+        self._is_goal_reached = self._must_list = self._may_resume = False
         self._stream: asyncio.Task[None] | None = None
         self._backoff = Backoff()
 
@@ -159,12 +181,33 @@ class Views:
     async def _list(self) -> None:
         self._end_stream()
         self._must_list = True
+        lists, origin = (self._may_resume and await self._read_changes()) or await self._read_all()
+        self._may_resume = False
+        for view, kvs in zip(self._views.values(), lists):
+            view._replace(kvs, origin.revision)
+        self._must_list, self._may_resume = False, True
+        self._set_goal(origin)
+
+    async def _read_all(self) -> tuple[list[list[KeyValue]], Origin]:
         reads = [{"request_range": range_of(name)} for name in self._views]
         reply, origin = await self._store.call("kv/txn", {"success": reads})
-        for view, response in zip(self._views.values(), reply["responses"]):
-            view._replace(keys_in(response), origin.revision)
-        self._must_list = False
-        self._set_goal(origin)
+        return [keys_in(response) for response in reply["responses"]], origin
+
+    async def _read_changes(self) -> tuple[list[list[KeyValue]], Origin] | None:
+        """Reads the same without the values that the views have, if their history goes on."""
+        views = self._views.values()
+        reads = [read for name, view in self._views.items() for read in view._reads_to_resume(name)]
+        try:
+            reply, origin = await self._store.call("kv/txn", {"success": reads})
+        except Rejected:
+            # Twice the operations may be too many.
+            return None
+        if origin.cluster != self._goal.cluster or any(
+            origin.revision < v._revision for v in views
+        ):
+            return None
+        lists = list(map(View._resumed, views, reply["responses"][::2], reply["responses"][1::2]))
+        return None if None in lists else ([kvs or [] for kvs in lists], origin)
 
     async def _follow(self) -> None:
         """Watches for one period, and then reads a new goal, since a watch may be silent."""
@@ -180,6 +223,7 @@ class Views:
         read = {"key": encode(next(iter(self._views))), "count_only": True}
         _, origin = await self._store.call("kv/range", read, Call(min(2.5, self._period)))
         if origin.cluster != self._goal.cluster or origin.revision < self._goal.revision:
+            self._may_resume = False
             return await self._list()
         if self._is_goal_reached:
             self._set_goal(origin)
@@ -202,7 +246,9 @@ class Views:
         ]
         with suppress(Failure):
             try:
-                await self._store.watch(watches, self._goal.cluster, self._take, self._note_data)
+                await self._store.watch(
+                    watches, self._goal.cluster, self._take, self._note_data, self._is_patient
+                )
             except WatchCancelled:
                 self._must_list = True
         await self._backoff.pause()

@@ -22,10 +22,6 @@ import (
 // listsWhole names the clients that still fetch every value after a compaction.
 var listsWhole = []client{
 	"go",
-
-	"java",
-
-	"python",
 }
 
 func TestRuleOfResuming(t *testing.T) {

@@ -46,6 +46,9 @@ public final class Client implements Keys, AutoCloseable {
    */
   public Instance join(Plan plan) throws InterruptedException {
     plan.check();
+    if (!plan.patient.isEmpty()) {
+      checkRoomForPatience();
+    }
     return Loop.await(loop.start((scope, joined) -> new Instance(this, scope, plan).join(joined)));
   }
 
@@ -61,12 +64,18 @@ public final class Client implements Keys, AutoCloseable {
 
   /** Follows a range until the view is closed. It waits for the first list through any outage. */
   public View view(Range range) throws InterruptedException {
-    return Loop.await(openView(range));
+    return Loop.await(openView(range, false));
+  }
+
+  /** As {@link #view}, but changes may come up to 3 s late, together with a renewal's answer. */
+  public View viewPatiently(Range range) throws InterruptedException {
+    checkRoomForPatience();
+    return Loop.await(openView(range, true));
   }
 
   /** As {@link #view}, but fails as UNAVAILABLE after {@link Config#timeout}. */
   public View tryView(Range range) throws InterruptedException {
-    return awaitInTime(openView(range));
+    return awaitInTime(openView(range, false));
   }
 
   /** The names of the services that have an instance. It reads every instance's key. */
@@ -118,6 +127,12 @@ public final class Client implements Keys, AutoCloseable {
     };
   }
 
+  private void checkRoomForPatience() {
+    if (staleAfterNanos < Duration.ofSeconds(10).toNanos()) {
+      throw new IllegalArgumentException("a patient view needs a staleAfter of 10 s or more");
+    }
+  }
+
   private void closeIfDue() {
     if (shouldClose && postponements.isEmpty()) {
       loop.close();
@@ -142,8 +157,8 @@ public final class Client implements Keys, AutoCloseable {
     }, opened::completeExceptionally));
   }
 
-  private CompletableFuture<View> openView(Range range) {
-    var mirror = new Mirror(range.key(), range.end(), staleAfterNanos);
+  private CompletableFuture<View> openView(Range range, boolean isPatient) {
+    var mirror = new Mirror(range.key(), range.end(), staleAfterNanos, isPatient);
     return loop.start((scope, opened) -> {
       var view = new View(mirror, () -> scope.execute(scope::end));
       var listed = new Follower(router, feed, scope, List.of(mirror), staleAfterNanos).listed;

@@ -37,7 +37,8 @@ public final class Instance implements AutoCloseable {
     registrar = new Registrar(client.router, client.feed, scope, plan.ttlSeconds,
         Map.copyOf(plan.keys), Map.copyOf(plan.elections));
     for (var range : plan.ranges) {
-      var mirror = new Mirror(range.key(), range.end(), client.staleAfterNanos);
+      var mirror = new Mirror(
+          range.key(), range.end(), client.staleAfterNanos, plan.patient.contains(range));
       mirrors.add(mirror);
       views.put(range, new View(mirror, () -> {}));
     }

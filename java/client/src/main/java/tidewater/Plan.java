@@ -15,6 +15,7 @@ public final class Plan {
   final long ttlSeconds;
   final Map<ByteString, ByteString> keys = new LinkedHashMap<>();
   final Set<Range> ranges = new LinkedHashSet<>();
+  final Set<Range> patient = new LinkedHashSet<>();
   final Map<ByteString, ByteString> elections = new LinkedHashMap<>();
 
   /** The TTL is how long a dead instance keeps its keys. It is rounded up to whole seconds. */
@@ -40,6 +41,12 @@ public final class Plan {
   public Plan follow(Range... ranges) {
     this.ranges.addAll(List.of(ranges));
     return this;
+  }
+
+  /** As {@link #follow}, but changes may come up to 3 s late, together with a renewal's answer. */
+  public Plan followPatiently(Range... ranges) {
+    patient.addAll(List.of(ranges));
+    return follow(ranges);
   }
 
   /** Enters an election, with a value for its followers. Call {@link Candidacy#lead} for each. */

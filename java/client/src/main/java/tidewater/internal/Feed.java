@@ -44,6 +44,8 @@ public final class Feed {
   }
 
   private final Router router;
+  /** A second feed, whose changes may wait for the answer to a renewal. Null in that one. */
+  private final Feed patient;
   private final Download download = new Download();
   private final Map<Long, Watch> watches = new LinkedHashMap<>();
   private final Queue<Watch> creations = new ArrayDeque<>();
@@ -60,8 +62,17 @@ public final class Feed {
   private boolean asksAgain;
 
   public Feed(Router router) {
+    this(router, new Feed(router, null));
+  }
+
+  private Feed(Router router, Feed patient) {
     this.router = router;
+    this.patient = patient;
     backoff = new Backoff(router);
+  }
+
+  Feed of(Mirror mirror) {
+    return mirror.isPatient ? patient : this;
   }
 
   /**
@@ -132,7 +143,11 @@ public final class Feed {
 
   private void open(Link link, String token) {
     onBreak = cause -> failed(cause, link, token);
-    stream = link.open(streaming, Methods.WATCH, token, download, this::receive, onBreak);
+    var headers = router.headers.forCall(token);
+    if (patient == null) {
+      headers.put(Headers.PATIENT, "1");
+    }
+    stream = link.open(streaming, Methods.WATCH, headers, download, this::receive, onBreak);
     creations.clear();
     watches.values().forEach(this::create);
     if (asksAgain) {

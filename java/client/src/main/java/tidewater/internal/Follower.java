@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tidewater.TidewaterException;
 import tidewater.wire.Event;
+import tidewater.wire.KeyValue;
 import tidewater.wire.RangeRequest;
 
 /**
@@ -19,6 +20,8 @@ public final class Follower {
 
   private final Router router;
   private final Feed feed;
+  /** Those that the mirrors use. */
+  private final List<Feed> feeds;
   private final List<Mirror> mirrors;
   private final long staleAfter;
   /** A little under half of the time until stale, so that one check may fail. */
@@ -31,6 +34,7 @@ public final class Follower {
   public Follower(Router router, Feed feed, Scope scope, List<Mirror> mirrors, long staleAfter) {
     this.router = router;
     this.feed = feed;
+    feeds = mirrors.stream().map(feed::of).distinct().toList();
     lifetime = scope;
     this.scope = scope.child();
     this.mirrors = mirrors;
@@ -50,10 +54,27 @@ public final class Follower {
   }
 
   private void list() {
-    var reads = mirrors.stream().map(
-        one -> Ops.get(RangeRequest.newBuilder().setKey(one.key).setRangeEnd(one.end)));
-    new Batch(router, scope, reads.toList())
-        .start(results -> new Watches().begin(results), this::rejected);
+    new Batch(router, scope, mirrors.stream().map(Mirror::readOfAll).toList()).start(results -> {
+      new Watches().begin(
+          results, results.stream().map(one -> Ops.keysIn(one.response())).toList());
+    }, this::rejected);
+  }
+
+  /** Lists without the values that the mirrors have, if that cluster's history goes on. */
+  private void resume(long cluster) {
+    new Batch(router, scope, mirrors.stream().map(Mirror::readOfChanges).toList())
+        .start(results -> {
+          var lists = new ArrayList<List<KeyValue>>();
+          for (var result : results) {
+            boolean isSame = result.from().cluster() == cluster;
+            lists.add(isSame ? mirrors.get(lists.size()).resumedWith(result) : null);
+          }
+          if (lists.contains(null)) {
+            list();
+          } else {
+            new Watches().begin(results, lists);
+          }
+        }, cause -> list());
   }
 
   private void rejected(TidewaterException cause) {
@@ -76,14 +97,14 @@ public final class Follower {
     /** Null unless the goal has yet to be reached. */
     private Scope deadline;
 
-    void begin(List<Batch.Result> results) {
+    void begin(List<Batch.Result> results, List<List<KeyValue>> lists) {
       goal = results.get(0).from();
       for (int place = 0; place < results.size(); place++) {
         var mirror = mirrors.get(place);
         var from = new Origin(goal.cluster(), results.get(place).from().revision(), goal.sentAt());
-        mirror.replace(Ops.keysIn(results.get(place).response()), from);
-        watches.add(feed.watch(lasting, mirror.key, mirror.end, from,
-            events -> hear(mirror, events), this::listAgain));
+        mirror.replace(lists.get(place), from);
+        watches.add(feed.of(mirror).watch(lasting, mirror.key, mirror.end, from,
+            events -> hear(mirror, events), () -> listAgain(true)));
       }
       rest();
       listed.complete(null);
@@ -107,27 +128,27 @@ public final class Follower {
       new Call<>(router, lasting, Methods.RANGE, count)
           .start(answer
               -> pursue(Origin.of(answer.reply().getHeader(), answer.sentAt())),
-              cause -> listAgain());
+              cause -> listAgain(true));
     }
 
     private void pursue(Origin read) {
       if (read.cluster() != goal.cluster() || read.revision() < goal.revision()) {
-        abandonStream();
+        abandonStreams(false);
         return;
       }
       goal = read;
       deadline = lasting.after(checkEvery, this::checkDeadline);
       settle();
       if (deadline != null) {
-        feed.askForProgress();
+        feeds.forEach(Feed::askForProgress);
       }
     }
 
     private void checkDeadline() {
-      if (feed.isCatchingUpWith(goal.revision())) {
+      if (feeds.stream().anyMatch(one -> one.isCatchingUpWith(goal.revision()))) {
         deadline = lasting.after(checkEvery, this::checkDeadline);
       } else {
-        abandonStream();
+        abandonStreams(true);
       }
     }
 
@@ -140,15 +161,16 @@ public final class Follower {
       }
     }
 
-    private void abandonStream() {
-      listAgain();
-      feed.reopenAfter(0);
+    private void abandonStreams(boolean mayResume) {
+      listAgain(mayResume);
+      feeds.forEach(one -> one.reopenAfter(0));
     }
 
-    private void listAgain() {
+    private void listAgain(boolean mayResume) {
       lasting.end();
       // The pause keeps a proxy that leads to two clusters from causing a flood of lists.
-      scope.after(Time.jitter(100 * Time.MILLISECOND), Follower.this::list);
+      scope.after(Time.jitter(100 * Time.MILLISECOND),
+          mayResume ? () -> resume(goal.cluster()) : Follower.this::list);
     }
   }
 }

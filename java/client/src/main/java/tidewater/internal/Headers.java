@@ -10,6 +10,8 @@ import java.util.Objects;
  * sends the greatest that it has seen, so the clusters that were superseded refuse its calls.
  */
 final class Headers {
+  static final Metadata.Key<String> PATIENT = key("tidewater-patient");
+
   private static final Metadata.Key<String> ABILITIES = key("tidewater-client");
   private static final Metadata.Key<String> GENERATION = key("tidewater-generation");
   private static final Metadata.Key<String> REQUIRE_LEADER = key("hasleader");

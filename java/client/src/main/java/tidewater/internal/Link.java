@@ -114,7 +114,7 @@ public final class Link {
   }
 
   /** Starts a stream that ends with the scope. A stream that the node ends counts as failed. */
-  <Q, R> ClientCall<Q, R> open(Scope scope, MethodDescriptor<Q, R> method, String token,
+  <Q, R> ClientCall<Q, R> open(Scope scope, MethodDescriptor<Q, R> method, Metadata sent,
       Download download, Consumer<R> onReply, Consumer<Failure> onEnd) {
     var call = channel.newCall(method, new Ear(download).options());
     var stream = scope.child();
@@ -143,7 +143,7 @@ public final class Link {
           onEnd.accept(Failure.of(cause, trailers, router.settings.user() != null));
         }
       }
-    }, router.headers.forCall(token));
+    }, sent);
     call.request(1);
     stream.onEnd(() -> call.cancel("no longer needed", null));
     return call;
@@ -163,14 +163,15 @@ public final class Link {
     }
     // The reply is held until the stream has ended, since acting on it would reset the stream.
     var replies = new ArrayList<R>(1);
-    var call = open(attempt, method, token, download, replies::add, failure -> {
-      attempt.end();
-      if (replies.isEmpty()) {
-        onFailure.accept(failure);
-      } else {
-        onReply.accept(replies.get(0));
-      }
-    });
+    var call =
+        open(attempt, method, router.headers.forCall(token), download, replies::add, failure -> {
+          attempt.end();
+          if (replies.isEmpty()) {
+            onFailure.accept(failure);
+          } else {
+            onReply.accept(replies.get(0));
+          }
+        });
     call.sendMessage(request);
     call.halfClose();
   }

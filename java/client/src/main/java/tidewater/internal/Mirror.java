@@ -2,6 +2,7 @@ package tidewater.internal;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,6 +11,9 @@ import tidewater.Entry;
 import tidewater.Snapshot;
 import tidewater.wire.Event;
 import tidewater.wire.KeyValue;
+import tidewater.wire.RangeRequest;
+import tidewater.wire.RequestOp;
+import tidewater.wire.TxnRequest;
 
 /** The local copy of one range. Its public members are for any thread. */
 public final class Mirror {
@@ -18,6 +22,7 @@ public final class Mirror {
 
   final ByteString key;
   final ByteString end;
+  final boolean isPatient;
 
   private final long staleAfter;
   private SortedEntries<Entry> entries = new SortedEntries<>();
@@ -30,6 +35,11 @@ public final class Mirror {
   private boolean wasStale;
 
   public Mirror(ByteString key, ByteString end, long staleAfter) {
+    this(key, end, staleAfter, false);
+  }
+
+  public Mirror(ByteString key, ByteString end, long staleAfter, boolean isPatient) {
+    this.isPatient = isPatient;
     this.key = key;
     this.end = end;
     this.staleAfter = staleAfter;
@@ -41,6 +51,41 @@ public final class Mirror {
     Time.noteSuspends();
     long age = Time.since(currentAt);
     return new Snapshot(entries, revision, Duration.ofNanos(age), age >= staleAfter);
+  }
+
+  RequestOp readOfAll() {
+    return Ops.get(range());
+  }
+
+  /** Reads the changed keys and the names of the others, in a transaction for one revision. */
+  RequestOp readOfChanges() {
+    long since = snapshot().revision();
+    return Ops.nested(TxnRequest.newBuilder()
+            .addSuccess(Ops.get(range().setMinModRevision(since + 1)))
+            .addSuccess(Ops.get(range().setMaxModRevision(since).setKeysOnly(true)))
+            .build());
+  }
+
+  /** The whole range, or null if the store's past is not this copy's, as after etcd's restore. */
+  List<KeyValue> resumedWith(Batch.Result changes) {
+    var known = snapshot();
+    if (changes.from().revision() < known.revision()) {
+      return null;
+    }
+    var reads = changes.response().getResponseTxn();
+    var kvs = new ArrayList<>(Ops.keysIn(reads.getResponses(0)));
+    for (var kept : Ops.keysIn(reads.getResponses(1))) {
+      var entry = known.entries().get(Text.of(kept.getKey()));
+      if (entry == null || entry.modRevision() != kept.getModRevision()) {
+        return null;
+      }
+      kvs.add(entry.stored());
+    }
+    return kvs;
+  }
+
+  private RangeRequest.Builder range() {
+    return RangeRequest.newBuilder().setKey(key).setRangeEnd(end);
   }
 
   synchronized void replace(List<KeyValue> kvs, Origin from) {
