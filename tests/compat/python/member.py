@@ -23,7 +23,7 @@ if folder := os.environ.get("TLS"):
 password = os.environ.get("PASSWORD")
 client = Client(sys.argv[1], tls=tls, user=password and "root", password=password)
 names = os.environ.get("VIEWS", "").split()
-views = client.follow(names)
+views = client.follow(names, patient="PATIENT" in os.environ)
 grant: Grant | None = None
 thrown = 0
 

@@ -33,7 +33,8 @@ public class Member {
     var names = new Scanner(SETTINGS.getOrDefault("VIEWS", "")).tokens().toList();
     var views = new ArrayList<View>();
     for (var name : names) {
-      views.add(client.view(Range.prefix(name)));
+      var range = Range.prefix(name);
+      views.add(SETTINGS.containsKey("PATIENT") ? client.viewPatiently(range) : client.view(range));
     }
     if (SETTINGS.containsKey("KEY")) {
       join(client, SETTINGS.get("KEY"), SETTINGS.get("ELECTION"));
