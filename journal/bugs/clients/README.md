@@ -28,6 +28,7 @@ Written by `scripts/index-journal.py`.
 | [The Java recipe kept its first certificates, and gave up a late answer (core-62, clients-67, clients-68)](java-recipe-kept-its-certificates.md) | A connection stays open for a second after a timeout, for the late answer | current |
 | [After a full heap, a Java instance stayed unlisted or stale for good](java-stuck-after-a-full-heap.md) | A failed step sets a flag, which takes no memory | current |
 | [The leads that the tests of the libraries left](leads-about-the-libraries.md) | Each lead was followed up, with a fix and a test where it was a bug | current |
+| [After a restore, a leaver deleted its replacement's key](leaver-deleted-its-replacement.md) | A leaver deletes a key only under its own renamed lease, or while grants are paused | current |
 | [Leaving deleted puts that it should have kept, and missed keys that it should have deleted](leaving-and-late-puts.md) | The clean-up takes only keys that the registration itself put | current |
 | [Leaving let a lock go under its work, hung, or released nothing](leaving-under-a-lock.md) | Each library's lease counts the grants that it has handed out | current |
 | [Libraries passed stale data for fresh, or misread an answer](libraries-answered-wrongly.md) | A view lists again if the cluster's id differs, among other fixes | current |
