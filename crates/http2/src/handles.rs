@@ -266,6 +266,13 @@ impl<B: Buf> ResponseStream<B> {
         self.0.with(|session, id| session.abandon(id, code));
     }
 
+    /// Says that the request had no effect. Does nothing once the response has begun.
+    pub fn refuse(&self) {
+        if !self.0.with(|session, id| session.has_head(id)) {
+            self.reset(ErrorCode::RefusedStream);
+        }
+    }
+
     /// Ready once the client has reset the stream, or the connection has ended.
     pub fn poll_reset(&self, cx: &Context<'_>) -> Poll<()> {
         self.0.with(|session, id| session.poll_reset(id, cx))

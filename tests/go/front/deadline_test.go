@@ -2,12 +2,15 @@ package front
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -54,4 +57,31 @@ func TestDeadlineInsideAMessageResetsTheStream(t *testing.T) {
 			}
 		}
 	}
+}
+
+// shortTimeouts does what a proxy does that sets a shorter grpc-timeout than the client's own: the
+// node ends each attempt, while the client's context lives on.
+type shortTimeouts struct{ context.Context }
+
+func (shortTimeouts) Deadline() (time.Time, bool) {
+	return time.Now().Add(150 * time.Millisecond), true
+}
+
+// etcd's client repeats any call that ends with DeadlineExceeded while its own context lives.
+func TestWriteIsNotRepeatedAfterAProxysDeadline(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	client := r.client(leader)
+	r.put(client, "warm", "")
+	r.Delay(300*time.Millisecond, followers...)
+	ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
+	defer cancel()
+	_, err := client.Put(shortTimeouts{ctx}, "once", "")
+	r.Heal()
+	r.put(client, "later", "")
+	reply, failure := client.Get(r.ctx, "once")
+	r.must(failure)
+	require.Len(t, reply.Kvs, 1)
+	require.EqualValues(t, 1, reply.Kvs[0].Version)
+	require.ErrorIs(t, err, rpctypes.ErrTimeout)
 }

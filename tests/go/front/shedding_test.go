@@ -79,6 +79,28 @@ func TestCutOffNodeSendsClientsAwayAndDeniesNoProposedWrite(t *testing.T) {
 	require.Zero(t, r.count(client, "refused"))
 }
 
+// etcd's Go client repeats a Get that fails with Unavailable, but a GetStream only if its stream is refused.
+func TestStreamedReadLeavesANodeThatIsCutOff(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	_, followers := r.roles()
+	client := r.client(r.Nodes()...)
+	members := map[uint64]bool{}
+	r.await("a connection to every node", func() bool {
+		reply, err := client.Get(r.ctx, "key")
+		r.must(err)
+		members[reply.Header.MemberId] = true
+		return len(members) == 3
+	})
+	r.Isolate(followers[0])
+	r.await("the node to stop serving", func() bool { return followers[0].Ready() != nil })
+	for range 9 {
+		chunks, err := client.GetStream(r.ctx, "key")
+		r.must(err)
+		_, err = clientv3.GetStreamToGetResponse(chunks)
+		r.must(err)
+	}
+}
+
 // etcd's Go client logs in before it reopens a stream, and only a refusal takes that to another node.
 func TestCutOffNodeRefusesALoginAndDoesNotTimeItOut(t *testing.T) {
 	r := newRig(t, cluster.Config{Size: 3})

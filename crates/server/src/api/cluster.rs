@@ -45,7 +45,8 @@ fn replicas(topology: &[Listing], most: u32) -> impl Iterator<Item = pb::Member>
 pub(super) async fn add(call: &Call, request: pb::MemberAddRequest) -> Result<Answer, Status> {
     admit_change(call).await?;
     let urls = peer_urls(call, &request.peer_ur_ls)?;
-    let id = call.node().add_member(urls, request.is_learner).await?;
+    let added = call.node().add_member(urls, request.is_learner);
+    let id = call.proposing(added).await?;
     let (header, members) = current(call);
     let member = members.iter().find(|member| member.id == id.0).cloned();
     Ok(pb::MemberAddResponse {
@@ -61,7 +62,8 @@ pub(super) async fn remove(
     request: pb::MemberRemoveRequest,
 ) -> Result<Answer, Status> {
     admit_change(call).await?;
-    call.node().remove_member(NodeId(request.id)).await?;
+    call.proposing(call.node().remove_member(NodeId(request.id)))
+        .await?;
     let (header, members) = current(call);
     Ok(pb::MemberRemoveResponse { header, members }.into())
 }
@@ -72,7 +74,8 @@ pub(super) async fn update(
 ) -> Result<Answer, Status> {
     admit_change(call).await?;
     let urls = peer_urls(call, &request.peer_ur_ls)?;
-    call.node().update_member(NodeId(request.id), urls).await?;
+    call.proposing(call.node().update_member(NodeId(request.id), urls))
+        .await?;
     let (header, members) = current(call);
     Ok(pb::MemberUpdateResponse { header, members }.into())
 }
@@ -82,7 +85,8 @@ pub(super) async fn promote(
     request: pb::MemberPromoteRequest,
 ) -> Result<Answer, Status> {
     admit_change(call).await?;
-    call.node().promote_member(NodeId(request.id)).await?;
+    call.proposing(call.node().promote_member(NodeId(request.id)))
+        .await?;
     let (header, members) = current(call);
     Ok(pb::MemberPromoteResponse { header, members }.into())
 }

@@ -50,7 +50,6 @@ pub(super) async fn grant(
     call.connection.usage.note_lease(LeaseId(granted.id));
     call.shard().load().note_holder(granted.ttl);
     while !outbound.is_clear(ACKNOWLEDGEMENT_BYTES) || !call.shard().rounds.is_fresh(window) {
-        // The grant was applied, so no failure from here on may say that it was not.
         if outbound.is_clear(ACKNOWLEDGEMENT_BYTES) && !window.may_repeat() {
             return Err(errors::TIMED_OUT);
         }

@@ -96,9 +96,10 @@ async fn serve<O: Borrow<Outbound>>(
         outcome = async {
             intake.wait(pin!(admit(&call))).await?;
             handler(&call, inbound, &outbound).await
-        } => outcome,
+        } => outcome.map_err(|status| call.final_status(status)),
+        // Nobody is left to tell.
         () = outbound.borrow().closed() => Err(CANCELLED),
-        Some(()) = OptionFuture::from(call.deadline.map(sleep_until)) => Err(OVERDUE),
+        Some(()) = OptionFuture::from(call.deadline.map(sleep_until)) => Err(call.final_status(OVERDUE)),
     };
     call.end_claim();
     let outcome = outcome.map_err(|status| never_timing_out_a_login(call.method, status));
@@ -117,6 +118,12 @@ async fn serve<O: Borrow<Outbound>>(
     };
     if !matches!(status.code, Code::Ok | Code::Cancelled) {
         call.connection.usage.count(|it| it.failures += 1);
+    }
+    if call.needs_refused_stream
+        && status.code == Code::Unavailable
+        && !status.is(&errors::NO_LEADER)
+    {
+        outbound.borrow().refuse_stream();
     }
     outbound.borrow().finish(&status);
     calls.handled(call.method, status.code, started.elapsed());
@@ -265,37 +272,32 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
         biased;
         answer = answer(call, message, outbound) => answer?,
         () = call.connection.shedding.calls_ended.notified(), if suits_any_node(call.method) => {
-            return Err(call.never_denying_a_write(errors::REFUSED));
+            return Err(errors::REFUSED);
         }
     };
     audit_trail::end_call(call, None);
     drop((admitted, grant));
-    let sending = async {
-        // What a write did is told even without room, unless the client also chose what to read.
-        let _memory = match call.has_proposed() && call.method != Method::Txn {
-            true => (call.connection.memory).hold(Use::Replies, answer.held_bytes()),
-            false => refusal::reply_permit(&call.connection, answer.len(), answer.held_bytes())?,
-        };
-        let mut review = call.reviewer();
-        let is_list = kv::may_be_serializable(call.method) && !call.has_proposed();
-        let Some(weight) = reply_weight(answer.len()).filter(|_| is_list) else {
-            return outbound.send_reviewed(answer, |rest| review(&[rest])).await;
-        };
-        Box::pin(async {
-            let turn = call
-                .turn_on_link(weight, || review(&[answer.body()]))
-                .await?;
-            turn.send(
-                outbound,
-                outbound.send_reviewed(answer, |rest| review(&[rest])),
-            )
-            .await
-        })
-        .await
+    // What a write did is told even without room, unless the client also chose what to read.
+    let _memory = match call.has_proposed() && call.method != Method::Txn {
+        true => (call.connection.memory).hold(Use::Replies, answer.held_bytes()),
+        false => refusal::reply_permit(&call.connection, answer.len(), answer.held_bytes())?,
     };
-    sending
+    let mut review = call.reviewer();
+    let is_list = kv::may_be_serializable(call.method) && !call.has_proposed();
+    let Some(weight) = reply_weight(answer.len()).filter(|_| is_list) else {
+        return outbound.send_reviewed(answer, |rest| review(&[rest])).await;
+    };
+    Box::pin(async {
+        let turn = call
+            .turn_on_link(weight, || review(&[answer.body()]))
+            .await?;
+        turn.send(
+            outbound,
+            outbound.send_reviewed(answer, |rest| review(&[rest])),
+        )
         .await
-        .map_err(|status| call.never_denying_a_write(status))
+    })
+    .await
 }
 
 /// What `request` will take beside its own bytes. It is refused if that is much, and there is no room.

@@ -146,7 +146,6 @@ async fn reach_head(
         let Some(position) = position.await? else {
             return Ok(None);
         };
-        // The key was put, so no failure from here on may say that nothing was done.
         match position.predecessor {
             Some(predecessor) => {
                 confirmed = false;
@@ -171,15 +170,12 @@ async fn reach_head(
                 .lease_left
                 .is_some_and(|left| currency.lasts_until(left) <= uptime()) =>
             {
-                rounds
-                    .read_lease_clock()
-                    .await
-                    .map_err(|_| errors::TIMED_OUT)?;
+                rounds.read_lease_clock().await?;
                 confirmed = true;
             }
             // This node may be behind, and the lease may have been revoked in what it has not seen.
             None if !confirmed && !currency.is_current(uptime()) => {
-                rounds.confirm().await.map_err(|_| errors::TIMED_OUT)?;
+                rounds.confirm().await?;
                 confirmed = true;
             }
             None if call.is_overdue() => return Err(OVERDUE),
@@ -237,6 +233,7 @@ impl Attendants {
                 drop(write_as_server(&connection, revoke).await);
             }
         });
+        call.forget_proposals();
         Ok(LeaseId(id))
     }
 
@@ -254,7 +251,6 @@ impl Attendants {
     ) -> Result<(Place, bool), Status> {
         let node = call.node();
         let (began, mut may_replace) = (uptime(), value.is_some() && withdrawn.is_none());
-        let mut is_first = true;
         loop {
             let mut join = Box::new(request.clone());
             join.call = CallId {
@@ -276,10 +272,8 @@ impl Attendants {
             // A call that rejoins has waited for long by design, and its condition guards it.
             let since = match withdrawn {
                 Some(_) => node.write_clock(),
-                None if is_first => call.require_timely()?,
-                None => call.require_timely().map_err(|_| errors::TIMED_OUT)?,
+                None => call.require_timely()?,
             };
-            is_first = false;
             let audited = AuditedWrite::begin(call, &caller, &txn);
             let (weight, (joined, place)) = (call.weigh(&txn), oneshot::channel());
             let rules = node.rules();
@@ -292,7 +286,8 @@ impl Attendants {
                 joined,
                 self.hire(),
             ));
-            let joined = place.await.unwrap_or(Err(errors::TIMED_OUT));
+            let joined = place.map(|it| it.unwrap_or(Err(errors::TIMED_OUT)));
+            let joined = call.proposing(joined).await;
             may_replace &= is_prompt(began);
             // If this node learned late of the move to format 4, an earlier call may have given the lease
             // a key that the transaction could not find. This call would wait behind that key for ever.

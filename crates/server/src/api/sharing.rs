@@ -62,8 +62,7 @@ pub(super) async fn turn(
                     Err(_) => revision,
                 };
                 let (header, standing) = (call.header(revision), Standing::Waiting.into());
-                let sent = outbound.send(TurnResponse { header, standing }).await;
-                return sent.map_err(|status| call.never_denying_a_write(status));
+                return outbound.send(TurnResponse { header, standing }).await;
             }
             turn => {
                 let (header, standing) = (call.header(revision), turn.standing().into());
@@ -97,9 +96,7 @@ pub(super) async fn assign(
     let answer_by = answer_by(request.wait_ms);
     let gathered_at = Instant::now() + Duration::from_millis(request.gather_ms.into());
     let mut has_written = false;
-    let permit = |bytes| {
-        reply_permit(&call.connection, bytes, bytes).map_err(|it| call.never_denying_a_write(it))
-    };
+    let permit = |bytes| reply_permit(&call.connection, bytes, bytes);
     loop {
         let Look {
             found,
@@ -151,8 +148,7 @@ pub(super) async fn assign(
             });
             drop(found.due);
             let _memory = permit(response.len())?;
-            let sent = outbound.send(response).await;
-            return sent.map_err(|status| call.never_denying_a_write(status));
+            return outbound.send(response).await;
         }
         let look_by = if is_gathering {
             answer_by.min(gathered_at)

@@ -5,6 +5,7 @@ mod inbound;
 mod long_work;
 mod metadata;
 mod outbound;
+mod outcome;
 mod pacing;
 mod running;
 mod unencoded;
@@ -64,6 +65,8 @@ pub(crate) struct Call {
     pub is_movable: bool,
     /// A stream whose client logs in before it opens one, and so has just been served by some node.
     pub follows_login: bool,
+    /// A read whose client repeats it only if its stream is refused.
+    pub needs_refused_stream: bool,
     /// Found once, so that a long call outlives its token's few minutes.
     caller: OnceCell<Caller>,
     has_proposed: Cell<bool>,
@@ -104,6 +107,8 @@ impl Call {
                 _ => Resumption::Unknown,
             },
             is_movable: method == Method::LeaseKeepAlive && moves_unnoticed,
+            needs_refused_stream: method == Method::RangeStream
+                && metadata::is_etcds_go_client(headers),
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
             unshared: Cell::new(None),
@@ -128,7 +133,7 @@ impl Call {
     pub fn require_timely(&self) -> Result<Duration, Status> {
         let now = self.node().write_clock();
         match self.shard().pauses.may_have_delayed(self.came_at, now) {
-            true => Err(self.never_denying_a_write(errors::REFUSED)),
+            true => Err(errors::REFUSED),
             false if self.is_overdue() => Err(OVERDUE),
             false => Ok(now),
         }
@@ -269,19 +274,6 @@ impl Call {
         Ok(found)
     }
 
-    pub fn has_proposed(&self) -> bool {
-        self.has_proposed.get()
-    }
-
-    /// The status for a reply that cannot be sent. A refusal would claim that nothing was applied.
-    pub fn never_denying_a_write(&self, status: Status) -> Status {
-        match self.has_proposed.get() {
-            true if status == outbound::TOO_LONG => errors::APPLIED_BUT_TOO_LONG,
-            true => errors::TIMED_OUT,
-            false => status,
-        }
-    }
-
     /// The most keys that the comparisons of `txn` over ranges look at.
     pub fn keys_compared(&self, txn: &pb::TxnRequest) -> usize {
         // Few transactions have any, and the rest do not wait for the state's lock.
@@ -337,12 +329,12 @@ impl Call {
         }
         let weight = self.weigh(&op);
         let since = self.require_timely()?;
-        self.has_proposed.set(true);
         self.trail.note_begun();
         let audited = AuditedWrite::begin(self, &caller, &op);
         let (rounds, flow) = (&self.shard().rounds, &self.connection.writes);
         let command = Command { caller, op };
-        let reply = rounds.write(flow, command, weight, since, None).await;
+        let written = rounds.write(flow, command, weight, since, None);
+        let reply = self.proposing(written).await;
         AuditedWrite::end(audited, &reply);
         reply.inspect_err(|status| self.note_refusal(status))
     }

@@ -382,11 +382,20 @@ impl Outbound {
         }
     }
 
+    /// Resets the stream as unprocessed, unless the client has had part of a reply. gRPC's libraries then
+    /// repeat the call once, unseen, whatever it is. So it must have had no effect.
+    pub fn refuse_stream(&self) {
+        if let Sink::Grpc(stream) = &self.sink {
+            stream.refuse();
+        }
+    }
+
     /// A pipe ends only when this is dropped.
     pub fn finish(&self, status: &Status) {
         match &self.sink {
             // After half a message, Go's client reports Internal whatever the trailers say. It reads
-            // this reset as DeadlineExceeded, since its own deadline has passed too, and repeats nothing.
+            // this reset as DeadlineExceeded, since its own deadline has passed too. If it has not, the
+            // call is repeated, which is why no write ends with that code.
             Sink::Grpc(stream)
                 if status.code == Code::DeadlineExceeded && self.is_mid_message.get() =>
             {
