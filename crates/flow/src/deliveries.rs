@@ -1,20 +1,23 @@
 //! When a connection is sent the events that it is owed.
 //!
 //! A socket write costs as much as dozens of events in it, and events are the only packets that a
-//! node can make fewer: held twice as long, the same events take half the writes. So a connection
-//! waits from its first event for the *hold*, and one write carries all that have come by then. A
-//! quiet shard has no hold.
+//! node can make fewer. So a connection waits from its first event for a *hold*, and one write
+//! carries all that have come by then. If the connection is written to sooner, as for the answer to a
+//! renewal, the events ride on that write and cost no packet at all.
+//!
+//! There are two holds. The long one outlasts the time between two renewals, and so is for those
+//! who have one coming. [`Deliveries::wait_for`] says who waits for which.
 //!
 //! ```text
-//!                                          hold
-//! nothing starts, and there is room        none
-//! clients are starting                     160 ms at least, or less for just a few
-//! the shard is busy 75 to 100% of the time 0 to 1 s, except for single keys
-//! a queue stands on the link               0 to 3 s
+//!                                            brief hold     long hold
+//! nothing starts, and there is room          none           none
+//! a few clients are starting                 0 to 160 ms    the same
+//! a crowd is                                 160 ms         up to 3 s
+//! the shard is busy 75 to 100% of the time   none           0 to 3 s
+//! a queue stands on the link                 0 to 1 s       0 to 3 s
 //! ```
 //!
-//! A delivery that has an event on a single key, such as a global switch, waits as if the shard had
-//! time. Past that, a full shard's line just grows, and each write carries more.
+//! Past that, a full shard's lines just grow, and each write carries more.
 //!
 //! A few deliveries in each hold need not wait for it. That costs a fleet nothing, since they are
 //! its oldest, and it keeps a small audience current. Connections with few watches have a line of
@@ -35,56 +38,100 @@ const FALL: u32 = 4;
 pub struct Deliveries<T> {
     tuning: Tuning,
     tickets: Tickets,
-    /// Connections with few watches, and the rest.
-    classes: [Class<T>; 2],
-    last_class: usize,
-    hold: Duration,
-    key_hold: Duration,
+    /// One for each [`Wait`]. They take turns, so that none stands behind another that is late.
+    lanes: [Lane<T>; Wait::ALL.len()],
+    last_served: usize,
+    /// The parts of the brief and the long hold that follow a shortage, and so must fall slowly.
+    for_shortage: [Duration; 2],
     /// Deliveries that have shared a renewal's write since the last pass.
     riders: usize,
 }
 
+/// What a delivery waits for. The shortest wait comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wait {
+    /// The brief hold, in a line of its own.
+    Monitor,
+    Brief,
+    Long,
+    /// [`Tuning::longest_hold`], even on a calm node.
+    Patient,
+}
+
+/// Who is owed an event.
+#[derive(Clone, Copy, Debug)]
+pub struct Audience {
+    /// Those of the whole connection.
+    pub watches: usize,
+    /// The connection has a stream of renewals.
+    pub renews: bool,
+    /// Its client has asked that events wait for a renewal's answer.
+    pub is_patient: bool,
+}
+
 #[derive(Debug)]
-struct Class<T> {
-    /// Deliveries with events on ranges only, and those with one on a single key.
-    lines: [Line<T>; 2],
+struct Lane<T> {
+    line: Line<T>,
+    hold: Duration,
+    /// The time between two deliveries that go early, if any may.
+    early_spacing: Option<Duration>,
     /// A token bucket, as the time up to which early deliveries have been spent.
     spent_until: Instant,
 }
 
+impl Wait {
+    const ALL: [Self; 4] = [Self::Monitor, Self::Brief, Self::Long, Self::Patient];
+
+    pub fn is_for_renewal(self) -> bool {
+        self >= Self::Long
+    }
+}
+
 impl<T> Deliveries<T> {
     pub(crate) fn new(tuning: Tuning, now: Instant) -> Self {
-        Self {
+        let mut deliveries = Self {
             tuning,
             tickets: Tickets::default(),
-            classes: [(); 2].map(|()| Class {
-                lines: Default::default(),
+            lanes: Wait::ALL.map(|_| Lane {
+                line: Line::default(),
+                hold: Duration::ZERO,
+                early_spacing: None,
                 spent_until: now,
             }),
-            last_class: 0,
-            hold: Duration::ZERO,
-            key_hold: Duration::ZERO,
+            last_served: 0,
+            for_shortage: Default::default(),
             riders: 0,
+        };
+        deliveries.set_holds(Duration::ZERO, Duration::ZERO);
+        deliveries
+    }
+
+    /// An event `is_urgent` if it may hand over a lock, or is on the key that everyone watches.
+    pub fn wait_for(&self, audience: Audience, is_urgent: bool) -> Wait {
+        if audience.is_patient && !is_urgent {
+            Wait::Patient
+        } else if audience.watches <= self.tuning.few_watches {
+            Wait::Monitor
+        } else if audience.renews && !is_urgent {
+            Wait::Long
+        } else {
+            Wait::Brief
         }
     }
 
-    /// `delivery` is one write's worth, for a connection with so many `watches`.
-    pub fn join(&mut self, delivery: T, watches: usize, now: Instant) -> Ticket {
+    /// `delivery` is one write's worth.
+    pub fn join(&mut self, delivery: T, wait: Wait, now: Instant) -> Ticket {
         let ticket = self.tickets.issue(now);
-        let class = &mut self.classes[usize::from(watches > self.tuning.few_watches)];
-        class.lines[0].insert(ticket, delivery);
+        self.lanes[wait as usize].line.insert(ticket, delivery);
         ticket
     }
 
-    /// For a delivery that has gained an event on a single key. The time that it has waited counts.
-    pub fn note_single_key(&mut self, ticket: Ticket) {
-        for Class {
-            lines: [ranges, keys],
-            ..
-        } in &mut self.classes
-        {
-            keys.extend(ranges.remove_entry(&ticket));
-        }
+    /// For a delivery that has gained an event which can `wait` only so long. The time that it has
+    /// waited counts.
+    pub fn hurry(&mut self, ticket: Ticket, wait: Wait) {
+        let (sooner, later) = self.lanes.split_at_mut(wait as usize + 1);
+        let delivery = (later.iter_mut()).find_map(|lane| lane.line.remove_entry(&ticket));
+        sooner[wait as usize].line.extend(delivery);
     }
 
     /// Takes out a delivery to share a renewal's write, if the pass has a turn left. That saves a
@@ -97,38 +144,62 @@ impl<T> Deliveries<T> {
     }
 
     pub fn leave(&mut self, ticket: Ticket) -> Option<T> {
-        let mut lines = self.classes.iter_mut().flat_map(|class| &mut class.lines);
-        lines.find_map(|line| line.remove(&ticket))
+        (self.lanes.iter_mut()).find_map(|lane| lane.line.remove(&ticket))
     }
 
-    pub(crate) fn hold(&self) -> Duration {
-        self.hold
+    pub(crate) fn hold(&self, wait: Wait) -> Duration {
+        self.lanes[wait as usize].hold
     }
 
-    pub(crate) fn oldest(&self) -> Option<Ticket> {
-        let lines = self.classes.iter().flat_map(|class| &class.lines);
-        lines.filter_map(line::first).min()
+    /// The longest that any has waited, apart from the time that it may wait for a renewal.
+    pub(crate) fn lag(&self, now: Instant) -> Duration {
+        let lag_in = |(wait, lane): (Wait, &Lane<T>)| {
+            let excused = lane.hold * wait.is_for_renewal().into();
+            Some(line::first(&lane.line)?.age(now).saturating_sub(excused))
+        };
+        let lags = Wait::ALL.into_iter().zip(&self.lanes).filter_map(lag_in);
+        lags.max().unwrap_or_default()
     }
 
     /// The shard has been `busy` for that part of its time, and has just admitted so many `starts`.
-    pub(crate) fn tick(&mut self, passed: Duration, link: Duration, busy: f64, starts: f64) {
+    /// It `has_starting` if some of those have yet to finish.
+    pub(crate) fn tick(
+        &mut self,
+        passed: Duration,
+        link: Duration,
+        busy: f64,
+        (starts, has_starting): (f64, bool),
+    ) {
         let tuning = &self.tuning;
         let part_of = |hold: Duration, part: f64| hold.mul_f64(part.clamp(0.0, 1.0));
-        // Their registrations are about to go to everyone.
-        let least = part_of(
-            tuning.usual_hold,
-            starts.floor() / tuning.least_window as f64,
-        );
         let excess = link.saturating_sub(tuning.tolerated);
         let queue = excess.div_duration_f64(tuning.crowded - tuning.tolerated);
-        let for_link = part_of(tuning.longest_hold, queue);
         let shortage = 1.0 - 100.0 * (1.0 - busy) / f64::from(tuning.spare_percent);
-        let for_both = for_link.max(part_of(tuning.busy_hold, shortage));
+        let wanted = [
+            part_of(tuning.brief_hold, queue),
+            part_of(tuning.longest_hold, queue.max(shortage)),
+        ];
         // A hold that grows as fast as time passes has already stopped every delivery.
-        for (hold, wanted) in [(&mut self.hold, for_both), (&mut self.key_hold, for_link)] {
-            *hold = wanted
-                .clamp(hold.saturating_sub(passed / FALL), *hold + passed)
-                .max(least);
+        for (hold, wanted) in self.for_shortage.iter_mut().zip(wanted) {
+            *hold = wanted.clamp(hold.saturating_sub(passed / FALL), *hold + passed);
+        }
+        // Their registrations are about to go to everyone.
+        let (few, many) = (tuning.least_window as f64, tuning.usual_window as f64);
+        let for_starts = part_of(tuning.usual_hold, starts.floor() / few) * has_starting.into();
+        let for_crowd = part_of(tuning.longest_hold, (starts - few) / many);
+        let brief = self.for_shortage[0].max(for_starts);
+        self.set_holds(brief, self.for_shortage[1].max(for_crowd).max(brief));
+    }
+
+    fn set_holds(&mut self, brief: Duration, long: Duration) {
+        for (wait, lane) in Wait::ALL.into_iter().zip(&mut self.lanes) {
+            lane.hold = match wait {
+                Wait::Monitor | Wait::Brief => brief,
+                Wait::Long => long,
+                Wait::Patient => self.tuning.longest_hold,
+            };
+            lane.early_spacing =
+                (wait != Wait::Patient).then(|| lane.hold / self.tuning.early_deliveries);
         }
     }
 
@@ -143,41 +214,29 @@ impl<T> Deliveries<T> {
 
     /// When [`Deliveries::next`] will have one.
     pub(crate) fn due(&self) -> Option<Instant> {
-        let dues = self.classes.iter().map(|class| self.due_in(class));
-        dues.flatten().min()
-    }
-
-    fn due_in(&self, class: &Class<T>) -> Option<Instant> {
-        let (held_until, _) = self.first_in(class)?;
-        let early = class.spent_until + self.hold / self.tuning.early_deliveries;
-        Some(held_until.min(early))
-    }
-
-    /// When the first of the class's holds ends, and in which line.
-    fn first_in(&self, class: &Class<T>) -> Option<(Instant, usize)> {
-        let ends = |((line, hold), index)| Some((line::first(line)?.at_age(hold), index));
-        self.with_holds(class).zip(0..).filter_map(ends).min()
-    }
-
-    fn with_holds<'a>(&self, class: &'a Class<T>) -> impl Iterator<Item = (&'a Line<T>, Duration)> {
-        class.lines.iter().zip([self.hold, self.key_hold])
+        self.lanes.iter().filter_map(Lane::due).min()
     }
 
     pub(crate) fn next(&mut self, now: Instant) -> Option<T> {
-        // The classes take turns, so that a monitor does not stand behind a fleet that is late.
-        let is_due = |&index: &usize| {
-            self.due_in(&self.classes[index])
-                .is_some_and(|at| at <= now)
-        };
-        let index = [1 - self.last_class, self.last_class]
-            .into_iter()
-            .find(is_due)?;
-        self.last_class = index;
-        let (_, line) = self.first_in(&self.classes[index])?;
-        let class = &mut self.classes[index];
-        let unspent = (now - class.spent_until).min(self.hold);
-        class.spent_until = now - unspent.saturating_sub(self.hold / self.tuning.early_deliveries);
-        class.lines[line].pop_first().map(|(_, delivery)| delivery)
+        let count = self.lanes.len();
+        self.last_served = (1..=count)
+            .map(|step| (self.last_served + step) % count)
+            .find(|&index| self.lanes[index].due().is_some_and(|at| at <= now))?;
+        self.lanes[self.last_served].pop(now)
+    }
+}
+
+impl<T> Lane<T> {
+    fn due(&self) -> Option<Instant> {
+        let held_until = line::first(&self.line)?.at_age(self.hold);
+        let early = self.early_spacing.map(|spacing| self.spent_until + spacing);
+        Some(early.map_or(held_until, |early| early.min(held_until)))
+    }
+
+    fn pop(&mut self, now: Instant) -> Option<T> {
+        let unspent = (now - self.spent_until).min(self.hold);
+        self.spent_until = now - unspent.saturating_sub(self.early_spacing.unwrap_or_default());
+        self.line.pop_first().map(|(_, delivery)| delivery)
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use crate::{
     Timetable, Tuning,
     delay::{Delays, StandingDelay},
-    deliveries::Deliveries,
+    deliveries::{Deliveries, Wait},
     handshakes::Handshakes,
     starts::Starts,
 };
@@ -63,8 +63,9 @@ pub enum Turn<C, D> {
 pub struct Gauges {
     pub shard_delay: Duration,
     pub busy: f64,
-    pub hold: Duration,
-    /// How long the first connection in line has been owed an event.
+    pub brief_hold: Duration,
+    pub long_hold: Duration,
+    /// How long the first connection in line has been owed an event, apart from waiting for a renewal.
     pub delivery_lag: Duration,
     pub window: usize,
     pub starting: usize,
@@ -122,10 +123,7 @@ impl<C: Clone, D> Scheduler<C, D> {
         let busy = busy.div_duration_f64(passed).min(1.0);
         self.starts.lend_places(busy.max(self.busy) < IDLE_BELOW);
         self.busy = self.busy * fading + busy * (1.0 - fading);
-        let starts = match self.starts.starting() {
-            0 => 0.0,
-            _ => self.starts.recent(),
-        };
+        let starts = (self.starts.recent(), self.starts.starting() > 0);
         self.deliveries.tick(passed, link, self.busy, starts);
     }
 
@@ -171,12 +169,12 @@ impl<C: Clone, D> Scheduler<C, D> {
     }
 
     pub fn gauges(&self, now: Instant) -> Gauges {
-        let oldest = self.deliveries.oldest();
         Gauges {
             shard_delay: self.lateness.get(now),
             busy: self.busy,
-            hold: self.deliveries.hold(),
-            delivery_lag: oldest.map_or(Duration::ZERO, |oldest| oldest.age(now)),
+            brief_hold: self.deliveries.hold(Wait::Brief),
+            long_hold: self.deliveries.hold(Wait::Long),
+            delivery_lag: self.deliveries.lag(now),
             window: self.starts.window(),
             starting: self.starts.starting(),
             waiting: self.starts.waiting(),

@@ -91,6 +91,7 @@ pub struct Connection {
     awaits: [bool; 2],
     /// Its place among the deliveries, and since when it has been owed an event.
     owed: Option<(Ticket, Duration)>,
+    owed_global_key: Option<Duration>,
 }
 
 impl Connection {

@@ -25,6 +25,7 @@ pub struct Outcome {
     /// Until the watches of a dead node's last client are resumed.
     pub longest_move: Duration,
     pub oldest_event: Duration,
+    pub oldest_global_key: Duration,
     /// For connections with one watch.
     pub monitor_event_p99: Duration,
     /// In the last second of the aftermath.
@@ -49,6 +50,7 @@ impl fmt::Display for Outcome {
             ("renewal p99", self.renewal_p99),
             ("move", self.longest_move),
             ("oldest event", self.oldest_event),
+            ("global key", self.oldest_global_key),
             ("monitor p99", self.monitor_event_p99),
             ("at end", self.oldest_event_at_end),
             ("CPU", self.cpu),

@@ -35,6 +35,8 @@ pub(crate) struct Groups {
     kept: VecDeque<(GroupId, usize)>,
     kept_bytes: usize,
     max_bytes: usize,
+    /// How many single keys have one member or more, two or more, and so on. The last is not zero.
+    audiences: Vec<u32>,
 }
 
 impl Groups {
@@ -46,6 +48,7 @@ impl Groups {
             kept: VecDeque::new(),
             kept_bytes: 0,
             max_bytes,
+            audiences: Vec::new(),
         }
     }
 
@@ -63,13 +66,24 @@ impl Groups {
             self.index.lock().insert(&self.groups[id].range, id);
             id
         });
-        self.groups[id].members += 1;
+        let group = &mut self.groups[id];
+        if matches!(group.range, KeyRange::Key(_)) {
+            match self.audiences.get_mut(group.members) {
+                Some(keys) => *keys += 1,
+                None => self.audiences.push(1),
+            }
+        }
+        group.members += 1;
         id
     }
 
     pub fn leave(&mut self, id: GroupId) {
         let group = &mut self.groups[id];
         group.members -= 1;
+        if matches!(group.range, KeyRange::Key(_)) {
+            self.audiences[group.members] -= 1;
+            self.audiences.pop_if(|keys| *keys == 0);
+        }
         if group.members == 0 {
             self.index.lock().remove(&group.range);
             // The group may linger, and nobody would be charged for a long range.
@@ -77,6 +91,11 @@ impl Groups {
             group.latest.forget_events();
             self.free_if_unused(id);
         }
+    }
+
+    /// The members of the single key that has the most.
+    pub fn largest_audience(&self) -> usize {
+        self.audiences.len()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -7,8 +7,9 @@ const MS: Duration = Duration::from_millis(1);
 fn hold_after(deliveries: &mut Deliveries<usize>, ticks: u32, load: [u32; 3]) -> u128 {
     let [link, busy, starts] = load;
     let busy = f64::from(busy) / 100.0;
-    (0..ticks).for_each(|_| deliveries.tick(TUNING.tick, link * MS, busy, starts.into()));
-    deliveries.hold().as_millis()
+    (0..ticks)
+        .for_each(|_| deliveries.tick(TUNING.tick, link * MS, busy, (starts.into(), starts > 0)));
+    deliveries.hold(Wait::Long).as_millis()
 }
 
 fn released(deliveries: &mut Deliveries<usize>, now: Instant) -> Vec<usize> {
@@ -20,10 +21,11 @@ fn the_hold_follows_the_queue_up_quickly_and_down_slowly() {
     let deliveries = &mut Deliveries::new(TUNING, Instant::now());
     assert_eq!(hold_after(deliveries, 100, [3, 75, 0]), 0);
     assert_eq!(hold_after(deliveries, 1, [5000, 0, 0]), 20);
-    assert_eq!(hold_after(deliveries, 1, [0, 0, 50]), 160);
+    assert_eq!(hold_after(deliveries, 1, [0, 0, 8]), 160);
+    assert_eq!(hold_after(deliveries, 1, [0, 0, 50]), 3000, "a crowd");
     let slight = hold_after(deliveries, 10_000, [4, 0, 0]);
     assert!(slight < 200, "a slight queue wound the hold up: {slight}");
-    assert_eq!(hold_after(deliveries, 200, [0, 100, 50]), 1000);
+    assert_eq!(hold_after(deliveries, 200, [0, 100, 0]), 3000);
     assert_eq!(hold_after(deliveries, 200, [50, 0, 0]), 3000);
     assert_eq!(hold_after(deliveries, 200, [0, 0, 0]), 2000);
     assert_eq!(hold_after(deliveries, 400, [0, 0, 0]), 0);
@@ -36,9 +38,11 @@ fn a_fleet_waits_for_the_hold_and_a_monitor_beside_it_does_not() {
     let deliveries = &mut Deliveries::new(TUNING, start);
     hold_after(deliveries, 1, [0, 0, 50]);
     let (now, early) = (start + 1000 * MS, TUNING.early_deliveries as usize);
-    let fleet: Vec<_> = (0..1000).map(|i| deliveries.join(i, 20, now)).collect();
+    let fleet: Vec<_> = (0..1000)
+        .map(|i| deliveries.join(i, Wait::Brief, now))
+        .collect();
     assert_eq!(released(deliveries, now), Vec::from_iter(0..early));
-    deliveries.join(5000, 1, now);
+    deliveries.join(5000, Wait::Monitor, now);
     assert_eq!(released(deliveries, now), [5000]);
     assert_eq!(deliveries.leave(fleet[999]), Some(999));
     assert_eq!(deliveries.due(), Some(now + 1250 * MS / 1000));
@@ -53,7 +57,9 @@ fn a_fleet_waits_for_the_hold_and_a_monitor_beside_it_does_not() {
 fn events_that_ride_on_renewals_use_up_the_turns_of_the_pass() {
     let (now, long_pass) = (Instant::now(), 1000 * MS);
     let deliveries = &mut Deliveries::new(TUNING, now);
-    let fleet: Vec<_> = (0..1000).map(|i| deliveries.join(i, 20, now)).collect();
+    let fleet: Vec<_> = (0..1000)
+        .map(|i| deliveries.join(i, Wait::Brief, now))
+        .collect();
     let riders = fleet.iter().filter_map(|&ticket| deliveries.ride(ticket));
     assert_eq!(riders.count(), TUNING.most_turns);
     assert_eq!(deliveries.turns(long_pass), TUNING.usual_turns);
@@ -66,10 +72,10 @@ fn a_monitor_does_not_stand_behind_a_fleet_that_is_late() {
     let now = Instant::now();
     let deliveries = &mut Deliveries::new(TUNING, now);
     for i in 0..1000 {
-        deliveries.join(i, 20, now);
+        deliveries.join(i, Wait::Brief, now);
     }
     let later = now + 1000 * MS;
-    deliveries.join(5000, 1, later);
+    deliveries.join(5000, Wait::Monitor, later);
     assert!(released(deliveries, later)[..2].contains(&5000));
 }
 
@@ -78,24 +84,56 @@ fn with_no_hold_all_go_at_once() {
     let now = Instant::now();
     let deliveries = &mut Deliveries::new(TUNING, now);
     for i in 0..1000 {
-        deliveries.join(i, 20, now);
+        deliveries.join(i, Wait::Brief, now);
     }
     assert_eq!(released(deliveries, now).len(), 1000);
 }
 
+const FLEET: Audience = Audience {
+    watches: 20,
+    renews: true,
+    is_patient: false,
+};
+
 #[test]
-fn a_busy_shard_holds_only_ranges_longer_and_a_full_link_holds_single_keys_too() {
-    for (load, hold, keys_in_time) in [([0, 100, 50], 1000, true), ([50, 0, 50], 3000, false)] {
+fn under_any_pressure_only_events_that_can_ride_wait_for_a_renewal() {
+    for (load, brief) in [([0, 100, 0], 0), ([0, 0, 50], 160), ([50, 0, 0], 1000)] {
         let now = Instant::now();
         let deliveries = &mut Deliveries::new(TUNING, now);
-        assert_eq!(hold_after(deliveries, 200, load), hold);
-        let fleet: Vec<_> = (0..2000).map(|i| deliveries.join(i, 20, now)).collect();
-        fleet[1000..]
-            .iter()
-            .for_each(|&ticket| deliveries.note_single_key(ticket));
-        let prompt = released(deliveries, now + TUNING.usual_hold);
-        assert_eq!(prompt == Vec::from_iter(1000..2000), keys_in_time);
+        assert_eq!(hold_after(deliveries, 200, load), 3000);
+        let without_session = Audience {
+            renews: false,
+            ..FLEET
+        };
+        let waits = [(FLEET, false), (FLEET, true), (without_session, false)]
+            .map(|(audience, is_urgent)| deliveries.wait_for(audience, is_urgent));
+        assert_eq!(waits, [Wait::Long, Wait::Brief, Wait::Brief]);
+        let fleet: Vec<_> = (0..2000)
+            .map(|i| deliveries.join(i, Wait::Long, now))
+            .collect();
+        (fleet[1000..].iter()).for_each(|&ticket| deliveries.hurry(ticket, Wait::Brief));
+        let prompt = released(deliveries, now + brief * MS);
+        assert!((1000..2000).all(|i| prompt.contains(&i)));
+        assert!(prompt.len() < 1000 + TUNING.early_deliveries as usize);
+        assert_eq!(deliveries.lag(now + TUNING.longest_hold), Duration::ZERO);
         let rest = released(deliveries, now + TUNING.longest_hold);
         assert_eq!(prompt.len() + rest.len(), 2000);
     }
+}
+
+#[test]
+fn a_patient_stream_waits_on_a_calm_node_unless_an_event_is_urgent() {
+    let now = Instant::now();
+    let deliveries = &mut Deliveries::new(TUNING, now);
+    let patient = Audience {
+        is_patient: true,
+        ..FLEET
+    };
+    let [usual, urgent] = [false, true].map(|it| deliveries.wait_for(patient, it));
+    let tickets = [0, 1, 2].map(|i| deliveries.join(i, usual, now));
+    deliveries.hurry(tickets[1], urgent);
+    deliveries.hurry(tickets[1], usual);
+    assert_eq!(released(deliveries, now + TUNING.longest_hold - MS), [1]);
+    assert_eq!(deliveries.ride(tickets[2]), Some(2));
+    assert_eq!(released(deliveries, now + TUNING.longest_hold), [0]);
 }

@@ -11,6 +11,7 @@ use tidewater_wire::{
 use super::queue;
 use crate::{
     call::{Answer, Call, Outbound},
+    front::scheduling::event_outbox::Purpose,
     watches::subscription::Subscription,
 };
 
@@ -165,7 +166,8 @@ impl Puts {
             start_revision: after.next().0,
             ..Default::default()
         };
-        let mut subscription = Subscription::open(&call.connection, Ok(caller.clone()));
+        let mut subscription =
+            Subscription::open(&call.connection, Ok(caller.clone()), Purpose::Waiting);
         subscription.catch_up();
         subscription.try_create(&(&request).into(), &mut subscription.output())?;
         Ok(Self {

@@ -5,7 +5,9 @@ use tidewater_wire::{
     pb::{WatchCreateRequest, watch_create_request::FilterType},
 };
 
-use crate::{call::Call, watches::subscription::Subscription};
+use crate::{
+    call::Call, front::scheduling::event_outbox::Purpose, watches::subscription::Subscription,
+};
 
 pub(super) fn changes_after(range: KeyRange, revision: Revision) -> WatchCreateRequest {
     let (key, range_end) = range.into_wire();
@@ -30,7 +32,8 @@ pub(super) async fn await_events<const N: usize>(
     watches: [WatchCreateRequest; N],
     count: usize,
 ) -> Result<(), Status> {
-    let mut subscription = Subscription::open(&call.connection, Ok(call.caller()?));
+    let mut subscription =
+        Subscription::open(&call.connection, Ok(call.caller()?), Purpose::Waiting);
     subscription.catch_up();
     for watch in watches {
         subscription.try_create(&(&watch).into(), &mut subscription.output())?;

@@ -12,7 +12,10 @@ use tokio::time::{Sleep, sleep};
 use super::NOT_CURRENT;
 use crate::{
     call::{Call, InHand, Inbound, Outbound},
-    front::connection::{CHECK_EVERY, send_backlog::OVERDRAFT_CHECKS},
+    front::{
+        connection::{CHECK_EVERY, send_backlog::OVERDRAFT_CHECKS},
+        scheduling::event_outbox::Purpose,
+    },
     resources::rebalancing::MOVED,
     watches::{history_reads::NO_ROOM, subscription::Subscription},
 };
@@ -36,9 +39,13 @@ pub(super) async fn watch(
     outbound: &Rc<Outbound>,
 ) -> Result<(), Status> {
     let (caller, memory) = (call.caller(), &call.connection.memory);
+    let purpose = match call.is_patient {
+        true => Purpose::WatchingPatiently,
+        false => Purpose::Watching,
+    };
     let mut stream = Stream {
         call,
-        subscription: Subscription::open(&call.connection, caller),
+        subscription: Subscription::open(&call.connection, caller, purpose),
         progress_timer: None,
         reading: true,
     };

@@ -8,6 +8,7 @@ use tidewater_wire::{Code, Status};
 
 const TIMEOUT: HeaderName = HeaderName::from_static("grpc-timeout");
 const API_VERSION: HeaderName = HeaderName::from_static("client-api-version");
+const PATIENT: HeaderName = HeaderName::from_static("tidewater-patient");
 const MAX_TIMEOUT_DIGITS: usize = 8;
 const BAD_TIMEOUT: Status = Status::constant(
     Code::InvalidArgument,
@@ -44,6 +45,10 @@ fn parse_timeout(text: &[u8]) -> Option<Duration> {
         b'n' => Some(Duration::from_nanos(count)),
         _ => None,
     }
+}
+
+pub(super) fn is_patient(headers: &HeaderMap) -> bool {
+    headers.get(PATIENT).is_some_and(|value| value == "1")
 }
 
 /// Stock libraries read the same watch replies in ways that no one reply can satisfy, and only

@@ -61,6 +61,8 @@ pub(crate) struct Call {
     came_at: Duration,
     /// Looked for only on a Watch call.
     pub resumption: Resumption,
+    /// A Watch call whose events may wait for a renewal's answer.
+    pub is_patient: bool,
     /// A stream of renewals whose client is known to take up its session and watches on another node.
     pub is_movable: bool,
     /// A stream whose client logs in before it opens one, and so has just been served by some node.
@@ -106,6 +108,7 @@ impl Call {
                 Method::Watch => metadata::resumption(headers, names.are_gateways),
                 _ => Resumption::Unknown,
             },
+            is_patient: method == Method::Watch && metadata::is_patient(headers),
             is_movable: method == Method::LeaseKeepAlive && moves_unnoticed,
             needs_refused_stream: method == Method::RangeStream
                 && metadata::is_etcds_go_client(headers),

@@ -148,7 +148,7 @@ impl Readings {
         let longest = |time: fn(&Gauges) -> Duration| shards.iter().map(time).max().unwrap_or_default().as_millis() as u64;
         self.millis("tidewater_shard_queue_seconds", "How long tasks stand in line on the slowest client thread", longest(|shard| shard.shard_delay));
         self.gauge("tidewater_shard_busy_percent", "The part of its time in which the busiest client thread has had work", shards.iter().map(|shard| (100.0 * shard.busy) as u64).max().unwrap_or(0));
-        self.millis("tidewater_event_hold_seconds", "How long events may wait to share a write", longest(|shard| shard.hold));
+        self.millis("tidewater_event_hold_seconds", "How long events may wait to share a write", longest(|shard| shard.long_hold));
         self.millis("tidewater_watch_lag_seconds", "How long the first stream in line has been owed an event", longest(|shard| shard.delivery_lag));
         self.gauge("tidewater_start_window", "Clients that may be starting at once", sum(|shard| shard.window));
         self.gauge("tidewater_connections_starting", "Clients that are starting", sum(|shard| shard.starting));

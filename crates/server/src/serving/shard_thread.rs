@@ -19,6 +19,7 @@ use crate::{
     front::{
         clients::{Clients, Inbox},
         connection::CHECK_EVERY,
+        scheduling::event_outbox::Reader,
         shard::Shard,
     },
     resources::load::BEAT,
@@ -119,10 +120,11 @@ async fn count_lagging_watches(shard: Rc<Shard>) {
         stragglers.note(Instant::now(), head);
         tokio::time::sleep(LAGGING_AFTER).await;
         let hub = shard.hub.borrow();
-        let lagging = hub.lagging(head) as i64;
+        let lagging_at = |head| hub.lagging(head, Reader::awaits_renewal);
+        let lagging = lagging_at(head) as i64;
         let change = lagging - std::mem::replace(&mut counted, lagging);
         shard.server.metrics.lagging_watches.inc_by(change);
-        let lag = stragglers.lag(Instant::now(), |head| lagging > 0 && hub.lagging(head) > 0);
+        let lag = stragglers.lag(Instant::now(), |head| lagging > 0 && lagging_at(head) > 0);
         shard.load().straggler_lag_ms.set(lag.as_millis() as u64);
     }
 }

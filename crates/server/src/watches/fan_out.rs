@@ -42,15 +42,12 @@ impl Shard {
             hub.take_due(Lane::Direct).inspect(|reader| reader.wake());
         }
         let now = LazyCell::new(Instant::now);
-        while hub.due_count(Lane::Key) > 0 {
-            prefetch_due(&hub, Lane::Key);
-            hub.take_due(Lane::Key)
-                .inspect(|reader| reader.hold_briefly(&self.scheduling, *now));
-        }
-        while hub.due_count(Lane::FanOut) > 0 {
-            prefetch_due(&hub, Lane::FanOut);
-            hub.take_due(Lane::FanOut)
-                .inspect(|reader| reader.hold(&self.scheduling, *now));
+        for lane in [Lane::Key, Lane::FanOut] {
+            while hub.due_count(lane) > 0 {
+                prefetch_due(&hub, lane);
+                hub.take_due(lane)
+                    .inspect(|reader| reader.hold(&self.scheduling, lane == Lane::Key, *now));
+            }
         }
     }
 }
@@ -75,7 +72,7 @@ pub(crate) async fn follow_changes(shard: Rc<Shard>) {
             waker.notify.notified().await;
             true
         };
-        let hold = shard.scheduling.gauges().hold;
+        let hold = shard.scheduling.gauges().brief_hold;
         waker.holds_ranges.store(hold >= LONG_HOLD, Relaxed);
         // A hub that drops out of recent history sends every watch to the disk. So on a busy shard
         // it takes up to a third of the time, however many slices that is.

@@ -18,7 +18,10 @@ use crate::{
     call::{Outbound, audit_trail::note_denied_watch},
     front::{
         connection::Connection,
-        scheduling::{Due, event_outbox::Reader},
+        scheduling::{
+            Due,
+            event_outbox::{Purpose, Reader},
+        },
         shard::Shard,
     },
     resources::long_revisions::Failure,
@@ -57,7 +60,11 @@ pub(crate) struct Subscription {
 
 impl Subscription {
     /// A caller who could not be identified gets each watch refused with the reason, as in etcd.
-    pub fn open(connection: &Rc<Connection>, caller: Result<Caller, Status>) -> Self {
+    pub fn open(
+        connection: &Rc<Connection>,
+        caller: Result<Caller, Status>,
+        purpose: Purpose,
+    ) -> Self {
         let due = Rc::default();
         let shard = &connection.shard;
         Self {
@@ -65,6 +72,7 @@ impl Subscription {
             id: shard.hub.borrow_mut().open(Reader {
                 due: Rc::clone(&due),
                 outbox: Rc::clone(&connection.outbox),
+                purpose,
             }),
             caller,
             checked_rules: rules_version(&shard.node().auth()),

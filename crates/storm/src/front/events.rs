@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewater_flow::deliveries::Audience;
+
 use super::WRITE;
 use crate::{
     setting::SECOND,
@@ -22,6 +24,8 @@ const EVENT_BYTES: f64 = 240.0;
 pub enum Topic {
     Range,
     Key,
+    /// It comes by the clock.
+    GlobalKey,
 }
 
 impl World {
@@ -35,7 +39,7 @@ impl World {
         let starts = self.recent_starts / self.setting.shards as f64;
         match topic {
             Topic::Range => RANGE_RATE + RANGE_RATE_PER_START * starts,
-            Topic::Key => KEY_RATE,
+            Topic::Key | Topic::GlobalKey => KEY_RATE,
         }
     }
 
@@ -56,7 +60,7 @@ impl World {
 
     /// Every watcher is owed it at once.
     pub fn change_global_key(&mut self) {
-        (0..self.connections.len()).for_each(|id| self.owe_event(id, Topic::Key));
+        (0..self.connections.len()).for_each(|id| self.owe_event(id, Topic::GlobalKey));
         self.at(self.now + GLOBAL_KEY_INTERVAL, Event::GlobalKey);
     }
 
@@ -68,10 +72,17 @@ impl World {
         }
         let (shard, watches) = (connection.shard, connection.watches);
         let deliveries = &mut self.shards[shard].scheduler.deliveries;
-        let join = || (deliveries.join(id, watches, now), self.now);
+        let audience = Audience {
+            watches,
+            renews: true,
+            is_patient: false,
+        };
+        let wait = deliveries.wait_for(audience, topic == Topic::GlobalKey);
+        let join = || (deliveries.join(id, wait, now), self.now);
         let &mut (ticket, _) = connection.owed.get_or_insert_with(join);
-        if topic == Topic::Key {
-            deliveries.note_single_key(ticket);
+        deliveries.hurry(ticket, wait);
+        if topic == Topic::GlobalKey {
+            connection.owed_global_key.get_or_insert(self.now);
         }
         self.wake(shard);
     }
@@ -96,10 +107,15 @@ impl World {
         let connection = &mut self.connections[id];
         let (_, since) = connection.owed.take().expect("it stood in line");
         let (shard, is_monitor) = (connection.shard, connection.watches == 1);
+        let global_since = connection.owed_global_key.take();
         let rate = self.event_rate(Topic::Range) + self.event_rate(Topic::Key);
         let count = 1.0 + (self.now - since).as_secs_f64() * rate;
         let age = self.compute(shard, EVENT.mul_f64(count)) - since;
         self.note_event_age(age);
+        if let Some(global_since) = global_since {
+            let oldest = &mut self.outcome.oldest_global_key;
+            *oldest = (since + age - global_since).max(*oldest);
+        }
         self.monitor_events.extend(is_monitor.then_some(age));
         self.await_events(id);
         count * EVENT_BYTES

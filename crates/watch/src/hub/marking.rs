@@ -18,6 +18,9 @@ const MAX_MATCHES: usize = 100_000;
 
 /// A single key with at most this many watches is [`Lane::Direct`].
 const DIRECT_GROUP_MEMBERS: usize = 2;
+/// A whole fleet watches a key that has this many tenths of the largest audience. Clients that are
+/// starting or leaving have only some of their watches.
+const FLEET_TENTHS: usize = 9;
 
 /// Why a stream is due, which decides how soon it is served. The most urgent comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,9 +28,10 @@ pub enum Lane {
     /// A change to a key that hardly anyone else watches, such as the release that a lock's next waiter
     /// needs. These cost no more than the writes that cause them, and are not held back.
     Direct,
-    /// A change to a single key that many watch. Waiting lets one socket write carry several.
+    /// A change to a single key that many watch and that cannot wait long: a key that is leased or
+    /// deleted, as a lock's is, or the one that a whole fleet watches.
     Key,
-    /// A change in a range, or a reminder. These may wait longer still.
+    /// Any other change, or a reminder. These may wait for a renewal's answer.
     FanOut,
 }
 
@@ -79,7 +83,9 @@ impl<T> Hub<T> {
             drop(index);
             (matched.iter()).for_each(|(group, _)| self.groups[*group].latest.prefetch_end());
             for (group, change) in matched.drain(..) {
-                self.mark(group, change.record.mod_revision().previous());
+                let record = &change.record;
+                let may_be_lock = || record.is_tombstone() || record.lease().0 != 0;
+                self.mark(group, record.mod_revision().previous(), may_be_lock);
                 self.groups.keep(group, change);
             }
         }
@@ -90,7 +96,7 @@ impl<T> Hub<T> {
     /// history, in its own stream's turn, or learns that it is gone.
     fn skip_to(&mut self, head: Revision) {
         for group in self.groups.restart_at(head) {
-            self.mark(group, self.head);
+            self.mark(group, self.head, || true);
         }
         self.head = head;
     }
@@ -115,11 +121,13 @@ impl<T> Hub<T> {
     }
 
     /// Queues the group's waiting watches, which have missed nothing up to `current_through`.
-    fn mark(&mut self, id: GroupId, current_through: Revision) {
+    fn mark(&mut self, id: GroupId, current_through: Revision, may_be_lock: impl Fn() -> bool) {
+        let largest = self.groups.largest_audience();
         let group = &mut self.groups[id];
+        let is_global = 10 * group.members >= FLEET_TENTHS * largest;
         let lane = match group.range {
             KeyRange::Key(_) if group.members <= DIRECT_GROUP_MEMBERS => Lane::Direct,
-            KeyRange::Key(_) => Lane::Key,
+            KeyRange::Key(_) if is_global || may_be_lock() => Lane::Key,
             _ => Lane::FanOut,
         };
         if group.waiting.len() == group.members {

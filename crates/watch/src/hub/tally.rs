@@ -14,15 +14,28 @@ pub struct Tally {
 }
 
 impl<T> Hub<T> {
-    /// How many watches have yet to be sent everything up to `revision`.
-    pub fn lagging(&self, revision: Revision) -> usize {
-        self.tallies(revision).map(|(_, tally)| tally.lagging).sum()
+    /// The sum of the lagging watches in [`Hub::tallies`].
+    pub fn lagging(&self, revision: Revision, is_excused: impl Fn(&T) -> bool) -> usize {
+        self.tallies(revision, is_excused)
+            .map(|(_, tally)| tally.lagging)
+            .sum()
     }
 
-    /// Each stream's owner and tally. A watch lags if it has yet to be sent everything up to `revision`.
-    pub fn tallies(&self, revision: Revision) -> impl Iterator<Item = (&T, Tally)> {
-        let streams = self.streams.iter();
-        streams.map(move |(_, stream)| (&stream.owner, self.tally(stream, revision)))
+    /// Each stream's owner and tally. A watch lags if it has yet to be sent everything up to `revision`,
+    /// unless its owner `is_excused`.
+    pub fn tallies(
+        &self,
+        revision: Revision,
+        is_excused: impl Fn(&T) -> bool,
+    ) -> impl Iterator<Item = (&T, Tally)> {
+        self.streams.iter().map(move |(_, stream)| {
+            let owed = if is_excused(&stream.owner) {
+                Revision(0)
+            } else {
+                revision
+            };
+            (&stream.owner, self.tally(stream, owed))
+        })
     }
 
     fn tally(&self, stream: &Stream<T>, revision: Revision) -> Tally {

@@ -219,6 +219,32 @@ fn a_change_that_many_watch_may_be_held_back() {
 }
 
 #[test]
+fn of_the_keys_that_many_watch_only_a_deleted_one_and_the_most_watched_are_urgent() {
+    let mut rig = Rig::new();
+    let mut streams = Vec::new();
+    for (key, count) in [("global", 10), ("config", 5), ("lock", 4)] {
+        rig.write([(key, 1)]);
+        rig.follow();
+        for _ in 0..count {
+            let stream = rig.hub.open(streams.len());
+            rig.create(stream, &watch(key, "", 0));
+            rig.drain(stream);
+            streams.push(stream);
+        }
+    }
+    let due = |rig: &Rig| [Lane::Key, Lane::FanOut].map(|lane| rig.hub.due_count(lane));
+    rig.write([("global", 1), ("config", 1), ("lock", 0)]);
+    rig.follow();
+    assert_eq!(due(&rig), [14, 5]);
+
+    streams.drain(..10).for_each(|it| rig.hub.close(it));
+    streams.iter().for_each(|&it| drop(rig.drain(it)));
+    rig.write([("config", 1)]);
+    rig.follow();
+    assert_eq!(due(&rig), [19, 5], "it is now the most watched");
+}
+
+#[test]
 fn a_change_that_matches_too_many_ranges_reaches_them_from_history() {
     let mut rig = Rig::new();
     let stream = rig.hub.open(0);
@@ -228,7 +254,7 @@ fn a_change_that_matches_too_many_ranges_reaches_them_from_history() {
     rig.drain(stream);
     let written: Vec<i64> = (0..600).map(|_| rig.write([("k1", 1)]).0).collect();
     rig.follow();
-    assert_eq!(rig.hub.lagging(rig.hub.head()), 200);
+    assert_eq!(rig.hub.lagging(rig.hub.head(), |_| false), 200);
 
     let sent = rig.drain(stream);
     for id in 0..200 {
@@ -239,7 +265,7 @@ fn a_change_that_matches_too_many_ranges_reaches_them_from_history() {
             .collect();
         assert_eq!(revisions(&own), written);
     }
-    assert_eq!(rig.hub.lagging(rig.hub.head()), 0);
+    assert_eq!(rig.hub.lagging(rig.hub.head(), |_| false), 0);
 }
 
 #[test]

@@ -19,7 +19,10 @@ use tidewater_wire::{
 use tokio::{task::yield_now, time::sleep};
 
 use super::{Clients, Filter, SLICE};
-use crate::front::connection::{Connection, client_identity::Client, lease_holders::Holder};
+use crate::front::{
+    connection::{Connection, client_identity::Client, lease_holders::Holder},
+    scheduling::event_outbox::Reader,
+};
 
 /// A node's reply has at most so many rows, of about 80 bytes, and so many leases, of 16.
 const MAX_ROWS: usize = 65_536;
@@ -102,7 +105,12 @@ impl Clients {
     /// By the address of each connection's outbox. A watch lags if it has yet to reach `head`.
     fn watches(&self, head: Revision) -> HashMap<usize, pb::Client> {
         let mut all = HashMap::new();
-        for (reader, tally) in self.shard.hub.borrow().tallies(head) {
+        for (reader, tally) in self
+            .shard
+            .hub
+            .borrow()
+            .tallies(head, Reader::awaits_renewal)
+        {
             let row = pb::Client {
                 watches: tally.watches as u64,
                 lagging_watches: tally.lagging as u64,

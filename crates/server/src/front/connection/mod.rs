@@ -94,7 +94,6 @@ pub(crate) struct Connection {
     pub open_calls: Cell<usize>,
     /// Those of the open calls that may stay for as long as their client likes, apart from renewals.
     lasting_calls: Cell<usize>,
-    streams_of_renewals: Cell<usize>,
     pub watches: Cell<usize>,
     /// Counts those three for the node, as of the last check or request for more.
     holding: Holding,
@@ -157,7 +156,6 @@ impl Connection {
             memory,
             open_calls: Cell::new(0),
             lasting_calls: Cell::new(0),
-            streams_of_renewals: Cell::new(0),
             watches: Cell::new(0),
             holding: Holding::new(&shard.server.stock),
             outbox: Rc::default(),
@@ -189,13 +187,13 @@ impl Connection {
     /// A few need no room, so that a connection's watches cannot cost it its sessions.
     pub fn count_stream_of_renewals(&self) -> Option<Counted<'_>> {
         let least = self.memory.budget().tuning().least_calls;
-        (self.streams_of_renewals.get() < least || self.may_keep_more())
-            .then(|| Counted::among(&self.streams_of_renewals))
+        (self.outbox.streams_of_renewals.get() < least || self.may_keep_more())
+            .then(|| Counted::among(&self.outbox.streams_of_renewals))
     }
 
     /// The open calls that end by themselves.
     pub(super) fn passing_calls(&self) -> usize {
-        self.open_calls.get() - self.lasting_calls.get() - self.streams_of_renewals.get()
+        self.open_calls.get() - self.lasting_calls.get() - self.outbox.streams_of_renewals.get()
     }
 
     pub(super) fn has_lasting_calls(&self) -> bool {
@@ -204,7 +202,7 @@ impl Connection {
 
     /// Whether the node has room for another watch or lasting call of this connection's.
     pub fn may_keep_more(&self) -> bool {
-        let calls = self.lasting_calls.get() + self.streams_of_renewals.get();
+        let calls = self.lasting_calls.get() + self.outbox.streams_of_renewals.get();
         self.holding.recount(self.watches.get(), calls)
     }
 

@@ -151,7 +151,7 @@ impl Connection {
         }
         // A late node ends a stream of renewals only just after an answer, and the watches follow it.
         let is_session_stuck = is_cut_off && (sweep.moves_everyone || self.renewals.get() > 0);
-        let has_session_left = sweep.moves_everyone && self.streams_of_renewals.get() == 0;
+        let has_session_left = sweep.moves_everyone && self.outbox.streams_of_renewals.get() == 0;
         let ends_renewals = is_session_stuck && is_first(renewals);
         let ends_watches =
             (is_starting || is_session_stuck || has_session_left) && is_first(watches);

@@ -15,6 +15,7 @@ use std::{
 use smallvec::SmallVec;
 use tidewater_flow::{
     Gauges, Scheduler, Ticket, Tuning, Turn,
+    deliveries::Wait,
     starts::{Packets, shedding::Trouble},
 };
 use tidewater_node::Node;
@@ -75,8 +76,8 @@ pub(super) type Batch = Rc<RefCell<SmallVec<[Rc<Due>; 2]>>>;
 #[derive(Default)]
 pub(crate) struct Due {
     pub notify: Notify,
-    /// The place of the [`Batch`] that it is in.
-    pub held: Cell<Option<Ticket>>,
+    /// The place of the [`Batch`] that it is in, and the most that it waits for.
+    pub held: Cell<Option<(Ticket, Wait)>>,
     pub outlet: RefCell<Option<Rc<dyn Fill>>>,
 }
 
@@ -214,7 +215,7 @@ impl Scheduling {
                 yield_now().await;
                 continue;
             };
-            let shortest_rest = self.flow().gauges(now).hold / WAKE_UPS_PER_HOLD;
+            let shortest_rest = self.flow().gauges(now).brief_hold / WAKE_UPS_PER_HOLD;
             let until = until.max((now + shortest_rest).min(self.flow().tick_due()));
             rest.as_mut().reset(until.into());
             tokio::select! {
