@@ -164,7 +164,7 @@ pub(super) async fn keep_alive(
                 }
                 let is_rebalanced = || call.connection.is_quiet() && seat.must_move(least_ttl);
                 let changes_lines = || call.connection.start.should_change_lines() && seat.may_change_lines(least_ttl);
-                let can_move = call.is_movable && answered.is_some();
+                let can_move = call.connection.moves_unnoticed() && answered.is_some();
                 if reading && is_answered && can_move && (is_rebalanced() || changes_lines()) {
                     call.connection.usage.client.was_moved.set(true);
                     call.connection.send_elsewhere();

@@ -119,7 +119,8 @@ async fn serve<O: Borrow<Outbound>>(
     if !matches!(status.code, Code::Ok | Code::Cancelled) {
         call.connection.usage.count(|it| it.failures += 1);
     }
-    if call.needs_refused_stream
+    if call.method == Method::RangeStream
+        && call.client.needs_refused_stream
         && status.code == Code::Unavailable
         && !status.is(&errors::NO_LEADER)
     {
@@ -194,7 +195,7 @@ async fn admit(call: &Call) -> Result<(), Status> {
         let _ = Box::pin(tokio::time::timeout(patience, started)).await;
     }
     let is_cut_off = call.connection.trouble() == Some(Trouble::CutOff);
-    if is_cut_off && call.follows_login {
+    if is_cut_off && call.follows_login() {
         call.connection.leave_rotation();
     }
     if lacks_required_leader(call) {

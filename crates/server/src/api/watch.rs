@@ -168,7 +168,7 @@ impl Stream<'_> {
     async fn handle(&mut self, request: pb::WatchRequest, out: &mut Output) {
         match request.request_union {
             Some(RequestUnion::CreateRequest(create)) => {
-                let spec = WatchSpec::from(&create).for_client(self.call.resumption);
+                let spec = WatchSpec::from(&create).for_client(self.call.client.resumption);
                 self.create(&spec, out).await;
             }
             Some(RequestUnion::CancelRequest(cancel)) => {

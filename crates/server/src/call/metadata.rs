@@ -1,13 +1,11 @@
-//! What a call's headers say about it and its client.
+//! What a call's headers say about it.
 
 use std::time::Duration;
 
-use http::{HeaderMap, HeaderName, header::USER_AGENT};
-use tidewater_watch::Resumption;
+use http::{HeaderMap, HeaderName};
 use tidewater_wire::{Code, Status};
 
 const TIMEOUT: HeaderName = HeaderName::from_static("grpc-timeout");
-const API_VERSION: HeaderName = HeaderName::from_static("client-api-version");
 const PATIENT: HeaderName = HeaderName::from_static("tidewater-patient");
 const MAX_TIMEOUT_DIGITS: usize = 8;
 const BAD_TIMEOUT: Status = Status::constant(
@@ -49,35 +47,6 @@ fn parse_timeout(text: &[u8]) -> Option<Duration> {
 
 pub(super) fn is_patient(headers: &HeaderMap) -> bool {
     headers.get(PATIENT).is_some_and(|value| value == "1")
-}
-
-/// Stock libraries read the same watch replies in ways that no one reply can satisfy, and only
-/// the name of their gRPC library tells them apart. See `journal/watch-positions.md`.
-pub(super) fn resumption(headers: &HeaderMap, on_gateway: bool) -> Resumption {
-    let agent = headers
-        .get(USER_AGENT)
-        .and_then(|agent| agent.to_str().ok());
-    let names = |library| agent.is_some_and(|agent| agent.contains(library));
-    if names("grpc-c++/") {
-        Resumption::Never
-    } else if names("grpc-go/") || names("grpc-java") {
-        Resumption::Unprompted
-    } else if agent.is_some() && !on_gateway && !names("grpc") && !names("tonic") {
-        Resumption::Hidden
-    } else {
-        Resumption::Unknown
-    }
-}
-
-/// Go's clients, and the Rust client, which names no library. Others tell the program of an error.
-pub(super) fn moves_unnoticed(headers: &HeaderMap) -> bool {
-    let agent = headers.get(USER_AGENT);
-    agent.is_none_or(|agent| agent.to_str().is_ok_and(|agent| agent.contains("grpc-go/")))
-}
-
-/// Only etcd's own Go client says which version of the API it speaks.
-pub(super) fn is_etcds_go_client(headers: &HeaderMap) -> bool {
-    headers.contains_key(API_VERSION)
 }
 
 #[cfg(test)]

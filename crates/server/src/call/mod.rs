@@ -23,8 +23,7 @@ use http::{HeaderMap, header::AUTHORIZATION};
 use tidewater_flow::credit;
 use tidewater_node::Node;
 use tidewater_state::{Auth, Body, Caller, Command, Op, Reply, State};
-use tidewater_watch::Resumption;
-use tidewater_wire::{Code, Method, Revision, Status, errors, pb};
+use tidewater_wire::{Code, Method, MethodKind, Revision, Status, errors, pb};
 use tokio::time::Instant;
 
 pub(crate) use inbound::{Inbound, Received};
@@ -37,6 +36,7 @@ use self::audit_trail::{AuditedWrite, Trail};
 use crate::{
     auth::{Shown, backup_role, cluster_time},
     front::{
+        client_profile::ClientProfile,
         connection::{Connection, request_body::SHORT_REQUEST},
         rounds::Fresh,
         shard::Shard,
@@ -59,16 +59,9 @@ pub(crate) struct Call {
     pub deadline: Option<Instant>,
     /// By [`Node::write_clock`].
     came_at: Duration,
-    /// Looked for only on a Watch call.
-    pub resumption: Resumption,
+    pub client: ClientProfile,
     /// A Watch call whose events may wait for a renewal's answer.
     pub is_patient: bool,
-    /// A stream of renewals whose client is known to take up its session and watches on another node.
-    pub is_movable: bool,
-    /// A stream whose client logs in before it opens one, and so has just been served by some node.
-    pub follows_login: bool,
-    /// A read whose client repeats it only if its stream is refused.
-    pub needs_refused_stream: bool,
     /// Found once, so that a long call outlives its token's few minutes.
     caller: OnceCell<Caller>,
     has_proposed: Cell<bool>,
@@ -84,8 +77,15 @@ impl Call {
         names: &MetadataNames,
     ) -> Result<Self, Status> {
         connection.shard.server.generation.check_request(headers)?;
-        let moves_unnoticed = || !names.are_gateways && metadata::moves_unnoticed(headers);
-        let moves_unnoticed = *(connection.shedding.moves_unnoticed).get_or_init(moves_unnoticed);
+        let profile = || match names.are_gateways {
+            true => ClientProfile::WEB,
+            false => ClientProfile::of(headers),
+        };
+        // A proxy's connection carries many clients, and only streams are treated by their own.
+        let client = match (*connection.client.get_or_init(profile), method.kind()) {
+            (first, MethodKind::Unary) => first,
+            _ => profile(),
+        };
         let deadline = metadata::timeout(headers)?.map(|timeout| Instant::now() + timeout);
         let token = headers
             .get(&names.token)
@@ -97,21 +97,12 @@ impl Call {
             came_at: connection.arrival.date(),
             connection,
             method,
-            follows_login: matches!(method, Method::LeaseKeepAlive | Method::Watch)
-                && token.is_some_and(|token| !token.is_empty())
-                && metadata::is_etcds_go_client(headers),
             token: token.map(|value| Bytes::copy_from_slice(value.as_bytes())),
             on_gateway: names.are_gateways,
             require_leader: require_leader.is_some_and(|value| value == "true"),
             deadline,
-            resumption: match method {
-                Method::Watch => metadata::resumption(headers, names.are_gateways),
-                _ => Resumption::Unknown,
-            },
+            client,
             is_patient: method == Method::Watch && metadata::is_patient(headers),
-            is_movable: method == Method::LeaseKeepAlive && moves_unnoticed,
-            needs_refused_stream: method == Method::RangeStream
-                && metadata::is_etcds_go_client(headers),
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
             unshared: Cell::new(None),
@@ -125,6 +116,13 @@ impl Call {
             Method::LeaseKeepAlive => SHORT_REQUEST / 2,
             _ => self.server().config.limits.max_message_bytes(),
         }
+    }
+
+    /// A stream whose client has just logged in for it, and so has been served by some node.
+    pub fn follows_login(&self) -> bool {
+        self.client.logs_in_for_streams
+            && matches!(self.method, Method::LeaseKeepAlive | Method::Watch)
+            && self.token.as_ref().is_some_and(|token| !token.is_empty())
     }
 
     pub fn is_overdue(&self) -> bool {

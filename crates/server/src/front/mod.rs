@@ -8,6 +8,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `client_profile` | What a client has declared that it can do, or is guessed to |
 //! | `rounds` | Batches of writes, lease renewals and ReadIndex requests to the node |
 //! | `scheduling` | Whose turn it is to be admitted, read, sent events or given memory |
 //! | `pauses` | Which requests may have waited out a pause of the node |
@@ -16,6 +17,7 @@
 //! | `clients` | A shard's clients together, for the operator's calls |
 
 pub(crate) mod change_waker;
+pub(crate) mod client_profile;
 pub(crate) mod clients;
 pub(crate) mod connection;
 pub(crate) mod pauses;

@@ -25,7 +25,7 @@ mod tcp_state;
 pub(crate) mod usage;
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     future::poll_fn,
     os::fd::RawFd,
     rc::{Rc, Weak},
@@ -44,6 +44,7 @@ use tokio::sync::{Notify, Semaphore};
 use self::send_backlog::{Backlogs, Chunk};
 use self::{http2_session::Link, read_backpressure::Intake, shedding::ShedState, usage::Usage};
 use super::{
+    client_profile::ClientProfile,
     pauses::Arrival,
     scheduling::{connection_admission::Start, event_outbox::Outbox, memory_grants::Grants},
     shard::Shard,
@@ -67,6 +68,8 @@ const LONG_REPLIES: usize = 4;
 pub(crate) struct Connection {
     pub shard: Rc<Shard>,
     pub credentials: Credentials,
+    /// As its first call shows it.
+    pub client: OnceCell<ClientProfile>,
     pub usage: Usage,
     pub arrival: Arrival,
     /// That of its socket, until the end has been read or the socket is closed.
@@ -135,6 +138,7 @@ impl Connection {
         let memory = Account::new(&shard.purse);
         Self {
             credentials,
+            client: OnceCell::new(),
             usage,
             arrival,
             descriptor: Cell::new(None),

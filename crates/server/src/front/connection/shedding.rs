@@ -5,7 +5,7 @@
 //! nor does etcd's Go client, which has a connection to every node already.
 
 use std::{
-    cell::{Cell, OnceCell},
+    cell::Cell,
     time::{Duration, Instant},
 };
 
@@ -25,9 +25,6 @@ const CALLS_OF_A_START: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct ShedState {
-    /// Whether the client's library takes a failed call or stream to another node by itself. Other
-    /// libraries report an error to their program, so their calls are left to run.
-    pub moves_unnoticed: OnceCell<bool>,
     /// Ends the unary calls that wait for the cluster.
     pub calls_ended: Notify,
     pub watches_ended: Notify,
@@ -48,7 +45,7 @@ pub(crate) struct Sweep {
 
 impl Connection {
     pub fn moves_unnoticed(&self) -> bool {
-        self.shedding.moves_unnoticed.get() == Some(&true)
+        self.client.get().is_some_and(|client| client.moves)
     }
 
     /// The node's trouble, if this client is to be sent elsewhere for it.
