@@ -14,7 +14,7 @@
 //! a few clients are starting                 0 to 160 ms    the same
 //! a crowd is                                 160 ms         up to 3 s
 //! the shard is busy 75 to 100% of the time   none           0 to 3 s
-//! a queue stands on the link                 0 to 1 s       0 to 3 s
+//! a queue stands on the link                 0 to 3 s       the same
 //! ```
 //!
 //! Past that, a full shard's lines just grow, and each write carries more.
@@ -39,10 +39,15 @@ pub struct Deliveries<T> {
     tuning: Tuning,
     tickets: Tickets,
     /// One for each [`Wait`]. They take turns, so that none stands behind another that is late.
-    lanes: [Lane<T>; Wait::ALL.len()],
+    lines: [Line<T>; Wait::ALL.len()],
     last_served: usize,
-    /// The parts of the brief and the long hold that follow a shortage, and so must fall slowly.
-    for_shortage: [Duration; 2],
+    brief_hold: Duration,
+    /// The long hold is the greater of these.
+    for_shortage: Duration,
+    for_crowd: Duration,
+    /// Token buckets for monitors and for the rest, as the times up to which early deliveries have
+    /// been spent.
+    spent_until: [Instant; 2],
     /// Deliveries that have shared a renewal's write since the last pass.
     riders: usize,
 }
@@ -69,41 +74,32 @@ pub struct Audience {
     pub is_patient: bool,
 }
 
-#[derive(Debug)]
-struct Lane<T> {
-    line: Line<T>,
-    hold: Duration,
-    /// The time between two deliveries that go early, if any may.
-    early_spacing: Option<Duration>,
-    /// A token bucket, as the time up to which early deliveries have been spent.
-    spent_until: Instant,
-}
-
 impl Wait {
     const ALL: [Self; 4] = [Self::Monitor, Self::Brief, Self::Long, Self::Patient];
 
     pub fn is_for_renewal(self) -> bool {
         self >= Self::Long
     }
+
+    /// The bucket from which it may go early, if any.
+    fn bucket(self) -> Option<usize> {
+        (self != Self::Patient).then_some(usize::from(self != Self::Monitor))
+    }
 }
 
 impl<T> Deliveries<T> {
     pub(crate) fn new(tuning: Tuning, now: Instant) -> Self {
-        let mut deliveries = Self {
+        Self {
             tuning,
             tickets: Tickets::default(),
-            lanes: Wait::ALL.map(|_| Lane {
-                line: Line::default(),
-                hold: Duration::ZERO,
-                early_spacing: None,
-                spent_until: now,
-            }),
+            lines: Default::default(),
             last_served: 0,
-            for_shortage: Default::default(),
+            brief_hold: Duration::ZERO,
+            for_shortage: Duration::ZERO,
+            for_crowd: Duration::ZERO,
+            spent_until: [now; 2],
             riders: 0,
-        };
-        deliveries.set_holds(Duration::ZERO, Duration::ZERO);
-        deliveries
+        }
     }
 
     /// An event `is_urgent` if it may hand over a lock, or is on the key that everyone watches.
@@ -122,16 +118,16 @@ impl<T> Deliveries<T> {
     /// `delivery` is one write's worth.
     pub fn join(&mut self, delivery: T, wait: Wait, now: Instant) -> Ticket {
         let ticket = self.tickets.issue(now);
-        self.lanes[wait as usize].line.insert(ticket, delivery);
+        self.lines[wait as usize].insert(ticket, delivery);
         ticket
     }
 
     /// For a delivery that has gained an event which can `wait` only so long. The time that it has
     /// waited counts.
     pub fn hurry(&mut self, ticket: Ticket, wait: Wait) {
-        let (sooner, later) = self.lanes.split_at_mut(wait as usize + 1);
-        let delivery = (later.iter_mut()).find_map(|lane| lane.line.remove_entry(&ticket));
-        sooner[wait as usize].line.extend(delivery);
+        let later = &mut self.lines[wait as usize + 1..];
+        let delivery = later.iter_mut().find_map(|line| line.remove_entry(&ticket));
+        self.lines[wait as usize].extend(delivery);
     }
 
     /// Takes out a delivery to share a renewal's write, if the pass has a turn left. That saves a
@@ -144,20 +140,24 @@ impl<T> Deliveries<T> {
     }
 
     pub fn leave(&mut self, ticket: Ticket) -> Option<T> {
-        (self.lanes.iter_mut()).find_map(|lane| lane.line.remove(&ticket))
+        self.lines.iter_mut().find_map(|line| line.remove(&ticket))
     }
 
     pub(crate) fn hold(&self, wait: Wait) -> Duration {
-        self.lanes[wait as usize].hold
+        match wait {
+            Wait::Monitor | Wait::Brief => self.brief_hold,
+            Wait::Long => self.for_shortage.max(self.for_crowd),
+            Wait::Patient => self.tuning.longest_hold,
+        }
     }
 
     /// The longest that any has waited, apart from the time that it may wait for a renewal.
     pub(crate) fn lag(&self, now: Instant) -> Duration {
-        let lag_in = |(wait, lane): (Wait, &Lane<T>)| {
-            let excused = lane.hold * wait.is_for_renewal().into();
-            Some(line::first(&lane.line)?.age(now).saturating_sub(excused))
+        let lag_of = |wait: Wait| {
+            let age = line::first(&self.lines[wait as usize])?.age(now);
+            Some(age.saturating_sub(self.hold(wait) * wait.is_for_renewal().into()))
         };
-        let lags = Wait::ALL.into_iter().zip(&self.lanes).filter_map(lag_in);
+        let lags = Wait::ALL.into_iter().filter_map(lag_of);
         lags.max().unwrap_or_default()
     }
 
@@ -175,68 +175,62 @@ impl<T> Deliveries<T> {
         let excess = link.saturating_sub(tuning.tolerated);
         let queue = excess.div_duration_f64(tuning.crowded - tuning.tolerated);
         let shortage = 1.0 - 100.0 * (1.0 - busy) / f64::from(tuning.spare_percent);
-        let wanted = [
-            part_of(tuning.brief_hold, queue),
-            part_of(tuning.longest_hold, queue.max(shortage)),
-        ];
-        // A hold that grows as fast as time passes has already stopped every delivery.
-        for (hold, wanted) in self.for_shortage.iter_mut().zip(wanted) {
-            *hold = wanted.clamp(hold.saturating_sub(passed / FALL), *hold + passed);
-        }
         // Their registrations are about to go to everyone.
         let (few, many) = (tuning.least_window as f64, tuning.usual_window as f64);
         let for_starts = part_of(tuning.usual_hold, starts.floor() / few) * has_starting.into();
-        let for_crowd = part_of(tuning.longest_hold, (starts - few) / many);
-        let brief = self.for_shortage[0].max(for_starts);
-        self.set_holds(brief, self.for_shortage[1].max(for_crowd).max(brief));
-    }
-
-    fn set_holds(&mut self, brief: Duration, long: Duration) {
-        for (wait, lane) in Wait::ALL.into_iter().zip(&mut self.lanes) {
-            lane.hold = match wait {
-                Wait::Monitor | Wait::Brief => brief,
-                Wait::Long => long,
-                Wait::Patient => self.tuning.longest_hold,
-            };
-            lane.early_spacing =
-                (wait != Wait::Patient).then(|| lane.hold / self.tuning.early_deliveries);
+        for (hold, pressure) in [
+            (&mut self.brief_hold, queue),
+            (&mut self.for_shortage, queue.max(shortage)),
+        ] {
+            // A hold that grows as fast as time passes has already stopped every delivery.
+            *hold = part_of(tuning.longest_hold, pressure)
+                .clamp(hold.saturating_sub(passed / FALL), *hold + passed)
+                .max(for_starts);
         }
+        // A hold does not change the size of the crowd, so this part need not fall slowly.
+        self.for_crowd = part_of(tuning.longest_hold, (starts - few) / many);
     }
 
     /// A few, and in a long pass enough for the slowest pace, toward which riders count. The length
     /// of the line has no say: more turns would only make each pass longer.
     pub(crate) fn turns(&mut self, last_pass: Duration) -> usize {
         let tuning = &self.tuning;
+        // Under a long hold, each carries seconds' worth of events.
+        let least = match self.hold(Wait::Long) > tuning.usual_hold {
+            true => 1,
+            false => tuning.usual_turns,
+        };
         let owed = last_pass.div_duration_f64(tuning.slowest_delivery).ceil() as usize;
         let riders = std::mem::take(&mut self.riders);
-        (owed.min(tuning.most_turns).saturating_sub(riders)).max(tuning.usual_turns)
+        (owed.min(tuning.most_turns).saturating_sub(riders)).max(least)
     }
 
     /// When [`Deliveries::next`] will have one.
     pub(crate) fn due(&self) -> Option<Instant> {
-        self.lanes.iter().filter_map(Lane::due).min()
+        let dues = Wait::ALL.into_iter().filter_map(|wait| self.due_of(wait));
+        dues.min()
+    }
+
+    fn due_of(&self, wait: Wait) -> Option<Instant> {
+        let hold = self.hold(wait);
+        let held_until = line::first(&self.lines[wait as usize])?.at_age(hold);
+        let early = |bucket: usize| self.spent_until[bucket] + hold / self.tuning.early_deliveries;
+        Some((wait.bucket()).map_or(held_until, |bucket| held_until.min(early(bucket))))
     }
 
     pub(crate) fn next(&mut self, now: Instant) -> Option<T> {
-        let count = self.lanes.len();
-        self.last_served = (1..=count)
-            .map(|step| (self.last_served + step) % count)
-            .find(|&index| self.lanes[index].due().is_some_and(|at| at <= now))?;
-        self.lanes[self.last_served].pop(now)
-    }
-}
-
-impl<T> Lane<T> {
-    fn due(&self) -> Option<Instant> {
-        let held_until = line::first(&self.line)?.at_age(self.hold);
-        let early = self.early_spacing.map(|spacing| self.spent_until + spacing);
-        Some(early.map_or(held_until, |early| early.min(held_until)))
-    }
-
-    fn pop(&mut self, now: Instant) -> Option<T> {
-        let unspent = (now - self.spent_until).min(self.hold);
-        self.spent_until = now - unspent.saturating_sub(self.early_spacing.unwrap_or_default());
-        self.line.pop_first().map(|(_, delivery)| delivery)
+        let wait = (1..=Wait::ALL.len())
+            .map(|step| Wait::ALL[(self.last_served + step) % Wait::ALL.len()])
+            .find(|&wait| self.due_of(wait).is_some_and(|at| at <= now))?;
+        self.last_served = wait as usize;
+        if let Some(bucket) = wait.bucket() {
+            let hold = self.hold(wait);
+            let unspent = (now - self.spent_until[bucket]).min(hold);
+            self.spent_until[bucket] =
+                now - unspent.saturating_sub(hold / self.tuning.early_deliveries);
+        }
+        let (_, delivery) = self.lines[wait as usize].pop_first()?;
+        Some(delivery)
     }
 }
 

@@ -196,7 +196,7 @@ mod tests {
         let start = Instant::now();
         let mut scheduler = Scheduler::<(), Instant>::new(Tuning::DEFAULT, start);
         for _ in 0..2000 {
-            scheduler.deliveries.join(start, 20, start);
+            scheduler.deliveries.join(start, Wait::Brief, start);
         }
         let (half, mut now, mut turns) = (Duration::from_secs(10), start, Vec::new());
         let (mut longest, mut passes) = (Duration::ZERO, 0);
@@ -214,7 +214,7 @@ mod tests {
                 };
                 longest = longest.max((now - since) * u32::from(counts));
                 now += delivery;
-                scheduler.deliveries.join(now, 20, now);
+                scheduler.deliveries.join(now, Wait::Brief, now);
             }
             now += requests;
         }
@@ -256,7 +256,7 @@ mod tests {
             for delivery in [5, 25, 250] {
                 let (wait, pass) = fan_out(requests * MICROS, delivery * MICROS);
                 let case = format!("{requests} and {delivery} µs: {wait:?}, {pass:?}");
-                assert!(wait <= 2 * Tuning::DEFAULT.busy_hold, "{case}");
+                assert!(wait <= Duration::from_secs(2), "{case}");
                 assert!(pass <= 2 * requests * MICROS + 10_000 * MICROS, "{case}");
             }
         }

@@ -42,8 +42,6 @@ pub struct Tuning {
     pub usual_hold: Duration,
     /// The part of its time that a shard tries to keep idle, by holding events longer.
     pub spare_percent: u32,
-    /// The most that a full link makes of it, for events that do not wait for a renewal.
-    pub brief_hold: Duration,
     /// Sessions of the usual length renew within this, and events that leave with the answer cost
     /// no packet at all.
     pub longest_hold: Duration,
@@ -88,7 +86,6 @@ impl Tuning {
         patience: Duration::from_secs(1),
         usual_hold: Duration::from_millis(160),
         spare_percent: 25,
-        brief_hold: Duration::from_secs(1),
         longest_hold: Duration::from_secs(3),
         early_deliveries: 128,
         few_watches: 4,
@@ -125,7 +122,7 @@ impl Tuning {
             less(self.quiet, self.longest_greeting) && less(self.patience, self.longest_retry),
             "a limit must leave room for the wait that it limits"
         );
-        assert!(less(self.usual_hold, self.brief_hold) && less(self.brief_hold, self.longest_hold));
+        assert!(less(self.usual_hold, self.longest_hold));
         assert!(0 < self.least_window && self.least_window <= self.usual_window);
         assert!(0 < self.usual_turns && self.usual_turns <= self.most_turns);
         assert!(0 < self.early_deliveries);

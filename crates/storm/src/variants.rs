@@ -73,7 +73,7 @@ pub fn ablations() -> Vec<Variant> {
             it.flow.usual_hold = INSTANT
         }),
         variant("without a hold that grows", BLIP, |it| {
-            (it.flow.brief_hold, it.flow.longest_hold) = (it.flow.usual_hold, it.flow.usual_hold);
+            it.flow.longest_hold = it.flow.usual_hold;
         }),
         variant("without early deliveries", BLIP, |it| {
             it.flow.early_deliveries = 1
@@ -140,7 +140,6 @@ pub fn perturbations() -> Vec<Variant> {
         patience: QUIET_BLIP,
         usual_hold: QUIET_BLIP,
         spare_percent: QUIET_BLIP,
-        brief_hold: FULL_LINK,
         longest_hold: BLIP,
         early_deliveries: FULL_CORES,
         few_watches: FULL_CORES,
