@@ -14,7 +14,8 @@
 //! a few clients are starting                 0 to 160 ms    the same
 //! a crowd is                                 160 ms         up to 3 s
 //! the shard is busy 75 to 100% of the time   none           0 to 3 s
-//! a queue stands on the link                 0 to 3 s       the same
+//! a queue of 3 to 6 ms stands on the link    0 to 0.5 s     0 to 3 s
+//! one of 6 to 20 ms                          up to 3 s      3 s
 //! ```
 //!
 //! Past that, a full shard's lines just grow, and each write carries more.
@@ -174,13 +175,15 @@ impl<T> Deliveries<T> {
         let part_of = |hold: Duration, part: f64| hold.mul_f64(part.clamp(0.0, 1.0));
         let excess = link.saturating_sub(tuning.tolerated);
         let queue = excess.div_duration_f64(tuning.crowded - tuning.tolerated);
+        // Every call and commit waits in that queue, and riding costs nothing but the events' age.
+        let slight_queue = excess.div_duration_f64(tuning.tolerated);
         let shortage = 1.0 - 100.0 * (1.0 - busy) / f64::from(tuning.spare_percent);
         // Their registrations are about to go to everyone.
         let (few, many) = (tuning.least_window as f64, tuning.usual_window as f64);
         let for_starts = part_of(tuning.usual_hold, starts.floor() / few) * has_starting.into();
         for (hold, pressure) in [
             (&mut self.brief_hold, queue),
-            (&mut self.for_shortage, queue.max(shortage)),
+            (&mut self.for_shortage, slight_queue.max(shortage)),
         ] {
             // A hold that grows as fast as time passes has already stopped every delivery.
             *hold = part_of(tuning.longest_hold, pressure)

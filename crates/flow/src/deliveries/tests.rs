@@ -24,7 +24,8 @@ fn the_hold_follows_the_queue_up_quickly_and_down_slowly() {
     assert_eq!(hold_after(deliveries, 1, [0, 0, 8]), 160);
     assert_eq!(hold_after(deliveries, 1, [0, 0, 50]), 3000, "a crowd");
     let slight = hold_after(deliveries, 10_000, [4, 0, 0]);
-    assert!(slight < 200, "a slight queue wound the hold up: {slight}");
+    assert!((990..=1000).contains(&slight), "a slight queue: {slight}");
+    assert!(deliveries.hold(Wait::Brief) < 200 * MS);
     assert_eq!(hold_after(deliveries, 200, [0, 100, 0]), 3000);
     assert_eq!(hold_after(deliveries, 200, [50, 0, 0]), 3000);
     assert_eq!(hold_after(deliveries, 200, [0, 0, 0]), 2000);

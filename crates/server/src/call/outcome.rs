@@ -2,7 +2,7 @@
 //!
 //! Clients send a write again by themselves after some statuses, so those must never follow one. Each
 //! write goes through [`Call::proposing`], and each status through [`Call::final_status`]. No handler
-//! needs to know the rule. `journal/bug-statuses-that-repeat-a-write.md` has each client's list.
+//! needs to know the rule. `journal/bugs/serving/statuses-that-repeat-a-write.md` has each client's list.
 
 use tidewater_wire::{Code, Status, errors};
 

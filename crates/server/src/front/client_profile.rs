@@ -57,7 +57,7 @@ impl ClientProfile {
             moves: declares(b"moves"),
             resumption: match declares(b"resumes") {
                 true => Resumption::Unprompted,
-                false => Resumption::Unknown,
+                false => guessed.resumption,
             },
             ..guessed
         }
@@ -142,8 +142,8 @@ mod tests {
                 ("tidewater-client", list),
             ])
         };
-        assert_eq!(declared(b""), (false, Resumption::Unknown, true));
-        assert_eq!(declared(b"moves,ttl"), (true, Resumption::Unknown, true));
+        assert_eq!(declared(b""), (false, Resumption::Unprompted, true));
+        assert_eq!(declared(b"moves,ttl"), (true, Resumption::Unprompted, true));
         let odd = b"\xff,, removes ,\tresumes ";
         assert_eq!(declared(odd), (false, Resumption::Unprompted, true));
         let two = profile(&[

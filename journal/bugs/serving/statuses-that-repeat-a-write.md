@@ -1,5 +1,7 @@
 # Statuses that made a client repeat an applied write
 
+> Area: serving. Status: current. Result: One rule turns every status that a client repeats into a time-out, once a write may have been applied.
+
 **Found by** reading etcd's Go client beside the server. Behind nginx with `grpc-timeout` set to 150 ms, and
 with commits paused for 0.45 s, one Put was applied three times and then succeeded. etcd applied it once, and failed.
 
