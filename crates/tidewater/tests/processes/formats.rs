@@ -12,20 +12,22 @@ use crate::{shortcuts::*, support::*};
 /// A version that no file of this build has.
 const LATER: u32 = FORMAT as u32 + 1;
 pub const FOLDER: &[u8] = include_bytes!("../data/format-1.tar.gz");
-const FOLDERS: [&[u8]; 5] = [
+const FOLDERS: [&[u8]; 6] = [
     FOLDER,
     include_bytes!("../data/format-2.tar.gz"),
     include_bytes!("../data/format-3.tar.gz"),
     include_bytes!("../data/format-4.tar.gz"),
     include_bytes!("../data/format-5.tar.gz"),
+    include_bytes!("../data/format-6.tar.gz"),
 ];
 const WITH_DELTA: &[u8] = include_bytes!("../data/format-1-delta.tar.gz");
-const BACKUPS: [&str; 5] = [
+const BACKUPS: [&str; 6] = [
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-2.backup"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-3.backup"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4.backup"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-5.backup"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-6.backup"),
 ];
 
 pub fn with_recorded_folder(folder: &[u8]) -> TestCluster {
@@ -143,9 +145,32 @@ async fn a_backup_in_each_format_restores() {
     }
 }
 
+/// Nothing in it shows where its cluster runs now, even to a restore at the address where that began.
+#[test]
+fn a_backup_without_peer_urls_takes_the_operators_word() {
+    for url in ["http://127.83.0.3:2380", "http://127.83.0.4:2380"] {
+        let folder = tempfile::TempDir::new().unwrap();
+        let mut restore = tidewater(["restore", "--no-rehearsal", BACKUPS[4], "--data-dir"]);
+        restore.arg(folder.path().join("data"));
+        restore.args(["--initial-advertise-peer-urls", url]);
+        let refusal = fail(&mut restore, 1);
+        assert!(refusal.contains("add --original-stopped"), "{refusal}");
+        succeed(restore.arg("--original-stopped"));
+    }
+}
+
 #[tokio::test]
 async fn an_archive_of_format_5_restores_and_goes_on() {
-    let mut cluster = with_recorded_folder(include_bytes!("../data/archive-5.tar.gz"));
+    restores_and_goes_on(include_bytes!("../data/archive-5.tar.gz")).await;
+}
+
+#[tokio::test]
+async fn an_archive_of_format_6_restores_and_goes_on() {
+    restores_and_goes_on(include_bytes!("../data/archive-6.tar.gz")).await;
+}
+
+async fn restores_and_goes_on(recording: &[u8]) {
+    let mut cluster = with_recorded_folder(recording);
     let second = fs::read_to_string(cluster.data_dir(0).join("second")).unwrap();
     let archive = cluster.dir().join("archive");
     fs::rename(cluster.data_dir(0).join("archive"), &archive).unwrap();

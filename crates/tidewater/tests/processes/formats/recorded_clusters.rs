@@ -96,14 +96,18 @@ impl Recording {
         }
     }
 
-    async fn assert_upgrades_whole(&self, format: u8, are_copies: bool) {
-        let _addresses = self.lock_addresses().await;
-        let mut cluster = TestCluster::stopped(Spec {
+    fn stopped_cluster(&self) -> TestCluster {
+        TestCluster::stopped(Spec {
             replicas: 1,
             dir: Some(self.dir.path().into()),
             extra_flags: vec!["--quota-backend-bytes=200000".into()],
             ..spec(VOTERS)
-        });
+        })
+    }
+
+    async fn assert_upgrades_whole(&self, format: u8, are_copies: bool) {
+        let _addresses = self.lock_addresses().await;
+        let mut cluster = self.stopped_cluster();
         // The identity file's version, which follows 12 bytes of kind, is the cluster's format.
         let identities = FOLDERS.map(|folder| self.dir.path().join(folder).join("identity"));
         let formats = || {
@@ -290,8 +294,31 @@ async fn format_5_upgrades_whole() {
 }
 
 #[tokio::test]
+async fn format_6_upgrades_whole() {
+    originals_and_copies_upgrade_whole(6).await;
+}
+
+/// Nothing could stop the lost members, if they came back on the release that they last ran.
+#[tokio::test]
+async fn a_takeover_from_format_3_needs_the_lost_members_stopped() {
+    let recording = Recording::unpack(3);
+    recording.pass_for_originals();
+    let _addresses = recording.lock_addresses().await;
+    let mut cluster = recording.stopped_cluster();
+    cluster.restart(0).unwrap();
+    let take_over = |flag| {
+        let mut command = tidewater(["takeover", "--survivors=http://127.17.3.1:21380", flag]);
+        let output = command.output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    eventually(async || take_over("--no-rehearsal").contains("add --lost-members-stopped")).await;
+    let report = take_over("--lost-members-stopped");
+    assert!(report.contains("has taken over"), "{report}");
+}
+
+#[tokio::test]
 async fn each_releases_backup_restores_whole() {
-    for recording in (1..=5).map(Recording::unpack) {
+    for recording in (1..=6).map(Recording::unpack) {
         let backup = recording.dir.path().join("backup");
         recording.assert_restores_whole(&backup).await;
     }
@@ -300,7 +327,7 @@ async fn each_releases_backup_restores_whole() {
 /// After a lost majority, the survivor that holds the most may be a voter or a replica.
 #[tokio::test]
 async fn each_releases_voter_and_replica_are_backed_up_from_their_folders() {
-    for format in 1..=5 {
+    for format in 1..=6 {
         let recording = Recording::unpack(format);
         for survivor in ["n3", "r1"] {
             let folder = recording.dir.path().join(survivor);
