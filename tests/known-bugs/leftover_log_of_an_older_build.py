@@ -10,7 +10,7 @@ import signal
 from rig import CONTROL, DIR, TIDEWATER, Node, verdict
 
 node = Node(1)
-node.program = [os.environ["TIDEWATER_RELEASE_BINS"].split(":")[-1], "serve"]
+node.program = [os.environ["TIDEWATER_OLD_BIN"], "serve"]
 node.start().ready().stop(signal.SIGTERM)
 node.flags = [f"--wal-dir={shutil.copytree(node.data / 'log', DIR / 'wal')}"]
 node.start().ready().put("later")

@@ -165,7 +165,7 @@ impl Gate {
                 false => Trust::Unchecked,
             });
         }
-        let run_in = |answer: &Answer| Some(RunId(*answer.runs.as_ref()?.latest.get(&id.0)?));
+        let run_in = |answer: &Answer| Some(RunId(*answer.runs.latest.get(&id.0)?));
         let answer = self.answer_of(id)?;
         // It may have answered before anyone could tell it of its later run.
         let is_displaced = run_in(answer).is_some_and(|run| {
@@ -192,8 +192,8 @@ impl Gate {
             .max()
             .unwrap_or_default();
         let is_change_logged = (answers.iter().map(|answer| answer.logged_version))
-            .chain([Some(asker.logged_version)])
-            .any(|logged| logged.is_none_or(|version| version > membership.version));
+            .chain([asker.logged_version])
+            .any(|logged| logged > membership.version);
         let electorates = electorates(membership, is_change_logged, asker.is_settled);
 
         // A learner's log cannot be the floor, which no voter might ever reach.
@@ -390,7 +390,7 @@ fn claim_of(answer: &Answer, answers: &[&Answer], asker: &Asker) -> Position {
 /// How many of these committed entries the answer's log goes past without holding them.
 fn exclusions(answer: &Answer, committed: impl Iterator<Item = Mark>) -> usize {
     let last = Position::from(answer.last);
-    let term_nonces = TermNonces::from(answer.term_nonces.clone().unwrap_or_default());
+    let term_nonces = TermNonces::from(answer.term_nonces.clone());
     let excludes =
         |mark: &Mark| last > mark.position() && term_nonces.exclude(mark.position(), mark.nonce);
     committed.filter(excludes).count()

@@ -31,7 +31,7 @@ pub struct Membership {
     /// What every node understands. Nothing newer may be logged.
     pub format: u8,
     /// Of a cluster that was founded with learners: no node serves until so many vote. Zero from then
-    /// on, and wherever a build before format 3 has passed the membership on.
+    /// on.
     pub least_voters: usize,
     /// Where the cluster came from, if a restore of format 4 or later made it. It never changes.
     pub ancestry: Option<Ancestry>,

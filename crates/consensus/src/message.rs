@@ -34,22 +34,6 @@ pub enum DecodeError {
 }
 
 impl Message {
-    /// The report of a node that takes no part yet in a cluster of format 1. The leader needs one
-    /// from every member to leave that format.
-    pub fn report_of_format() -> Self {
-        let load = proto::Load {
-            recovering: true,
-            not_serving: true,
-            format: FORMAT.into(),
-            ..proto::Load::default()
-        };
-        Self {
-            format: 1,
-            lineage: 0,
-            body: Body::Load(load),
-        }
-    }
-
     pub fn lane(&self) -> Lane {
         match &self.body {
             Body::Raft(raft) if raft.kind == Kind::Append as i32 => Lane::Bulk,

@@ -233,25 +233,22 @@ pub enum Body {
     /// The padding of a [`Forward`] has come.
     #[prost(message, tag = "18")]
     Passed(()),
-    /// From a follower that confirms its own reads. From format 4 on.
+    /// From a follower that confirms its own reads.
     #[prost(message, tag = "19")]
     TermCheck(TermCheck),
     #[prost(message, tag = "20")]
     TermReply(TermReply),
-    /// Builds before format 4 drop this unanswered.
     #[prost(message, tag = "40")]
     LogRequest(LogRequest),
     #[prost(message, tag = "41")]
     LogPiece(LogPiece),
-    /// 0.4.0 drops this unanswered.
     #[prost(message, tag = "42")]
     SliceRequest(SlicePlace),
     #[prost(message, tag = "43")]
     LogSlice(LogSlice),
-    /// To a node whose run has been displaced. From format 4 on.
+    /// To a node whose run has been displaced.
     #[prost(message, tag = "30")]
     Runs(Runs),
-    /// Builds before format 4 drop this.
     #[prost(message, tag = "50")]
     Suspicion(Suspicion),
 }
@@ -298,16 +295,16 @@ pub struct Probe {
     /// The voters that have sent no echo since the sender's last probe.
     #[prost(fixed64, repeated, tag = "4")]
     pub unheard: Vec<u64>,
-    /// One of the sender's own reads has just been confirmed. Absent before format 4.
+    /// One of the sender's own reads has just been confirmed.
     #[prost(bool, tag = "10")]
     pub is_served: bool,
-    /// The longest that the sender has lately been kept from running. Absent before format 4.
+    /// The longest that the sender has lately been kept from running.
     #[prost(uint32, tag = "11")]
     pub lateness_ms: u32,
-    /// At how many overdue beats the sender's traffic stops excusing it. Absent before format 4.
-    #[prost(uint32, optional, tag = "12")]
-    pub overdue_limit: Option<u32>,
-    /// Absent from an echo, and before format 4.
+    /// At how many overdue beats the sender's traffic stops excusing it.
+    #[prost(uint32, required, tag = "12")]
+    pub overdue_limit: u32,
+    /// Absent from an echo.
     #[prost(message, optional, boxed, tag = "13")]
     pub placement: Option<Box<crate::Placement>>,
     /// The sender has no symptom, and would take over from a leader in a worse site.
@@ -319,7 +316,7 @@ pub struct Probe {
     /// The sender's [run](crate::RunId).
     #[prost(fixed64, tag = "30")]
     pub run: u64,
-    /// The last entry of a sender that leads. Zero from 0.4.0.
+    /// The last entry of a sender that leads.
     #[prost(uint64, tag = "60")]
     pub last_index: u64,
 }
@@ -372,7 +369,7 @@ pub struct Raft {
     /// In a heartbeat: the receiver waits for batches, and no byte of them is arriving.
     #[prost(bool, tag = "20")]
     pub is_unheard: bool,
-    /// The sender's [`RunId`](crate::RunId). This and the next two are absent before format 4.
+    /// The sender's [`RunId`](crate::RunId).
     #[prost(fixed64, tag = "30")]
     pub run: u64,
     /// In a vote or a pre-vote.
@@ -391,16 +388,16 @@ pub struct Grant {
     #[prost(uint64, optional, tag = "2")]
     pub rate: Option<u64>,
     /// How many of the nodes write much.
-    #[prost(uint32, optional, tag = "10")]
-    pub writers: Option<u32>,
+    #[prost(uint32, required, tag = "10")]
+    pub writers: u32,
     /// How long the leader's last sync took, in tenths of a second.
     #[prost(uint32, tag = "11")]
     pub sync_time: u32,
-    /// The leader's term, and a reading of its clock. Absent before 0.4.0.
+    /// The leader's term, and a reading of its clock.
     #[prost(uint64, tag = "60")]
     pub term: u64,
-    #[prost(uint64, optional, tag = "61")]
-    pub clock_ms: Option<u64>,
+    #[prost(uint64, required, tag = "61")]
+    pub clock_ms: u64,
 }
 
 /// Batches on their way to the leader, from the sender and from the replicas behind it.
@@ -533,8 +530,8 @@ pub struct Load {
     #[prost(uint64, tag = "21")]
     pub applied: u64,
     /// How many write much, of the sender and the replicas behind it.
-    #[prost(uint32, optional, tag = "22")]
-    pub writers: Option<u32>,
+    #[prost(uint32, required, tag = "22")]
+    pub writers: u32,
     /// A node without clients has just fallen silent, somewhere behind the sender.
     #[prost(bool, tag = "23")]
     pub misses_idle_node: bool,
@@ -589,10 +586,10 @@ pub struct Survey {
     /// Move to this term before answering, unless a leader is in touch.
     #[prost(uint64, tag = "2")]
     pub fence: u64,
-    /// The asker's [`RunId`](crate::RunId), which it has synced. Absent before format 4.
+    /// The asker's [`RunId`](crate::RunId), which it has synced.
     #[prost(fixed64, tag = "30")]
     pub run: u64,
-    /// The asker will not act on the answers, so its run is not to be recorded. From format 6 on.
+    /// The asker will not act on the answers, so its run is not to be recorded.
     #[prost(bool, tag = "31")]
     pub is_tentative: bool,
 }
@@ -631,8 +628,8 @@ pub struct Answer {
     #[prost(message, required, tag = "8")]
     pub membership: Membership,
     /// The version of the membership that the sender would know after a power cut.
-    #[prost(uint64, optional, tag = "20")]
-    pub saved_version: Option<u64>,
+    #[prost(uint64, required, tag = "20")]
+    pub saved_version: u64,
     /// From a follower whose disk has stalled: it has neither synced nor seen committed what is later.
     #[prost(message, optional, tag = "21")]
     pub stalled_at: Option<Position>,
@@ -640,17 +637,16 @@ pub struct Answer {
     pub abdication: Option<Abdication>,
     #[prost(message, optional, tag = "23")]
     pub committed: Option<Mark>,
-    #[prost(message, optional, tag = "24")]
-    pub term_nonces: Option<TermNonces>,
-    /// This and the fields below are absent before format 4.
-    #[prost(message, optional, tag = "30")]
-    pub runs: Option<Runs>,
+    #[prost(message, required, tag = "24")]
+    pub term_nonces: TermNonces,
+    #[prost(message, required, tag = "30")]
+    pub runs: Runs,
     /// As in a heartbeat.
     #[prost(uint64, tag = "31")]
     pub settled_version: u64,
     /// The newest version of the membership in the sender's log, committed or not.
-    #[prost(uint64, optional, tag = "32")]
-    pub logged_version: Option<u64>,
+    #[prost(uint64, required, tag = "32")]
+    pub logged_version: u64,
     /// The sender knows that its log was copied, rolled back or outrun, and has not caught up.
     #[prost(bool, tag = "33")]
     pub is_rolled_back: bool,
@@ -767,7 +763,7 @@ pub struct Feed {
     /// As in a heartbeat.
     #[prost(bool, tag = "20")]
     pub is_unheard: bool,
-    /// The sender's link is full, and it feeds other replicas first. Older builds see only `unready`.
+    /// The sender's link is full, and it feeds other replicas first.
     #[prost(bool, tag = "70")]
     pub is_deferred: bool,
 }

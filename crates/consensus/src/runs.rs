@@ -38,7 +38,7 @@ impl RunId {
         Self(u64::from(self.count().saturating_add(1)) << 32 | u64::from(random.max(1)))
     }
 
-    /// What a peer records once it knows that this run is over. It displaces this run, and no later one.
+    /// What 0.5.0 recorded once an older build had opened the log in this run. It displaces this run, and no later one.
     pub(crate) fn ended(self) -> Self {
         Self(u64::from(self.count()) << 32)
     }

@@ -30,7 +30,6 @@ pub struct Profile {
     pub peer_url: String,
     #[prost(string, repeated, tag = "4")]
     pub client_urls: Vec<String>,
-    /// Empty from builds before format 4, and if the leader or a relay runs one.
     #[prost(message, required, tag = "5")]
     pub placement: Placement,
 }
@@ -68,27 +67,26 @@ pub struct Listing {
     /// A voter that sends its sessions elsewhere, since its links are much worse than another's.
     #[prost(bool, tag = "21")]
     pub is_badly_linked: bool,
-    /// The weight that it has lately written, by which write credit is shared. Zero from older builds.
+    /// The weight that it has lately written, by which write credit is shared.
     #[prost(uint64, tag = "40")]
     pub write_demand: u64,
-    /// Absent from older builds, and if the leader or a relay runs one.
     #[prost(message, optional, tag = "30")]
     pub bounds: Option<Bounds>,
-    /// When a replica took its source. Absent from older builds, and if the leader or a relay runs one.
+    /// When a replica took its source.
     #[prost(message, optional, tag = "50")]
     pub last_move: Option<Move>,
-    /// How long a replica's machine has lately held messages up, in milliseconds. Zero from older builds.
+    /// How long a replica's machine has lately held messages up, in milliseconds.
     #[prost(uint32, tag = "22")]
     pub transit_delay_ms: u32,
     /// The replica that this one has lately left, for feeding it too slowly.
     #[prost(fixed64, optional, tag = "23")]
     pub shunned_relay: Option<u64>,
-    /// How many clients wait for admission. Absent from older builds.
+    /// How many clients wait for admission to a replica.
     #[prost(uint32, optional, tag = "24")]
     pub waiting: Option<u32>,
-    /// Of the process that says all this. Absent from older builds.
-    #[prost(fixed64, optional, tag = "25")]
-    pub boot: Option<u64>,
+    /// Of the process that says all this.
+    #[prost(fixed64, required, tag = "25")]
+    pub boot: u64,
 }
 
 /// What a node's own flags, memory and disk allow.

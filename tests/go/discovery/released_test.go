@@ -22,8 +22,8 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-// release is the last commit whose libraries know nothing of records.
-const release = "d0e4c37"
+// release is the commit of the last release.
+const release = "25792395"
 
 func buildConsumer(t *testing.T) string {
 	folder := t.TempDir()

@@ -15,7 +15,7 @@ import (
 
 // openReleasedSite starts a cluster of the last release, and also returns that program.
 func openReleasedSite(t *testing.T, size int) (*site, string) {
-	released := lastRelease.server(t)
+	released := lastRelease(t)
 	return openSite(t, size, func(node *cluster.Node) { node.Install(released) }), released
 }
 
@@ -36,64 +36,38 @@ func (s *site) upgrade(nodes ...*cluster.Node) {
 }
 
 func TestLostSiteFindsASuccessorOfAnotherRelease(t *testing.T) {
-	meet := func(s *site, program string, flags ...string) {
+	meet := func(s *site, program string) {
 		backup, restored := s.backUp(), s.nodes[2]
 		cluster.Kill(s.nodes...)
 		s.wipe(restored)
 		restored.Install(program)
 		restored.SetFlag("--initial-cluster", restored.Name+"="+restored.PeerURL)
-		s.run(program, append(restoreArguments(restored, backup, time.Now()), flags...)...)
+		s.run(program, append(restoreArguments(restored, backup, time.Now()), "--no-rehearsal", "--original-stopped")...)
 		s.start(restored)
 		s.refuseToStart("superseded by cluster "+s.clusterID(restored), s.nodes[0])
 	}
 	t.Run("newer", func(t *testing.T) {
 		s, _ := openReleasedSite(t, 3)
 		s.awaitPublished(s.nodes[0])
-		meet(s, os.Getenv(cluster.BinaryEnv), "--no-rehearsal", "--original-stopped")
+		meet(s, os.Getenv(cluster.BinaryEnv))
 	})
 	t.Run("older", func(t *testing.T) {
-		released := lastRelease.server(t)
+		released := lastRelease(t)
 		meet(openSite(t, 3), released)
 	})
 }
 
-func TestRestoreAtNewAddressesOfAClusterInAnOlderFormat(t *testing.T) {
-	elsewhere := func(s *site) *cluster.Node {
-		node, err := s.NewMember(nil)
-		s.must(err)
-		node.Install(os.Getenv(cluster.BinaryEnv))
-		node.SetFlag("--initial-cluster", node.Name+"="+node.PeerURL)
-		return node
-	}
-	t.Run("stops it, if this build made the backup", func(t *testing.T) {
-		s, _ := openReleasedSite(t, 3)
-		s.upgrade(s.nodes[0])
-		backup, restored := s.backUp(), elsewhere(s)
-		s.restore(backup, time.Now(), restored)
-		s.start(restored)
-		s.awaitSuperseded(s.clusterID(restored), s.nodes...)
-	})
-	t.Run("otherwise takes the operator's word", func(t *testing.T) {
-		s, _ := openReleasedSite(t, 1)
-		s.awaitPublished(s.nodes[0])
-		arguments := append(restoreArguments(elsewhere(s), s.backUp(), time.Now()), "--no-rehearsal")
-		complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
-		require.Error(t, err)
-		require.Contains(t, string(complaint), "add --original-stopped")
-		tidewater(t, append(arguments, "--original-stopped")...)
-	})
-}
-
-// Such a backup does not show whether the founder has moved since.
-func TestBackupWithoutPeerURLsTakesTheOperatorsWordAtAFoundersAddress(t *testing.T) {
-	s, _ := openReleasedSite(t, 1)
-	founder := s.nodes[0]
-	s.awaitPublished(founder)
-	arguments := append(restoreArguments(founder, s.backUp(), time.Now()), "--no-rehearsal")
-	s.wipe(founder)
-	complaint, err := exec.Command(os.Getenv(cluster.BinaryEnv), arguments...).CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(complaint), "add --original-stopped")
+func TestRestoreAtNewAddressesStopsAClusterOfTheLastRelease(t *testing.T) {
+	s, _ := openReleasedSite(t, 3)
+	s.upgrade(s.nodes[0])
+	backup := s.backUp()
+	restored, err := s.NewMember(nil)
+	s.must(err)
+	restored.Install(os.Getenv(cluster.BinaryEnv))
+	restored.SetFlag("--initial-cluster", restored.Name+"="+restored.PeerURL)
+	s.restore(backup, time.Now(), restored)
+	s.start(restored)
+	s.awaitSuperseded(s.clusterID(restored), s.nodes...)
 }
 
 func TestEveryMemberOfAnUpgradedTakeoverCallsTheLostSite(t *testing.T) {

@@ -15,36 +15,25 @@ import (
 	"tidewater/tests/internal/trial"
 )
 
-// A release's server is at the path in the variable env, and knows formats up to format.
-type release struct {
-	env    string
-	format int
-}
-
-// The oldest and the newest release that can be upgraded one node at a time.
-var (
-	oldestRelease = release{"TIDEWATER_RELEASE_BIN", 3}
-	lastRelease   = release{"TIDEWATER_LAST_RELEASE_BIN", 5}
+const (
+	lastReleaseFormat = 6
+	newestFormat      = 7
 )
 
-const newestFormat = 7
-
-func (r release) server(t *testing.T) string {
-	path := os.Getenv(r.env)
+// lastRelease is the path of the server that can be upgraded to this build one node at a time.
+func lastRelease(t *testing.T) string {
+	path := os.Getenv("TIDEWATER_RELEASE_BIN")
 	if path == "" {
-		t.Skipf("set %s to the path of a server of format %d", r.env, r.format)
+		t.Skip("set TIDEWATER_RELEASE_BIN to the path of the last release's server")
 	}
 	return path
 }
 
-func TestRollingUpgradeFromTheOldestRelease(t *testing.T) { upgradeUnderLoad(t, oldestRelease) }
-func TestRollingUpgradeFromTheLastRelease(t *testing.T)   { upgradeUnderLoad(t, lastRelease) }
-
 // Every workload runs throughout. Both builds lead the mixed cluster, and each sends the other a
 // snapshot. Afterwards the cluster replaces a lost disk and comes back from a blackout.
-func upgradeUnderLoad(t *testing.T, from release) {
+func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	s := start(t, trial.Config{Command: cluster.Command(from.server(t)), Replicas: 1, BallastMiB: 2, Flags: frequentCheckpoints})
+	s := start(t, trial.Config{Command: cluster.Command(lastRelease(t)), Replicas: 1, BallastMiB: 2, Flags: frequentCheckpoints})
 	s.Load.Mix(sized(2*pause, pause/5), sized(20, 300))
 	s.Load.Tree(sized(2*pause, pause/5))
 	s.Load.Compactions()
@@ -88,19 +77,19 @@ func upgradeUnderLoad(t *testing.T, from release) {
 	}
 	require.Empty(t, check.SessionsSurvive(&history.Record{Ops: ofSessions}))
 
+	for _, voter := range s.Voters {
+		s.await(trial.Patience, "the format to rise", func() bool { return formatOf(s, voter) == newestFormat })
+	}
 	s.must(s.Wipe(early[0]))
 	s.must(s.Mend())
 	s.deal(1, "blackout")
 }
 
-func TestTheFormatFollowsTheOldestBuild(t *testing.T) { formatFollows(t, oldestRelease) }
-func TestTheFormatFollowsTheLastRelease(t *testing.T) { formatFollows(t, lastRelease) }
-
 // One replica of a release is enough to keep the cluster in that release's format, and until
 // it is upgraded any voter can go back.
-func formatFollows(t *testing.T, old release) {
+func TestTheFormatFollowsTheLastRelease(t *testing.T) {
 	t.Parallel()
-	release, thisBuild := old.server(t), os.Getenv(cluster.BinaryEnv)
+	release, thisBuild := lastRelease(t), os.Getenv(cluster.BinaryEnv)
 	s := start(t, trial.Config{Command: cluster.Command(release), Replicas: 2})
 	for _, voter := range s.Voters {
 		s.install(voter, thisBuild)
@@ -109,7 +98,7 @@ func formatFollows(t *testing.T, old release) {
 	// A leader raises the format after three quiet election timeouts, if it is going to.
 	time.Sleep(5 * time.Second)
 	for _, voter := range s.Voters {
-		require.Equal(t, old.format, formatOf(s, voter))
+		require.Equal(t, lastReleaseFormat, formatOf(s, voter))
 	}
 	s.fill(s.Replicas, 1, 1, 1)
 

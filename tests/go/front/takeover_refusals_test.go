@@ -10,7 +10,7 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-func TestTakeoverFromTheLastReleaseNeedsItsMembersStopped(t *testing.T) {
+func TestTakeoverFromTheLastReleaseNeedsEveryMemberThatAnswers(t *testing.T) {
 	config := onLastRelease(t)
 	config.Size, config.Direct = 5, true
 	r := newRig(t, config)
@@ -23,8 +23,7 @@ func TestTakeoverFromTheLastReleaseNeedsItsMembersStopped(t *testing.T) {
 		return string(output)
 	}
 	cluster.Kill(nodes[2:]...)
-	require.Contains(t, takeOver("--lost-members-stopped"), "add it to --survivors")
+	require.Contains(t, takeOver("--no-rehearsal"), "add it to --survivors")
 	nodes[1].Kill()
-	require.Contains(t, takeOver(), "add --lost-members-stopped")
-	require.Contains(t, takeOver("--lost-members-stopped"), "has taken over")
+	require.Contains(t, takeOver("--no-rehearsal"), "has taken over")
 }

@@ -9,7 +9,7 @@ import os
 import rig
 
 nodes, spare = rig.planned(3), rig.Node(4)
-release = os.environ["TIDEWATER_LAST_RELEASE_BIN"]
+release = os.environ["TIDEWATER_OLD_BIN"]
 for node in [*nodes, spare]:
     node.program = [release, "serve"]
 rig.boot(nodes)
@@ -19,7 +19,8 @@ rig.run(release, "restore", "saved", *spare.identity())
 spare.start().ready().stop()
 for node in nodes:
     node.program = [rig.TIDEWATER, "serve"]
-    node.stop().start().ready()
+    node.stop()
+rig.boot(nodes)
 member = nodes[2].must("maintenance/status", {})["header"]["member_id"]
 nodes.pop().stop()
 update = {"ID": member, "peerURLs": [spare.peer_url]}

@@ -10,7 +10,7 @@ import certificates
 import rig
 import sites
 
-release = os.environ["TIDEWATER_LAST_RELEASE_BIN"]
+release = os.environ["TIDEWATER_OLD_BIN"]
 voters = rig.planned(3)
 survivor = sites.replica(4, voters[0])
 for node in [*voters, survivor]:

@@ -169,7 +169,7 @@ impl Core {
             not_serving: health.has(Symptom::NotCurrent),
             sealing_rate: self.grants.sealing.asked_rate(),
             headway: Some(headway),
-            writers: Some(self.writers()),
+            writers: self.writers(),
             ..self.loads.sum(now, health)
         }
     }

@@ -160,7 +160,7 @@ impl Core {
             is_badly_linked: self.monitors.links.are_late,
             sessions: self.gossip.sessions,
             waiting: self.config.replica.then_some(self.gossip.waiting),
-            boot: Some(self.config.boot),
+            boot: self.config.boot,
             bounds: self.gossip.bounds,
             last_move: source.and_then(|source| source.peer()).map(|_| Move {
                 boot: self.config.boot,

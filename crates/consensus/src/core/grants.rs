@@ -93,10 +93,12 @@ impl Core {
         let counted_at =
             self.grants.writer_since + self.config.heartbeat * COUNTED_AFTER_HEARTBEATS;
         let is_counted = (counted_at..self.grants.writer_until).contains(&self.now);
-        let sharing = |grant: proto::Grant| match grant.writers.filter(|_| is_counted) {
-            Some(writers) if writers > voters => demand.parts(writers.min(grant.nodes)).max(voters),
-            Some(_) => voters.min(grant.nodes),
-            None => grant.nodes,
+        let sharing = |grant: proto::Grant| match is_counted {
+            true if grant.writers > voters => {
+                demand.parts(grant.writers.min(grant.nodes)).max(voters)
+            }
+            true => voters.min(grant.nodes),
+            false => grant.nodes,
         };
         let granted_rate = latest.and_then(|grant| grant.rate);
         Grant {

@@ -107,6 +107,7 @@ impl Members {
 
     /// The change that gives two voters a third, and its index, while it is not known to be committed.
     fn logged_third_voter(&self) -> Option<&(LogIndex, Membership)> {
+        // In an earlier format, a leader of 0.5.0 does not sync the change first.
         let is_pair = self.current.format >= 6 && self.current.voters().count() == 2;
         (self.logged.front()).filter(|(_, next)| is_pair && next.voters().count() == 3)
     }
@@ -343,7 +344,7 @@ impl Core {
         let version = match body {
             Body::Answer(answer) => {
                 let version = answer.membership.version;
-                let saved = answer.saved_version();
+                let saved = answer.saved_version;
                 if members.current.is_voter(from) && saved >= members.current.version {
                     members.informed.insert(from);
                 } else if saved < version {

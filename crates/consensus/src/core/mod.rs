@@ -303,7 +303,7 @@ impl Core {
             Body::Listings(passed) => self.handle_listings(passed.listings),
             Body::Topology(topology) => self.handle_topology(from, topology),
             Body::Load(load) => {
-                let format = load.format.try_into().unwrap_or(u8::MAX).max(1);
+                let format = load.format.try_into().unwrap_or(u8::MAX);
                 if format < FORMAT {
                     self.members.older_heard_at.insert(format, self.now);
                 }

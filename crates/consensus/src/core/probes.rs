@@ -43,7 +43,7 @@ impl Core {
         (self.monitors.leader).note_alive(self.now, from, &self.timing.election);
         if self.leader() == Some(from) {
             self.monitors.leader.leader_lateness = Duration::from_millis(probe.lateness_ms.into());
-            self.monitors.leader.overdue_limit = probe.overdue_limit;
+            self.monitors.leader.overdue_limit = Some(probe.overdue_limit);
         }
         let links = &mut self.monitors.links;
         links.note_claim(from, probe.is_well_linked, self.now, self.config.heartbeat);
@@ -110,7 +110,7 @@ impl Core {
             last_index,
             is_served,
             lateness_ms: lateness.as_millis().try_into().unwrap_or(u32::MAX),
-            overdue_limit: Some(links.overdue_limit()),
+            overdue_limit: links.overdue_limit(),
             run: self.survey_state.own_run.0,
             unheard: links.take_unheard().map(|id| id.0).collect(),
             is_well_linked: !self.role.is_recovering() && links.are_prompt(),

@@ -147,7 +147,7 @@ impl Core {
     }
 
     fn is_tentative(&self, recovery: &Recovery) -> bool {
-        recovery.copied && !recovery.could_pass && self.members.current.format >= 6
+        recovery.copied && !recovery.could_pass
     }
 
     fn survey(&mut self, recovery: &mut Recovery) {
@@ -166,8 +166,6 @@ impl Core {
             (pass, recovery.could_pass) = (None, true);
             (recovery.gate, recovery.next_survey) = (Gate::default(), self.now);
         }
-        // It has passed in an older format, and must stay in earnest when that rises.
-        recovery.could_pass |= pass.is_some();
         if Bug::RolledBackVote.is_planted() && admitted {
             pass = Some(Pass {
                 term: self.term(),
@@ -258,7 +256,6 @@ impl Core {
             is_tentative,
             boot: self.config.boot,
             fence: fence.0,
-            // A removed node names its run too, since a survey without one ends the sender's run.
             run: self.durability.synced_survey_state.own_run.0,
         };
         for peer in self.other_members() {
@@ -297,9 +294,6 @@ impl Core {
         if self.config.replica || !(survey.is_tentative || self.accept_run(from, RunId(survey.run)))
         {
             return;
-        }
-        if RunId(survey.run) == RunId::default() {
-            self.end_run_of(from);
         }
         // After a blackout everyone is waiting for the last to start.
         if let Some(recovery) = self.role.recovery_mut()
@@ -341,24 +335,24 @@ impl Core {
         let is_old = (self.role.recovery()).is_some_and(|it| self.asker(it).is_old());
         let mut runs = self.known_runs();
         let is_tentative = (self.role.recovery()).is_some_and(|it| self.is_tentative(it));
-        if self.members.current.format >= 6 && !is_tentative {
+        if !is_tentative {
             // The asker may know that this run has been displaced, before this node does.
             let own_run = self.durability.synced_survey_state.own_run;
             runs.latest.insert(self.config.id.0, own_run.0);
         }
         let answer = Answer {
-            runs: Some(runs),
+            runs,
             is_tentative: survey.is_tentative,
             settled_version: self.survey_state.settled_version,
-            logged_version: Some(self.members.logged_version()),
+            logged_version: self.members.logged_version(),
             is_rolled_back: is_old,
             is_short_of_note: is_old,
             lacks_entries: self.survey_state.doubt.shows_lost_entries(),
-            saved_version: Some(self.members.saved),
+            saved_version: self.members.saved,
             stalled_at: stalled_at.map(Into::into),
             abdication,
             committed: self.mark(committed),
-            term_nonces: Some((&self.term_nonces).into()),
+            term_nonces: (&self.term_nonces).into(),
             boot: survey.boot,
             term: self.term().0,
             polled: self.durability.polled.0,
@@ -387,9 +381,13 @@ impl Core {
         if answer.boot != self.config.boot {
             return;
         }
-        let runs = answer.runs.clone().unwrap_or_default();
-        self.handle_runs(&runs);
-        let answered_run = runs.latest.get(&self.config.id.0).copied().map(RunId);
+        self.handle_runs(&answer.runs);
+        let answered_run = answer
+            .runs
+            .latest
+            .get(&self.config.id.0)
+            .copied()
+            .map(RunId);
         let is_for_this_run = match answer.is_tentative {
             true => (self.role.recovery()).is_some_and(|it| self.is_tentative(it)),
             false => answered_run.is_none_or(|run| run == self.survey_state.own_run),

@@ -58,16 +58,6 @@ impl Core {
         true
     }
 
-    /// Call when `peer` surveys without a run. A release before format 4 then has its log, and leaves
-    /// the restart note of its last run in place.
-    pub(super) fn end_run_of(&mut self, peer: NodeId) {
-        let latest = self.survey_state.run_of(peer);
-        if latest != latest.ended() {
-            self.survey_state.peer_runs.insert(peer, latest.ended());
-            self.durability.write_survey_state();
-        }
-    }
-
     /// Returns whether the run is news.
     fn record_run(&mut self, peer: NodeId, run: RunId) -> bool {
         let is_news = run.count() > self.survey_state.run_of(peer).count()

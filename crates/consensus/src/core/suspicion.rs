@@ -11,8 +11,7 @@
 //! ```
 //!
 //! A wrong suspicion by a minority therefore costs a few small messages, and no client notices it.
-//! Suspicions decide only when an election begins, so no promise depends on them. A release before
-//! format 4 sends none, and where it is needed for a majority the election timeout applies.
+//! Suspicions decide only when an election begins, so no promise depends on them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -93,9 +93,8 @@ impl Core {
     }
 
     fn observe_leader_clock(&mut self) {
-        if let Some(grant) = self.grants.latest
-            && let Some(time) = grant.clock_ms.map(Duration::from_millis)
-        {
+        if let Some(grant) = self.grants.latest {
+            let time = Duration::from_millis(grant.clock_ms);
             (self.upstream.leader_clock).observe(Term(grant.term), time, self.callers_now);
         }
     }

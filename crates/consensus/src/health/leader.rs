@@ -36,7 +36,7 @@ pub struct LeaderMonitor {
     /// The leader's own lateness, from its last probe.
     pub leader_lateness: Duration,
     /// From the same probe: at how many overdue beats the leader's traffic stops being an excuse.
-    /// A release before format 4 does not say, and is never taken for late.
+    /// `None` until a leader has said.
     pub overdue_limit: Option<u32>,
 }
 

@@ -222,7 +222,7 @@ impl Loads {
     /// How many of those behind it write much.
     pub fn writers_below(&self) -> u32 {
         let below = self.below.values().map(|report| &report.load);
-        let writers = below.filter_map(|load| load.writers);
+        let writers = below.map(|load| load.writers);
         writers.fold(0, u32::saturating_add)
     }
 

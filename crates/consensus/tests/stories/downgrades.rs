@@ -1,8 +1,7 @@
 //! A node may go back to a build before format 4 until the cluster's format has risen. That build
 //! neither updates the restart note nor numbers its runs.
 
-use bytes::BufMut;
-use tidewater_consensus::{Event, LogDoubt, SurveyState};
+use tidewater_consensus::{LogDoubt, SurveyState};
 
 use crate::cluster::*;
 use crate::recovery::write_on_a_bare_majority;
@@ -17,17 +16,6 @@ fn cluster_in_format_3() -> Cluster {
     cluster
 }
 
-/// Has node 3 survey its peers as the older build does when it starts: without a run.
-fn survey_as_the_older_build(cluster: &mut Cluster) {
-    const EMPTY_SURVEY: [u8; 2] = [6 << 3 | 2, 0];
-    let mut bytes = vec![cluster.membership.format];
-    bytes.put_u64_le(cluster.membership.lineage);
-    bytes.extend(EMPTY_SURVEY);
-    let surveys = [1, 2, 4, 5].map(|peer| (3, peer, bytes.clone().into()));
-    cluster.in_flight.extend(surveys);
-    cluster.run(10 * MS);
-}
-
 /// Node 3 helps to commit "a", and stops. Its disk and its note are then as they were before that.
 fn roll_back_to_a_stale_note(cluster: &mut Cluster) {
     let (old, note) = (cluster.disks[&3].clone(), cluster.notes[&3]);
@@ -39,20 +27,7 @@ fn roll_back_to_a_stale_note(cluster: &mut Cluster) {
     cluster.notes.insert(3, note);
 }
 
-#[test]
-fn peers_that_saw_the_older_build_refuse_the_note_from_before_it() {
-    let mut cluster = cluster_in_format_3();
-    roll_back_to_a_stale_note(&mut cluster);
-    survey_as_the_older_build(&mut cluster);
-    (3..=5).for_each(|id| cluster.start(id));
-    cluster.run(20 * SECOND);
-    assert_eq!(cluster.leader(), None);
-    assert!(cluster.saw(3, Event::RunDisplaced));
-    cluster.start(2);
-    cluster.within(5 * SECOND, |cluster| cluster.payloads(3) == ["a"]);
-}
-
-/// No peer has recorded that the note's run has ended, as when they all run the older build.
+/// No peer has recorded that the note's run has ended, since they all ran the older build.
 #[test]
 fn a_note_does_not_lift_the_floor_before_format_4() {
     let mut cluster = cluster_in_format_3();
@@ -82,7 +57,6 @@ fn a_log_whose_run_the_older_build_erased_is_not_taken_for_a_rolled_back_one() {
             cluster.within(SECOND, Cluster::is_whole);
         }
         (3..=5).for_each(|id| cluster.stop(id));
-        survey_as_the_older_build(&mut cluster);
         let disk = cluster.disks.get_mut(&3).unwrap();
         (disk.survey_state, disk.state.writes) = (SurveyState::default(), 0);
 

@@ -104,7 +104,7 @@ impl PeerSession {
                     return Err(HISTORY_IS_LENT.into());
                 }
                 self.has_history = true;
-                self.export_page(span.gap(), span.taken() as usize)
+                self.export_page(span.gap(), span.taken as usize)
             }
             Question::NextPage(()) => {
                 let through = self.exporting_through.ok_or("no history is being sent")?;
@@ -112,7 +112,7 @@ impl PeerSession {
                 self.export_page(Gap { after, through }, taken)
             }
             Question::Remains(span) => {
-                if span.taken == Some(0) {
+                if span.taken == 0 {
                     self.remains = store.history.remains(span.gap()).ok_or(NOT_LACKING)?.into();
                 }
                 let length = self.remains.len().min(HISTORY_BYTES_PER_ANSWER);

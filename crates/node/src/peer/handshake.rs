@@ -23,10 +23,8 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::{
-    certificate_bar::CertificateBar,
-    certificate_trust::CertificateTrust,
-    compatibility::{self, Format1Filter},
-    frame, same_user,
+    certificate_bar::CertificateBar, certificate_trust::CertificateTrust, compatibility, frame,
+    same_user,
 };
 use crate::{PeerTls, machine::takeover::Unwelcomed};
 
@@ -80,7 +78,7 @@ impl Hello {
     }
 }
 
-/// Who the sender is. A node of 0.1.0 leaves this out.
+/// Who the sender is.
 #[derive(Clone, Copy, prost::Message)]
 struct LogOwner {
     #[prost(fixed64, tag = "1")]
@@ -89,9 +87,9 @@ struct LogOwner {
     lineage: u64,
     #[prost(fixed64, tag = "3")]
     boot: u64,
-    /// The newest format that the sender knows. Build 76c9deb, of format 2, leaves this out.
-    #[prost(uint32, optional, tag = "4")]
-    format: Option<u32>,
+    /// The newest format that the sender knows.
+    #[prost(uint32, tag = "4")]
+    format: u32,
 }
 
 #[derive(Clone, prost::Message)]
@@ -197,9 +195,6 @@ pub struct Connection {
     /// Names the peer's run.
     pub boot: u64,
     pub lane: Lane,
-    pub(super) filter: Option<Format1Filter>,
-    /// Whether the peer knows format 6, whose pongs end with the sender's wall clock.
-    pub(super) takes_dates: bool,
 }
 
 impl Credentials {
@@ -324,7 +319,7 @@ impl Credentials {
             member: self.member.0,
             lineage: self.lineage,
             boot: self.boot,
-            format: Some(FORMAT.into()),
+            format: FORMAT.into(),
         }
     }
 
@@ -342,8 +337,6 @@ impl Credentials {
             member: NodeId(names.unwrap_or_default().member),
             boot: names.unwrap_or_default().boot,
             lane,
-            filter: Format1Filter::for_peer(newest_format(names), &self.format),
-            takes_dates: newest_format(names) >= 6,
         }
     }
 
@@ -354,7 +347,7 @@ impl Credentials {
             true => 0,
             false => self.format.load(Relaxed),
         };
-        compatibility::check_peer(newest_format(peer), format)
+        compatibility::check_peer(peer.unwrap_or_default().format, format, hello.is_looking())
     }
 
     async fn hear(&self, socket: TcpStream, secure: bool) -> io::Result<(Stream, Hello)> {
@@ -458,10 +451,6 @@ impl Credentials {
     }
 }
 
-fn newest_format(names: Option<LogOwner>) -> u32 {
-    names.map_or(1, |names| names.format.unwrap_or(2))
-}
-
 fn refused(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, reason)
 }
@@ -475,13 +464,13 @@ mod tests {
     /// As a build whose newest format is `format` sends them.
     fn names_of(format: u32) -> Option<LogOwner> {
         (format > 1).then(|| LogOwner {
-            format: (format > 2).then_some(format),
+            format: if format > 2 { format } else { 0 },
             ..LogOwner::default()
         })
     }
 
     /// The refusal, if any, that such a build gets when it dials, and when it is dialled.
-    async fn refusals(peer_format: u32, cluster_format: u8) -> [Option<String>; 2] {
+    async fn refusals(peer_format: u32, cluster_format: u8, lane: Lane) -> [Option<String>; 2] {
         let own = Credentials {
             id: NodeId(1),
             format: Arc::new(cluster_format.into()),
@@ -494,6 +483,7 @@ mod tests {
         let hello = Hello {
             version: PROTOCOL_VERSION,
             from: 2,
+            lane: lane.into(),
             names,
             ..Hello::default()
         };
@@ -513,21 +503,23 @@ mod tests {
             peer.send(&welcome).await.unwrap();
         };
         let url = format!("http://{address}").parse().unwrap();
-        let (dialled, ()) = tokio::join!(own.dial(&url, None, Lane::Control), answer);
+        let (dialled, ()) = tokio::join!(own.dial(&url, None, lane), answer);
         [told.refusal, dialled.err().map(|error| error.to_string())]
     }
 
     #[tokio::test]
-    async fn builds_older_than_d0e4c37_are_refused_with_the_way_to_upgrade() {
+    async fn builds_older_than_the_last_release_are_refused_with_the_way_to_upgrade() {
         let cases = [
-            (1, 1, "to d0e4c37 first"),
-            (2, 1, "to d0e4c37 first"),
-            (2, 2, "to d0e4c37 first"),
-            (2, 3, "upgrade it"),
-            (3, 4, "upgrade it"),
+            (3, 1, "to 0.5.0 first"),
+            (3, 3, "to 0.5.0 first"),
+            (5, 5, "to 0.5.0 first"),
+            (1, 1, "to 0.5.0 first"),
+            (2, 2, "to 0.5.0 first"),
+            (5, 6, "to 0.5.0 first"),
+            (6, 7, "upgrade it"),
         ];
         for (peer_format, cluster_format, advice) in cases {
-            for refusal in refusals(peer_format, cluster_format).await {
+            for refusal in refusals(peer_format, cluster_format, Lane::Control).await {
                 assert!(
                     refusal.is_some_and(|text| text.contains(advice)),
                     "{peer_format} in {cluster_format}"
@@ -579,9 +571,23 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn d0e4c37_passes_the_handshake_in_every_format_that_it_knows() {
-        for cluster_format in 1..=3 {
-            assert_eq!(refusals(3, cluster_format).await, [None, None]);
+    async fn the_last_release_passes_the_handshake_in_every_format_that_it_knows() {
+        for cluster_format in 1..=6 {
+            assert_eq!(
+                refusals(6, cluster_format, Lane::Control).await,
+                [None, None]
+            );
         }
+    }
+
+    #[tokio::test]
+    async fn a_stranger_of_an_older_release_can_still_find_its_successor() {
+        assert_eq!(refusals(3, FORMAT, Lane::Calls).await, [None, None]);
+        assert!(
+            refusals(2, FORMAT, Lane::Calls)
+                .await
+                .iter()
+                .all(Option::is_some)
+        );
     }
 }

@@ -20,7 +20,6 @@ use tidewater_wire::NodeId;
 use tokio::{sync::Notify, time::MissedTickBehavior};
 
 use super::{
-    compatibility::Format1Filter,
     frame::{self, Kind},
     handshake::Lane,
     poller::Poller,
@@ -56,10 +55,8 @@ pub struct Link {
     heard_after: AtomicU64,
     /// Its messages are dropped, since a clone of the peer is running.
     pub(super) is_ignored: AtomicBool,
-    /// A bulk link's pings wait behind its own entries, and say nothing of the network.
+    /// A bulk link's pings wait behind its own entries, and say nothing of the network or of clocks.
     times_network: bool,
-    /// Whether pongs end with this node's wall clock.
-    tells_date: bool,
     metrics: PeerMetrics,
 }
 
@@ -76,19 +73,11 @@ struct LinkIo {
     input: BytesMut,
     /// While `input` holds part of a frame: when that began to arrive, or was last reported.
     trickling_since: Option<Instant>,
-    filter: Option<Format1Filter>,
     path: Baseline,
 }
 
 impl Link {
-    pub fn new(
-        slot: Slot,
-        socket: Socket,
-        filter: Option<Format1Filter>,
-        takes_dates: bool,
-        poller: Arc<Poller>,
-        metrics: PeerMetrics,
-    ) -> Self {
+    pub fn new(slot: Slot, socket: Socket, poller: Arc<Poller>, metrics: PeerMetrics) -> Self {
         let opened = Instant::now();
         Self {
             io: Mutex::new(Ok(LinkIo {
@@ -99,7 +88,6 @@ impl Link {
                 timed_at: opened,
                 input: BytesMut::new(),
                 trickling_since: None,
-                filter,
                 path: Baseline::new(opened),
             })),
             poller,
@@ -110,7 +98,6 @@ impl Link {
             heard_after: AtomicU64::new(0),
             is_ignored: AtomicBool::new(false),
             times_network: slot.lane == Lane::Control,
-            tells_date: takes_dates && slot.lane == Lane::Control,
             metrics,
         }
     }
@@ -211,17 +198,11 @@ impl Link {
             io.trickling_since = None;
             match frame::take(&mut io.input)? {
                 (Kind::Message, _) if self.is_ignored.load(Relaxed) => {}
-                (Kind::Message, body)
-                    if io.filter.as_mut().is_some_and(|it| it.drops(peer, &body)) =>
-                {
-                    let report = tidewater_consensus::Message::report_of_format();
-                    self.put_frame(io, Kind::Message, |out| report.encode(out));
-                }
                 (Kind::Message, body) => events.push_back(Event::Message(peer, body)),
                 (Kind::CallBack, _) => events.push_back(Event::CallBack(peer)),
                 (Kind::Ping, stamp) => self.put_frame(io, Kind::Pong, |out| {
                     out.put(stamp);
-                    if self.tells_date {
+                    if self.times_network {
                         out.put_i64_le(Now::read().date_ms);
                     }
                 }),

@@ -462,15 +462,7 @@ impl Tasks {
             Err(error) => return self.complain("cannot use a link", &peer, &error),
         };
         let (poller, metrics) = (self.poller.clone(), self.metrics.peer(member));
-        let (filter, takes_dates) = (connection.filter, connection.takes_dates);
-        let link = Arc::new(Link::new(
-            slot,
-            socket,
-            filter,
-            takes_dates,
-            poller,
-            metrics,
-        ));
+        let link = Arc::new(Link::new(slot, socket, poller, metrics));
         if lane == Lane::Control && !dialled {
             self.directory.callbacks.note_link(peer, &link);
         }

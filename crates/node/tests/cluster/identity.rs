@@ -187,20 +187,6 @@ fn a_cluster_that_is_founded_again_has_a_new_id_that_its_flags_still_point_to() 
     assert!(!second.may_claim(&config));
 }
 
-#[test]
-fn founders_beside_one_of_format_3_keep_the_id_that_it_expects() {
-    let mut founders = Founders::new();
-    for number in [0, 1, 2].repeat(2) {
-        let mut answers = founders.describe(&[0, 1, 2]);
-        answers[(number + 1) % 3].identity.membership.format = 3;
-        hear(&mut founders.open(number), &answers, true, 100);
-    }
-    let founder = founders.open(0);
-    let of_flags = Identity::founder(&Founders::config(0), 0).unwrap().cluster;
-    assert_eq!(record_of(&founder), 100);
-    assert_eq!(founder.description().identity.cluster, of_flags);
-}
-
 fn record_of(founder: &Enrolment) -> u64 {
     founder.description().identity.membership.lineage
 }

@@ -233,11 +233,11 @@ impl Core {
         });
         self.grants.latest = Some(Grant {
             nodes: self.loads.nodes(),
-            writers: Some(self.writers()),
+            writers: self.writers(),
             sync_time: self.durability.sync_time.div_duration_f64(WAIT_UNIT) as u32,
             rate: asked.chain(self.grants.sealing.asked_rate()).min(),
             term: self.term().0,
-            clock_ms: Some(clock.as_millis() as u64),
+            clock_ms: clock.as_millis() as u64,
         });
     }
 

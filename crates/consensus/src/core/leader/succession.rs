@@ -54,7 +54,7 @@ impl Core {
             if *id == self.config.id {
                 FORMAT
             } else if self.newcomer_at(member.id).is_some() {
-                // Only format 2 has newcomers. It says what else it knows once it is admitted.
+                // A newcomer knows format 2. It says what else it knows once it is admitted.
                 2
             } else {
                 (leading.followers.get(id)).map_or(0, |follower| follower.format)

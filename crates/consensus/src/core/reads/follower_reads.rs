@@ -11,7 +11,7 @@
 //!
 //! The rounds that carry the node's own probe still go through the leader. They also ask all other
 //! followers, and the quickest become the witnesses. If an answer is late, rounds go through the leader
-//! until it comes or the next probe picks other witnesses. Builds before format 4 do not answer.
+//! until it comes or the next probe picks other witnesses.
 //!
 //! A witness vouches for the term, and not for the leader's run. That is enough for a voter: a clone of
 //! the leader passes its survey only once most voters have left the term, or all know of it. No survey
@@ -183,8 +183,7 @@ impl Core {
 
     fn may_confirm_as_follower(&self) -> bool {
         let members = &self.members.current;
-        members.format >= 4
-            && members.is_voter(self.config.id)
+        members.is_voter(self.config.id)
             && self.may_take_part()
             && !self.divergence.is_disputed()
             && self.upstream_peer().is_some_and(|id| members.is_voter(id))

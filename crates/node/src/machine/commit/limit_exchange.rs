@@ -5,7 +5,6 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_consensus::{Bounds, Core, Membership, Topology};
-use tidewater_state::Rules;
 use tidewater_wire::NodeId;
 
 use super::admission::WriteAdmission;
@@ -59,8 +58,7 @@ impl LimitExchange {
         if is_full && disks.is_notice_due(now) {
             let notice = FullDiskNotice {
                 is_outgrown: self.admission.is_outgrown(),
-                allows_sessions: elsewhere.allows_sessions
-                    && self.admission.rules() >= Rules::Format6,
+                allows_sessions: elsewhere.allows_sessions,
             };
             for &peer in &disks.linked {
                 send(peer, notice);

@@ -31,10 +31,10 @@ pub fn due(store: &Store, orphans: &mut Orphans, node: &Circumstances, now: Dura
         *orphans = Orphans::default();
         return Vec::new();
     }
-    // By member, the boot of the process that serves, unless its build does not say.
+    // By member, the boot of the process that serves.
     let serving: BTreeMap<_, _> = (topology.iter().filter(|node| node.is_serving))
         .map(|node| (node.profile.member, node.boot))
-        .chain([(own.member, Some(own.boot))])
+        .chain([(own.member, own.boot)])
         .collect();
     let grace = GRACE.max(node.gone_after);
     let state = store.state().clone();
@@ -49,9 +49,9 @@ pub fn due(store: &Store, orphans: &mut Orphans, node: &Circumstances, now: Dura
         } else {
             match serving.get(&run.member) {
                 None if Listing::is_exhaustive(topology) => RunVerdict::Silent,
-                None | Some(None) => RunVerdict::Watched,
-                Some(Some(boot)) if *boot == run.boot => RunVerdict::Serving,
-                Some(Some(_)) => RunVerdict::Replaced,
+                None => RunVerdict::Watched,
+                Some(boot) if *boot == run.boot => RunVerdict::Serving,
+                Some(_) => RunVerdict::Replaced,
             }
         }
     };

@@ -161,8 +161,6 @@ impl Identity {
     pub(crate) fn id_without_data(&self) -> ClusterId {
         match self.membership.members.len() {
             1 => self.mix_lineage_into(ClusterId(0)),
-            // A founder of format 3 would take any other id for that of a restore.
-            _ if self.membership.format < 4 => self.cluster,
             _ => self.mix_lineage_into(self.cluster),
         }
     }

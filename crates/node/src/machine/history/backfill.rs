@@ -136,7 +136,7 @@ impl Backfiller {
 
     /// Takes one page, newest part first. A part that fails leaves the older ones to be tried.
     fn fetch(&mut self, store: &Store, mut visit: Visit, now: Duration) -> Result<bool, Fatal> {
-        let is_streaming = visit.part.is_some() && store.membership().format >= 4;
+        let is_streaming = visit.part.is_some();
         let part = visit.part.take().or_else(|| visit.next_part(store));
         let Some((Gap { after, through }, mut part)) =
             part.and_then(|part| Some((part.wanted()?, part)))
@@ -147,7 +147,7 @@ impl Backfiller {
             after: after.0,
             through: through.0,
             lineage: store.membership().lineage,
-            taken: Some(part.taken() as u64),
+            taken: part.taken() as u64,
         });
         let page = match is_streaming {
             true => ask_next(&mut *visit.call, Question::NextPage(())),

@@ -28,7 +28,7 @@ pub(crate) fn gather_remains(
                 after: span.after.0,
                 through: span.through.0,
                 lineage: store.membership().lineage,
-                taken: Some(remains.len() as u64),
+                taken: remains.len() as u64,
             });
             match ask(&mut *call, question)? {
                 page if page.is_empty() => break all.push(remains),

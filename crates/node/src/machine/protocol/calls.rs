@@ -93,7 +93,7 @@ pub(crate) enum Question {
     /// Answered by [`Store::answer_takeover`](crate::machine::Store::answer_takeover), or by a pledged node.
     #[prost(message, tag = "40")]
     Takeover(Box<TakeoverCall>),
-    /// Answered with the next page of the span of history that was last asked for. From format 4 on.
+    /// Answered with the next page of the span of history that was last asked for.
     #[prost(message, tag = "35")]
     NextPage(()),
 }
@@ -108,9 +108,8 @@ pub(crate) struct Span {
     #[prost(fixed64, tag = "3")]
     pub lineage: u64,
     /// How many changes of the first revision the caller has already, or how many bytes of remains.
-    /// It is sent even when it is zero, or build d0e4c37 would refuse to split a long revision.
-    #[prost(uint64, optional, tag = "4")]
-    pub taken: Option<u64>,
+    #[prost(uint64, required, tag = "4")]
+    pub taken: u64,
 }
 
 impl Span {

@@ -29,7 +29,7 @@ const NOTICE_LASTS: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub struct FullDiskNotice {
     pub is_outgrown: bool,
-    /// The sender's own [`Elsewhere::allows_sessions`]. Only from format 6 on.
+    /// The sender's own [`Elsewhere::allows_sessions`].
     pub allows_sessions: bool,
 }
 

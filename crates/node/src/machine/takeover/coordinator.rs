@@ -535,9 +535,8 @@ impl Coordinator {
             None if self.options.lost_members_stopped => false,
             None => return Err(TakeoverRefusal::PurposeNeeded),
         };
-        // A survivor that does not know format 6 would drop them from its copy of the plan.
         let earlier_predecessors = (notice.iter())
-            .filter(|it| it.founder != 0 && !follows_rehearsal && old.membership.format >= 6)
+            .filter(|it| it.founder != 0 && !follows_rehearsal)
             .flat_map(|it| {
                 it.earlier_predecessors
                     .iter()

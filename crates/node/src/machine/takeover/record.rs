@@ -58,10 +58,6 @@ pub struct Survivor {
     /// The Raft ids under which its folders have run in the old cluster.
     #[prost(fixed64, repeated, tag = "13")]
     pub incarnations: Vec<u64>,
-    /// Always true, since a clone may have its original's memory. Without it, the command of 0.4.0 would
-    /// not ask for the purpose.
-    #[prost(bool, tag = "14")]
-    pub may_be_copy: bool,
     /// What is left of the old cluster's own hold.
     #[prost(uint64, tag = "15")]
     pub grants_held_millis: u64,

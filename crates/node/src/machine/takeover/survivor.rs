@@ -137,7 +137,6 @@ impl Store {
             grants_held_millis: inheritance.grants_held.as_millis() as u64,
             can_found: can_found && last_index.0 > 0,
             has_all_history: self.history.gaps().is_empty(),
-            may_be_copy: true,
             incarnations: (identity.membership.incarnations(identity.id))
                 .map(|(incarnation, _)| incarnation.0)
                 .chain([self.id.0])
