@@ -6,6 +6,7 @@ Written by `scripts/index-journal.py`.
 |---|---|---|
 | [A bad link kept clients waiting long after its leader had given way](bad-link-stalls.md) | A node that knows a better one sends new clients away at once | current |
 | [A change of members was acted on before the voters had saved it](change-counted-before-it-was-saved.md) | Each node tracks the newest membership whose commit it has synced | current |
+| [Each commit was broadcast twice after an election](commits-broadcast-after-an-election.md) | raft-rs ignored `skip_bcast_commit` after any election, which cost 20 to 32% more messages | current |
 | [A distant voter with a new disk got no vote under load](distant-voter-got-no-vote.md) | A member is also current if it has what was committed one to two seconds ago | current |
 | [Bugs found in consensus and by the simulator](early-consensus.md) | A table of early bugs, with their causes and tests | current |
 | [The leader gave way when every disk stalled at once](election-when-every-disk-stalls.md) | The time since that commit counts too, while entries wait | current |

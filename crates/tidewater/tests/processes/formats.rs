@@ -160,6 +160,11 @@ fn a_backup_without_peer_urls_takes_the_operators_word() {
 }
 
 #[tokio::test]
+async fn an_archive_of_format_4_restores_and_goes_on() {
+    restores_and_goes_on(include_bytes!("../data/archive-4.tar.gz")).await;
+}
+
+#[tokio::test]
 async fn an_archive_of_format_5_restores_and_goes_on() {
     restores_and_goes_on(include_bytes!("../data/archive-5.tar.gz")).await;
 }

@@ -308,7 +308,7 @@ async fn a_takeover_from_format_3_needs_the_lost_members_stopped() {
     cluster.restart(0).unwrap();
     let take_over = |flag| {
         let mut command = tidewater(["takeover", "--survivors=http://127.17.3.1:21380", flag]);
-        let output = command.output().unwrap();
+        let output = command.arg("--hold-grants=1s").output().unwrap();
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     };
     eventually(async || take_over("--no-rehearsal").contains("add --lost-members-stopped")).await;
