@@ -14,6 +14,7 @@ Written by `scripts/index-journal.py`.
 | [Smaller faults of backups](archive-small-faults.md) | `--end-of` checks for a lost end, among other fixes | current |
 | [A slow link stopped the backup for good](backup-over-slow-links.md) | An upload's time limit grows with its size | current |
 | [The bar on a removed member's certificate kept a successor out](bar-kept-a-successor-out.md) | The lane opens, and the answering end judges each call | current |
+| [An archive in a bucket was in the clear by default](bucket-in-the-clear.md) | An upload to a bucket needs `--encrypt-to` or `--no-encryption` | current |
 | [A clock that nothing had confirmed named seconds](clock-that-nothing-confirmed.md) | A span that only an unconfirmed clock dated is in doubt | current |
 | [Tokens after a late first start, or after a file that predates a jump](first-start-long-after-the-epoch.md) | A restored or imported folder records its epoch | current |
 | [Whoever can write to an archive can forge a backup](forged-backup.md) | Open: the cure needs a secret that only uploaders have | current |

@@ -45,6 +45,9 @@ pub struct UploadArgs {
     /// Encrypt to this public key from age-keygen. Repeat it for more keys
     #[arg(long, requires = "to", value_name = "KEY")]
     encrypt_to: Vec<String>,
+    /// Store every value and password hash in a bucket in the clear. A bucket needs this or --encrypt-to
+    #[arg(long, requires = "to", conflicts_with = "encrypt_to")]
+    no_encryption: bool,
     /// Delete what only a restore to a time older than this needs [default: delete nothing]
     #[arg(long, requires = "to", value_name = "TIME", value_parser = parse_period)]
     keep: Option<Duration>,
@@ -127,6 +130,14 @@ impl UploadArgs {
             .map(|node| connect.client_at(vec![node]));
         let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
         let location = Location::parse(to)?;
+        // A folder is closed to other users below. Who may read a bucket is beyond our sight.
+        ensure!(
+            matches!(location, Location::Folder(_))
+                || self.no_encryption
+                || !self.encrypt_to.is_empty(),
+            "whoever can read {location} could read every value and password hash: \
+             give --encrypt-to, or --no-encryption"
+        );
         // The library that writes the objects takes no mode.
         umask(Mode::RWXG | Mode::RWXO);
         let pause = self.follow.then_some(self.interval);

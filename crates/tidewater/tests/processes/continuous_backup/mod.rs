@@ -314,11 +314,18 @@ async fn bad_arguments_are_refused() {
         ("backup --to=archive --keep=30", 2, "with its unit"),
         ("backup --to=archive --follow --interval=0", 2, "from 100ms"),
         ("backup --to=archive --encrypt-to=age1", 1, "a public key"),
+        ("backup --to=s3://bucket/archive", 1, "or --no-encryption"),
+        (
+            "backup --to=archive --no-encryption --encrypt-to=age1",
+            2,
+            "cannot be used with",
+        ),
         ("backup --to=ftp://archive", 1, "s3://BUCKET/PREFIX"),
         ("backup verify .", 1, "no full backup"),
         ("backup verify /dev/null --at=1h", 1, "a continuous backup"),
     ] {
         let mut command = cluster.tidewater(&Vec::from_iter(args.split(' ')));
+        command.envs(s3::variables("http://127.0.0.1:1".into()));
         let complaint = fail(command.current_dir(cluster.dir()), code);
         assert!(complaint.contains(reason), "{args}: {complaint}");
         assert!(!cluster.dir().join("archive").exists());

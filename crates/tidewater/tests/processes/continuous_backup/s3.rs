@@ -63,7 +63,7 @@ impl S3Server {
         };
         eventually(async || {
             archive
-                .back_up(cluster, &[])
+                .back_up(cluster, &["--no-encryption"])
                 .output()
                 .unwrap()
                 .status
@@ -80,7 +80,7 @@ impl S3Server {
     }
 }
 
-fn variables(url: String) -> Vec<(&'static str, String)> {
+pub(super) fn variables(url: String) -> Vec<(&'static str, String)> {
     vec![
         ("AWS_ENDPOINT_URL", url.clone()),
         ("AWS_METADATA_ENDPOINT", url),
@@ -121,7 +121,7 @@ async fn a_bucket_restores_each_state_and_its_pause_holds_up_no_write() {
             .await
             .unwrap();
     }
-    let mut command = archive.back_up(&cluster, &[]);
+    let mut command = archive.back_up(&cluster, &[&key.encrypt_to]);
     assert!(fail(command.env("AWS_SECRET_ACCESS_KEY", "wrong"), 1).contains("403"));
     assert!(
         fail(command.env_remove("AWS_ACCESS_KEY_ID"), 1).contains("AWS_ACCESS_KEY_ID is not set")
@@ -169,7 +169,8 @@ async fn an_uploader_exits_once_its_keys_have_expired() {
             .unwrap();
         }
     });
-    let mut uploader = archive.back_up(&cluster, &["--follow", "--interval=100ms"]);
+    let flags = ["--follow", "--interval=100ms", "--no-encryption"];
+    let mut uploader = archive.back_up(&cluster, &flags);
     let complaint = fail(&mut uploader, 1);
     assert!(complaint.contains("ExpiredToken"), "{complaint}");
 }
