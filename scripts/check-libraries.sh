@@ -53,7 +53,7 @@ rust_from_git() {
 rust_from_package() {
   rm -rf "$CARGO_TARGET_DIR/package"
   (cd "$source" && cargo package --quiet --no-verify --exclude-lockfile -ptidewater-{client,dial,host,wire,x509})
-  rust_project '"0.4"'
+  rust_project '"0.6"'
   echo '[patch.crates-io]' >>Cargo.toml
   for crate in "$CARGO_TARGET_DIR"/package/*.crate; do
     tar -xzf "$crate"

@@ -9,12 +9,15 @@ certify() { # NAME DAYS [MORE OPTIONS]
   openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days "$2" \
     -subj "/CN=$1" -keyout "$1.key" -out "$1.pem" "${@:3}"
 }
+authority() { # NAME. Python 3.13 trusts no authority that lacks a key usage.
+  certify "$1" 3650 -addext keyUsage=critical,keyCertSign,cRLSign
+}
 issue() { # AUTHORITY NAME [MORE OPTIONS]
   certify "$2" 365 -CA "$1.pem" -CAkey "$1.key" -addext basicConstraints=CA:FALSE "${@:3}"
 }
 members=$(echo DNS:tidewater-{0..4}.members.tidewater.svc | tr ' ' ,)
-certify peer-ca 3650
-certify client-ca 3650
+authority peer-ca
+authority client-ca
 issue peer-ca peer -addext "subjectAltName=$members"
 issue client-ca server -addext "subjectAltName=$members,DNS:client.tidewater.svc"
 issue client-ca root
