@@ -18,8 +18,8 @@ const (
 	renewalsPerTTL = 4
 	// A node that leaves a renewal unanswered for this share of the TTL is left.
 	lateDivisor = 3
-	// One that calls itself slow is left in any case if it took this share of the TTL.
-	slowDivisor = 8
+	// The client hurries once this share of the TTL has passed without a renewal.
+	lateSessionDivisor = 2
 	// A renewal counts for a key for this many TTLs after the key was last shown to be there. The roll
 	// is called in each one, but under overload reads queue while renewals go first.
 	proofTTLs = 2
@@ -31,7 +31,7 @@ const (
 	mostRenewalStreams = 8
 )
 
-var errLateRenewal = errors.New("the node did not answer a renewal in time")
+var errTooManyRepeats = errors.New("the renewal has been repeated on as many streams as it may")
 
 // run is a series of renewals over one connection, with no doubt between them.
 //
@@ -79,14 +79,6 @@ func (r *run) left(span time.Duration) time.Duration { return r.latest().Left(sp
 
 func (r *run) untilDoubt() time.Duration { return r.left(r.ttl - r.ttl/warningDivisor) }
 
-// untilNextLoss is the time until doubt stops the work, and then until the lease may expire.
-func (r *run) untilNextLoss() time.Duration {
-	if left := r.untilDoubt(); left > 0 {
-		return left
-	}
-	return r.left(r.ttl)
-}
-
 func (r *run) inDoubt() bool { return r.untilDoubt() <= 0 }
 
 func (r *run) validUntil() time.Time { return time.Now().Add(r.left(r.ttl)) }
@@ -111,7 +103,8 @@ func (s *Session) soundRun(ctx context.Context) (*run, error) {
 func (s *Session) keepRenewing() {
 	warning := time.AfterFunc(s.run.Load().untilDoubt(), func() { s.log.Warn("the session is in doubt") })
 	defer warning.Stop()
-	defer s.client.router.CountSession(func() time.Duration { return s.run.Load().untilNextLoss() })()
+	calm := s.hurryWhenLate()
+	defer func() { calm() }()
 	retry := conn.Retry{Patient: true}
 	for {
 		link, err := s.client.router.Link(s.ctx)
@@ -120,6 +113,8 @@ func (s *Session) keepRenewing() {
 		}
 		err = s.renewOn(link, &retry, func() {
 			retry.Succeeded()
+			calm()
+			calm = s.hurryWhenLate()
 			if !warning.Reset(s.run.Load().untilDoubt()) {
 				s.log.Info("the session is alive again")
 			}
@@ -129,6 +124,17 @@ func (s *Session) keepRenewing() {
 		if err := retry.Wait(s.ctx, link, err); err != nil {
 			s.log.Warn("cannot renew the session", "cause", err)
 			clock.Sleep(s.ctx, pauseAfterRejection)
+		}
+	}
+}
+
+// hurryWhenLate has the router hurry from when the session is late, until the result is called.
+func (s *Session) hurryWhenLate() (calm func()) {
+	r, began := s.run.Load(), make(chan func(), 1)
+	timer := time.AfterFunc(r.left(r.ttl/lateSessionDivisor), func() { began <- s.client.router.Hurry(r.ttl) })
+	return func() {
+		if !timer.Stop() {
+			(<-began)()
 		}
 	}
 }
@@ -169,14 +175,10 @@ func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) er
 		s.cluster.Store(first.reply.Header.GetClusterId())
 		s.noteRenewal(link, first.sent)
 		renewed()
-		wasTimely := first.sent.Elapsed() < s.ttl/slowDivisor
 		select {
 		case <-time.After(first.sent.Left(interval)):
 		case _, isOpen := <-stream.Replies:
 			if !isOpen {
-				if wasTimely && link.CannotDoBetter(stream.Err()) {
-					return nil
-				}
 				return stream.Err()
 			}
 		}
@@ -215,7 +217,7 @@ func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() 
 	}
 	repeat := func() error {
 		if len(unanswered) == mostRenewalStreams {
-			return errLateRenewal
+			return errTooManyRepeats
 		}
 		another, err := open()
 		if err == nil {
@@ -254,8 +256,8 @@ func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() 
 		// A node can be alive and still unable to renew. Leave it while there is time. But leaving a
 		// proxy would take the other sessions off the nodes that answer them.
 		case <-late.C:
-			if s.run.Load().inDoubt() || !link.HasOvertaken(waitingSince) {
-				link.SeekOther(errLateRenewal, done)
+			if r := s.run.Load(); r.inDoubt() || !link.HasOvertaken(waitingSince) {
+				link.NoteLateRenewal(r.left(r.ttl) <= 0, done)
 			}
 			waitingSince = clock.Now()
 		}

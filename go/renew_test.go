@@ -71,10 +71,3 @@ func TestARenewalThatIsOvertakenKeepsItsProxyAndMakesRoomForItsRepeat(t *testing
 	require.NotNil(t, answer.reply)
 	require.True(t, link.Usable())
 }
-
-func TestASessionInDoubtHurriesUntilItMayExpire(t *testing.T) {
-	renewedAgo := func(age time.Duration) *run { return newRun(10*time.Hour, nil, clock.Now()-clock.Moment(age)) }
-	require.Equal(t, 7*time.Hour, renewedAgo(time.Hour).untilNextLoss().Round(time.Hour))
-	require.Equal(t, time.Hour, renewedAgo(9*time.Hour).untilNextLoss().Round(time.Hour))
-	require.Negative(t, renewedAgo(11*time.Hour).untilNextLoss())
-}

@@ -60,7 +60,7 @@ func (c *Call) Invoke(ctx context.Context, method string, request, reply any, op
 			if ctx.Err() != nil {
 				return Unknown(ctx)
 			}
-			link.leaveAfter(f)
+			link.doubtAfter(f)
 			return c.Doubt(f)
 		}
 		if err := c.retry.Wait(ctx, link, f); err != nil {

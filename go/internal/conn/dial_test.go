@@ -5,16 +5,19 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
-	"tidewater/internal/clock"
+	"tidewater/internal/wake"
 )
 
 func TestEachAddressOfANameMustGreet(t *testing.T) {
@@ -39,130 +42,152 @@ func TestEachAddressOfANameMustGreet(t *testing.T) {
 	require.Equal(t, live.Addr().String(), link.host)
 
 	// A node that greets may still be one to leave.
-	r.nodes.tryLast(link.address, paused.Addr().String())
-	hosts, err := r.resolve(ctx, link.address)
-	require.NoError(t, err)
-	require.Equal(t, []string{live.Addr().String(), paused.Addr().String()}, hosts)
+	r.nodes.noteTried(link.host)
+	hosts := r.nodes.hostsInOrder([]string{link.host, paused.Addr().String()})
+	require.Equal(t, []string{paused.Addr().String(), link.host}, hosts)
 }
 
-func TestOnlyTheHostInUseOutlastsItsNameServer(t *testing.T) {
+func TestANamesHostsOutlastItsNameServerAsRememberedOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, known := NewRouter(t.Context(), Options{}), []string{"127.0.0.1:2379", "127.0.0.2:2379"}
-		ask := func(delay time.Duration, hosts []string, err error) []string {
+		expect := func(want []string, isRemembered bool, delay time.Duration, hosts []string, err error) {
+			t.Helper()
 			r.lookUp = func(context.Context, string) ([]string, error) {
 				time.Sleep(delay)
 				return hosts, err
 			}
-			found, _ := r.resolve(t.Context(), "store.test:2379")
+			found, wasRemembered, _ := r.resolve(t.Context(), "store.test:2379")
+			require.Equal(t, want, found)
+			require.Equal(t, isRemembered, wasRemembered)
 			time.Sleep(delay)
 			synctest.Wait()
-			return found
 		}
 		down := &net.DNSError{IsTemporary: true}
-		require.Empty(t, ask(0, nil, down))
-		require.Equal(t, known, ask(2*recallAfter, known, nil))
-		r.nodes.tryLast("store.test:2379", known[1])
-		time.Sleep(answerLasts)
-		require.Equal(t, known[1:], ask(0, nil, down))
-		require.Equal(t, known[1:], ask(2*recallAfter, known, nil))
-		require.Equal(t, known, ask(2*recallAfter, known, nil), "a slow answer serves the next dial")
-		time.Sleep(answerLasts)
-		require.Equal(t, known[1:], ask(2*recallAfter, nil, &net.DNSError{IsNotFound: true}))
-		require.Empty(t, ask(0, nil, down))
+		expect(nil, false, 0, nil, down)
+		expect(known, false, 2*recallAfter, known, nil)
+		expect(known, true, 0, nil, down)
+		expect(known, true, 2*recallAfter, known[1:], nil)
+		expect(known[1:], true, 2*recallAfter, nil, &net.DNSError{IsNotFound: true})
+		expect(nil, false, 0, nil, down)
 	})
 }
 
-func TestAPauseEndsBeforeASessionFallsIntoDoubt(t *testing.T) {
-	r := NewRouter(t.Context(), Options{})
-	r.CountSession(func() time.Duration { return time.Minute })
-	r.CountSession(func() time.Duration { return -time.Second })
-	ended := r.CountSession(func() time.Duration { return 400 * time.Millisecond })
-	require.Equal(t, 200*time.Millisecond, r.sessions.shorten(time.Second))
-	ended()
-	require.Equal(t, time.Second, r.sessions.shorten(time.Second))
+// member answers MemberList as a node of a cluster does. Only a restored one names a generation.
+func member(t *testing.T, cluster uint64, generation ...string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		_ = stream.SetHeader(metadata.MD{generationHeader: generation})
+		return stream.SendMsg(&pb.MemberListResponse{Header: &pb.ResponseHeader{ClusterId: cluster}})
+	}))
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
 }
 
-func TestFailedCallsShareOneLookAtTheSessions(t *testing.T) {
+func TestARememberedHostMustBeOfTheSameClusterOrItsSuccessor(t *testing.T) {
+	r := NewRouter(t.Context(), Options{Addresses: []string{"store.test:2379"}})
+	r.lookUp = func(context.Context, string) ([]string, error) { return nil, &net.DNSError{IsTemporary: true} }
+	r.cluster.Store(7)
+	dial := func(host string) error {
+		r.answers.Store("store.test:2379", []string{host})
+		_, err := r.dial(t.Context(), "store.test:2379", func(string, time.Duration) {})
+		return err
+	}
+	require.NoError(t, dial(member(t, 7)))
+	require.NoError(t, dial(member(t, 8, "0000000000000001-0000000000000007")))
+	require.ErrorContains(t, dial(member(t, 9)), "belongs to cluster 9")
+	require.ErrorContains(t, dial(member(t, 9, "0000000000000005-0000000000000001")), "belongs to cluster 9")
+	require.Empty(t, r.generation.text, "it has learnt from a stranger")
+}
+
+func TestARefusedCallPausesOnlyBrieflyWhileASessionIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, looks := NewRouter(t.Context(), Options{}), 0
-		require.Greater(t, r.sessions.timeLeft(), time.Hour)
-		r.CountSession(func() time.Duration {
-			looks++
-			return time.Second
-		})
-		require.Equal(t, time.Second, r.sessions.timeLeft())
-		time.Sleep(scanLasts / 2)
-		require.Equal(t, time.Second-scanLasts/2, r.sessions.timeLeft())
-		require.Equal(t, 1, looks)
-		time.Sleep(scanLasts / 2)
-		require.Equal(t, time.Second, r.sessions.timeLeft())
+		r := NewRouter(t.Context(), Options{})
+		pause := func() time.Duration {
+			began, retry := time.Now(), Retry{Patient: true, failures: 10}
+			require.NoError(t, retry.Wait(t.Context(), newLink(r, "node:2379", "", nil), classify(rpctypes.ErrGRPCNoLeader, nil)))
+			return time.Since(began)
+		}
+		stopLong, stopShort := r.Hurry(time.Minute), r.Hurry(1600*time.Millisecond)
+		require.Equal(t, 100*time.Millisecond, pause())
+		stopLong()
+		stopShort()
+		require.Greater(t, pause(), longestPause/2)
 	})
 }
 
-// balancer gives connections to a paused node, unless three others are waiting there.
+func TestARefusedCallStopsPausingOnceTheClientHasMoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, began := newLink(NewRouter(t.Context(), Options{}), "cut-off:2379", "", nil), time.Now()
+		time.AfterFunc(time.Millisecond, func() { link.leave(errHungUp) })
+		retry := Retry{failures: 10}
+		require.NoError(t, retry.Wait(t.Context(), link, classify(rpctypes.ErrGRPCNoLeader, nil)))
+		require.Equal(t, time.Millisecond, time.Since(began))
+	})
+}
+
+func TestOnlyARunningProcessAnswersAKnock(t *testing.T) {
+	require.True(t, knockOn(t.Context(), listen(t, true)))
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.False(t, knockOn(ctx, listen(t, false)))
+}
+
+// balancer gives its first three connections to a paused node. Knocks reach a running one.
 type balancer struct {
 	net.Listener
-	waiting atomic.Int32
+	paused atomic.Int32
 }
 
 func (b *balancer) Accept() (net.Conn, error) {
 	for {
 		socket, err := b.Listener.Accept()
-		if err != nil || b.waiting.Load() >= maxDialsInFlight {
+		if err != nil || b.paused.Load() >= 3 {
 			return socket, err
 		}
-		b.waiting.Add(1)
 		go func() {
-			_, _ = io.Copy(io.Discard, socket)
-			b.waiting.Add(-1)
-			socket.Close()
+			defer socket.Close()
+			if n, _ := socket.Read(make([]byte, 1)); n > 0 {
+				b.paused.Add(1)
+				_, _ = io.Copy(io.Discard, socket)
+			}
 		}()
 	}
 }
 
-func TestASilentAddressIsDialledAgainAsASessionNearsDoubt(t *testing.T) {
+func TestASilentAddressIsDialledAgainForALateSession(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
 	go server.Serve(&balancer{Listener: listener})
 	defer server.Stop()
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	// Without the session, the fourth dial would come after 14 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
 	defer cancel()
 	r := NewRouter(ctx, Options{Addresses: []string{listener.Addr().String()}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
-	r.CountSession(func() time.Duration { return 400 * time.Millisecond })
+	r.Hurry(2 * time.Second)
 	_, err = r.Link(ctx)
 	require.NoError(t, err)
 }
 
-func TestANodeWithoutALeaderGetsOnlyHalfOfASessionsTime(t *testing.T) {
-	const half = patienceWithNoLeader / 4
+func TestAnElectionIsWaitedOutUnlessASessionIsLateOrTheNodeIsCutOff(t *testing.T) {
 	r := NewRouter(t.Context(), Options{})
-	r.CountSession(func() time.Duration { return half })
-	link := newLink(r, "node:2379", "", nil)
-	retry := Retry{refusedOn: link, refusedSince: time.Now().Add(-half)}
-	retry.turnedAway(link, classify(rpctypes.ErrGRPCNoLeader, nil))
-	require.Len(t, link.complaints, 1)
-}
-
-func TestAClientThatHasComeBackToASlowNodeStaysForAWhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := NewRouter(t.Context(), Options{Addresses: []string{"slow:2379", "dead:2379"}})
-		link, advice := newLink(r, "slow:2379", "10.0.0.1:2379", nil), classify(errBadlyLinked, nil)
-		require.False(t, link.CannotDoBetter(advice))
-		require.True(t, link.CannotDoBetter(advice))
-		time.Sleep(vainSearchLasts)
-		require.False(t, link.CannotDoBetter(advice))
-	})
-}
-
-func TestAClientDoesNotHopBetweenSlowNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := NewRouter(t.Context(), Options{Addresses: []string{"one:2379", "two:2379"}})
-		advice := classify(errBadlyLinked, nil)
-		require.False(t, newLink(r, "one:2379", "10.0.0.1:2379", nil).CannotDoBetter(advice))
-		require.True(t, newLink(r, "two:2379", "10.0.0.2:2379", nil).CannotDoBetter(advice))
-	})
+	isAdvice := func(refusing time.Duration, trailer metadata.MD) bool {
+		link := newLink(r, "node:2379", "", nil)
+		retry := Retry{refusedOn: link}
+		synctest.Test(t, func(*testing.T) {
+			retry.refusedSince = time.Now().Add(-refusing)
+			retry.turnedAway(link, classify(rpctypes.ErrGRPCNoLeader, trailer))
+		})
+		return len(link.advice) == 1
+	}
+	require.False(t, isAdvice(patienceWithNoLeader/4, nil))
+	require.True(t, isAdvice(patienceWithNoLeader, nil))
+	require.True(t, isAdvice(0, metadata.Pairs(hintTrailer, "0")))
+	r.Hurry(8 * time.Second)
+	require.True(t, isAdvice(patienceWithNoLeader/4, nil))
 }
 
 // listen returns the address of a node that greets, or else of one that is silent.
@@ -178,42 +203,27 @@ func listen(t *testing.T, greets bool) string {
 	return listener.Addr().String()
 }
 
-func TestANodeThatWasLeftForNotServingIsTriedAfterTheOthers(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	r := NewRouter(ctx, Options{Addresses: []string{listen(t, true)}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
-	cutOff := newLink(r, "cut-off:2379", "", nil)
-	for r.heed(cutOff, complaint{cause: rpctypes.ErrNoLeader, urgent: true}) == nil {
-		require.NoError(t, ctx.Err())
-	}
+func TestNodesThatWereLeftAreTriedAfterTheOthers(t *testing.T) {
+	n := newNodes([]string{"first", "second", "untried"})
+	n.noteTried("first")
+	n.tryLast("second")
 	for range 20 {
-		require.Equal(t, "untried:2379", r.nodes.ordered([]string{cutOff.address, "untried:2379"})[0])
+		require.Equal(t, []string{"untried", "first", "second"}, n.inOrder())
 	}
 }
 
-func TestABalancerThatPicksAnotherNodeWithoutALeaderIsTriedAgainAtOnce(t *testing.T) {
+func TestABalancerThatPicksANodeWithoutALeaderIsDialledAgain(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	balancer := listen(t, true)
-	r := NewRouter(ctx, Options{Addresses: []string{balancer}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
-	var next *Link
-	for next == nil {
-		require.NoError(t, ctx.Err())
-		r.moves = moves{}
-		next = r.heed(newLink(r, balancer, "", nil), complaint{cause: rpctypes.ErrNoLeader, urgent: true})
+	r := NewRouter(ctx, Options{Addresses: []string{listen(t, true)}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	r.Hurry(8 * time.Second)
+	for range 5 {
+		link, err := r.Link(ctx)
+		require.NoError(t, err)
+		for ; link.Usable(); time.Sleep(time.Millisecond) {
+			wake.Offer(link.advice, advice{cause: rpctypes.ErrNoLeader})
+		}
 	}
-	require.False(t, next.redrawn.IsZero())
-
-	synctest.Test(t, func(t *testing.T) {
-		r := NewRouter(t.Context(), Options{})
-		link := newLink(r, balancer, "", nil)
-		link.redrawn = time.Now()
-		require.Equal(t, patienceWithNoLeader, link.stayWithoutLeader())
-		r.CountSession(func() time.Duration { return time.Second })
-		require.Zero(t, link.stayWithoutLeader())
-		time.Sleep(redrawLasts)
-		require.Equal(t, time.Second, link.stayWithoutLeader())
-	})
 }
 
 func TestAGivenAddressDoesNotWaitForEverySilentLearntOne(t *testing.T) {
@@ -222,41 +232,40 @@ func TestAGivenAddressDoesNotWaitForEverySilentLearntOne(t *testing.T) {
 	proxy := listen(t, true)
 	r := NewRouter(ctx, Options{Addresses: []string{proxy}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
 	var learnt []string
-	for range 4 * maxDialsInFlight {
+	for range 12 {
 		learnt = append(learnt, listen(t, false))
 	}
-	r.nodes.learn(1, nil, learnt)
-	r.nodes.tryLast(proxy, proxy)
-	var dials atomic.Int32
-	r.lookUp = func(_ context.Context, address string) ([]string, error) {
-		dials.Add(1)
-		return []string{address}, nil
-	}
+	r.nodes.learn(nil, learnt)
+	r.nodes.tryLast(proxy)
+	require.Equal(t, 1, slices.Index(r.nodes.inOrder(), proxy))
 	_, err := r.Link(ctx)
 	require.NoError(t, err)
-	require.Less(t, int(dials.Load()), len(learnt))
 }
 
 func TestANodeThatAnswersALateRenewalIsNotLeft(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	other, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := grpc.NewServer()
-	defer server.Stop()
-	r := NewRouter(t.Context(), Options{Addresses: []string{other.Addr().String()}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	defer other.Close()
+	r := NewRouter(ctx, Options{Addresses: []string{listen(t, true)}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	late, err := r.Link(ctx)
+	require.NoError(t, err)
+	r.nodes.learn(nil, []string{other.Addr().String()})
+
 	answered := make(chan struct{})
-	// The answer comes once the search has begun, and the other node greets only if the search goes on.
-	r.lookUp = func(ctx context.Context, address string) ([]string, error) {
-		close(answered)
-		if clock.Sleep(ctx, searchTimeout/3) {
-			go server.Serve(other)
+	late.NoteLateRenewal(false, answered)
+	dial, err := other.Accept()
+	require.NoError(t, err)
+	defer dial.Close()
+	// Or the search would go on to the node's own address.
+	go func() {
+		for knock, err := other.Accept(); err == nil; knock, err = other.Accept() {
+			knock.Close()
 		}
-		return []string{address}, nil
-	}
-	late := newLink(r, "late:2379", "", nil)
-	for range 2 {
-		late.SeekOther(errSilent, answered)
-		require.Nil(t, r.heed(late, <-late.complaints))
-		require.True(t, late.Usable())
-	}
-	require.Equal(t, 1, r.moves.recent(), "a complaint that is already withdrawn starts no search")
+	}()
+	close(answered)
+	require.NoError(t, dial.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, _ = io.Copy(io.Discard, dial)
+	require.True(t, late.Usable())
 }

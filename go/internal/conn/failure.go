@@ -31,6 +31,9 @@ var errRefused = status.Error(codes.Unavailable, "there is no connection availab
 // errSuperseded refuses a call that names a later generation than the node's cluster has.
 var errSuperseded = status.Error(codes.Unavailable, "tidewater: this cluster is superseded by a restored one that the client has used")
 
+// errBadlyLinked ends a stream of renewals just after an answer, and then the session's watches.
+var errBadlyLinked = status.Error(codes.Unavailable, "tidewater: this node or its network is slow; renew on another if there is one")
+
 // errDraining is gRPC's own, for a stream that a GOAWAY has named as never begun.
 var errDraining = status.Error(codes.Unavailable, "the connection is draining")
 

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater/internal/clock"
@@ -45,7 +47,7 @@ func (r *Router) keepLearning() {
 			continue
 		}
 		replicas, members := reachable(list.Members, r.TLS != nil, isLocal(call.Link.address))
-		r.nodes.learn(list.Header.GetClusterId(), slices.Clone(replicas), slices.Clone(members))
+		r.nodes.learn(slices.Clone(replicas), slices.Clone(members))
 		r.Log.Debug("learnt of the cluster's nodes", "replicas", replicas, "members", members)
 	}
 }
@@ -73,14 +75,23 @@ func isLocal(address string) bool {
 	return strings.EqualFold(host, "localhost") || ip.IsLoopback() || ip.IsUnspecified()
 }
 
-// checkCluster guards against an address that has passed to another cluster since it was learnt.
-func (l *Link) checkCluster(ctx context.Context, cluster uint64) error {
+// checkCluster guards against an address that has passed to another cluster since it was learnt or
+// looked up. A successor of the client's own will do.
+func (l *Link) checkCluster(ctx context.Context) error {
+	own := l.router.cluster.Load()
+	if own == 0 {
+		return nil
+	}
 	var list pb.MemberListResponse
-	if err := l.invoke(ctx, nil, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &list); err != nil {
+	var header metadata.MD
+	if err := l.invoke(ctx, nil, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &list, grpc.Header(&header)); err != nil {
 		return err
 	}
-	if found := list.Header.GetClusterId(); found != cluster {
-		return fmt.Errorf("it belongs to cluster %x, not %x", found, cluster)
+	isSuccessor := func(named string) bool {
+		return Generation(named).Supersedes(l.router.Generation(own)) || Generation(named) == l.router.Generation(own)
+	}
+	if found := list.Header.GetClusterId(); found != own && !slices.ContainsFunc(header[generationHeader], isSuccessor) {
+		return fmt.Errorf("it belongs to cluster %x, not %x", found, own)
 	}
 	return nil
 }

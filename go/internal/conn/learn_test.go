@@ -2,7 +2,6 @@ package conn
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,12 +20,9 @@ func TestOnlySafeAddressesAreLearnt(t *testing.T) {
 }
 
 func TestLearntNodesAreFallbacks(t *testing.T) {
-	n := newNodes([]string{"slow", "given", "left", "busy"})
-	n.learn(1, []string{"replica", "given"}, []string{"member"})
-	n.demote("slow")
-	n.tryLast("left", "")
-	n.avoid("busy", time.Hour)
-	welcoming, avoided := n.inOrder()
-	require.Equal(t, []string{"given", "slow", "replica", "member", "left"}, welcoming)
-	require.Equal(t, []string{"busy"}, avoided)
+	n := newNodes([]string{"slow", "given", "left"})
+	n.learn([]string{"replica", "given"}, []string{"member"})
+	n.noteTried("slow")
+	n.tryLast("left")
+	require.Equal(t, []string{"given", "slow", "replica", "left", "member"}, n.inOrder())
 }

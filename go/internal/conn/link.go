@@ -31,12 +31,10 @@ type Link struct {
 	host string
 	// hasSiblings means that the name stood for other nodes too.
 	hasSiblings bool
-	// redrawn is when a search for a node that serves brought this link, from the address that it left.
-	redrawn   time.Time
-	streams   *streamLimit
-	isProxied atomic.Bool
-	// wasCutOff means that the node has called itself cut off on this link.
-	wasCutOff atomic.Bool
+	streams     *streamLimit
+	isProxied   atomic.Bool
+	// isTrusted is set once the node is known not to be a stranger at a remembered address.
+	isTrusted atomic.Bool
 	// renewed is when the latest renewal to have been answered was sent, by any session.
 	renewed clock.Latest
 	repeats atomic.Int32
@@ -53,12 +51,12 @@ type Link struct {
 	shortWrites    context.Context
 	endShortWrites context.CancelCauseFunc
 	login          login
-	// complaints ask the router to look for a better node.
-	complaints chan complaint
+	// advice asks the router to look for a better node.
+	advice chan advice
 }
 
 func newLink(r *Router, address, host string, socket net.Conn) *Link {
-	l := &Link{liveness: newLiveness(), router: r, address: address, host: host, streams: newStreamLimit(), complaints: make(chan complaint, 1)}
+	l := &Link{liveness: newLiveness(), router: r, address: address, host: host, streams: newStreamLimit(), advice: make(chan advice, 1)}
 	l.socket = listeningSocket{socket, l.liveness}
 	l.ctx, l.leave = context.WithCancelCause(r.ctx)
 	l.shortWrites, l.endShortWrites = context.WithCancelCause(context.Background())
@@ -111,16 +109,11 @@ func (l *Link) close() {
 
 // checkHealth returns once the node has answered, if only with an error.
 //
-// Tidewater takes a Check from a new client that waits in its line for a readiness to go elsewhere,
-// and may send it away. Any node answers a List at once, whether or not it has that call.
-func (l *Link) checkHealth(ctx context.Context) (err error) {
+// Any node answers a List at once, whether or not it has that call. Tidewater would take a Check from
+// a client that waits in its line for a readiness to be sent away.
+func (l *Link) checkHealth(ctx context.Context) error {
 	var header metadata.MD
-	health := grpc_health_v1.NewHealthClient(l.conn)
-	if l.router.willQueue.Load() {
-		_, err = health.List(ctx, &grpc_health_v1.HealthListRequest{}, grpc.Header(&header))
-	} else {
-		_, err = health.Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
-	}
+	_, err := grpc_health_v1.NewHealthClient(l.conn).List(ctx, &grpc_health_v1.HealthListRequest{}, grpc.Header(&header))
 	l.noteHeader(header)
 	return err
 }
@@ -168,5 +161,6 @@ func (l *Link) send(ctx context.Context, repeats *Retry, method string, request,
 	if err != nil {
 		return classifyUnder(ctx, err, stream.Trailer())
 	}
+	l.noteReply(reply)
 	return nil
 }

@@ -5,54 +5,45 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"tidewater/internal/clock"
+	"tidewater/internal/pilot"
 	"tidewater/internal/wake"
 )
 
-const (
-	// A node that owes an answer is asked whether it is alive after this much silence.
-	firstProbe = 300 * time.Millisecond
-	// After earlyProbeRest without a probe, earlyProbe is enough. So a node that is usually quick is
-	// soon found silent, and one that is always slow gets few more probes for that.
-	earlyProbe     = 100 * time.Millisecond
-	earlyProbeRest = 5 * time.Second
-	// The interval doubles up to this. A fleet that waits for a busy node must not fill its link.
-	longestProbe = 4 * time.Second
-	// A TCP handshake that took longer than this is put down to a lost packet, and not to distance.
-	longestRoundTrip = 400 * time.Millisecond
-)
+// A TCP handshake that took longer than this is put down to a lost packet, and not to distance.
+const longestRoundTrip = 400 * time.Millisecond
 
-// liveness knows for how long a node has owed an answer and sent nothing at all.
+// liveness records what a node has been asked, and when it was last heard.
 type liveness struct {
-	asked chan struct{}
-	// roundTrip is how long the TCP handshake took, up to longestRoundTrip.
-	roundTrip time.Duration
+	// asked tells the router of a request, and revived of the first byte after a probe.
+	asked, revived chan struct{}
 
-	mu    sync.Mutex
-	heard clock.Moment
-	// firstAsked is the earliest request since anything was heard. It outlasts a call that has been
-	// cancelled, so calls with short deadlines still move the client.
-	firstAsked    clock.Moment
-	owed          int
-	probeInterval time.Duration
-	// probed is when the last probe was sent.
-	probed time.Time
+	mu sync.Mutex
+	// Its Asked outlasts a call that has been cancelled, so calls with short deadlines still move the client.
+	traffic  pilot.Traffic
+	owed     int
+	isProbed bool
 	// received counts the connection's bytes.
 	received int64
 }
 
 func newLiveness() *liveness {
-	return &liveness{asked: make(chan struct{}, 1), heard: clock.Now(), probeInterval: firstProbe}
+	return &liveness{asked: make(chan struct{}, 1), revived: make(chan struct{}, 1), traffic: pilot.Traffic{Heard: clock.Now()}}
 }
 
 // Expect notes a request. Call the result once, when the wait for its answer is over.
 func (l *liveness) Expect() (answered func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.firstAsked <= l.heard {
-		l.firstAsked = clock.Now()
+	now := clock.Now()
+	if l.traffic.Asked <= l.traffic.Heard {
+		l.traffic.Asked = now
 	}
-	l.owed++
+	if l.owed++; l.owed == 1 {
+		l.traffic.OwedSince = now
+	}
 	wake.Offer(l.asked, struct{}{})
 	return l.answered
 }
@@ -60,35 +51,57 @@ func (l *liveness) Expect() (answered func()) {
 func (l *liveness) answered() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.owed--
-	l.probeInterval = firstProbe
-}
-
-// silence is zero if nothing is owed.
-func (l *liveness) silence() (span, probeInterval time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.owed > 0 || l.firstAsked > l.heard {
-		span = max(max(l.firstAsked, l.heard).Elapsed(), 1)
+	if l.owed--; l.owed == 0 {
+		l.traffic.OwedSince = 0
 	}
-	if time.Since(l.probed) > earlyProbeRest {
-		return span, earlyProbe + l.roundTrip
+}
+
+// LongPoll is the option for a call whose answer the node may put off. The node owes that answer
+// only after Wait, so until then its silence causes no probe and no repeat.
+type LongPoll struct {
+	grpc.EmptyCallOption
+	Wait time.Duration
+}
+
+func longPollWait(options []grpc.CallOption) time.Duration {
+	for _, option := range options {
+		if poll, ok := option.(LongPoll); ok {
+			return poll.Wait
+		}
 	}
-	return span, l.probeInterval + l.roundTrip
+	return 0
 }
 
-// noteProbe reports whether the probe that is being sent is an early one.
-func (l *liveness) noteProbe() (isEarly bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	isEarly, l.probed = time.Since(l.probed) > earlyProbeRest, time.Now()
-	return isEarly
+// expectAfter is Expect for an answer that is owed only after a wait.
+func (l *liveness) expectAfter(wait time.Duration) (answered func()) {
+	if wait == 0 {
+		return l.Expect()
+	}
+	owed := make(chan func(), 1)
+	timer := time.AfterFunc(wait, func() { owed <- l.Expect() })
+	return func() {
+		if !timer.Stop() {
+			(<-owed)()
+		}
+	}
 }
 
-func (l *liveness) heardSince(moment clock.Moment) bool {
+func (l *liveness) noteSuccess() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.heard > moment
+	l.traffic.Answered = clock.Now()
+}
+
+func (l *liveness) noteProbe() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isProbed = true
+}
+
+func (l *liveness) snapshot() pilot.Traffic {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.traffic
 }
 
 // Received returns how many bytes have come, on all streams.
@@ -98,10 +111,14 @@ func (l *liveness) Received() int64 {
 	return l.received
 }
 
-func (l *liveness) probeLessOften() {
+func (l *liveness) hear(bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.probeInterval = min(2*l.probeInterval, longestProbe)
+	l.traffic.Heard, l.received = clock.Now(), l.received+int64(bytes)
+	if l.isProbed {
+		l.isProbed = false
+		wake.Offer(l.revived, struct{}{})
+	}
 }
 
 // listeningSocket counts every byte as a sign of life, so a long reply is not taken for silence.
@@ -113,10 +130,7 @@ type listeningSocket struct {
 func (s listeningSocket) Read(into []byte) (int, error) {
 	n, err := s.Conn.Read(into)
 	if n > 0 {
-		s.liveness.mu.Lock()
-		s.liveness.heard = clock.Now()
-		s.liveness.received += int64(n)
-		s.liveness.mu.Unlock()
+		s.liveness.hear(n)
 	}
 	return n, err
 }

@@ -1,111 +1,49 @@
 package conn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net"
-	"slices"
-	"strings"
+	"net/netip"
 	"time"
 
 	"tidewater/internal/wake"
 )
 
-const (
-	// recallAfter is how long a dial that has a host to turn to waits for the name server.
-	recallAfter = time.Second
-	// answerLasts is how long a slow answer serves the dials that follow.
-	answerLasts = 5 * time.Second
-)
+// recallAfter is how long a dial that has hosts to turn to waits for the name server.
+const recallAfter = time.Second
 
-// dial returns the first of an address's hosts to greet. A name may stand for several nodes, and a
-// paused one would win a race that ended with the TCP handshake.
-func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
-	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
-	defer cancel()
-	untried, err := r.resolve(ctx, address)
-	if err != nil {
-		return nil, err
+// resolve gives a name's last hosts if the name server fails or is slow. Those isRemembered, and may
+// have passed to another cluster since.
+func (r *Router) resolve(ctx context.Context, address string) (hosts []string, isRemembered bool, err error) {
+	if _, err := netip.ParseAddrPort(address); err == nil {
+		return []string{address}, false, nil
 	}
-	// One address in each family is one node.
-	inV6 := strings.Count(strings.Join(untried, ""), "[")
-	hasSiblings := max(inV6, len(untried)-inV6) > 1
-	results := make(chan dialled)
-	var standIn <-chan string
-	for inFlight := 0; inFlight+len(untried) > 0; {
-		if len(untried) > 0 && inFlight < maxDialsInFlight {
-			host := untried[0]
-			go report(ctx, results, host, func() (*Link, error) { return r.dialHost(ctx, address, host) })
-			untried, inFlight = untried[1:], inFlight+1
-			standIn = r.knocks.findStandIn(ctx, knockAfter, knockPatience, host, untried, knockOn)
-		}
-		select {
-		case result := <-results:
-			if err, inFlight = result.err, inFlight-1; err == nil {
-				result.link.hasSiblings = hasSiblings
-				return result.link, nil
-			}
-		case host := <-standIn:
-			untried = toFront(untried, host)
-		case <-time.After(headStartAmong(inFlight)):
-		case <-ctx.Done():
-			return nil, errNoGreeting
-		}
-	}
-	return nil, err
-}
-
-// resolve begins after the host that the client was on last.
-func (r *Router) resolve(ctx context.Context, address string) ([]string, error) {
-	hosts, err := r.lookUpOrRecall(ctx, address)
-	next := slices.Index(hosts, r.nodes.lastHost()) + 1
-	return slices.Concat(hosts[next:], hosts[:next]), err
-}
-
-// answer is what a name stood for.
-type answer struct {
-	hosts []string
-	at    time.Time
-}
-
-// lookUpOrRecall gives the host that the client was on if the name server fails or is silent, unless the
-// name is known to have left it. The name's other hosts may have passed to another cluster long ago.
-func (r *Router) lookUpOrRecall(ctx context.Context, address string) ([]string, error) {
 	outcome := wake.NewOutcome()
+	var found []string
 	// It outlasts the dial, so that the next one has a slow answer.
 	go func() {
-		hosts, err := r.lookUp(r.ctx, address)
+		var err error
+		found, err = r.lookUp(r.ctx, address)
 		if denial, ok := errors.AsType[*net.DNSError](err); ok && denial.IsNotFound {
 			r.answers.Delete(address)
 		} else if err == nil {
-			r.answers.Store(address, answer{hosts, time.Now()})
+			r.answers.Store(address, found)
 		}
 		outcome.Set(err)
 	}()
-	briefly, cancel := context.WithTimeout(ctx, recallAfter)
-	defer cancel()
-	_ = outcome.Wait(briefly)
-	if hosts := r.recall(address); hosts != nil {
-		return hosts, nil
+	if _, isKnown := r.answers.Load(address); isKnown {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, recallAfter)
+		defer cancel()
 	}
-	err := outcome.Wait(ctx)
-	if hosts := r.recall(address); hosts != nil {
-		return hosts, nil
+	if err = outcome.Wait(ctx); err == nil {
+		return found, false, nil
 	}
-	return nil, cmp.Or(err, errNoAnswer)
-}
-
-func (r *Router) recall(address string) []string {
-	stored, _ := r.answers.Load(address)
-	last, _ := stored.(answer)
-	if time.Since(last.at) < answerLasts {
-		return last.hosts
+	if last, isKnown := r.answers.Load(address); isKnown {
+		return last.([]string), true, nil
 	}
-	if host := r.nodes.lastHost(); slices.Contains(last.hosts, host) {
-		return []string{host}
-	}
-	return nil
+	return nil, false, err
 }
 
 // lookUp returns IP addresses, each with the port.

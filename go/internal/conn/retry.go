@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/pilot"
 	"tidewater/internal/wake"
 )
 
@@ -69,11 +70,9 @@ func (r *Retry) Wait(ctx context.Context, link *Link, err error) error {
 		}
 		link.login.forget(f.token)
 	case turnedAway:
-		link.router.nodes.avoid(link.address, f.hint)
-		link.router.willQueue.CompareAndSwap(false, f.hint > 0)
 		r.turnedAway(link, f)
 	case broken:
-		link.leaveAfter(f)
+		link.doubtAfter(f)
 	case limited:
 		// Every node would say the same, and this one serves the client's other calls.
 		clock.Sleep(ctx, max(f.hint, firstPause))
@@ -84,11 +83,11 @@ func (r *Retry) Wait(ctx context.Context, link *Link, err error) error {
 	}
 	pause := pauseAfter(r.failures)
 	if r.Patient {
-		pause = link.router.sessions.shorten(pause)
+		pause = pilot.Hurried(pause, link.router.late.shortestTTL())
 	}
-	// The pause spares a node that refused the call, so it ends if the client moves meanwhile.
+	// The pause spares the node, so it ends if the client moves meanwhile.
 	var moved <-chan struct{}
-	if f.kind == turnedAway && link.Usable() {
+	if link.Usable() {
 		moved = link.Left()
 	}
 	select {
@@ -115,36 +114,24 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 	if r.refusedOn != link {
 		r.refusedOn, r.refusedSince = link, time.Now()
 	}
-	nodes, refusing := link.router.nodes, time.Since(r.refusedSince)
+	refusing := time.Since(r.refusedSince)
 	switch {
 	case f.hint > 0:
-		if refusing+f.hint >= patienceWithLoad && nodes.hasOtherThan(link.address) {
-			wake.Offer(link.complaints, complaint{cause: f.err})
+		if refusing+f.hint >= patienceWithLoad {
+			wake.Offer(link.advice, advice{cause: f.err, needsOther: true})
 		}
 	// A refusal without a hint comes from a node that is going away, or whose cluster is superseded.
 	case errors.Is(f.err, errRefused), errors.Is(f.err, errSuperseded):
 		link.leave(f.err)
-	case refusing >= link.stayWithoutLeader():
-		r.refusedOn = nil
-		link.SeekOther(f.err, nil)
-	case f.isCutOff && !link.wasCutOff.Swap(true):
-		wake.Offer(link.complaints, complaint{cause: f.err, urgent: true, isCutOff: true})
+	case f.isCutOff, refusing >= pilot.Hurried(patienceWithNoLeader, link.router.late.shortestTTL()):
+		wake.Offer(link.advice, advice{cause: f.err})
 	}
 }
 
-// stayWithoutLeader gives the node only half of a session's time, since it may be cut off from a
-// healthy majority. It gets none of the last moments if a balancer may just have picked it.
-func (l *Link) stayWithoutLeader() time.Duration {
-	left := l.router.sessions.timeLeft()
-	if left < 2*patienceWithNoLeader && time.Since(l.redrawn) < redrawLasts {
-		return 0
-	}
-	return min(patienceWithNoLeader, max(left, leastStayOnANode))
-}
-
-// leaveAfter takes a broken call for a broken node, unless the cause is one that all nodes share.
-func (l *Link) leaveAfter(f *failure) {
+// doubtAfter takes a broken call for advice to move, unless the cause is one that all nodes share. A
+// client that dropped its connection first would have none under overload, when calls break most.
+func (l *Link) doubtAfter(f *failure) {
 	if !f.replyTooLong && !errors.Is(f.err, rpctypes.ErrLeaderChanged) {
-		l.leave(f.err)
+		wake.Offer(l.advice, advice{cause: f.err, needsOther: errors.Is(f.err, errBadlyLinked)})
 	}
 }

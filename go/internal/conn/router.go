@@ -3,6 +3,7 @@
 //
 // A node is left only once another has greeted the client. Tidewater greets when it has room, so
 // in a storm clients stay where they are, and a fleet's moves cannot overrun the nodes that are left.
+// The package pilot decides when to look for one.
 package conn
 
 import (
@@ -45,32 +46,23 @@ type Options struct {
 // Router connects on first use, and keeps a connection until its context ends.
 type Router struct {
 	Options
-	ctx      context.Context
-	nodes    *nodes
-	start    func()
-	lookUp   func(ctx context.Context, address string) (hosts []string, err error)
-	sessions sessions
-	knocks   knockBudget
+	ctx    context.Context
+	nodes  *nodes
+	start  func()
+	lookUp func(ctx context.Context, address string) (hosts []string, err error)
+	late   lateSessions
 	// answers has each address's last answer.
 	answers sync.Map
 	// returnInterval is shorter in tests.
 	returnInterval time.Duration
 	// generation is shared by all links, so that the next one knows what the last one saw.
 	generation newestGeneration
+	// cluster is the id of the one that answered last.
+	cluster atomic.Uint64
 	// hasLoggedIn tells a password that has been changed from one that was never right.
 	hasLoggedIn atomic.Bool
-	// willQueue means that the other nodes are probably as full as this one, since one has refused
-	// the client or the store has just come up. Going round them would cost each a handshake.
-	willQueue atomic.Bool
 	// Unreachable is set once every node has been dialled in vain.
 	Unreachable *wake.Outcome
-
-	// These belong to the router's goroutine.
-	moves moves
-	// wasDown has the nodes that have refused a connection. One that then accepts is not paused but
-	// starting, with a whole fleet in its line. It is nil after the first connection, since a client
-	// with a session cannot wait as long.
-	wasDown map[string]bool
 
 	changed wake.Signal
 	mu      sync.Mutex
@@ -81,8 +73,8 @@ type Router struct {
 
 // NewRouter does not connect.
 func NewRouter(ctx context.Context, options Options) *Router {
-	r := &Router{Options: options, ctx: ctx, nodes: newNodes(options.Addresses, options.Remote...), Unreachable: wake.NewOutcome(), wasDown: map[string]bool{}}
-	r.lookUp, r.sessions.untilDoubt = lookUp, map[*func() time.Duration]bool{}
+	r := &Router{Options: options, ctx: ctx, nodes: newNodes(options.Addresses, options.Remote...), Unreachable: wake.NewOutcome()}
+	r.lookUp, r.late.began = lookUp, make(chan struct{}, 1)
 	r.returnInterval = returnInterval
 	r.start = sync.OnceFunc(func() {
 		go r.run()
@@ -91,21 +83,6 @@ func NewRouter(ctx context.Context, options Options) *Router {
 		}
 	})
 	return r
-}
-
-func (r *Router) run() {
-	for link := r.connect(r.ctx, ""); link != nil; {
-		r.Log.Info("connected", "node", link.address)
-		r.nodes.tryLast(link.address, link.host)
-		r.show(link, nil)
-		next := r.tend(link)
-		if context.Cause(link.ctx) != errReturning {
-			r.nodes.noteFailure(link.address)
-		}
-		if link = next; link == nil {
-			link = r.connect(r.ctx, "")
-		}
-	}
 }
 
 func (r *Router) show(link *Link, cause error) {

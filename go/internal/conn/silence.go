@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
 	"tidewater/internal/clock"
@@ -34,9 +35,22 @@ func IsSilence(err error) bool {
 }
 
 func (l *Link) noteHeader(header metadata.MD) {
-	l.router.generation.learnFrom(header)
+	if l.isTrusted.Load() {
+		l.router.generation.learnFrom(header)
+	}
 	if len(header.Get("server"))+len(header.Get("via")) > 0 {
 		l.isProxied.Store(true)
+	}
+}
+
+// noteReply is for any that is not an error.
+func (l *Link) noteReply(reply any) {
+	if !l.isTrusted.Load() {
+		return
+	}
+	l.noteSuccess()
+	if headed, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); ok && headed.GetHeader().GetClusterId() != 0 && l.Usable() {
+		l.router.cluster.Store(headed.GetHeader().GetClusterId())
 	}
 }
 

@@ -20,9 +20,10 @@ import (
 const (
 	// A client that has lately left this many local nodes takes their site for down.
 	failuresPerSite = 2
-	failuresLast    = 10 * time.Second
 	// returnInterval is about how often a client on a remote node dials a local one.
 	returnInterval = 30 * time.Second
+	// The link is not watched for silence meanwhile, and a nearby node that has room answers sooner.
+	returnTimeout = 500 * time.Millisecond
 )
 
 var errReturning = errors.New("returning to the client's own site")
@@ -40,7 +41,7 @@ func (n *nodes) bySite(given []string) []string {
 	}
 	hasFailed, localFailures := map[string]bool{}, 0
 	for _, address := range n.given {
-		hasFailed[address] = address == n.last || min(time.Since(n.demoted[address]), time.Since(n.failed[address])) < failuresLast
+		hasFailed[address] = address == n.last || time.Since(n.tried[address]) < triesLast
 		if hasFailed[address] && !n.isInOtherSite(address) {
 			localFailures++
 		}
@@ -58,26 +59,14 @@ func (n *nodes) bySite(given []string) []string {
 	return given
 }
 
-// afterFailure notes dials that have failed or are overdue. Since their site may now count as down, it
-// picks the next of the untried addresses afresh.
-func (n *nodes) afterFailure(untried []string, failed ...string) []string {
-	n.noteFailure(failed...)
-	if len(untried) == 0 || n.isLearnt(untried[0]) {
-		return untried
+// nextOf picks the next address of a round afresh, since the client's own site may now count as down.
+func (n *nodes) nextOf(untried []string) string {
+	if n.isLearnt(untried[0]) {
+		return untried[0]
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return toFront(untried, n.bySite(slices.DeleteFunc(slices.Clone(untried), n.isLearnt))[0])
-}
-
-// inOrderOfKnocks moves a node of another site into second place. Only the first two are knocked on,
-// and the client's whole site may be silent.
-func (n *nodes) inOrderOfKnocks(addresses []string) []string {
-	addresses = slices.Clone(addresses)
-	if at := slices.IndexFunc(addresses, n.isInOtherSite); at > 1 {
-		addresses[1], addresses[at] = addresses[at], addresses[1]
-	}
-	return addresses
+	return n.bySite(slices.DeleteFunc(slices.Clone(untried), n.isLearnt))[0]
 }
 
 // nextReturn yields when it is time to try the client's own site, and never if the link is there already.
@@ -88,16 +77,15 @@ func (r *Router) nextReturn(link *Link) <-chan time.Time {
 	return time.After(clock.Jitter(r.returnInterval))
 }
 
-// returnToOwnSite dials one local node. If that serves, it leaves the link and returns the new one.
-func (r *Router) returnToOwnSite(link *Link) *Link {
-	local, _ := r.nodes.inOrder()
-	if local = slices.DeleteFunc(local, r.nodes.isInOtherSite); len(local) == 0 {
+// dialOwnSite dials one local node, and returns nil unless that serves.
+func (r *Router) dialOwnSite(ctx context.Context) *Link {
+	local := slices.DeleteFunc(r.nodes.inOrder(), r.nodes.isInOtherSite)
+	if len(local) == 0 {
 		return nil
 	}
-	// The link is not watched for silence meanwhile, and a nearby node that has room answers sooner.
-	ctx, cancel := context.WithTimeout(link.ctx, firstProbeWait)
+	ctx, cancel := context.WithTimeout(ctx, returnTimeout)
 	defer cancel()
-	next, err := r.dial(ctx, local[rand.IntN(len(local))])
+	next, err := r.dial(ctx, local[rand.IntN(len(local))], func(string, time.Duration) {})
 	if err != nil {
 		return nil
 	}
@@ -107,6 +95,5 @@ func (r *Router) returnToOwnSite(link *Link) *Link {
 		next.leave(errHungUp)
 		return nil
 	}
-	link.leave(errReturning)
 	return next
 }

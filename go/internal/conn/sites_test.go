@@ -19,17 +19,13 @@ import (
 func TestRemoteNodesComeFirstOnlyWhileTwoLocalOnesHaveFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNodes([]string{"a", "b", "c", "d", "far"}, "far")
-		order := func() []string {
-			welcoming, _ := n.inOrder()
-			return welcoming
-		}
+		order := n.inOrder
 		require.Equal(t, 4, slices.Index(order(), "far"))
-		require.Equal(t, "far", n.inOrderOfKnocks(order())[1])
-		n.tryLast("a", "")
+		n.tryLast("a")
 		require.Equal(t, 3, slices.Index(order(), "far"))
-		n.demote("b")
+		n.noteTried("b")
 		require.Equal(t, 0, slices.Index(order(), "far"))
-		time.Sleep(failuresLast)
+		time.Sleep(triesLast)
 		require.Equal(t, 3, slices.Index(order(), "far"))
 	})
 }
@@ -65,7 +61,7 @@ func TestAClientReturnsToItsOwnSiteOnceThatServes(t *testing.T) {
 	localHealth.Shutdown()
 	r := NewRouter(t.Context(), Options{Addresses: []string{local, remote}, Remote: []string{remote}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
 	r.returnInterval = 10 * time.Millisecond
-	r.nodes.demote(local)
+	r.nodes.noteTried(local)
 	link, err := r.Link(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, remote, link.address)
@@ -118,8 +114,10 @@ func TestAClientGoesRemoteAfterLeavingTwoLocalNodesThatStillGreet(t *testing.T) 
 
 func TestOverdueLocalDialsBringARemoteNodeForward(t *testing.T) {
 	n := newNodes([]string{"a", "b", "c", "d", "far"}, "far")
-	require.Equal(t, "b", n.afterFailure([]string{"b", "c", "d", "far"}, "a")[0])
-	require.Equal(t, "far", n.afterFailure([]string{"c", "d", "far"}, "a", "b")[0])
+	n.noteTried("a")
+	require.Equal(t, "b", n.nextOf([]string{"b", "c", "d", "far"}))
+	n.noteTried("b")
+	require.Equal(t, "far", n.nextOf([]string{"c", "d", "far"}))
 }
 
 func TestTheCheckBeforeAReturnNamesTheGeneration(t *testing.T) {
@@ -127,8 +125,6 @@ func TestTheCheckBeforeAReturnNamesTheGeneration(t *testing.T) {
 	addresses := []string{healthyNode(t, generations), healthyNode(t, nil)}
 	r := NewRouter(t.Context(), Options{Addresses: addresses, Remote: addresses[1:], Fixed: true, Log: slog.New(slog.DiscardHandler)})
 	r.generation.learnFrom(metadata.Pairs(generationHeader, "restored"))
-	link, err := r.dial(t.Context(), addresses[1])
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return r.returnToOwnSite(link) != nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return r.dialOwnSite(t.Context()) != nil }, time.Minute, time.Millisecond)
 	require.Equal(t, []string{"restored"}, <-generations)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -68,6 +69,10 @@ func (s *Stream[Reply]) receive(ctx context.Context, replies chan<- *Reply) {
 			f := classifyUnder(ctx, err, s.stream.Trailer())
 			f.token, s.err = s.token, f
 			return
+		}
+		// An event answers no request, and a stream that is refused inside its replies is no success.
+		if watch, isWatch := any(reply).(*pb.WatchResponse); !isWatch || len(watch.Events) == 0 && !watch.Canceled {
+			s.link.noteReply(reply)
 		}
 		select {
 		case replies <- reply:

@@ -21,9 +21,6 @@ import (
 	"tidewater/internal/wake"
 )
 
-// pauseBeforeReopening keeps a node that ends every stream with the advice to move from being flooded.
-const pauseBeforeReopening = 50 * time.Millisecond
-
 var (
 	// ErrGap ends a group that does not resume.
 	ErrGap = errors.New("the watch stream broke")
@@ -176,9 +173,7 @@ func (f *Feed) run() {
 				g.end(ErrGap)
 			}
 		}
-		if link.CannotDoBetter(err) {
-			clock.Sleep(f.ctx, pauseBeforeReopening)
-		} else if err := retry.Wait(f.ctx, link, err); err != nil {
+		if err := retry.Wait(f.ctx, link, err); err != nil {
 			for g := range f.groups {
 				g.end(err)
 			}

@@ -92,7 +92,7 @@ func TestAClientStaysWithANodeThatIsSlowButAlive(t *testing.T) {
 	settings.Endpoints = append(settings.Endpoints, p.address)
 	must(s.client(settings).Put(s.ctx, "key", "value"))
 	require.Equal(t, 1, p.count("Put"))
-	require.Positive(t, p.count("Check"))
+	require.Positive(t, p.count("List"))
 }
 
 func TestAHintBindsOnlyTheNodeThatGaveIt(t *testing.T) {

@@ -1,0 +1,68 @@
+package pilot
+
+import (
+	"time"
+
+	"tidewater/internal/clock"
+)
+
+const (
+	leastPatience = 100 * time.Millisecond
+	mostPatience  = 3200 * time.Millisecond
+	// Up to this patience, a client takes advice to move at once.
+	eagerPatience = 400 * time.Millisecond
+	// A dial that reaches no node costs no node anything, so the next never waits longer than this.
+	longestPace = 800 * time.Millisecond
+	// A node that is known to be alive is waited for this many times as long.
+	longTimes = 10
+	// An answer takes a tenth off the patience, at most once in refillGap. A move brings many answers
+	// at once, and must not pay for itself.
+	refillShare = 10
+	refillGap   = time.Second
+	// While a session is late, no short and no long wait exceeds these shares of its TTL.
+	shortShare = 16
+	longShare  = 4
+)
+
+// patience is the budget. Whatever the client does beyond its work doubles it, and only answers bring
+// it down again. So in any span the client takes at most five steps, one for each seven answers, and
+// one for each wait at the ceiling.
+type patience struct {
+	span time.Duration
+	// spread is from 1 to 1.25, so that clients that began to wait together do not act together.
+	spread   float64
+	refilled clock.Moment
+	// lateTTL is that of a session that is late, or zero.
+	lateTTL time.Duration
+}
+
+func (p *patience) spend() { p.span = min(2*p.span, mostPatience) }
+
+func (p *patience) refill(answered clock.Moment) {
+	if answered >= p.refilled+clock.Moment(refillGap) {
+		p.span, p.refilled = max(p.span-p.span/refillShare, leastPatience), answered
+	}
+}
+
+func (p *patience) isHurried() bool { return p.lateTTL > 0 }
+
+func (p *patience) short(span time.Duration) time.Duration { return Hurried(span, p.lateTTL) }
+
+func (p *patience) pace() time.Duration { return p.short(min(p.span, longestPace)) }
+
+func (p *patience) long() time.Duration { return p.spreadOut(longTimes * p.span) }
+
+func (p *patience) spreadOut(span time.Duration) time.Duration {
+	if p.isHurried() {
+		span = min(span, p.lateTTL/longShare)
+	}
+	return time.Duration(float64(span) * p.spread)
+}
+
+// Hurried shortens a wait for the sake of a late session that has this TTL, which is zero if there is none.
+func Hurried(span, lateTTL time.Duration) time.Duration {
+	if lateTTL == 0 {
+		return span
+	}
+	return min(span, lateTTL/shortShare)
+}

@@ -1,0 +1,192 @@
+// Package pilot decides when a client probes, dials and moves. It does no I/O: it is told the time and
+// what has happened, and returns orders.
+//
+// One question is asked of a connection that owes a greeting or an answer: is its node alive? If so,
+// the client waits there in silence, however full the node is. If not, it dials one other.
+//
+//	request or dial      probe or knock       dial the next       its knock      dial a third
+//	       0                  0.1 s               0.2 s             0.4 s           0.6 s
+//
+// Every wait is made of one number, the patience, which each step doubles and only answers restore.
+// docs/client-failover.md has the rules.
+package pilot
+
+import (
+	"math"
+	"time"
+
+	"tidewater/internal/clock"
+)
+
+const (
+	// Never is the wait when only an event can bring another order.
+	Never = time.Duration(math.MaxInt64)
+	// Soonest is the least time from a request to an order that it causes.
+	Soonest = leastPatience
+	// A search for a node that is merely better is given up after this long.
+	adviceLasts = 3 * time.Second
+	// A silent node's connection is closed after this long, even if there is no other.
+	longestSilence = 10 * time.Second
+)
+
+// Kind is what an order asks for.
+type Kind int
+
+const (
+	// Probe sends a health call on the link.
+	Probe Kind = iota
+	// Suspect keeps new calls off the link, until Trust.
+	Suspect
+	Trust
+	// Drop closes the link. Report that with Lost.
+	Drop
+	// Dial connects to the next node.
+	Dial
+	// Knock asks whether the node of a dial is alive.
+	Knock
+	// HangUp ends a dial.
+	HangUp
+)
+
+// Order names its dial, if it has one.
+type Order struct {
+	Kind Kind
+	Dial *Attempt
+}
+
+// Traffic is what has passed on the link, the connection that has greeted the client.
+type Traffic struct {
+	// Heard is the last byte, and Answered the last request that succeeded.
+	Heard, Answered clock.Moment
+	// Asked is the first request after Heard, if it is later than that.
+	Asked clock.Moment
+	// OwedSince is when the node last began to owe answers, or zero if it owes none.
+	OwedSince clock.Moment
+	RoundTrip time.Duration
+}
+
+// Pilot is one client's state.
+type Pilot struct {
+	patience
+	search
+	// link is nil while the client has none.
+	link *link
+
+	// These belong to the current Step.
+	now    clock.Moment
+	orders []Order
+	wait   time.Duration
+}
+
+type link struct {
+	// probed is zero unless a probe is unanswered, and grace is the patience with which it was sent.
+	probed clock.Moment
+	grace  time.Duration
+	// provedAlive is when a probe was last answered.
+	provedAlive clock.Moment
+	// suspected and advised are when a search began for that reason, or zero.
+	suspected, advised clock.Moment
+}
+
+// New takes a random number from 0 to 1.
+func New(random float64) *Pilot {
+	return &Pilot{patience: patience{span: leastPatience, spread: 1 + random/4}}
+}
+
+// Step returns what is due, and the time after which to call it again. Also call it after any event.
+// The traffic is ignored while there is no link. lateTTL is that of a session that is late, or zero.
+func (p *Pilot) Step(now clock.Moment, traffic Traffic, lateTTL time.Duration) (_ []Order, wait time.Duration) {
+	p.now, p.lateTTL, p.orders, p.wait = now, lateTTL, nil, Never
+	if p.link != nil {
+		p.refill(traffic.Answered)
+		p.watch(p.link, traffic)
+	}
+	if p.IsSearching() {
+		p.seek()
+	} else {
+		p.hangUp(func(*Attempt) bool { return true })
+	}
+	return p.orders, p.wait
+}
+
+// IsSearching reports whether the client wants another node.
+func (p *Pilot) IsSearching() bool {
+	return p.link == nil || p.link.suspected != 0 || p.link.advised != 0
+}
+
+// hasPassed also has Step called again when the span does pass.
+func (p *Pilot) hasPassed(since clock.Moment, span time.Duration) bool {
+	left := span - time.Duration(p.now-since)
+	if left > 0 {
+		p.wait = min(p.wait, left)
+	}
+	return left <= 0
+}
+
+func (p *Pilot) order(kind Kind, dial *Attempt) { p.orders = append(p.orders, Order{kind, dial}) }
+
+func (p *Pilot) watch(l *link, traffic Traffic) {
+	if l.advised != 0 && p.hasPassed(l.advised, adviceLasts) {
+		l.advised = 0
+	}
+	if l.probed != 0 && traffic.Heard > l.probed {
+		if l.suspected != 0 {
+			p.order(Trust, nil)
+		}
+		l.probed, l.suspected, l.provedAlive = 0, 0, traffic.Heard
+	}
+	if l.probed == 0 && p.isProbeDue(l, traffic) {
+		l.probed, l.grace = p.now, p.span
+		p.spend()
+		p.order(Probe, nil)
+	}
+	if l.probed != 0 && l.suspected == 0 && p.hasPassed(l.probed, p.short(l.grace)+2*traffic.RoundTrip) {
+		l.suspected = p.now
+		p.order(Suspect, nil)
+	}
+	if l.suspected != 0 && p.hasPassed(l.suspected, longestSilence) {
+		p.order(Drop, nil)
+	}
+}
+
+func (p *Pilot) isProbeDue(l *link, traffic Traffic) bool {
+	short := p.short(p.span) + 2*traffic.RoundTrip
+	switch {
+	case traffic.Asked > traffic.Heard:
+		return p.hasPassed(traffic.Asked, short)
+	case traffic.OwedSince == 0:
+		return false
+	case l.provedAlive > traffic.OwedSince:
+		return p.hasPassed(traffic.Heard, p.long())
+	}
+	return p.hasPassed(traffic.Heard, short)
+}
+
+// Advise is for a node that is alive, but does not serve the client or calls itself slow. It reports
+// whether a search begins. Advice that is not taken is forgotten, since a lasting cause repeats it.
+func (p *Pilot) Advise(now clock.Moment, lateTTL time.Duration) bool {
+	p.lateTTL = lateTTL
+	hasBudget := p.span <= eagerPatience || p.isHurried() && p.span < mostPatience
+	if p.IsSearching() || !hasBudget && time.Duration(now-p.lastDial) < p.long() {
+		return false
+	}
+	p.link.advised = now
+	p.spend()
+	return true
+}
+
+// Withdraw takes the advice back, since the node has served the client after all.
+func (p *Pilot) Withdraw() {
+	if p.link != nil {
+		p.link.advised = 0
+	}
+}
+
+// Lost is for a link that has closed.
+func (p *Pilot) Lost() {
+	if !p.IsSearching() {
+		p.spend()
+		p.pause = p.pace()
+	}
+	p.link = nil
+}
