@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/balancer"
@@ -26,7 +27,7 @@ type builder struct{}
 func (builder) Name() string { return policyName }
 
 func (builder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	p := &pool{ClientConn: conn, created: time.Now(), turn: rand.Uint64(), streamTurn: rand.Uint64()}
+	p := &pool{ClientConn: conn, created: time.Now(), patience: patience{span: leastPatience}, turn: rand.Uint64(), streamTurn: rand.Uint64()}
 	return policy{balancer.Get(roundrobin.Name).Build(p, options), p}
 }
 
@@ -44,6 +45,8 @@ func (p policy) Close() {
 type pool struct {
 	balancer.ClientConn
 	created time.Time
+	// createsInTurn means that the client's watches are no longer pipelined.
+	createsInTurn atomic.Bool
 
 	// mu also guards the nodes and their calls' placements.
 	mu    sync.Mutex
@@ -55,9 +58,13 @@ type pool struct {
 	streamNode *node
 	// nextHeard, if not nil, is closed when any node is next heard.
 	nextHeard chan struct{}
-	// moves counts the times that calls were taken off a node, up to lastMove.
-	moves    int
-	lastMove time.Time
+	patience  patience
+}
+
+func (p *pool) noteTTL(lease, seconds int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.patience.noteTTL(lease, seconds)
 }
 
 // UpdateState is called by the round robin policy whenever a connection comes or goes.

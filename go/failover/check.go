@@ -6,21 +6,15 @@ import (
 	"time"
 )
 
-// A check decides whether a node is silent. It ends as soon as the node is heard. On a short path:
+// A check decides whether a node is silent. It ends as soon as the node is heard. On a short path, with
+// the whole budget left:
 //
 //	request    probe    suspected: probe the others    silent: end reads and streams    end writes
-//	   0       150 ms            250 ms                          400 ms                    1 s
+//	   0       100 ms            200 ms                          400 ms                    1 s
 //
 // The verdict needs a witness: another node that has answered meanwhile. So a client whose own
 // network or process has stalled, or whose nodes are all slow, stays where it is.
 const (
-	// suspicionDelay is the wait for a probe's answer, beyond one and a half round trips.
-	suspicionDelay = 100 * time.Millisecond
-	// verdictDelay is the wait after a witness has answered, beyond twice what that answer took. It
-	// doubles with each recent move, so that overload cannot chase a fleet from node to node.
-	verdictDelay  = 150 * time.Millisecond
-	maxDoublings  = 4
-	movesCountFor = 30 * time.Second
 	// writeGrace is the further wait for calls that may write, since ending one leaves its outcome unknown.
 	writeGrace = 600 * time.Millisecond
 	// A probe waits behind a long request, so one of over longRequestBytes also gets the time that it
@@ -34,14 +28,14 @@ type probeKey struct{}
 
 // startCheck needs the pool's lock. A check that probesOthers also checks every other node once this
 // one is suspected, which finds a witness, and finds a second silent node before any call does.
-func (n *node) startCheck(sendProbe func(context.Context), probesOthers bool) {
+func (n *node) startCheck(sendProbe func(context.Context), patience time.Duration, probesOthers bool) {
 	if n.endCheck != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	n.endCheck = cancel
 	go n.keepProbing(ctx, sendProbe)
-	go n.check(ctx, time.Now(), suspicionDelay+n.roundTrip*3/2, probesOthers)
+	go n.check(ctx, n.hurried(patience)+n.roundTrip*3/2, patience, probesOthers)
 }
 
 func (n *node) stopCheck() {
@@ -64,8 +58,8 @@ func (n *node) keepProbing(check context.Context, sendProbe func(context.Context
 	}
 }
 
-func (n *node) check(ctx context.Context, othersProbed time.Time, patience time.Duration, probesOthers bool) {
-	p := n.pool
+func (n *node) check(ctx context.Context, suspicionDelay, patience time.Duration, probesOthers bool) {
+	p, othersProbed := n.pool, time.Now()
 	// after runs a step under the lock, unless the node is heard first.
 	after := func(delay time.Duration, step func()) {
 		sleep(ctx, delay)
@@ -75,21 +69,22 @@ func (n *node) check(ctx context.Context, othersProbed time.Time, patience time.
 			step()
 		}
 	}
-	after(patience, func() {
-		n.standing, patience = suspected, verdictDelay<<min(p.recentMoves(), maxDoublings)
+	var verdictDelay time.Duration
+	after(suspicionDelay, func() {
+		n.standing, verdictDelay = suspected, n.hurried(2*patience)
 		if probesOthers {
 			othersProbed = time.Now()
 			for _, other := range p.nodes {
-				other.startCheck(n.sendProbe, false)
+				other.startCheck(n.sendProbe, patience, false)
 			}
 		}
 	})
 	// Calls come here again if the other nodes are lost, so the verdict is repeated for each new witness.
 	for ctx.Err() == nil {
 		n.awaitWitness(ctx, othersProbed)
-		after(patience+2*min(time.Since(othersProbed), longestRoundTrip), func() {
+		after(verdictDelay+2*min(time.Since(othersProbed), longestRoundTrip), func() {
 			if n.standing != silent && len(n.calls) > 0 {
-				p.moves, p.lastMove = p.recentMoves()+1, time.Now()
+				p.patience.spend()
 			}
 			n.standing = silent
 			n.endCalls(false)
@@ -154,13 +149,6 @@ func (n *node) awaitWitness(ctx context.Context, since time.Time) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (p *pool) recentMoves() int {
-	if time.Since(p.lastMove) > movesCountFor {
-		return 0
-	}
-	return p.moves
 }
 
 // sleep waits for span, and then as long again as it overslept, up to another span. A process that

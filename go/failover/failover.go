@@ -10,6 +10,9 @@
 // an answer. If it stays silent while another node answers, its calls end with gRPC's Unavailable,
 // just as if the connection had closed, and new calls avoid it.
 //
+// Probes and moves come from a budget that only answers refill, so they add little to overload. Watches
+// that name their first revision are created together, where etcd's client would wait for each.
+//
 // The package itself repeats only lease renewals. etcd's client resumes its watches, repeats its
 // reads, and returns the error of a put, a delete or a transaction, which may have been applied. No
 // connection is opened or closed, so a false alarm costs no handshake.
@@ -25,6 +28,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -36,6 +40,7 @@ const (
 	probeMethod   = "/grpc.health.v1.Health/List"
 	rangeMethod   = "/etcdserverpb.KV/Range"
 	renewalMethod = "/etcdserverpb.Lease/LeaseKeepAlive"
+	watchMethod   = "/etcdserverpb.Watch/Watch"
 )
 
 // errSilent must not have either of the two texts after which etcd's client repeats a write.
@@ -69,7 +74,11 @@ func interceptUnary(
 	})
 	defer c.cancel(nil)
 	c.mayWrite, c.owed, c.requestBytes = method != rangeMethod, 1, sizeOf(request)
-	return c.explain(invoke(c.ctx, method, request, reply, conn, options...))
+	err := invoke(c.ctx, method, request, reply, conn, options...)
+	if grant, isGrant := reply.(*pb.LeaseGrantResponse); isGrant && err == nil && c.node.Load() != nil {
+		c.node.Load().pool.noteTTL(grant.ID, grant.TTL)
+	}
+	return c.explain(err)
 }
 
 // sizeOf knows the messages of etcd's client up to 3.6, and those since.
@@ -99,7 +108,11 @@ func interceptStream(
 			defer c.cancel(nil)
 			return nil, c.explain(err)
 		}
-		return &stream{opened, c}, nil
+		s := &stream{opened, c}
+		if n := c.node.Load(); method == watchMethod && n != nil && !n.pool.createsInTurn.Load() {
+			return pipelined(s, n.pool), nil
+		}
+		return s, nil
 	}
 	if method == renewalMethod {
 		return openRenewalStream(ctx, openOne)
@@ -124,6 +137,8 @@ type call struct {
 
 func newCall(ctx context.Context, sendProbe func(context.Context)) *call {
 	c := &call{sendProbe: sendProbe}
+	// etcd's client shows the program every progress notice, so it does not claim "resumes".
+	ctx = metadata.AppendToOutgoingContext(ctx, "tidewater-client", "moves,ttl")
 	c.ctx, c.cancel = context.WithCancelCause(context.WithValue(ctx, callKey{}, c))
 	return c
 }
@@ -161,6 +176,9 @@ func (s *stream) RecvMsg(reply any) error {
 	if n := s.call.node.Load(); n != nil {
 		watch, isWatch := reply.(*pb.WatchResponse)
 		n.noteReply(s.call, !isWatch || watch.Created)
+		if renewal, isRenewal := reply.(*pb.LeaseKeepAliveResponse); isRenewal {
+			n.pool.noteTTL(renewal.ID, renewal.TTL)
+		}
 	}
 	return nil
 }

@@ -9,12 +9,8 @@ import (
 )
 
 const (
-	// A node that owes an answer is probed once it has sent nothing for this long and a round trip.
-	// The interval doubles with each probe, so that probes add little to overload, and halves with each timely answer.
-	firstProbeInterval   = 150 * time.Millisecond
-	longestProbeInterval = 1200 * time.Millisecond
-	// A node that only holds streams is probed after this long. Renewals with a TTL of up to 9 s come
-	// sooner, so a healthy fleet with such sessions sends no probes.
+	// A node that only holds streams is probed after at least this long. Renewals with a TTL of up to 9 s
+	// come sooner, so a healthy fleet with such sessions sends no probes.
 	idleProbeInterval = 3200 * time.Millisecond
 	// An answer that took longer than this is put down to a stall, and not to distance.
 	longestRoundTrip = 400 * time.Millisecond
@@ -50,7 +46,11 @@ type node struct {
 	calls map[*call]bool
 	// streams counts the calls that are streams, and owed sums what the calls are owed.
 	streams, owed int
-	heard         time.Time
+	// renewals counts the streams of those.
+	renewals int
+	// A node that answers a probe while it owes answers isBusy until it gives one, and isExcused until it owes none.
+	isBusy, isExcused bool
+	heard             time.Time
 	// asked is the first request since the node was heard. It outlasts a cancelled call, so that
 	// calls with short deadlines also lead to a probe.
 	asked     time.Time
@@ -59,9 +59,8 @@ type node struct {
 	standing      standing
 	probationEnds time.Time
 
-	sendProbe     func(context.Context)
-	probeInterval time.Duration
-	timer         *time.Timer
+	sendProbe func(context.Context)
+	timer     *time.Timer
 	// timerDue is zero unless the timer is running.
 	timerDue time.Time
 	// endCheck is nil unless the node is being checked.
@@ -69,7 +68,7 @@ type node struct {
 }
 
 func newNode(p *pool, conn balancer.SubConn) *node {
-	n := &node{pool: p, conn: conn, calls: map[*call]bool{}, probeInterval: firstProbeInterval}
+	n := &node{pool: p, conn: conn, calls: map[*call]bool{}}
 	// Connecting took at least two round trips. The first answer gives a closer bound.
 	n.roundTrip = min(time.Since(p.created)/2, longestRoundTrip)
 	n.hear()
@@ -91,12 +90,17 @@ func (n *node) begin(c *call) func(balancer.DoneInfo) {
 	if n.owed += c.owed; c.isStream {
 		n.streams++
 	}
+	if c.onSilence != nil {
+		n.renewals++
+	}
 	n.ask()
 	return func(done balancer.DoneInfo) {
 		n.pool.mu.Lock()
 		defer n.pool.mu.Unlock()
 		delete(n.calls, c)
-		n.owed -= c.owed
+		if n.owed -= c.owed; c.onSilence != nil {
+			n.renewals--
+		}
 		wasCancelled := c.ctx.Err() != nil
 		switch {
 		case c.isStream:
@@ -105,6 +109,9 @@ func (n *node) begin(c *call) func(balancer.DoneInfo) {
 			}
 		case done.BytesReceived && !wasCancelled:
 			n.roundTrip = min(n.roundTrip, time.Since(began))
+			if done.Err == nil {
+				n.succeed()
+			}
 			n.hear()
 		}
 		if n.isRetired && len(n.calls) == 0 {
@@ -120,7 +127,8 @@ func (n *node) beginProbe() func(balancer.DoneInfo) {
 		n.pool.mu.Lock()
 		defer n.pool.mu.Unlock()
 		if done.BytesReceived {
-			n.roundTrip = min(time.Since(began), longestRoundTrip)
+			n.roundTrip, n.isBusy = min(time.Since(began), longestRoundTrip), n.owed > 0
+			n.isExcused = n.isBusy
 			n.hear()
 		}
 	}
@@ -148,6 +156,7 @@ func (n *node) noteReply(stream *call, isAnswer bool) {
 	if isAnswer && stream.owed > 0 {
 		stream.owed--
 		n.owed--
+		n.succeed()
 	}
 	n.hear()
 }
@@ -159,11 +168,21 @@ func (n *node) ask() {
 	n.scheduleCheck()
 }
 
+func (n *node) succeed() {
+	n.isBusy, n.isExcused = false, n.isExcused && n.owed > 0
+	n.pool.patience.refill(time.Now())
+}
+
+// hurried keeps a wait short enough for a session to be moved in time, however little budget is left.
+func (n *node) hurried(span time.Duration) time.Duration {
+	if ttl := n.pool.patience.ttl; n.renewals > 0 && ttl > 0 {
+		return min(span, ttl/ttlShare)
+	}
+	return span
+}
+
 func (n *node) hear() {
 	now := time.Now()
-	if now.Sub(n.asked) < n.probeInterval/2+n.roundTrip && n.endCheck == nil {
-		n.probeInterval = max(n.probeInterval/2, firstProbeInterval)
-	}
 	if n.standing == silent {
 		n.probationEnds = now.Add(probationTime)
 	}
@@ -189,6 +208,10 @@ func (n *node) retire() {
 
 // checkDue returns when the node's silence calls for a probe, if it ever does.
 func (n *node) checkDue() (due time.Time, isNeeded bool) {
+	wait, long := n.pool.patience.span, longTimes*n.pool.patience.span
+	if n.isBusy {
+		wait = long
+	}
 	switch {
 	case n.endCheck != nil:
 		return due, false
@@ -196,11 +219,13 @@ func (n *node) checkDue() (due time.Time, isNeeded bool) {
 	case n.isRetired:
 		return n.heard.Add(idleProbeInterval), n.streams > 0
 	case !n.asked.IsZero():
-		return n.asked.Add(n.probeInterval + n.roundTrip), true
+		return n.asked.Add(n.hurried(wait) + n.roundTrip), true
+	case n.owed > 0 && n.isExcused:
+		return n.heard.Add(long), true
 	case n.owed > 0:
-		return n.heard.Add(n.probeInterval + n.roundTrip), true
+		return n.heard.Add(wait + n.roundTrip), true
 	}
-	return n.heard.Add(idleProbeInterval), n.streams > 0
+	return n.heard.Add(max(idleProbeInterval, long)), n.streams > 0
 }
 
 // scheduleCheck only ever brings the timer forward, so a busy client seldom touches it.
@@ -221,10 +246,11 @@ func (n *node) checkIfDue() {
 	defer n.pool.mu.Unlock()
 	n.timerDue = time.Time{}
 	if due, isNeeded := n.checkDue(); isNeeded && time.Until(due) <= 0 {
-		if n.owed > 0 {
-			n.probeInterval = min(2*n.probeInterval, longestProbeInterval)
+		n.startCheck(n.sendProbe, n.pool.patience.span, true)
+		// A client that only watches has no answers with which to pay for the probes of its idle streams.
+		if n.owed > 0 || !n.asked.IsZero() {
+			n.pool.patience.spend()
 		}
-		n.startCheck(n.sendProbe, true)
 	}
 	n.scheduleCheck()
 }

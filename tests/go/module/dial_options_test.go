@@ -161,22 +161,19 @@ func TestDialOptionsFollowNewEndpointsAndAllowCallsToOneNode(t *testing.T) {
 }
 
 // Events look like answers on a stream of watches. If they counted, the node would seem to owe nothing.
-func TestDialOptionsKeepProbingForAWatchThatIsUnconfirmedAfterAnEvent(t *testing.T) {
+func TestDialOptionsProbeForAWatchThatIsUnconfirmedAfterAnEvent(t *testing.T) {
 	s := start(t, 1)
 	p := s.proxy(forward)
 	client := s.etcdClient(p.address)
 	client.Watch(s.ctx, "key")
 	p.holdWatchReplies.Store(true)
+	s.put("key", "value")
+	event, probes := receive(s, p.held), p.count("List")
 	go client.Watch(s.ctx, "other")
 	require.True(t, receive(s, p.held).Created)
-	probes := p.count("List")
-	s.until("the node has been probed between events", func() bool {
-		s.put("key", "value")
-		receive(s, p.held).pass()
-		// This gap is longer than any for which an answer may be owed, and shorter than an idle stream's.
-		time.Sleep(2 * time.Second)
-		return p.count("List") >= probes+4
-	})
+	event.pass()
+	// An idle stream would be probed only after 3.2 s.
+	require.Eventually(t, func() bool { return p.count("List") > probes }, 3*time.Second, poll)
 }
 
 // etcd's client logs in before each stream, and repeats that until it reaches a node that serves.
