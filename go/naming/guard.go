@@ -43,6 +43,13 @@ func (g *guard) update(listed []string, now time.Time) (shown []string, reviewAf
 	return g.shown, reviewAfter
 }
 
+// restart begins each hold again. Instances cannot be seen to return while the store is out of reach.
+func (g *guard) restart(now time.Time) {
+	for address := range g.vanished {
+		g.vanished[address] = now
+	}
+}
+
 // forget stops holding the addresses that were withdrawn on purpose. The next update shows those of
 // them that are listed all the same, by another instance.
 func (g *guard) forget(withdrawn map[string]bool) {

@@ -31,3 +31,13 @@ func TestGuardKeepsTheListOnlyWhileMostOfItHasVanished(t *testing.T) {
 		require.Equal(t, step.reviewAfter, reviewAfter, "at %d s", step.second)
 	}
 }
+
+func TestAHoldBeginsAgainWhenTheStoreReturns(t *testing.T) {
+	var g guard
+	g.update([]string{"a", "b", "c"}, time.Unix(0, 0))
+	g.update(nil, time.Unix(1, 0))
+	g.restart(time.Unix(500, 0))
+	shown, reviewAfter := g.update([]string{"a"}, time.Unix(501, 0))
+	require.Equal(t, []string{"a", "b", "c"}, shown)
+	require.Equal(t, hold-time.Second, reviewAfter)
+}

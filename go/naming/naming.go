@@ -8,8 +8,8 @@
 // calls by weight. A value that cannot be read is skipped and logged.
 //
 // When most of a service vanishes at once, its instances have more likely been cut off from the
-// store than died. So the resolver then keeps them for a minute, and it never gives gRPC an empty
-// list in place of a full one. gRPC passes over those that it cannot connect to. An instance that is
+// store than died. So the resolver then keeps them for a minute in which the store can be reached,
+// and it never gives gRPC an empty list in place of a full one. gRPC passes over those that it cannot connect to. An instance that is
 // failing or drained is not kept, even if it is the last.
 package naming
 
@@ -58,6 +58,8 @@ func (b builder) Build(target resolver.Target, conn resolver.ClientConn, _ resol
 type update struct {
 	kvs []*mvccpb.KeyValue
 	err error
+	// isStale means that the store is out of reach.
+	isStale bool
 }
 
 // follow sends the keys of the ranges at once and after each change, until ctx ends.
@@ -87,7 +89,8 @@ func (b builder) follow(ctx context.Context, ranges ...tidewater.Range) <-chan u
 					sending.Lock()
 					var next update
 					for _, view := range views {
-						next.kvs = append(next.kvs, view.Snapshot().KVs...)
+						snapshot := view.Snapshot()
+						next.kvs, next.isStale = append(next.kvs, snapshot.KVs...), next.isStale || snapshot.Stale
 					}
 					send(next)
 					sending.Unlock()
@@ -143,6 +146,7 @@ func (b builder) resolve(ctx context.Context, q query, conn resolver.ClientConn)
 			stopDetails()
 			detailUpdates, stopDetails, details = nil, nil, nil
 		}
+		wasStale := listings != nil && listings.isStale
 		select {
 		case <-ctx.Done():
 			return
@@ -155,6 +159,9 @@ func (b builder) resolve(ctx context.Context, q query, conn resolver.ClientConn)
 				stopDetails()
 				detailUpdates, details = nil, nil
 			}
+		}
+		if wasStale {
+			out.guard.restart(time.Now())
 		}
 		switch {
 		case listings == nil:
