@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"tidewater/internal/conn"
 	"tidewater/internal/feed"
@@ -28,12 +29,14 @@ const longestPauseAfterRejection = 8 * time.Second
 type Client struct {
 	clientv3.KV
 
-	ctx        context.Context
-	close      context.CancelCauseFunc
-	router     *conn.Router
-	feed       *feed.Feed
-	staleAfter time.Duration
-	log        *slog.Logger
+	ctx    context.Context
+	close  context.CancelCauseFunc
+	router *conn.Router
+	feed   *feed.Feed
+	// patientFeed has the views whose changes may wait.
+	patientFeed *feed.Feed
+	staleAfter  time.Duration
+	log         *slog.Logger
 	// longPolls has an element for each waiter whose answer the node may put off.
 	longPolls chan struct{}
 }
@@ -47,13 +50,18 @@ func New(config Config) (*Client, error) {
 	c := &Client{staleAfter: cmp.Or(config.StaleAfter, defaultStaleAfter), log: options.Log, longPolls: make(chan struct{}, mostLongPolls)}
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.router = conn.NewRouter(c.ctx, options)
-	c.feed = c.newFeed(c.ctx, conn.Vital)
+	c.feed, c.patientFeed = c.newFeed(c.ctx, conn.Vital), c.newFeed(patiently(c.ctx), conn.Vital)
 	c.KV = conn.KV(c.Conn())
 	return c, nil
 }
 
 func (c *Client) newFeed(ctx context.Context, rank conn.Rank) *feed.Feed {
 	return feed.New(ctx, c.router, rank, c.staleAfter/2)
+}
+
+// patiently marks the streams of a feed that has this context.
+func patiently(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "tidewater-patient", "1")
 }
 
 // Close ends all of the client's work at once, and leaves its sessions to expire. To hand locks

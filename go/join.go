@@ -84,7 +84,10 @@ func (c *Client) newInstance(plan Plan) *Instance {
 	i.set.ctx, i.stopViews = context.WithCancelCause(c.ctx)
 	for _, keys := range plan.Follow {
 		if i.views[keys] == nil {
-			i.views[keys] = &View{set: i.set, keys: keys}
+			i.views[keys] = &View{set: i.set, keys: keys, feed: c.feed}
+			if slices.Contains(plan.Patient, keys) {
+				i.views[keys].feed = c.patientFeed
+			}
 			i.set.views = append(i.set.views, i.views[keys])
 		}
 	}

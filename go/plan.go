@@ -18,6 +18,9 @@ type Plan struct {
 	Services []ServiceInstance
 	// Follow has the ranges to keep views of.
 	Follow []Range
+	// Patient names those of them whose changes may come up to 3 s late. The node then sends them
+	// with the answers to renewals, which spares it and the network most of their packets.
+	Patient []Range
 	// Elections has the names to stand for, each with the value that observers see if it leads. Call
 	// [Candidacy.Lead] for each, or the instance may hold a leadership and do nothing with it.
 	Elections map[string]string
@@ -74,6 +77,11 @@ func (p Plan) check() error {
 	for _, keys := range p.Follow {
 		if err := keys.check(); err != nil {
 			return err
+		}
+	}
+	for _, keys := range p.Patient {
+		if !slices.Contains(p.Follow, keys) {
+			return invalid("the patient range %v is not in Follow", keys)
 		}
 	}
 	if p.ViewFile != "" && (p.MaxFileAge < time.Second || len(p.Follow) == 0) {

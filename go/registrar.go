@@ -264,24 +264,6 @@ func (r *registrar) wasOwn(kv *mvccpb.KeyValue) bool {
 	return r.settled.owns(kv)
 }
 
-// removeRestored deletes the keys if a restore or a takeover has moved them to another lease.
-func (r *registrar) removeRestored(ctx context.Context) error {
-	keys := slices.DeleteFunc(slices.Clone(r.keys), func(key string) bool { return slices.Contains(r.theirs, key) })
-	if r.settled == nil || len(keys) == 0 {
-		return nil
-	}
-	answers, err := r.settled.read(ctx, keys[:1])
-	if err != nil || answers[0].from.Cluster == r.settled.cluster.Load() {
-		return err
-	}
-	call := r.client.router.Insist()
-	_, err = r.settled.transact(ctx, call, len(keys), func(i int) clientv3.Op {
-		isOlder := clientv3.Compare(clientv3.ModRevision(keys[i]), "<", answers[0].from.Revision+1)
-		return when(isOlder, when(clientv3.Compare(clientv3.Value(keys[i]), "=", r.values[keys[i]]), clientv3.OpDelete(keys[i])))
-	})
-	return call.Doubt(err)
-}
-
 // mend reads the keys, and puts those that are free or that it mayTake, once. It leaves another
 // process's alone otherwise, or two with one id would fight without end.
 func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) bool) (*reading, error) {

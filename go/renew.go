@@ -16,6 +16,9 @@ import (
 const (
 	// A holder outlasts an outage of 7/15 of the TTL only if there is time to connect again after it.
 	renewalsPerTTL = 4
+	// A node under strain may answer with a TTL of up to so many times the granted one, and then wants
+	// renewals only so many times in that.
+	mostLengthening, renewalsPerLongerTTL = 3, 3
 	// A node that leaves a renewal unanswered for this share of the TTL is left.
 	lateDivisor = 3
 	// The client hurries once this share of the TTL has passed without a renewal.
@@ -42,7 +45,7 @@ var errTooManyRepeats = errors.New("the renewal has been repeated on as many str
 type run struct {
 	ttl  time.Duration
 	link *conn.Link
-	// sent is that of the latest renewal.
+	// sent is that of the latest renewal. One that was given a longer TTL counts as sent that much later.
 	sent *clock.Latest
 	// proof is nil unless the run is counted for keys.
 	proof *clock.Latest
@@ -130,8 +133,8 @@ func (s *Session) keepRenewing() {
 
 // hurryWhenLate has the router hurry from when the session is late, until the result is called.
 func (s *Session) hurryWhenLate() (calm func()) {
-	r, began := s.run.Load(), make(chan func(), 1)
-	timer := time.AfterFunc(r.left(r.ttl/lateSessionDivisor), func() { began <- s.client.router.Hurry(r.ttl) })
+	ttl, began := s.told.ttl, make(chan func(), 1)
+	timer := time.AfterFunc(s.told.sent.Left(ttl/lateSessionDivisor), func() { began <- s.client.router.Hurry(ttl) })
 	return func() {
 		if !timer.Stop() {
 			(<-began)()
@@ -141,11 +144,10 @@ func (s *Session) hurryWhenLate() (calm func()) {
 
 // renewOn renews on one stream, until that breaks or the session ends.
 func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) error {
-	interval := s.ttl / renewalsPerTTL
 	// On a new connection it renews at once, which also shows the node that this client is no newcomer.
-	if r := s.run.Load(); r.link == link {
+	if s.run.Load().link == link {
 		select {
-		case <-time.After(r.left(interval)):
+		case <-time.After(s.untilRenewal()):
 		case <-link.Left():
 			return nil
 		case <-s.ctx.Done():
@@ -173,10 +175,10 @@ func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) er
 			return nil
 		}
 		s.cluster.Store(first.reply.Header.GetClusterId())
-		s.noteRenewal(link, first.sent)
+		s.noteRenewal(link, term{first.sent, time.Duration(min(first.reply.TTL, mostLengthening*int64(s.ttl/time.Second))) * time.Second})
 		renewed()
 		select {
-		case <-time.After(first.sent.Left(interval)):
+		case <-time.After(s.untilRenewal()):
 		case _, isOpen := <-stream.Replies:
 			if !isOpen {
 				return stream.Err()
@@ -226,7 +228,7 @@ func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() 
 		return err
 	}
 	send(stream)
-	late, waitingSince := time.NewTicker(s.ttl/lateDivisor), clock.Now()
+	late, waitingSince := time.NewTicker(s.told.ttl/lateDivisor), clock.Now()
 	defer late.Stop()
 	answered := link.AfterSilence(s.run.Load().patience(0), noteSilence)
 	defer func() { answered() }()
@@ -273,14 +275,28 @@ func (r *run) patience(silences int) time.Duration {
 	return patience
 }
 
-func (s *Session) noteRenewal(link *conn.Link, sent clock.Moment) {
-	link.NoteRenewal(sent)
-	last := s.run.Load()
-	if last.link == link && !last.inDoubt() {
-		last.sent.Raise(sent)
+// term is the TTL that an answer gave, and when its request was sent.
+type term struct {
+	sent clock.Moment
+	ttl  time.Duration
+}
+
+func (s *Session) untilRenewal() time.Duration {
+	if s.told.ttl > s.ttl {
+		return s.told.sent.Left(s.told.ttl / renewalsPerLongerTTL)
+	}
+	return s.told.sent.Left(s.told.ttl / renewalsPerTTL)
+}
+
+// noteRenewal takes back no time that an earlier answer gave.
+func (s *Session) noteRenewal(link *conn.Link, told term) {
+	link.NoteRenewal(told.sent)
+	last, countsFrom := s.run.Load(), told.sent+clock.Moment(told.ttl-s.ttl)
+	if s.told = told; last.link == link && !last.inDoubt() {
+		last.sent.Raise(countsFrom)
 		return
 	}
-	s.run.Store(newRun(s.ttl, link, sent))
+	s.run.Store(newRun(s.ttl, link, max(countsFrom, last.latest())))
 	last.end()
 	s.newRun.Fire()
 }

@@ -58,7 +58,7 @@ func TestARenewalThatIsOvertakenKeepsItsProxyAndMakesRoomForItsRepeat(t *testing
 	}
 
 	// The renewal is late many times over, but far from doubt, and others are answered all the while.
-	session := &Session{ttl: 300 * time.Millisecond}
+	session := &Session{told: term{ttl: 300 * time.Millisecond}}
 	session.run.Store(newRun(time.Hour, link, clock.Now()))
 	link.NoteRenewal(math.MaxInt64)
 	answer, err := session.renewOnce(link, first, func() (*renewalStream, error) {

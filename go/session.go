@@ -26,6 +26,8 @@ const claimsInFlight = 256
 //	     |-------------------|----------------|----------|
 //	     0                  1/4              4/5        TTL
 //
+// A node under strain may answer with a longer TTL, and the session then counts that one.
+//
 // Doubt is not loss. Leases do not age while the cluster has no leader, so a session keeps trying,
 // and is lost only when the cluster says so.
 type Session struct {
@@ -48,6 +50,8 @@ type Session struct {
 	// gone is nil once the lease is known to be gone, and an error if it is left to expire.
 	gone *wake.Outcome
 
+	// told is the latest answer. It belongs to the goroutine that renews.
+	told   term
 	run    atomic.Pointer[run]
 	newRun wake.Signal
 	roll   roll
@@ -79,6 +83,7 @@ func (c *Client) NewSession(ctx context.Context, ttl time.Duration) (*Session, e
 	s.cluster.Store(granted.Header.GetClusterId())
 	s.ctx, s.end = context.WithCancelCause(c.ctx)
 	s.tidying, s.stopTidying = context.WithCancel(c.ctx)
+	s.told = term{call.Sent, s.ttl}
 	s.run.Store(newRun(s.ttl, call.Link, call.Sent))
 	go func() {
 		s.keepRenewing()

@@ -12,14 +12,17 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"tidewater/internal/feed"
 	"tidewater/internal/wake"
 )
 
 // View is a local copy of a range, which the client keeps current whether or not anybody reads it.
-// After a break it resumes, or lists the range again if history was compacted or replaced.
+// After a break it resumes, fetches what has changed if history was compacted, or lists the range
+// again if that was replaced.
 type View struct {
 	set  *viewSet
 	keys Range
+	feed *feed.Feed
 	// updated fires when the keys change, or the view turns fresh.
 	updated wake.Signal
 	// sorting lets one snapshot at a time bring sorted up to date. It is taken before the set's lock.

@@ -3,11 +3,12 @@ package tidewater
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/feed"
@@ -27,8 +28,8 @@ type viewSet struct {
 	// Every change committed before confirmed is in the views.
 	confirmed clock.Moment
 	cluster   uint64
-	// listing is the group that may change the views. It is nil until they have been listed.
-	listing *feed.Group
+	// listing has the watches that may change the views. It is nil until they have been listed.
+	listing *following
 	warning *time.Timer
 }
 
@@ -46,11 +47,15 @@ func (s *viewSet) run() {
 		s.watched.Finish(nil)
 		return
 	}
-	for s.ctx.Err() == nil {
-		group, err := s.list()
+	for list := s.listWhole; s.ctx.Err() == nil; {
+		lists, from, err := list()
 		if err == nil {
+			current := s.fill(lists, from)
 			s.listed.Set(nil)
-			err = s.client.feed.Follow(s.ctx, group)
+			err = current.follow(s.ctx)
+			if list = s.listChanges; errors.Is(err, ErrReplaced) {
+				list = s.listWhole
+			}
 		}
 		if errors.Is(err, ErrCompacted) || errors.Is(err, ErrReplaced) || errors.Is(err, feed.ErrMute) {
 			s.client.log.Info("listing the views again", "cause", err)
@@ -65,44 +70,75 @@ func (s *viewSet) run() {
 	s.watched.Finish(ErrClosed)
 }
 
-// list fills the views, and returns the watches that carry on from there.
-func (s *viewSet) list() (*feed.Group, error) {
-	answers, err := transact(s.ctx, s.client.router.Insist(), len(s.views), func(i int, first int64) clientv3.Op {
-		return clientv3.OpGet(s.views[i].keys.Key, clientv3.WithRange(s.views[i].keys.End), clientv3.WithRev(first))
-	})
-	if err != nil {
-		return nil, err
+// following is the watches that carry on from one list: a group on each feed that the views use.
+type following struct {
+	groups map[*feed.Feed]*feed.Group
+	// These are guarded by the set's lock. The first has each group's confirmation.
+	confirmed map[*feed.Group]clock.Moment
+	created   map[*feed.Group]bool
+}
+
+// follow returns when any group has ended.
+func (f *following) follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, len(f.groups))
+	for feed, group := range f.groups {
+		go func() { ended <- feed.Follow(ctx, group) }()
 	}
-	from := answers[0].from
-	if answers[len(answers)-1].from.Link != from.Link {
-		// The parts may be of different clusters.
-		return s.list()
-	}
-	group := &feed.Group{From: from, MuteLimit: s.client.staleAfter, Created: func() { s.watched.Finish(nil) }}
-	// A callback for an earlier listing may still be on its way.
-	ifCurrent := func(change func()) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.listing == group {
-			change()
-		}
-	}
-	group.Confirm = func(at clock.Moment) { ifCurrent(func() { s.confirm(at) }) }
+	return <-ended
+}
+
+// fill gives each view its list, and returns the watches that carry on from there.
+func (s *viewSet) fill(lists [][]*mvccpb.KeyValue, from feed.Origin) *following {
+	f := &following{map[*feed.Feed]*feed.Group{}, map[*feed.Group]clock.Moment{}, map[*feed.Group]bool{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.cluster != 0 && (s.cluster != from.Cluster || s.views[0].revision > from.Revision) {
 		s.client.log.Warn("the views were of another cluster, or from before a restore")
 	}
-	s.listing, s.cluster = group, from.Cluster
+	s.listing, s.cluster = f, from.Cluster
 	for i, view := range s.views {
-		view.replace(keysIn(answers[i].ResponseOp), from.Revision)
+		view.replace(lists[i], from.Revision)
+		if f.groups[view.feed] == nil {
+			f.groups[view.feed] = s.newGroup(f, from)
+		}
+		group := f.groups[view.feed]
 		group.Watches = append(group.Watches, &feed.Watch{
 			Key: view.keys.Key, End: view.keys.End, Newest: view.newest,
-			Deliver: func(events []*mvccpb.Event, through int64) { ifCurrent(func() { view.apply(events, through) }) },
+			Deliver: func(events []*mvccpb.Event, through int64) { s.ifCurrent(f, func() { view.apply(events, through) }) },
 		})
 	}
 	s.confirm(from.Sent)
-	return group, nil
+	return f
+}
+
+func (s *viewSet) newGroup(f *following, from feed.Origin) *feed.Group {
+	group := &feed.Group{From: from, MuteLimit: s.client.staleAfter}
+	f.confirmed[group] = from.Sent
+	group.Created = func() {
+		s.ifCurrent(f, func() {
+			if f.created[group] = true; len(f.created) == len(f.groups) {
+				s.watched.Finish(nil)
+			}
+		})
+	}
+	group.Confirm = func(at clock.Moment) {
+		s.ifCurrent(f, func() {
+			f.confirmed[group] = at
+			s.confirm(slices.Min(slices.Collect(maps.Values(f.confirmed))))
+		})
+	}
+	return group
+}
+
+// ifCurrent drops a callback for an earlier list, which may still be on its way.
+func (s *viewSet) ifCurrent(f *following, change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.listing == f {
+		change()
+	}
 }
 
 func (s *viewSet) confirm(at clock.Moment) {

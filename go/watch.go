@@ -28,6 +28,17 @@ type Changes struct {
 // It has a stream of its own, so a slow loop holds up nothing else. It fails with gRPC's code
 // ResourceExhausted rather than take one of the last streams that a proxy allows.
 func (c *Client) Watch(ctx context.Context, keys Range, after int64) iter.Seq2[Changes, error] {
+	return c.watch(ctx, c.ctx, keys, after)
+}
+
+// WatchPatiently is [Client.Watch] for changes that may come up to 3 s late. The node then sends them
+// with the answers to renewals, which spares it and the network most of their packets.
+func (c *Client) WatchPatiently(ctx context.Context, keys Range, after int64) iter.Seq2[Changes, error] {
+	return c.watch(ctx, patiently(c.ctx), keys, after)
+}
+
+// watch takes its stream's headers from the client's context, and none from the caller's.
+func (c *Client) watch(ctx, client context.Context, keys Range, after int64) iter.Seq2[Changes, error] {
 	return func(yield func(Changes, error) bool) {
 		err := keys.check()
 		if after <= 0 {
@@ -37,7 +48,7 @@ func (c *Client) Watch(ctx context.Context, keys Range, after int64) iter.Seq2[C
 			yield(Changes{}, err)
 			return
 		}
-		ctx, cancel := wake.Either(ctx, c.ctx)
+		ctx, cancel := wake.Either(client, ctx)
 		defer cancel()
 		changes, ended := make(chan Changes), make(chan error, 1)
 		var newest *mvccpb.KeyValue

@@ -16,6 +16,7 @@ import (
 
 var (
 	errSilent      = errors.New("the node stopped answering")
+	errLongLine    = errors.New("another node has room, and this one has not")
 	errLateRenewal = errors.New("the node did not answer a renewal in time")
 )
 
@@ -109,6 +110,7 @@ func (h *helm) step() (wait time.Duration) {
 	var traffic pilot.Traffic
 	if h.inUse != nil {
 		traffic = h.inUse.snapshot()
+		traffic.HasWrites = h.inUse.writes.Load() > 0
 	}
 	orders, wait := h.pilot.Step(clock.Now(), traffic, h.late.shortestTTL())
 	for _, order := range orders {
@@ -121,6 +123,8 @@ func (h *helm) step() (wait time.Duration) {
 		case pilot.Trust:
 			h.isSuspect = false
 			h.show(h.inUse, nil)
+		case pilot.Look:
+			h.reason = advice{cause: errLongLine, needsOther: true}
 		case pilot.Drop:
 			h.inUse.leave(errSilent)
 		case pilot.Dial:
@@ -249,7 +253,7 @@ func (h *helm) fail(attempt *pilot.Attempt, address string, err error) {
 
 func (h *helm) arrive(attempt *pilot.Attempt, link *Link) {
 	h.endDial(attempt)
-	h.pilot.Greeted(attempt)
+	h.pilot.Greeted(clock.Now(), attempt)
 	if h.isSuspect {
 		h.moveTo(link, errSilent)
 	} else {
@@ -287,7 +291,7 @@ func (h *helm) tryOwnSite() {
 		return
 	}
 	if link := h.dialOwnSite(h.inUse.ctx); link != nil {
-		h.pilot.Greeted(nil)
+		h.pilot.Greeted(clock.Now(), nil)
 		h.moveTo(link, errReturning)
 	}
 }

@@ -107,13 +107,19 @@ func (l *Link) close() {
 	_ = l.conn.Close()
 }
 
+// withAbilities tells the node that the client moves by itself after a refusal, resumes after a progress
+// notice that it did not ask for, and obeys the TTL in a renewal's answer.
+func withAbilities(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "tidewater-client", "moves,resumes,ttl")
+}
+
 // checkHealth returns once the node has answered, if only with an error.
 //
 // Any node answers a List at once, whether or not it has that call. Tidewater would take a Check from
 // a client that waits in its line for a readiness to be sent away.
 func (l *Link) checkHealth(ctx context.Context) error {
 	var header metadata.MD
-	_, err := grpc_health_v1.NewHealthClient(l.conn).List(ctx, &grpc_health_v1.HealthListRequest{}, grpc.Header(&header))
+	_, err := grpc_health_v1.NewHealthClient(l.conn).List(withAbilities(ctx), &grpc_health_v1.HealthListRequest{}, grpc.Header(&header))
 	l.noteHeader(header)
 	return err
 }
@@ -137,7 +143,7 @@ func (l *Link) send(ctx context.Context, repeats *Retry, method string, request,
 	defer l.expectAfter(wait)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stream, err := l.conn.NewStream(l.router.generation.addTo(ctx), &grpc.StreamDesc{}, method, options...)
+	stream, err := l.conn.NewStream(l.router.generation.addTo(withAbilities(ctx)), &grpc.StreamDesc{}, method, options...)
 	if err != nil {
 		f := classify(err, nil)
 		f.unsent = true

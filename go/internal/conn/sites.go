@@ -90,7 +90,7 @@ func (r *Router) dialOwnSite(ctx context.Context) *Link {
 		return nil
 	}
 	// A node that is cut off greets too, and so does one of a superseded cluster.
-	health, err := grpc_health_v1.NewHealthClient(next.conn).Check(r.generation.addTo(ctx), &grpc_health_v1.HealthCheckRequest{})
+	health, err := grpc_health_v1.NewHealthClient(next.conn).Check(r.generation.addTo(withAbilities(ctx)), &grpc_health_v1.HealthCheckRequest{})
 	if health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING && status.Code(err) != codes.Unimplemented {
 		next.leave(errHungUp)
 		return nil

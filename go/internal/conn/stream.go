@@ -41,7 +41,7 @@ func Open[Reply any](ctx context.Context, link *Link, retry *Retry, rank Rank, m
 	if release == nil {
 		return nil, errNoStream
 	}
-	ctx, stop := wake.Either(link.ctx, ctx)
+	ctx, stop := wake.Either(withAbilities(ctx), link.ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	replies := make(chan *Reply)
 	s := &Stream[Reply]{Replies: replies, link: link, retry: retry, cancel: cancel}

@@ -35,6 +35,7 @@ type confirmation struct {
 
 	// A notice does not say which request it answers, and a node may drop or merge requests. But the
 	// nth notice was written after the nth request, so it speaks for the watches that came before that.
+	// Tidewater also writes notices unasked, but each speaks for all the watches that it has confirmed.
 	asked, noticed int
 	// askedAt is when the last request was sent, unless a notice has come since.
 	askedAt clock.Moment
@@ -134,10 +135,10 @@ func (s *stream) isMute() bool {
 }
 
 func (s *stream) progress(revision int64) {
-	s.noticed, s.askedAt = s.noticed+1, 0
+	s.noticed, s.askedAt = min(s.noticed+1, s.asked), 0
 	missedAny := false
 	for _, w := range s.watches {
-		if w.askedBefore < s.noticed {
+		if w.isCreated && w.askedBefore < s.noticed {
 			w.advance(nil, revision)
 		} else {
 			missedAny = true

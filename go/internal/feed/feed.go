@@ -59,6 +59,7 @@ type Watch struct {
 	through int64
 	// askedBefore counts the stream's requests for progress that came before the watch.
 	askedBefore int
+	isCreated   bool
 }
 
 // Group is some watches that begin at one revision, and end together.

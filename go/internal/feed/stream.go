@@ -39,6 +39,7 @@ type stream struct {
 
 type creation struct {
 	watch    *Watch
+	id       int64
 	answered func()
 }
 
@@ -151,8 +152,9 @@ func (s *stream) create(g *Group) {
 func (s *stream) createWatch(w *Watch, start int64) {
 	s.lastID++
 	w.id, w.start, w.askedBefore, s.watches[s.lastID] = s.lastID, start, s.asked, w
+	w.isCreated = false
 	s.ExpectAnswer()
-	s.creations = append(s.creations, creation{w, s.link.Expect()})
+	s.creations = append(s.creations, creation{w, w.id, s.link.Expect()})
 	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 		Key: []byte(w.Key), RangeEnd: []byte(w.End), StartRevision: start, WatchId: w.id,
 	}}})
@@ -178,6 +180,7 @@ func (s *stream) receive(reply *pb.WatchResponse) error {
 	w := s.watches[reply.WatchId]
 	if reply.Created && len(s.creations) > 0 {
 		w = s.creations[0].watch
+		w.isCreated = w.id == s.creations[0].id
 		s.creations[0].answered()
 		s.creations = s.creations[1:]
 	}

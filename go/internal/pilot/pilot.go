@@ -25,6 +25,8 @@ const (
 	Soonest = leastPatience
 	// A search for a node that is merely better is given up after this long.
 	adviceLasts = 3 * time.Second
+	// A client that is greeted but not served looks elsewhere after this long, and whenever that has doubled.
+	firstLookInLine = 8 * time.Second
 	// A silent node's connection is closed after this long, even if there is no other.
 	longestSilence = 10 * time.Second
 )
@@ -38,6 +40,8 @@ const (
 	// Suspect keeps new calls off the link, until Trust.
 	Suspect
 	Trust
+	// Look begins a search for a node that has room.
+	Look
 	// Drop closes the link. Report that with Lost.
 	Drop
 	// Dial connects to the next node.
@@ -62,6 +66,8 @@ type Traffic struct {
 	Asked clock.Moment
 	// OwedSince is when the node last began to owe answers, or zero if it owes none.
 	OwedSince clock.Moment
+	// HasWrites means that a move could leave an outcome unknown.
+	HasWrites bool
 	RoundTrip time.Duration
 }
 
@@ -86,6 +92,10 @@ type link struct {
 	provedAlive clock.Moment
 	// suspected and advised are when a search began for that reason, or zero.
 	suspected, advised clock.Moment
+	adviceLasts        time.Duration
+	// greetedLate is zero unless the node was found alive before it greeted.
+	greetedLate clock.Moment
+	looks       int
 }
 
 // New takes a random number from 0 to 1.
@@ -126,7 +136,11 @@ func (p *Pilot) hasPassed(since clock.Moment, span time.Duration) bool {
 func (p *Pilot) order(kind Kind, dial *Attempt) { p.orders = append(p.orders, Order{kind, dial}) }
 
 func (p *Pilot) watch(l *link, traffic Traffic) {
-	if l.advised != 0 && p.hasPassed(l.advised, adviceLasts) {
+	if p.isLookDue(l, traffic) {
+		l.advised, l.adviceLasts, l.looks = p.now, longestPace+2*traffic.RoundTrip, l.looks+1
+		p.order(Look, nil)
+	}
+	if l.advised != 0 && p.hasPassed(l.advised, l.adviceLasts) {
 		l.advised = 0
 	}
 	if l.probed != 0 && traffic.Heard > l.probed {
@@ -140,7 +154,7 @@ func (p *Pilot) watch(l *link, traffic Traffic) {
 		p.spend()
 		p.order(Probe, nil)
 	}
-	if l.probed != 0 && l.suspected == 0 && p.hasPassed(l.probed, p.short(l.grace)+2*traffic.RoundTrip) {
+	if l.probed != 0 && l.suspected == 0 && p.hasPassed(l.probed, p.shortOn(traffic, l.grace)) {
 		l.suspected = p.now
 		p.order(Suspect, nil)
 	}
@@ -149,8 +163,24 @@ func (p *Pilot) watch(l *link, traffic Traffic) {
 	}
 }
 
+// shortOn does not hurry a link that has yet to answer anything. Or a late session whose answers take
+// longer than a hurried wait would move for ever, each time just before its answer.
+func (p *Pilot) shortOn(traffic Traffic, span time.Duration) time.Duration {
+	if traffic.Answered != 0 {
+		span = p.short(span)
+	}
+	return span + 2*traffic.RoundTrip
+}
+
+// isLookDue is for a node that greeted the client late, and has kept it in line ever since. Only one with
+// room greets within a look. Each costs a full node of 0.5.0 a handshake, so they are few.
+func (p *Pilot) isLookDue(l *link, traffic Traffic) bool {
+	isInLine := l.greetedLate != 0 && traffic.Answered == 0 && traffic.OwedSince != 0
+	return isInLine && !traffic.HasWrites && !p.IsSearching() && p.hasPassed(l.greetedLate, p.spreadOut(firstLookInLine)<<l.looks)
+}
+
 func (p *Pilot) isProbeDue(l *link, traffic Traffic) bool {
-	short := p.short(p.span) + 2*traffic.RoundTrip
+	short := p.shortOn(traffic, p.span)
 	switch {
 	case traffic.Asked > traffic.Heard:
 		return p.hasPassed(traffic.Asked, short)
@@ -170,7 +200,7 @@ func (p *Pilot) Advise(now clock.Moment, lateTTL time.Duration) bool {
 	if p.IsSearching() || !hasBudget && time.Duration(now-p.lastDial) < p.long() {
 		return false
 	}
-	p.link.advised = now
+	p.link.advised, p.link.adviceLasts = now, adviceLasts
 	p.spend()
 	return true
 }

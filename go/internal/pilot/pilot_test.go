@@ -64,8 +64,8 @@ func newWorld(nodes ...node) *world {
 // connected has a client on a node, which then goes silent.
 func connected(others ...node) *world {
 	w := newWorld(others...)
-	w.Greeted(nil)
-	w.traffic.Heard, w.probeTakes = epoch-1, forever
+	w.Greeted(epoch, nil)
+	w.traffic, w.probeTakes = Traffic{Heard: epoch - 1, Answered: 1}, forever
 	return w
 }
 
@@ -86,7 +86,7 @@ func (w *world) ask(takes time.Duration) {
 
 func (w *world) obey(order Order) {
 	w.counts[order.Kind]++
-	w.note([]string{"probe", "suspect", "trust", "drop", "dial", "knock", "hang up"}[order.Kind])
+	w.note([]string{"probe", "suspect", "trust", "look", "drop", "dial", "knock", "hang up"}[order.Kind])
 	d := order.Dial
 	ifOpen := func(span time.Duration, do func()) {
 		w.after(span, func() {
@@ -118,7 +118,7 @@ func (w *world) obey(order Order) {
 		ifOpen(n.accepts, func() { w.Accepted(w.clock, d, min(n.accepts, 400*ms)) })
 		ifOpen(n.accepts+n.greets, func() {
 			delete(w.open, d)
-			w.Greeted(d)
+			w.Greeted(w.clock, d)
 			w.traffic = Traffic{Heard: w.clock}
 			w.note("greeted")
 		})
@@ -233,7 +233,7 @@ func TestStepsAreBoundedByAnswers(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		w := connected(sound, frozen, full, dark)
 		for range requests {
-			w.probeTakes = time.Duration(random.Int64N(int64(mostPatience/2)))
+			w.probeTakes = time.Duration(random.Int64N(int64(mostPatience / 2)))
 			w.ask(w.probeTakes)
 			w.run(3 * time.Second)
 		}
@@ -248,6 +248,24 @@ func TestALateSessionPassesTwoSilentNodesWithNoBudgetLeft(t *testing.T) {
 	w.ask(forever)
 	w.after(2*time.Second, func() { w.late = 8 * time.Second })
 	require.Equal(t, "2000 probe, 2500 suspect, 2500 dial, 3000 knock, 3500 dial, 3501 greeted, 3501 hang up", w.run(time.Minute).told())
+}
+
+func TestALateSessionWaitsForTheSlowAnswerOfANewLink(t *testing.T) {
+	w := newWorld(sound).spent().run(time.Second)
+	w.late = 8 * time.Second
+	w.ask(1300 * ms)
+	require.Equal(t, "0 dial, 1 greeted", w.run(time.Minute).told())
+}
+
+func TestAClientThatIsGreetedButKeptInLineLooksForRoom(t *testing.T) {
+	late := node{greets: 1800 * ms}
+	for hasWrites, want := range map[bool]int{false: 3, true: 1} {
+		w := newWorld(late, late, sound).run(1800 * ms)
+		w.ask(forever)
+		w.traffic.HasWrites = hasWrites
+		require.Equal(t, want, w.run(time.Minute).counts[Dial])
+		require.Equal(t, !hasWrites, strings.HasSuffix(w.told(), "17800 look, 17800 dial, 17801 greeted"), w.told())
+	}
 }
 
 func TestALateSessionWaitsInTwoLines(t *testing.T) {

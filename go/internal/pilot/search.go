@@ -56,9 +56,12 @@ func (p *Pilot) Accepted(now clock.Moment, d *Attempt, roundTrip time.Duration) 
 func (p *Pilot) Alive(now clock.Moment, d *Attempt) { d.stage, d.since = alive, now }
 
 // Greeted makes a connection the link. The dial is nil if the caller made it of its own accord.
-func (p *Pilot) Greeted(d *Attempt) {
+func (p *Pilot) Greeted(now clock.Moment, d *Attempt) {
 	p.forget(d)
 	p.link, p.closedPorts, p.pause = &link{}, 0, 0
+	if d != nil && d.stage == alive {
+		p.link.greetedLate = now
+	}
 }
 
 // Refused is for a dial that found the port closed, by a client that knows so many nodes.

@@ -21,7 +21,7 @@ import (
 )
 
 // These clients do not obey the TTL in a renewal's answer yet.
-var withoutToldTTLs = []client{"rust", "go"}
+var withoutToldTTLs = []client{"rust"}
 
 const (
 	// A member asks for the first and is told that it has it. The lease really has the second.

@@ -23,7 +23,7 @@ import (
 )
 
 // These clients do not check the cluster at an address that they only remember.
-var withoutClusterChecks = []client{"rust", "go"}
+var withoutClusterChecks = []client{"rust"}
 
 // nameServer gives every name the same addresses, and fails while it has none.
 type nameServer struct {

@@ -16,8 +16,6 @@ import (
 // With PATIENT, a member's views are patient. These clients' members ignore it.
 var withoutPatientViews = []client{
 	"rust",
-
-	"go",
 }
 
 func TestRuleOfPatientViews(t *testing.T) {

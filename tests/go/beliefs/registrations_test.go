@@ -18,8 +18,6 @@ import (
 // These clients still delete any key with their value when they leave a restored cluster.
 var deletesByValue = []client{
 	"rust",
-
-	"go",
 }
 
 // leaseOf is 0 for a key that is absent.

@@ -19,11 +19,6 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-// listsWhole names the clients that still fetch every value after a compaction.
-var listsWhole = []client{
-	"go",
-}
-
 func TestRuleOfResuming(t *testing.T) {
 	t.Parallel()
 	etcd := filepath.Join(os.Getenv("COMPAT_TOOLS"), "believers", "etcd")
@@ -49,10 +44,9 @@ func TestRuleOfResuming(t *testing.T) {
 			resume := func(x int, changes func()) {
 				s.missAndCompact(changes)
 				s.until("it has resumed", func() bool { now := s.state(); return now.keys == keys && now.x == x })
-				if bytes := sent.Swap(0); !slices.Contains(listsWhole, member) {
-					t.Log("bytes:", bytes)
-					require.Less(t, bytes, int64(old*valueBytes/4))
-				}
+				bytes := sent.Swap(0)
+				t.Log("bytes:", bytes)
+				require.Less(t, bytes, int64(old*valueBytes/4))
 			}
 
 			resume(2, func() {

@@ -38,11 +38,13 @@ func answer(args []string) {
 	}
 	m := joinMember(ctx, client)
 	for questions.Scan() {
+		// The other libraries' calls have such a limit of their own.
+		call, cancel := context.WithTimeout(ctx, 10*time.Second)
 		switch questions.Text() {
 		case "put":
-			fmt.Println(outcome(client.Put(ctx, "written", "")))
+			fmt.Println(outcome(client.Put(call, "written", "")))
 		case "get":
-			fmt.Println(outcome(client.Get(ctx, "written")))
+			fmt.Println(outcome(client.Get(call, "written")))
 		case "leave":
 			fmt.Println(outcome(nil, m.instance.Leave(ctx, nil)))
 		case "lead":
@@ -52,6 +54,7 @@ func answer(args []string) {
 		default:
 			fmt.Println(m.state())
 		}
+		cancel()
 	}
 }
 
@@ -59,6 +62,9 @@ func joinMember(ctx context.Context, client *tidewater.Client) *member {
 	plan, election := tidewater.Plan{Follow: rangesNamed(os.Getenv("VIEWS"))}, os.Getenv("ELECTION")
 	if key := os.Getenv("KEY"); key != "" {
 		plan.TTL, plan.Keys = 8*time.Second, map[string]string{key: "member", key + "2": "member"}
+	}
+	if os.Getenv("PATIENT") != "" {
+		plan.Patient = plan.Follow
 	}
 	if election != "" {
 		plan.Elections = map[string]string{election: ""}
