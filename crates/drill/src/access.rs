@@ -93,6 +93,10 @@ impl Dialer {
         })
     }
 
+    pub fn tls(&self) -> Option<&rustls::ClientConfig> {
+        self.options.tls.as_deref()
+    }
+
     /// Sends these with every call.
     pub fn with_headers(self, headers: Headers) -> Self {
         Self { headers, ..self }

@@ -41,7 +41,7 @@ use anyhow::Context;
 pub use args::DrillArgs;
 pub use coordinator::slow_disk::{DiskSpeed, SlowDisk};
 
-/// Runs the drill, and fails if a check does.
+/// Runs the drill, and returns the exit code of its worst verdict.
 ///
 /// Call it outside any async runtime, from a program whose `drill` subcommand leads here: it pins
 /// the calling thread, and starts copies of the program as generators.

@@ -1,5 +1,6 @@
 //! Judges what clients saw against the record. Nothing here does I/O or reads a clock.
 
+mod faults;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use serde::Serialize;
 use crate::clock::Moment;
 use crate::evidence::{Chain, InstanceEvidence, Session, View, Win, Write};
 use crate::keys::Topic;
+pub use faults::{NodeLife, Sightings};
 use record::Candidacy;
 pub use record::Record;
 
@@ -24,6 +26,8 @@ pub struct Check {
     pub unit: &'static str,
     pub examined: u64,
     pub failed: u64,
+    /// Those of the failures that slowness could explain. The others are wrong answers.
+    pub late: u64,
     pub examples: Vec<String>,
 }
 
@@ -36,6 +40,7 @@ impl Check {
             unit,
             examined: 0,
             failed: 0,
+            late: 0,
             examples: Vec::new(),
         }
     }
@@ -52,6 +57,14 @@ impl Check {
     pub fn judging(mut self, problems: impl IntoIterator<Item = Option<String>>) -> Self {
         problems.into_iter().for_each(|problem| self.judge(problem));
         self
+    }
+
+    /// Marks the failures so far as ones that slowness could explain.
+    pub fn of_speed(self) -> Self {
+        Self {
+            late: self.failed,
+            ..self
+        }
     }
 
     pub fn passed(&self) -> bool {
@@ -77,9 +90,9 @@ pub struct Case<'a> {
 impl Case<'_> {
     pub fn checks(&self) -> Vec<Check> {
         vec![
-            self.readiness(),
-            self.leaderships(),
-            self.live_sessions(),
+            self.readiness().of_speed(),
+            self.leaderships().of_speed(),
+            self.live_sessions().of_speed(),
             self.early_expiry(),
             self.dead_sessions(),
             self.single_holders(),
@@ -290,13 +303,18 @@ impl Case<'_> {
         }))
     }
 
+    /// A view that has no watch open is merely late. One that has may have been denied an event.
     fn final_views(&self) -> Check {
-        let live = self.instances.iter().filter(|instance| !instance.killed);
-        let views = live
-            .flat_map(|instance| instance.views.iter().flatten())
-            .chain(self.views);
+        let views = |is_watching: bool| {
+            let live = (self.instances.iter())
+                .filter(move |it| !it.killed && it.is_watching == is_watching);
+            live.flat_map(|instance| instance.views.iter().flatten())
+        };
+        let judge = |view: &View| self.missing_tail(view.topic, view.through);
         Check::new("final views are complete", "views")
-            .judging(views.map(|view| self.missing_tail(view.topic, view.through)))
+            .judging(views(false).map(judge))
+            .of_speed()
+            .judging(views(true).chain(self.views).map(judge))
     }
 
     fn missing_tail(&self, topic: Topic, through: i64) -> Option<String> {

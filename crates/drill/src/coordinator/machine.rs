@@ -1,7 +1,10 @@
 //! Shares this machine's cores between the nodes and the drill, and sizes the fleet to it.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, ensure};
 use rustix::process::{Resource, getrlimit};
+use tidewater_cluster::Usage;
 
 use crate::DrillArgs;
 use crate::fleet::{FULL_SIZE, Shape};
@@ -18,6 +21,9 @@ const DISK_PER_INSTANCE_AND_NODE: u64 = 128 << 10;
 const INSTANCES_PER_GENERATOR: u32 = 500;
 /// A silent blip keeps the dead fleet's sockets open, and two handles on each of the new fleet's.
 const FILES_PER_INSTANCE: u64 = 4;
+const SPIN_TIME: Duration = Duration::from_secs(1);
+/// A machine that gives this share of its cores counts as free, so that its fleet is always the same.
+const QUIET_SHARE: f64 = 0.85;
 
 pub struct Machine {
     /// The fleet that it can hold.
@@ -25,7 +31,10 @@ pub struct Machine {
     /// Empty if nothing is pinned.
     pub node_cores: Vec<Vec<usize>>,
     pub drill_cores: Vec<usize>,
+    pub allowed_cores: Vec<usize>,
     cores: usize,
+    /// The share of them that other programs leave.
+    free_share: f64,
     free_bytes: u64,
     free_disk: u64,
     open_files: u64,
@@ -62,9 +71,13 @@ impl Machine {
         } else {
             0
         };
+        let free_share = match args.fleet.instances {
+            Some(_) => 1.0,
+            None => free_share(cores),
+        };
         // A node holds a fifth of the fleet, and after a silent blip the dead fifth as well.
         let limits = [
-            cores as u64 * INSTANCES_PER_CORE,
+            ((cores as u64 * INSTANCES_PER_CORE) as f64 * free_share.powi(2)) as u64,
             free_bytes / MEMORY_PER_INSTANCE,
             open_files.saturating_mul(2),
             free_disk
@@ -79,7 +92,9 @@ impl Machine {
                 .map(<[_]>::to_vec)
                 .collect(),
             drill_cores: for_drill.to_vec(),
+            allowed_cores: allowed.clone(),
             cores,
+            free_share,
             free_bytes,
             free_disk,
             open_files,
@@ -110,6 +125,12 @@ impl Machine {
                 self.drill_cores.len()
             );
         }
+        if self.free_share < 1.0 {
+            text += &format!(
+                " Other programs take {:.0}% of its CPU.",
+                100.0 * (1.0 - self.free_share)
+            );
+        }
         if args.fleet.instances.is_none() {
             text += &format!(
                 " That suits a fleet of {} of the full {FULL_SIZE}; --instances sets another.",
@@ -118,6 +139,20 @@ impl Machine {
         }
         text
     }
+}
+
+/// The share of so many cores that this process gets when it asks for them all. A fleet is sized by
+/// its square, since a busy machine also keeps each of the drill's many short turns waiting.
+fn free_share(cores: usize) -> f64 {
+    let used = || Usage::of(std::process::id()).unwrap_or_default().cpu;
+    let (began, before) = (Instant::now(), used());
+    std::thread::scope(|threads| {
+        for _ in 0..cores {
+            threads.spawn(|| while began.elapsed() < SPIN_TIME {});
+        }
+    });
+    let share = (used() - before).div_duration_f64(began.elapsed()) / cores as f64;
+    if share < QUIET_SHARE { share } else { 1.0 }
 }
 
 fn free_memory() -> Option<u64> {

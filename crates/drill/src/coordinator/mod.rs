@@ -6,6 +6,7 @@ mod catch_up;
 mod crew;
 mod dataset;
 mod machine;
+mod outside_fault;
 mod overload;
 mod pool;
 mod raw;
@@ -14,6 +15,7 @@ mod relay;
 mod security;
 mod site;
 pub(crate) mod slow_disk;
+mod start_times;
 mod upkeep;
 
 pub use security::require_certificates;
@@ -32,7 +34,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::DrillArgs;
 use crate::clock::Clock;
 use crate::fleet::{Fleet, Shape};
-use crate::report::{self, Report};
+use crate::report::{self, Report, Verdict};
 use crate::workload::Workload;
 use machine::Machine;
 use pool::Pool;
@@ -41,6 +43,7 @@ use site::Site;
 /// What the parts of one workload's run share.
 struct Run<'a> {
     args: &'a DrillArgs,
+    machine: &'a Machine,
     site: &'a Site,
     fleet: Arc<Fleet>,
     pool: Arc<Pool>,
@@ -108,6 +111,7 @@ async fn run_all(
         let (pool, _monitors) = site.prepare(workload, clock).await?;
         let run = Run {
             args,
+            machine,
             site,
             fleet,
             pool,
@@ -118,10 +122,7 @@ async fn run_all(
             dataset::claim_prefix(&run).await?;
             match workload {
                 Workload::Raw => raw::run(&run).await,
-                _ => {
-                    rehearsal::run(&run, &listener, machine.generators(args, &run.fleet.shape))
-                        .await
-                }
+                _ => rehearsal::run(&run, &listener).await,
             }
         };
         let report = site
@@ -134,11 +135,8 @@ async fn run_all(
         reports.push(report);
         save(args, &reports)?;
     }
-    Ok(if reports.iter().all(|report| report.passed) {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    })
+    let worst = reports.iter().map(|report| report.verdict).max();
+    Ok(worst.map_or(0, Verdict::exit_code).into())
 }
 
 fn save(args: &DrillArgs, reports: &[Report]) -> anyhow::Result<()> {

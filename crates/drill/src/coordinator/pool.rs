@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::access::{self, Backoff, Dialer, Link};
 use crate::check::Election;
-use crate::clock::Clock;
+use crate::clock::{Clock, Moment};
 use crate::evidence::Failures;
 use crate::requests;
 
@@ -35,6 +35,8 @@ pub struct Pool {
 
 struct State {
     nodes: Vec<Node>,
+    /// When each node has answered.
+    answers: Vec<Vec<Moment>>,
     term: u64,
     elections: Vec<Election>,
     failures: Failures,
@@ -55,6 +57,7 @@ impl Pool {
         let nodes = dialer.endpoints.len();
         let state = State {
             nodes: vec![Node::default(); nodes],
+            answers: vec![Vec::new(); nodes],
             term: 0,
             elections: Vec::new(),
             failures: Failures::default(),
@@ -102,6 +105,9 @@ impl Pool {
             let status = timeout(patience, probes.call(Method::Status, &pb::StatusRequest {}));
             let (status, alive) = tokio::join!(status, probes.probe(patience));
             self.state.lock().nodes[node].is_healthy = alive?;
+            if !probes.is_closed() {
+                self.state.lock().answers[node].push(self.clock.now());
+            }
             match status {
                 Ok(Ok(status)) => self.observe(node, &status),
                 Ok(Err(failure)) => self.state.lock().last_failure = failure,
@@ -241,6 +247,10 @@ impl Pool {
         let mut state = self.state.lock();
         state.elections.clear();
         state.failures = Failures::default();
+    }
+
+    pub fn answers(&self) -> Vec<Vec<Moment>> {
+        self.state.lock().answers.clone()
     }
 
     pub fn elections(&self) -> Vec<Election> {

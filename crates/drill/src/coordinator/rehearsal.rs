@@ -13,6 +13,7 @@ use super::auditor::Auditor;
 use super::background::Background;
 use super::catch_up::History;
 use super::crew::Crew;
+use super::outside_fault::OutsideFault;
 use super::slow_disk::DiskSpeed;
 use super::{Run, dataset, overload, upkeep, wait_for};
 use crate::check::{self, Case, Check};
@@ -20,7 +21,7 @@ use crate::clock::Moment;
 use crate::evidence::{Evidence, Stage};
 use crate::fleet::{Campaign, Generation, Shape};
 use crate::meeting::{Cue, Progress};
-use crate::report::{Figure, Findings, GAVE_WAY, Meters, Observations, Report, Unit};
+use crate::report::{Figure, Findings, GAVE_WAY, Meters, Observations, Report, Unit, starvation};
 use crate::workload::{Fault, Workload};
 
 /// Time for a cue to reach every generator before its moment.
@@ -35,11 +36,12 @@ const OUTSIDE_FAULT_SLACK: Duration = Duration::from_secs(3);
 const KEYS_PER_INSTANCE: u64 = 4;
 const COMPACTIONS: u32 = 4;
 
-pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyhow::Result<Report> {
+pub async fn run(run: &Run<'_>, listener: &TcpListener) -> anyhow::Result<Report> {
     let (shape, clock) = (&run.fleet.shape, run.clock);
     let history = fill_store(run).await?;
     let mut auditor = Auditor::start(run, dataset::wait_for_empty_fleet(run).await?);
     let config_writes = dataset::write_config(run).await?;
+    let generators = run.machine.generators(run.args, shape);
     let mut crew = Crew::gather(run, listener, generators).await?;
     if shape.workload == Workload::TwoDown {
         run.site.leave_bare_majority(&run.pool)?;
@@ -51,14 +53,21 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
     ));
     let background = Background::start(run);
     crew.cue(&Cue::Start(clock.now() + CUE_LEAD)).await?;
-    let came_up = wait_for_fleet(run, &crew, &auditor, Generation::First, shape.warm_up).await?;
+    let (mut warm_up_meters, mut meters) = (Meters::default(), Meters::default());
+    let came_up = tokio::select! {
+        came_up = wait_for_fleet(run, &crew, &auditor, Generation::First, shape.warm_up) => came_up?,
+        never = meter(run, clock.now(), &mut warm_up_meters) => match never {},
+    };
 
-    let mut meters = Meters::default();
+    let mut outside_fault = None;
     let mut notes = Vec::new();
     let (origin, mut findings) = if came_up {
         notes.extend(slow_the_disks(run));
         // Most of it now, so that a blackout's outage is not spent on it.
         empty_page_cache(run)?;
+        if !run.site.is_own() {
+            outside_fault = Some(OutsideFault::expect(run).await);
+        }
         let origin = choose_origin(run)?;
         if !run.site.is_own() {
             let (workload, unix_time) = (shape.workload, origin.seconds_after(Moment(0)));
@@ -94,7 +103,7 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
         (
             clock.now(),
             Findings {
-                checks: vec![check],
+                checks: vec![check.of_speed()],
                 ..Findings::default()
             },
         )
@@ -104,6 +113,10 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
     run.status.announce("checking".into());
     let (end, leader) = (clock.now(), run.pool.leader());
     let mut puts = background.finish().await;
+    if let Some(fault) = outside_fault {
+        let from = fault_time(run, origin).map_or(origin, |at| at - OUTSIDE_FAULT_SLACK);
+        findings.doubts.missing_fault = fault.missing(run, &puts.times, from..end).await;
+    }
     puts.writes.extend(config_writes);
     auditor.catch_up(run).await?;
     let (final_revision, last_revisions) = {
@@ -155,9 +168,15 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
         clock_error: clock_error + CLOCK_DRIFT,
     };
     let mut checks = case.checks();
+    // A starved generator cannot unseat a leader, but a starved machine that the nodes share can.
+    let elections = match run.site.is_own() {
+        true => elections.of_speed(),
+        false => elections,
+    };
     checks.extend([store, elections]);
     let (generator_cpu, mut measures) = Evidence::merge(evidence);
     measures.failures.merge(run.pool.failures());
+    findings.doubts.starvation = starvation(&measures.pace, &[&warm_up_meters, &meters], shape.ttl);
     let fault_at = fault_time(run, origin);
     if let Some(at) = fault_at.filter(|_| shape.workload.fault().is_some_and(Fault::impairs_leader))
     {
@@ -422,6 +441,7 @@ async fn meter(run: &Run<'_>, mut due: Moment, meters: &mut Meters) -> Infallibl
         meters.add(
             run.site.usage(),
             Usage::of(std::process::id()).unwrap_or_default(),
+            &run.machine.allowed_cores,
         );
         due = due + Duration::from_secs(1);
     }

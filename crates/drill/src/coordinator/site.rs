@@ -126,6 +126,10 @@ impl Site {
             self.is_own() || !matches!(workload, Workload::RollingRestart | Workload::Rebuild),
             "{workload} needs a cluster that the drill starts: run steady, and restart the nodes yourself"
         );
+        ensure!(
+            self.is_own() || workload != Workload::SlowNode,
+            "slow-node needs a cluster that the drill starts: run blip, and slow a node yourself"
+        );
         match &self.kind {
             Kind::Given(access) => match workload.security() {
                 Security::Plain => {}

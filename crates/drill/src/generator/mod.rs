@@ -131,7 +131,10 @@ async fn take_part(assignment: Assignment) -> anyhow::Result<()> {
             .await
             .context("lost the coordinator")?
         {
-            Cue::Start(at) => first.start(at),
+            Cue::Start(at) => {
+                spawn_local(world.clone().measure_pace(at));
+                first.start(at);
+            }
             Cue::Measure(at) => {
                 world.measure_from(at);
                 if let Some(second) = &mut second {
@@ -244,30 +247,41 @@ impl World {
         measures.lag = Series::starting_at(origin);
         measures.global_key.clear();
         measures.list_bytes = 0;
-        spawn_local(self.clone().measure_lag(origin));
         spawn_local(self.clone().measure_cpu(origin));
     }
 
-    async fn measure_lag(self: Rc<Self>, mut due: Moment) {
+    async fn measure_pace(self: Rc<Self>, mut due: Moment) {
+        let mut last = (self.clock.now(), cpu_used());
         loop {
             self.clock.sleep_until(due).await;
-            self.measures.borrow_mut().lag.record(due, self.clock.now());
+            let (now, mut measures) = (self.clock.now(), self.measures.borrow_mut());
+            measures.lag.record(due, now);
+            measures.pace.lag.record(now - due);
+            if now - last.0 >= Duration::from_secs(1) {
+                let (then, before) = std::mem::replace(&mut last, (now, cpu_used()));
+                let (used, pace) = (last.1.saturating_sub(before), &mut measures.pace);
+                pace.busiest = pace.busiest.max(used.div_duration_f64(now - then));
+                pace.cpu_s += used.as_secs_f64();
+            }
             due = due + LAG_INTERVAL;
         }
     }
 
     async fn measure_cpu(self: Rc<Self>, mut due: Moment) {
-        let used = || Usage::of(std::process::id()).unwrap_or_default().cpu;
         self.clock.sleep_until(due).await;
         loop {
-            let before = used();
+            let before = cpu_used();
             due = due + Duration::from_secs(1);
             self.clock.sleep_until(due).await;
             self.cpu
                 .borrow_mut()
-                .push(used().saturating_sub(before).as_secs_f64());
+                .push(cpu_used().saturating_sub(before).as_secs_f64());
         }
     }
+}
+
+fn cpu_used() -> Duration {
+    Usage::of(std::process::id()).unwrap_or_default().cpu
 }
 
 /// This generator's instances of one generation.

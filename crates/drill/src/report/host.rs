@@ -3,13 +3,16 @@
 
 use std::fs;
 
+use rustix::param::clock_ticks_per_second;
+
 const MEBIBYTE: f64 = (1 << 20) as f64;
 
-/// Totals since boot.
+/// Totals since boot, for the cores that the drill and its nodes may use.
 #[derive(Clone, Copy, Default)]
 pub struct Host {
     ticks: u64,
     stolen_ticks: u64,
+    idle_ticks: u64,
     written_bytes: u64,
 }
 
@@ -17,27 +20,40 @@ pub struct Host {
 #[derive(Clone, Copy, Default)]
 pub struct Disturbance {
     pub steal_percent: f64,
+    pub all_cpu_s: f64,
+    /// Idle, or used at a low priority.
+    pub idle_cpu_s: f64,
     /// By every program, the nodes included.
     pub disk_written_mib: f64,
 }
 
 impl Host {
-    pub fn read() -> Self {
+    pub fn read(cores: &[usize]) -> Self {
         let read = |path| fs::read_to_string(path).unwrap_or_default();
-        Self::parse(&read("/proc/stat"), &read("/proc/vmstat"))
+        Self::parse(&read("/proc/stat"), &read("/proc/vmstat"), cores)
     }
 
-    fn parse(stat: &str, vmstat: &str) -> Self {
+    fn parse(stat: &str, vmstat: &str, cores: &[usize]) -> Self {
         // User, nice, system, idle, I/O wait, interrupts, soft interrupts, steal.
-        let times = stat.split_whitespace().skip(1).take(8);
-        let times: Vec<u64> = times.map_while(|time| time.parse().ok()).collect();
+        let mut times = [0; 8];
+        for mut row in stat.lines().map(str::split_whitespace) {
+            let core = row
+                .next()
+                .and_then(|name| name.strip_prefix("cpu")?.parse().ok());
+            if core.is_some_and(|core| cores.contains(&core)) {
+                for (total, time) in times.iter_mut().zip(row) {
+                    *total += time.parse::<u64>().unwrap_or(0);
+                }
+            }
+        }
         let written = vmstat
             .lines()
             .find_map(|line| line.strip_prefix("pgpgout "));
         let written_kib: u64 = written.and_then(|kib| kib.parse().ok()).unwrap_or(0);
         Self {
             ticks: times.iter().sum(),
-            stolen_ticks: times.get(7).copied().unwrap_or(0),
+            stolen_ticks: times[7],
+            idle_ticks: times[1] + times[3] + times[4],
             written_bytes: written_kib << 10,
         }
     }
@@ -46,7 +62,10 @@ impl Host {
         let ticks = self.ticks.saturating_sub(earlier.ticks).max(1);
         let stolen = self.stolen_ticks.saturating_sub(earlier.stolen_ticks);
         let written = self.written_bytes.saturating_sub(earlier.written_bytes);
+        let seconds = |ticks: u64| ticks as f64 / clock_ticks_per_second() as f64;
         Disturbance {
+            all_cpu_s: seconds(ticks),
+            idle_cpu_s: seconds(self.idle_ticks.saturating_sub(earlier.idle_ticks)),
             steal_percent: 100.0 * stolen as f64 / ticks as f64,
             disk_written_mib: written as f64 / MEBIBYTE,
         }
@@ -70,12 +89,14 @@ mod tests {
     #[test]
     fn steal_is_a_share_of_all_time_and_writes_are_in_kibibytes() {
         let earlier = Host::parse(
-            "cpu  10 0 10 80 0 0 0 0 7 7\ncpu0 1",
+            "cpu  9\ncpu0 1\ncpu1 10 0 10 80 0 0 0 0 7 7",
             "pgpgin 5\npgpgout 1024\n",
+            &[1],
         );
         let later = Host::parse(
-            "cpu  60 0 30 100 0 0 0 10 9 9\ncpu0 1",
+            "cpu  99\ncpu0 50\ncpu1 60 0 30 100 0 0 0 10 9 9",
             "pgpgin 9\npgpgout 4096\n",
+            &[1],
         );
         let between = later.since(earlier);
         assert_eq!(

@@ -41,8 +41,11 @@ fn section(f: &mut Formatter<'_>, report: &Report) -> fmt::Result {
         f,
         "<h2 class={}>{}</h2>",
         if report.passed { "passed" } else { "failed" },
-        escape(&report.verdict())
+        escape(&report.summary())
     )?;
+    for doubt in report.doubt_lines() {
+        writeln!(f, "<p>{}</p>", escape(&doubt))?;
+    }
     if let Some((met, tally)) = tally_targets(&report.figures) {
         let class = if met { "passed" } else { "failed" };
         writeln!(f, "<h2 class={class}>{tally}</h2>")?;
@@ -105,10 +108,9 @@ fn section(f: &mut Formatter<'_>, report: &Report) -> fmt::Result {
     )?;
 
     let checks = report.checks.iter().map(|check| {
-        let outcome = if check.passed() { "passed" } else { "FAILED" };
         [
             check.name.into(),
-            outcome.into(),
+            report.outcome_of(check).into(),
             [&[check.tally()], &check.examples[..]].concat().join("; "),
         ]
     });

@@ -43,16 +43,27 @@ pub struct NodeUsage {
 
 impl Meters {
     /// Takes one second's readings. A node that is down has none.
-    pub fn add(&mut self, nodes: Vec<(String, Option<(u32, Usage)>)>, coordinator: Usage) {
+    pub fn add(
+        &mut self,
+        nodes: Vec<(String, Option<(u32, Usage)>)>,
+        coordinator: Usage,
+        cores: &[usize],
+    ) {
         self.nodes.resize_with(nodes.len(), Meter::default);
         for (meter, (name, reading)) in self.nodes.iter_mut().zip(nodes) {
             meter.name = name;
             meter.add(reading);
         }
         self.coordinator.add(Some((0, coordinator)));
-        let now = Host::read();
+        let now = Host::read(cores);
         self.host
             .extend(self.last_host.replace(now).map(|last| now.since(last)));
+    }
+
+    /// What the nodes and the coordinator have used.
+    pub fn cpu_s(&self) -> f64 {
+        let all = self.nodes.iter().chain([&self.coordinator]);
+        all.flat_map(|meter| &meter.cores).sum()
     }
 }
 

@@ -7,8 +7,10 @@ mod observations;
 mod origin;
 mod put_log;
 mod starts;
+mod starvation;
 mod targets;
 mod text;
+mod verdict;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -26,14 +28,18 @@ use origin::Origin;
 pub use put_log::PutLog;
 use starts::InstanceStart;
 pub use starts::Starts;
+pub use starvation::starvation;
 pub use targets::{ALL_CAUGHT_UP, GAVE_WAY, RECOVERY};
+pub use verdict::{Doubts, Verdict};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 pub struct Report {
-    /// Whether every check passed. A missed target does not fail a run.
+    /// Whether that is the verdict. A missed target does not fail a run.
     pub passed: bool,
+    pub verdict: Verdict,
+    pub doubts: Doubts,
     pub origin: Origin,
     pub seed: u64,
     pub fleet: Shape,
@@ -50,9 +56,18 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn new(fleet: &Fleet, findings: Findings) -> Self {
+    pub fn new(fleet: &Fleet, mut findings: Findings) -> Self {
+        let verdict = Verdict::of(&findings.checks, &findings.doubts);
+        if findings.doubts.missing_fault.is_some() {
+            // They would be met by a cluster that nothing had happened to.
+            for figure in &mut findings.figures {
+                (figure.target, figure.headline) = (None, false);
+            }
+        }
         Self {
-            passed: findings.checks.iter().all(Check::passed),
+            passed: verdict == Verdict::Passed,
+            verdict,
+            doubts: findings.doubts,
             origin: Origin::now(),
             seed: fleet.seed,
             fleet: fleet.shape.clone(),
@@ -75,6 +90,7 @@ pub struct Findings {
     pub checks: Vec<Check>,
     pub notes: Vec<String>,
     pub failures: Failures,
+    pub doubts: Doubts,
     /// From when each time to normal latency is counted, and the name of its figure.
     pub overloads_ended: Vec<(&'static str, Moment)>,
     /// When a backup or the restarts went on.

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::meters::mean;
+use super::starvation::SATURATED_CORE;
 use super::targets::{
     ALL_READY, DELIVERY_P99, GLOBAL_KEY, GROWTH, LEADERS_BACK, LEADERSHIP_LAG, PUT_P99,
     READY_AFTER_SERVING, READY_P99, RENEWAL_P99, RESIDENT, SERVING, TIMED_OUT, WRITES_RESUME,
@@ -18,8 +19,7 @@ use crate::generator::CALL_TIMED_OUT;
 use crate::latency::{Latencies, Series};
 use crate::workload::{Fault, Workload};
 
-/// A generator this busy, or this late, may have delayed what it measured.
-const SATURATED_CORE: f64 = 0.9;
+/// A generator this late, or a saturated one, may have delayed what it measured.
 const NOTABLE_LAG_MS: f64 = 10.0;
 /// Past either of these, the machine was not the cluster's alone.
 const NOTABLE_STEAL_PERCENT: f64 = 1.0;
@@ -107,7 +107,7 @@ impl Observations<'_> {
             self.puts.times.len() as u64 + self.puts.failed,
             self.puts.failed,
         );
-        checks.push(answered);
+        checks.push(answered.of_speed());
         findings.checks.splice(..0, checks);
         let stages = self.stages();
         let starts = self.measured().map(Into::into).collect();
@@ -370,12 +370,11 @@ impl Observations<'_> {
             .iter()
             .flatten()
             .copied()
-            .fold(0.0, f64::max);
-        let lag = self
-            .measures
-            .lag
-            .total()
-            .p99_ms()
+            .reduce(f64::max)
+            // If the workload never began, it is the first fleet's start that needs explaining.
+            .unwrap_or(self.measures.pace.busiest);
+        let lag = (self.measures.lag.total().p99_ms())
+            .or(self.measures.pace.lag.p99_ms())
             .unwrap_or(0.0)
             .max(self.puts.lag.p99_ms().unwrap_or(0.0));
         if busiest >= SATURATED_CORE || lag >= NOTABLE_LAG_MS {

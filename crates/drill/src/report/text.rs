@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Figure, Report, Target, Unit};
+use super::{Figure, Report, Target, Unit, Verdict};
 use crate::check::Check;
 use crate::fleet::Start;
 use crate::workload::Workload;
@@ -57,9 +57,18 @@ impl Display for Report {
         if let Some((_, tally)) = tally_targets(&self.figures) {
             writeln!(f, "{tally}")?;
         }
-        writeln!(f, "{}", self.verdict())?;
+        writeln!(f, "{}", self.summary())?;
+        for doubt in self.doubt_lines() {
+            writeln!(f, "  {doubt}")?;
+        }
         for check in self.checks.iter().filter(|check| !check.passed()) {
-            writeln!(f, "  FAILED {}: {}", check.name, check.tally())?;
+            writeln!(
+                f,
+                "  {} {}: {}",
+                self.outcome_of(check),
+                check.name,
+                check.tally()
+            )?;
             check
                 .examples
                 .iter()
@@ -73,7 +82,24 @@ impl Display for Report {
 }
 
 impl Report {
-    pub(super) fn verdict(&self) -> String {
+    pub(super) fn outcome_of(&self, check: &Check) -> &'static str {
+        match self.verdict {
+            _ if check.passed() => "passed",
+            Verdict::Inconclusive => "UNPROVEN",
+            _ => "FAILED",
+        }
+    }
+
+    pub(super) fn doubt_lines(&self) -> impl Iterator<Item = String> {
+        let missing = (self.doubts.missing_fault.iter())
+            .map(|missing| format!("The fault was not seen: {missing}. Make it when it is due."));
+        let starved = (self.doubts.starvation.iter())
+            .filter(|_| !self.checks.iter().all(Check::passed))
+            .map(|hint| format!("The drill was starved. {hint}"));
+        missing.chain(starved)
+    }
+
+    pub(super) fn summary(&self) -> String {
         let (workload, checks, seed) = (self.fleet.workload, self.checks.len(), self.seed);
         let size = if workload == Workload::Raw {
             String::new()
@@ -84,9 +110,14 @@ impl Report {
             Start::Stock => size,
             Start::Quick => format!("{size} with the quick start"),
         };
-        match self.checks.iter().filter(|check| !check.passed()).count() {
-            0 => format!("PASSED {workload}{size}, seed {seed}: all {checks} checks"),
-            failed => format!("FAILED {workload}{size}, seed {seed}: {failed} of {checks} checks"),
+        let failed = self.checks.iter().filter(|check| !check.passed()).count();
+        let run = format!("{workload}{size}, seed {seed}");
+        match self.verdict {
+            Verdict::Passed => format!("PASSED {run}: all {checks} checks"),
+            Verdict::Inconclusive => {
+                format!("INCONCLUSIVE {run}: no wrong answer, but no fair test")
+            }
+            Verdict::Failed => format!("FAILED {run}: {failed} of {checks} checks"),
         }
     }
 }
