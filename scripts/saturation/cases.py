@@ -113,7 +113,7 @@ def voter_cases() -> dict[str, Case]:
     What grows with the fleet is divided by 20: data, CPU and the links. Times stay as they are, and
     so does the disk, whose cost is in its syncs. One voter's host withholds much of its CPU.
     """
-    slow_voter = Trouble((0,), 8, cores=0.12)
+    slow_voter = Trouble((0,), 8, cores=0.14)
     blip = Case(
         instances=2000,
         ramp_s=30,
