@@ -173,6 +173,9 @@ pub(crate) struct OwnClusterArgs {
     /// Keep the nodes' data and logs here, and reuse them next time [default: a temporary folder]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
+    /// Kill and restart the leader before each workload, to measure a cluster that has had an election
+    #[arg(long)]
+    pub after_failover: bool,
     /// Drop the nodes' files from the page cache first, as a power cut does
     #[arg(long)]
     pub cold_cache: bool,

@@ -6,6 +6,8 @@ mod duration;
 mod generation;
 mod process;
 mod release;
+#[cfg(target_os = "linux")]
+mod tcp;
 
 use std::{io, time::Duration};
 
@@ -18,6 +20,8 @@ use rustix::{
     process::{Resource, Rlimit, getrlimit, setrlimit},
     time::{ClockId, clock_gettime},
 };
+#[cfg(target_os = "linux")]
+pub use tcp::tcp_info;
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const COUNTS_SUSPEND: ClockId = ClockId::Boottime;

@@ -46,8 +46,9 @@ impl Sightings<'_> {
         match workload.fault() {
             Some(Fault::KillAll) => self.missing_blackout().or(self.missing_election()),
             Some(Fault::KillLeader | Fault::PauseLeader) => {
-                let has_failed =
-                    |node: usize| self.nodes[node].restarted == Some(true) || self.was_silent_alone(node);
+                let has_failed = |node: usize| {
+                    self.nodes[node].restarted == Some(true) || self.was_silent_alone(node)
+                };
                 let unharmed = match self.leader {
                     None => Some("the leader was not among the endpoints".into()),
                     Some(node) => (!has_failed(node)).then(|| "the leader never stopped".into()),

@@ -109,6 +109,11 @@ impl Story {
     }
 
     fn failed_checks(self) -> Vec<&'static str> {
+        let failed = self.checks().into_iter().filter(|check| !check.passed());
+        failed.map(|check| check.name).collect()
+    }
+
+    fn checks(self) -> Vec<Check> {
         let flags = format!("--instances 1 --config-keys 1 --campaign {}", self.campaign);
         let mut record = Record::new(&fleet(&flags), 1);
         self.history
@@ -124,10 +129,6 @@ impl Story {
             clock_error: Duration::from_millis(2),
         };
         case.checks()
-            .into_iter()
-            .filter(|check| !check.passed())
-            .map(|check| check.name)
-            .collect()
     }
 }
 
@@ -183,6 +184,17 @@ fn a_watch_that_goes_quiet_is_caught() {
         failures_after(|story| story.deliver_to_b(&[2])),
         ["final views are complete"]
     );
+}
+
+#[test]
+fn a_view_that_is_behind_is_merely_late_only_while_it_has_no_watch() {
+    for (is_watching, late) in [(true, 0), (false, 1)] {
+        let mut story = Story::new();
+        story.deliver_to_b(&[2]);
+        story.b.is_watching = is_watching;
+        let failed = story.checks().into_iter().find(|check| !check.passed());
+        assert_eq!(failed.unwrap().late, late);
+    }
 }
 
 #[test]

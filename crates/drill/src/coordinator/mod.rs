@@ -108,7 +108,12 @@ async fn run_all(
             args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
         ));
         status.announce(format!("{workload}: waiting for the cluster"));
-        let (pool, _monitors) = site.prepare(workload, clock).await?;
+        let mut connections = site.prepare(workload, clock).await?;
+        if args.own.after_failover {
+            status.announce("replacing the leader".into());
+            connections = site.fail_over(clock).await?;
+        }
+        let (pool, _monitors) = connections;
         let run = Run {
             args,
             machine,

@@ -143,13 +143,15 @@ impl Site {
                 ),
             },
             Kind::Own { .. } => {
-                let loses_a_voter = matches!(
-                    workload,
-                    Workload::TwoDown
-                        | Workload::RollingRestart
-                        | Workload::Rebuild
-                        | Workload::SlowNode
-                ) || workload.fault().is_some_and(Fault::hits_minority);
+                let loses_a_voter = args.own.after_failover
+                    || matches!(
+                        workload,
+                        Workload::TwoDown
+                            | Workload::RollingRestart
+                            | Workload::Rebuild
+                            | Workload::SlowNode
+                    )
+                    || workload.fault().is_some_and(Fault::hits_minority);
                 ensure!(
                     args.own.nodes >= 3 || !loses_a_voter,
                     "{workload} needs at least 3 nodes"
@@ -208,6 +210,19 @@ impl Site {
                 relay.cut_traffic_to(None);
             }
         });
+        self.connect(clock).await
+    }
+
+    /// Kills the leader, and starts it again once another leads.
+    pub async fn fail_over(&self, clock: Clock) -> anyhow::Result<(Arc<Pool>, JoinSet<()>)> {
+        let (pool, _monitors) = self.connect(clock).await?;
+        let leader = pool.leader().context("there is no leader to fail")?;
+        self.change(|Running { cluster, .. }| Ok(cluster.kill(leader)?))?;
+        let is_replaced = wait_for(OWN_START_LIMIT, async || {
+            Ok(pool.leader().is_some_and(|next| next != leader))
+        });
+        ensure!(is_replaced.await?, "the killed leader was never replaced");
+        self.mend()?;
         self.connect(clock).await
     }
 

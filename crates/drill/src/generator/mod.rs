@@ -6,9 +6,11 @@ mod instance;
 mod persona;
 mod quick;
 mod session;
+mod traffic;
 mod watches;
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -156,6 +158,7 @@ async fn take_part(assignment: Assignment) -> anyhow::Result<()> {
         .chain(second.iter().flat_map(|second| &second.instances))
         .collect();
     settle(&instances, &last_revisions).await;
+    world.measures.borrow_mut().traffic = traffic::of_open_connections(cues.as_ref().as_raw_fd());
     let instances = instances
         .iter()
         .map(|instance| instance.testify())

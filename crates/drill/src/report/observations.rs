@@ -309,6 +309,16 @@ impl Observations<'_> {
                 Unit::Milliseconds,
             ),
         ];
+        // After a silent blip, the dead fleet's connections are open too.
+        if shape.workload != Workload::BlipSilent {
+            let each = |name, count: u64| {
+                Figure::new(name, count as f64 / f64::from(shape.instances), Unit::Count)
+            };
+            figures.extend([
+                each("writes to an instance", measures.traffic.data_packets_in),
+                each("packets to and from an instance", measures.traffic.packets),
+            ]);
+        }
         figures.push(match (shape.workload.fault(), self.fault_at) {
             (Some(Fault::KillAll), _) => Figure::new(
                 SERVING,

@@ -135,6 +135,20 @@ fn figure_of(options: &str, name: &str) -> f64 {
 }
 
 #[test]
+fn after_a_failover_a_quick_start_costs_fewer_writes_than_a_stock_one() {
+    let writes = |start| {
+        let options = format!("steady --nodes 3 --after-failover --start {start}");
+        figure_of(&options, "writes to an instance")
+    };
+    // The stock start alone awaits 21 answers in turn.
+    let (stock, quick) = (writes("stock"), writes("quick"));
+    assert!(
+        stock >= 21.0 && (3.0..stock).contains(&quick),
+        "{stock}, {quick}"
+    );
+}
+
+#[test]
 fn a_leader_that_hears_no_peer_is_replaced() {
     assert!(
         figure_of(

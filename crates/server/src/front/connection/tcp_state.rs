@@ -3,6 +3,7 @@
 use std::{ops::Range, os::fd::RawFd, time::Duration};
 
 use tidewater_flow::starts::Packets;
+use tidewater_host::tcp_info;
 
 /// The ping goes out after 3 to 4 s of silence, so this has passed when 20 s are over.
 const UNACKNOWLEDGED_MS: u32 = 15_000;
@@ -68,16 +69,4 @@ pub(super) fn in_flight(socket: RawFd) -> Option<Range<u64>> {
     let info = tcp_info(socket).filter(|info| info.tcpi_unacked > 0)?;
     let sent = u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss);
     Some(info.tcpi_bytes_acked..info.tcpi_bytes_acked + sent + u64::from(info.tcpi_notsent_bytes))
-}
-
-#[allow(unsafe_code, reason = "neither rustix nor socket2 has this option")]
-fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
-    let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: all zeroes are a valid `tcp_info`, and the kernel writes at most `len` bytes of it.
-    unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let out = (&raw mut info).cast();
-        let result = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, out, &raw mut len);
-        (result == 0).then_some(info)
-    }
 }
