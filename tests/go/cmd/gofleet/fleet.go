@@ -149,11 +149,11 @@ func (f *fleet) background(ctx context.Context) {
 	data, configs := newZipf(f.Instances*dataKeysPerInstance), newZipf(configKeys)
 	time.Sleep(time.Until(f.Start))
 	write(dataPutInterval*time.Duration(f.Shares)/time.Duration(f.Instances), func(time.Time) (string, string) {
-		return dataKey(scatter(data.rank(rand.Float64()), len(data))), plainValue
+		return dataKey(scatter(data.rank(rand.Float64()), len(data))), randomValue(plainValueBytes)
 	})
 	if f.Share == 1 {
 		write(configPutInterval, func(time.Time) (string, string) {
-			return configKey(configs.rank(rand.Float64())), plainValue
+			return configKey(configs.rank(rand.Float64())), randomValue(plainValueBytes)
 		})
 		write(globalPutInterval, func(due time.Time) (string, string) {
 			return globalKey, due.Format(time.RFC3339Nano)

@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"tidewater"
 	"tidewater/failover"
@@ -91,7 +92,7 @@ func (i *instance) holdSession(followTopics func()) {
 	ctx := session.Ctx()
 	for _, key := range i.leasedKeys(i.number) {
 		if !i.persist(ctx, "put", func() error {
-			_, err := i.client.Put(ctx, key, leasedValue, clientv3.WithLease(session.Lease()))
+			_, err := i.client.Put(ctx, key, i.leasedValue(i.number), clientv3.WithLease(session.Lease()))
 			return err
 		}) {
 			return
@@ -178,6 +179,10 @@ func (i *instance) follow(key, end string) {
 	}
 	i.persist(i.client.Ctx(), "watch", func() error {
 		ctx, cancel := context.WithCancel(i.client.Ctx())
+		if i.Patient && key != globalKey {
+			// The client keeps one stream for each set of metadata.
+			ctx = metadata.AppendToOutgoingContext(ctx, "tidewater-patient", "1")
+		}
 		deadline := time.AfterFunc(callTimeout, cancel)
 		// Watch returns when the server has confirmed it.
 		responses := i.client.Watch(ctx, key, clientv3.WithRange(end), clientv3.WithRev(seen.revision+1))

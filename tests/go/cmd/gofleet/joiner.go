@@ -21,7 +21,7 @@ func (i *instance) join(endpoints []string) error {
 		Elections: map[string]string{election: fmt.Sprint(i.number)},
 	}
 	for _, key := range i.leasedKeys(i.number) {
-		plan.Keys[key] = leasedValue
+		plan.Keys[key] = i.leasedValue(i.number)
 	}
 	ctx := context.Background()
 	joined, err := client.Join(ctx, plan)

@@ -117,6 +117,8 @@ func (b *blip) define(flags *flag.FlagSet, instances int) {
 	flags.IntVar(&b.EndpointsEach, "endpoints-each", 0, "give each client this many endpoints at random (default all)")
 	flags.BoolVar(&b.Module, "module", false, "start each instance with Join from Tidewater's Go module, not with etcd's client")
 	flags.BoolVar(&b.DialOptions, "dial-options", false, "give etcd's client Tidewater's dial options, with which it leaves a silent node")
+	flags.BoolVar(&b.Patient, "patient", false, "let events wait for the next renewal's answer, except the global key's and the predecessor's")
+	flags.BoolVar(&b.JSONValues, "json-values", false, "register records like JSON, not random bytes")
 	flags.IntVar(&b.TTL, "ttl", 8, "each session's TTL in `seconds`")
 	flags.DurationVar(&b.Ramp, "ramp", 30*time.Second, "the time over which a fleet starts")
 	flags.DurationVar(&b.giveUp, "give-up", time.Minute, "stop waiting for a fleet this long after its last instance was due")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -92,10 +91,8 @@ func load(ctx context.Context, s store, dataKeys int) error {
 		for first := 0; first < count && ctx.Err() == nil; first += maxTxnOps {
 			group.Go(func() error {
 				var puts []clientv3.Op
-				value := make([]byte, valueBytes)
 				for rank := first; rank < min(count, first+maxTxnOps); rank++ {
-					_, _ = rand.Read(value) // It never fails.
-					puts = append(puts, clientv3.OpPut(key(rank), string(value)))
+					puts = append(puts, clientv3.OpPut(key(rank), randomValue(valueBytes)))
 				}
 				ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 				defer cancel()
@@ -107,7 +104,7 @@ func load(ctx context.Context, s store, dataKeys int) error {
 		}
 	}
 	fill(dataKeys, dataKey, dataValueBytes)
-	fill(configKeys, configKey, len(plainValue))
+	fill(configKeys, configKey, plainValueBytes)
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("load the keys: %w", err)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
 	"math"
 	"slices"
@@ -29,10 +30,14 @@ const (
 	maxBackoff  = 200 * time.Millisecond
 )
 
-var (
-	leasedValue = strings.Repeat("l", 200)
-	plainValue  = strings.Repeat("p", 256)
-)
+const leasedValueBytes, plainValueBytes = 200, 256
+
+// randomValue cannot be shortened by any protocol.
+func randomValue(bytes int) string {
+	value := make([]byte, bytes)
+	_, _ = rand.Read(value) // It never fails.
+	return string(value)
+}
 
 // plan describes one fleet. It is the same on every machine.
 type plan struct {
@@ -47,6 +52,10 @@ type plan struct {
 	Module bool
 	// DialOptions gives etcd's client the options of the package failover.
 	DialOptions bool
+	// Patient puts all topics but the global key on a patient stream.
+	Patient bool
+	// JSONValues has instances register records that are much alike.
+	JSONValues bool
 	// Blip is when the fleet before this one was killed, if there was one.
 	Blip time.Time
 }
@@ -77,6 +86,17 @@ func (p plan) leasedKeys(instance int) []string {
 		fmt.Sprintf("/hosts/%d/%s", instance%hosts, id),
 		fmt.Sprint(p.statusPrefix(), instance),
 	}
+}
+
+// leasedValue is random, or a record that differs from others in its id, address and zone.
+func (p plan) leasedValue(instance int) string {
+	if !p.JSONValues {
+		return randomValue(leasedValueBytes)
+	}
+	record := fmt.Sprintf(`{"id":"%x","address":"10.0.%d.%d:%d","zone":"zone-%d","service":"service-%d",`+
+		`"version":"2.%d.0","weight":100,"protocol":"grpc","tags":["production","payments"]}`,
+		randomValue(8), instance>>8, instance&255, 8000+instance%1000, instance%3, p.service(instance), p.service(instance)%20)
+	return strings.Repeat(record, 2)[:leasedValueBytes]
 }
 
 func servicePrefix(service int) string { return fmt.Sprintf("/services/%d/", service) }
