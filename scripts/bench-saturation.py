@@ -3,6 +3,7 @@
 
     bench-saturation.py --build TIDEWATER,GOFLEET burst:module 'weak-three:*'
     bench-saturation.py --build OLD,OLD_GOFLEET --build NEW,NEW_GOFLEET --runs 3 'crowd:*'
+    bench-saturation.py --build TIDEWATER,GOFLEET --search 1 20
 
 Real nodes and clients run on one machine, each node in a network namespace with a limited link and
 a share of a core. A case takes about a minute on 4 to 8 cores. saturation/cases.py has the cases.
@@ -25,7 +26,7 @@ import traceback
 import uuid
 from pathlib import Path
 
-from saturation import figures, report, trial
+from saturation import figures, report, search, trial
 from saturation.cases import CASES, Case, Trouble
 from saturation.limits import Group
 
@@ -49,7 +50,12 @@ def setting(text: str) -> tuple[str, object]:
     if isinstance(getattr(Case, name), str):
         return name, value
     parsed = json.loads(value)
-    return name, tuple(Trouble(**it) for it in parsed) if name == "troubles" else parsed
+    if name == "troubles":
+        return name, tuple(Trouble(**it) for it in parsed)
+    usual = getattr(Case, name)
+    if usual is not None and not (isinstance(parsed, int | float) and parsed >= 0):
+        raise argparse.ArgumentTypeError(f"{name} takes a value such as {json.dumps(usual)}")
+    return name, parsed
 
 
 def parse_options() -> tuple[argparse.Namespace, dict[str, Case]]:
@@ -59,7 +65,14 @@ def parse_options() -> tuple[argparse.Namespace, dict[str, Case]]:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     add = parser.add_argument
-    add("cases", nargs="+", metavar="CASE", help="a name, or a pattern with *")
+    add("cases", nargs="*", metavar="CASE", help="a name, or a pattern with *")
+    add(
+        "--search",
+        type=int,
+        nargs=2,
+        metavar=("FIRST", "LAST"),
+        help="draw a case from each of these seeds, and require it to settle once its shortage has ended",
+    )
     add(
         "--build",
         type=programs,
@@ -85,6 +98,11 @@ def parse_options() -> tuple[argparse.Namespace, dict[str, Case]]:
         if not (names := fnmatch.filter(CASES, pattern)):
             parser.error(f"there is no case {pattern!r}; --help lists them")
         cases |= {name: CASES[name] for name in names}
+    if options.search:
+        first, last = options.search
+        cases |= {f"search-{seed}": search.draw(seed) for seed in range(first, last + 1)}
+    if not cases:
+        parser.error("give a case, or --search")
     cases = {name: dataclasses.replace(it, **dict(options.set)) for name, it in cases.items()}
     if any(it.client != "drill" for it in cases.values()) and min(map(len, options.build)) < 2:
         parser.error("Go clients need --build TIDEWATER,GOFLEET")

@@ -7,5 +7,7 @@ fleets     the clients, and what they report
 network    a namespace for each machine, joined by wire.c
 limits     each machine's share of a core, and its disk
 sampler    what is read from outside, once a second
-figures    what is worked out from those two, and printed
+figures    what is worked out from a run
+report     how that is printed
+search     cases drawn from a seed
 """

@@ -45,6 +45,8 @@ class Case:
     mutual_tls: bool = False
     history: str = "6s"
     serve_flags: str = ""
+    # Whether the leadership has changed hands once before the fleet starts.
+    after_failover: bool = False
 
     # Each serving node's link, in the units a second that wire.c defines. 0 is no limit.
     link: int = 3500

@@ -63,6 +63,8 @@ class Cluster:
         self.voters = self._start_all(voters, founding)
         self.replicas = self._start_all(replicas, [f"--replica-of={','.join(peers.values())}"])
         self.put_leader_last()
+        if case.after_failover:
+            self._move_leader()
 
     def serving(self) -> list[Node]:
         return self.replicas or self.voters
@@ -102,6 +104,14 @@ class Cluster:
         for node in self.voters + self.replicas:
             if node.process.poll() is not None:
                 raise RuntimeError(f"{node.machine.name} has ended: {self._log_tail(node)}")
+
+    def _move_leader(self) -> None:
+        follower, leader = self.voters[0], self.voters[-1]
+        member = json.load(self.post(follower, "/v3/maintenance/status", {}))["header"]["member_id"]
+        reply = self.post(leader, "/v3/maintenance/transfer-leadership", {"targetID": member})
+        if reply.status != 200:
+            raise RuntimeError(f"the leadership did not move: {reply.read()!r}")
+        self.put_leader_last()
 
     def _url(self, machine: Machine, port: int) -> str:
         return f"http{'s' * self._case.mutual_tls}://{machine.host}:{port}"

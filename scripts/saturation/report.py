@@ -22,7 +22,9 @@ def show(value: float) -> str:
 
 
 def limits_of(case: Case) -> dict[str, float]:
-    return dict(case.targets) | {"wrong_answers": 0, "elections": 0}
+    # Load alone must cause no election, but a leader in trouble may be replaced.
+    may_elect = not case.replicas and any(case.voters - 1 in it.nodes for it in case.troubles)
+    return dict(case.targets) | {"wrong_answers": 0} | ({} if may_elect else {"elections": 0})
 
 
 def judge(is_met: bool, target: str) -> str:
@@ -31,6 +33,11 @@ def judge(is_met: bool, target: str) -> str:
 
 def print_run(outcome: Outcome, figures: Figures) -> None:
     case, samples, ready = outcome.case, outcome.samples, ready_times(outcome)
+    print(
+        f"  {case.instances} of {case.client} on {case.serving_nodes()} nodes",
+        *case.troubles,
+        sep="; ",
+    )
     print("     s  ready   lost   dials  fleet's cores | each node's line/connections")
     for second in range(ROW_EVERY_S, case.seconds + 1, ROW_EVERY_S):
         now, before = samples[second], samples[second - ROW_EVERY_S]
