@@ -130,6 +130,8 @@ def run_all(options: argparse.Namespace, cases: dict[str, Case], group: Group) -
         trial.Build(f"build {n}", server, (options.drill or [server])[0], next(iter(rest), None))
         for n, (server, *rest) in enumerate(options.build, 1)
     ]
+    # Other programs on these cores must not delay the samples, or the start of a trouble.
+    group.child("watcher", 1).take_this_process()
     results: report.Results = {}
     status = 0
     for run in range(options.runs):

@@ -19,7 +19,7 @@ from .network import Machine, Network, spawn
 # A fleet outlives its case by this long, with the limits lifted, so that it can report.
 AFTERMATH_S = 4
 REPORT_LIMIT_S = 90
-LAUNCH_S = 1
+LAUNCH_S = 2
 # The fleet that dies in a blip starts this fast, with the limits lifted.
 DEAD_FLEET_RAMP_S, DEAD_FLEET_LIFETIME_S = 8, 12
 DRILL_PORT = 7400
@@ -114,9 +114,10 @@ class GoFleet(Fleet):
         self.began = time.time() + LAUNCH_S
         if case.after_blip:
             dead = replace(case, ramp_s=DEAD_FLEET_RAMP_S, client="module", fleet_flags="")
-            self._play(dead, DEAD_FLEET_LIFETIME_S, "dead")
+            self.processes = self._play(dead, DEAD_FLEET_LIFETIME_S, "dead")
             self.began += DEAD_FLEET_LIFETIME_S + 0.5
             time.sleep(self.began - LAUNCH_S - time.time())
+            self.check_alive()
         self.processes = self._play(case, case.seconds + AFTERMATH_S, "share")
 
     def _play(self, case: Case, lifetime_s: int, name: str) -> list[subprocess.Popen[str]]:

@@ -22,16 +22,18 @@ def own_group(controller: str) -> Path:
 
 
 class Group:
-    """A control group below this process's own. It is made when it is first named."""
+    """A control group below `parent`, or this process's own. It is made when it is first named."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, parent: "Group | None" = None) -> None:
         self.name = name
-        self.folders = {controller: own_group(controller) / name for controller in CONTROLLERS}
+        self.folders: dict[str, Path] = {
+            it: (parent.folders[it] if parent else own_group(it)) / name for it in CONTROLLERS
+        }
         for folder in self.folders.values():
             folder.mkdir(exist_ok=True)
 
     def child(self, name: str, weight: int) -> "Group":
-        child = Group(f"{self.name}/{name}")
+        child = Group(name, self)
         child.set_weight(weight)
         return child
 
@@ -54,6 +56,10 @@ class Group:
         """Returns the words that run a command in the group."""
         joins = 'echo $$ >"$0" && echo $$ >"$1" && shift && exec "$@"'
         return ["sh", "-c", joins, *(str(it / "cgroup.procs") for it in self.folders.values())]
+
+    def take_this_process(self) -> None:
+        for folder in self.folders.values():
+            (folder / "cgroup.procs").write_text(str(os.getpid()))
 
     def processes(self) -> list[int]:
         return list(map(int, (self.folders["cpu"] / "cgroup.procs").read_text().split()))

@@ -2,8 +2,9 @@
 
 import bisect
 import math
+from dataclasses import asdict
 
-from .cases import Case
+from .cases import Case, Trouble
 from .figures import MEANINGS, Figures, is_rig_the_limit, quantile, ready_times
 from .trial import Outcome
 
@@ -31,11 +32,15 @@ def judge(is_met: bool, target: str) -> str:
     return f"target {target}: {'met' if is_met else 'MISSED'}"
 
 
+def describe(trouble: Trouble) -> str:
+    return " ".join(f"{name}={value}" for name, value in asdict(trouble).items() if value)
+
+
 def print_run(outcome: Outcome, figures: Figures) -> None:
     case, samples, ready = outcome.case, outcome.samples, ready_times(outcome)
     print(
         f"  {case.instances} of {case.client} on {case.serving_nodes()} nodes",
-        *case.troubles,
+        *map(describe, case.troubles),
         sep="; ",
     )
     print("     s  ready   lost   dials  fleet's cores | each node's line/connections")

@@ -7,7 +7,6 @@ import json
 import os
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from machine_sampler import read_cpu, read_tcp, read_threads
@@ -17,6 +16,7 @@ from .fleets import Fleet
 from .network import Network, Traffic
 
 LINES = ("tidewater_connections_waiting", "tidewater_handshakes_waiting")
+SCRAPE_LEAD_S = 0.25
 
 
 @dataclass(frozen=True)
@@ -47,19 +47,21 @@ class Sampler:
     def __init__(self, cluster: Cluster, network: Network, fleet: Fleet) -> None:
         self._cluster, self._network, self._fleet = cluster, network, fleet
         self._metrics: dict[str, dict[str, float]] = {}
+        self._is_finished = threading.Event()
+        for node in cluster.serving():
+            self._scrape(node)
+            threading.Thread(target=self._keep_scraping, args=[node], daemon=True).start()
         # Threads that have ended stay here, so that the sums never fall.
         self._fleet_threads: dict[str, list[float]] = {}
-        self._deletions = Deletions(cluster, fleet.status_prefix())
+        self._deletions = Deletions(cluster, fleet.status_prefix(), self._is_finished)
 
     def read(self) -> Sample:
         nodes, machines = self._cluster.serving(), self._fleet.machines()
         late_s, delivered, traffic = self._network.read()
         self._fleet_threads |= read_threads(self._fleet.group.processes())
         dials = sum(read_tcp(["ActiveOpens"], it.holder)["ActiveOpens"] for it in machines)
-        with ThreadPoolExecutor(len(nodes)) as pool:
-            samples = pool.map(lambda it: self._read_node(it, traffic[it.machine.name]), nodes)
         return Sample(
-            nodes=list(samples),
+            nodes=[self._read_node(it, traffic[it.machine.name]) for it in nodes],
             lost=self._deletions.count,
             dials=dials,
             fleet_packets=sum(traffic[it.name].packets for it in machines),
@@ -71,14 +73,23 @@ class Sampler:
             cpu=read_cpu(os.sched_getaffinity(0)),
         )
 
-    def finish(self) -> int:
-        """Returns the number of sessions whose keys were deleted."""
-        return self._deletions.stop()
+    def sessions_deleted(self) -> int:
+        return self._deletions.total()
+
+    def close(self) -> None:
+        self._is_finished.set()
+
+    def _keep_scraping(self, node: Node) -> None:
+        """A starved node answers late, so it is asked shortly before each sample, and not in it."""
+        while not self._is_finished.wait((self._fleet.began - SCRAPE_LEAD_S - time.time()) % 1):
+            self._scrape(node)
+
+    def _scrape(self, node: Node) -> None:
+        if fresh := {series: value for series, value in node.metrics().items() if value}:
+            self._metrics[node.machine.name] = fresh
 
     def _read_node(self, node: Node, traffic: Traffic) -> NodeSample:
-        name = node.machine.name
-        fresh = {series: value for series, value in node.metrics().items() if value}
-        metrics = self._metrics[name] = fresh or self._metrics.get(name, {})
+        metrics = self._metrics.get(node.machine.name, {})
         return NodeSample(
             connections=read_tcp(["CurrEstab"], node.machine.holder)["CurrEstab"],
             line=round(sum(metrics.get(series, 0) for series in LINES)),
@@ -98,24 +109,23 @@ class Deletions:
     Nobody in the fleet dies, so each is a live session that was lost, even if its client never hears.
     """
 
-    def __init__(self, cluster: Cluster, prefix: str) -> None:
+    def __init__(self, cluster: Cluster, prefix: str, is_finished: threading.Event) -> None:
         self.count = 0
         self._cluster, self._node = cluster, cluster.voters[-1]
-        self._is_stopped, self._has_gap = False, False
+        self._is_finished, self._has_gap = is_finished, False
         end = prefix[:-1] + chr(ord(prefix[-1]) + 1)
         key, range_end = (base64.b64encode(it.encode()).decode() for it in (prefix, end))
         self._range = {"key": key, "range_end": range_end}
         self._next_revision = 0
         threading.Thread(target=self._watch, daemon=True).start()
 
-    def stop(self) -> int:
-        self._is_stopped = True
+    def total(self) -> int:
         if self._has_gap or not self._next_revision:
             raise RuntimeError("the watch that counts lost sessions missed some history")
         return self.count
 
     def _watch(self) -> None:
-        while not self._is_stopped:
+        while not self._is_finished.is_set():
             request = {**self._range, "filters": ["NOPUT"], "start_revision": self._next_revision}
             with (
                 contextlib.suppress(OSError, http.client.HTTPException, ValueError),

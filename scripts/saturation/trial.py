@@ -54,6 +54,7 @@ def run(case: Case, build: Build, group: Group, keep: Path | None) -> Outcome:
         fleet.start()
         cluster.put_leader_last()
         sampler, samples = Sampler(cluster, network, fleet), []
+        cleanup.callback(sampler.close)
         for second in range(case.seconds + 1):
             time.sleep(max(0, fleet.began + second - time.time()))
             cluster.limit(second)
@@ -63,7 +64,7 @@ def run(case: Case, build: Build, group: Group, keep: Path | None) -> Outcome:
         cluster.limit(None)
         # A node that was behind now catches up, and no lease has yet missed the fleet.
         time.sleep(1)
-        deleted = sampler.finish()
+        deleted = sampler.sessions_deleted()
         (folder / "samples.json").write_text(json.dumps([asdict(it) for it in samples]))
         return Outcome(case, samples, fleet.testify(), deleted)
 
