@@ -80,7 +80,7 @@ func TestDialOptionsAskAgainInTurnIfAWatchIsNotCreatedAsConfirmed(t *testing.T) 
 				creation := s.nextCreation(stream)
 				require.EqualValues(t, 5, creation.StartRevision)
 				require.Equal(t, isEarly, creation.WatchId != 0)
-				if s.say(stream, reply); !isEarly {
+				if s.say(stream, reply); !isEarly && !reply.Canceled {
 					s.say(stream, &pb.WatchResponse{WatchId: 7, Events: eventAt(6)})
 				}
 			}
