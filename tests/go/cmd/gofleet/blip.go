@@ -98,8 +98,6 @@ func (b *blip) settle() error {
 		return fmt.Errorf("-endpoints-each must be from 1 to %d", len(b.Endpoints))
 	case b.blipAfter != 0 && b.blipAfter < b.Ramp+countTime:
 		return fmt.Errorf("-blip-after must be at least %s more than -ramp", countTime)
-	case b.Patient && b.Module:
-		return errors.New("-patient is not yet for -module")
 	case b.lifetime != 0 && b.lifetime < b.Ramp+countTime:
 		return fmt.Errorf("-lifetime must be at least %s more than -ramp", countTime)
 	case time.Now().After(b.Start):

@@ -20,6 +20,10 @@ func (i *instance) join(endpoints []string) error {
 		TTL: i.session(), Keys: map[string]string{}, Follow: i.drawTopics(),
 		Elections: map[string]string{election: fmt.Sprint(i.number)},
 	}
+	if i.Patient {
+		// The first is the global key.
+		plan.Patient = plan.Follow[1:]
+	}
 	for _, key := range i.leasedKeys(i.number) {
 		plan.Keys[key] = i.leasedValue(i.number)
 	}
