@@ -1,6 +1,6 @@
 # When each library of 0.5.0 left a node
 
-> Area: clients. Status: current. Result: Each library's waits before it probes, knocks, repeats and moves.
+> Area: clients. Status: superseded. Result: Each library's waits before it probes, knocks, repeats and moves.
 
 [Client libraries](../docs/clients.md#when-to-move) has the rules. These are the timings as released in `25792395`.
 

@@ -1,6 +1,6 @@
 # Clients that leave a silent node
 
-> Area: clients. Status: current. Result: A client knocks on a silent node, and moves if only another answers.
+> Area: clients. Status: superseded. Result: A client knocks on a silent node, and moves if only another answers. One budget has replaced its timings.
 
 ## The problem
 

@@ -6,7 +6,7 @@ Written by `scripts/index-journal.py`.
 |---|---|---|
 | [The client: what it believes, and saying when it does not know](../client-beliefs.md) | Grants and views say when they are in doubt or stale | current |
 | [One specification for four clients](../client-specification.md) | One harness plays the same scenarios against all four libraries | current |
-| [When each library of 0.5.0 left a node](../client-timings-of-0.5.0.md) | Each library's waits before it probes, knocks, repeats and moves | current |
+| [When each library of 0.5.0 left a node](../client-timings-of-0.5.0.md) | Each library's waits before it probes, knocks, repeats and moves | superseded |
 | [The client: when to retry, when to move, and who holds a lock](../client.md) | A write whose outcome is unknown is never repeated | current |
 | [Dialling through a slow resolver and past dead addresses](../dialling.md) | A look-up takes as long as it needs, and a name's addresses are tried side by side | current |
 | [The Go module](../go-module.md) | `Join` takes three round trips on one connection, in place of 27 on five | current |
@@ -15,4 +15,4 @@ Written by `scripts/index-journal.py`.
 | [Resuming a compacted view](../resuming-views.md) | One transaction reads the changed entries and the bare keys of the rest | current |
 | [`join` in the Rust client](../rust-join.md) | One call starts an instance, and all its watches share a stream | current |
 | [Shared names in Go, Java and Python, and their check under faults](../sharing-libraries.md) | Permits and partitions reuse each library's grants and fences | current |
-| [Clients that leave a silent node](../silent-nodes.md) | A client knocks on a silent node, and moves if only another answers | current |
+| [Clients that leave a silent node](../silent-nodes.md) | A client knocks on a silent node, and moves if only another answers. One budget has replaced its timings | superseded |
