@@ -15,6 +15,7 @@ Written by `scripts/index-journal.py`.
 | [A blip with real Go clients](../go-fleet.md) | Plays the blip with etcd's real Go client, which dials every endpoint | current |
 | [The full-size drill after the redesign](../one-machine.md) | Every run of the full-size drill after the redesign | superseded |
 | [What existing stores do, and what we do differently](../prior-art.md) | Counts the load of a blip, and compares existing stores against it | current |
+| [Many small machines on one large one](../saturation-benchmark.md) | One machine shows the burst and the silent voters that only separate machines had shown | current |
 | [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed | current |
 | [The finds about memory, at ten times their load](../ten-times-the-finds.md) | Runs each memory bug's script with ten times its clients or keys | current |
 | [400,000 instances, through a failover](../tenfold.md) | Not achieved: 0.4.0 loses sessions at 400,000, and gets 200,000 through slowly | current |

@@ -38,7 +38,7 @@ func playTwoShares(t *testing.T, module bool) {
 	c := cluster.StartT(t, cluster.Config{Size: 3, Flags: []string{"--election-timeout=5000"}})
 	target := store{Endpoints: c.Endpoints()}
 	require.NoError(t, load(t.Context(), target, 1000))
-	p := plan{Instances: 101, EndpointsEach: 2, TTL: 5, Start: time.Now().Add(2 * time.Second), Ramp: time.Second, Shares: 2, Module: module}
+	p := plan{Instances: 101, EndpointsEach: 2, TTL: 5, Start: time.Now().Add(2 * time.Second), Ramp: time.Second, Shares: 2, Module: module, Patient: module, JSONValues: module}
 	var shares errgroup.Group
 	files := make([][]byte, p.Shares)
 	for i := range files {

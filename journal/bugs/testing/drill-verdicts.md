@@ -1,0 +1,32 @@
+# The drill passed without its fault, and failed for its own hunger
+
+> Area: testing. Status: current. Result: The drill looks for the fault, and has a third verdict that excuses only lateness.
+
+Against a running cluster, `drill blackout` printed `PASSED` and a time "after the restart" though no node had stopped. On two busy cores the plain drill
+chose 2,500 instances and printed `FAILED`. Its hint blamed a generator that "used 0% of a core", since generators were measured only from the blip, which never came.
+
+## Seeing the fault
+
+The coordinator already asked each node for its status ten times a second. It now keeps the times of the answers, and reads each node's start time before and after.
+
+| Evidence | Not enough alone, because |
+|---|---|
+| A new term | A planned hand-over has one |
+| Closed connections | The freeze guard closes them when a node is only paused |
+| New start times | A rolling restart has them. So all nodes must also have been silent at once |
+| A silent node | All seem silent when the drill stands still. So another must have answered meanwhile |
+
+A node with a tenth of its CPU leaves no sure sign, so `slow-node` is refused on a cluster that the drill did not start.
+A bad link shows only in the new term. A store that never replaces such a leader therefore gets `INCONCLUSIVE`, not a missed target.
+
+## What starvation excuses
+
+Each check counts the failures that slowness could explain. Only those are excused, and only by measured starvation: late timers in a generator, or other programs on the cores that its own nodes use.
+Nodes that fill the machine by themselves have no excuse.
+
+The hard case is a view that ends behind. It may be late, or the store may have dropped its last event. It counts as late only if its instance has no watch open.
+So a drill that is starved for the whole 15 s in which views settle can still fail. That errs on the right side.
+
+## The size of the default fleet
+
+The drill spins on all of its cores for a second, and scales the fleet by the square of the share that it got. The load average was no use: it covers the whole machine, not the cores that the drill may use, and leaves out steal.
