@@ -23,6 +23,7 @@ pub(crate) struct Summary {
     pub alarms: Vec<pb::AlarmMember>,
     pub limits: Vec<LimitUse>,
     pub grants_held: Duration,
+    pub is_read_only: bool,
     /// The lease clock, while a lease keeps it running.
     pub lease_clock: Option<Duration>,
 }
@@ -36,7 +37,8 @@ impl Summary {
             alarms: state.alarms().to_vec(),
             limits: state.limit_uses(),
             grants_held: state.grants_held(),
-            lease_clock: (state.needs_ticks() && !state.is_clock_quiet())
+            is_read_only: state.is_read_only(),
+            lease_clock: (state.needs_ticks() && !state.is_read_only() && !state.is_clock_quiet())
                 .then(|| state.lease_clock()),
         }
     }

@@ -248,7 +248,7 @@ impl Oracle {
                 Content::Refused(_) => {}
             }
         }
-        while self.state.expire_next(&mut changes) {}
+        self.keeping_read_only(|state| while state.expire_next(&mut changes) {});
         let expired: Vec<_> = self
             .live
             .extract_if(.., |id| self.state.lease_ttl(*id).is_none())
@@ -299,6 +299,7 @@ impl Oracle {
         }
         for command in proposal.commands {
             match &command.op {
+                _ if self.state.is_read_only() => {}
                 Op::LeaseGrant(grant) => _ = self.live.insert(LeaseId(grant.id)),
                 Op::LeaseRevoke(revoke) => _ = self.live.remove(&LeaseId(revoke.id)),
                 _ => {}
@@ -309,12 +310,26 @@ impl Oracle {
             };
             let before = self.state.live_bytes();
             // A command that fails, such as a put under a lease that has ended, changes nothing.
-            let _ = self.state.apply(command, terms, false, changes);
+            self.keeping_read_only(|state| drop(state.apply(command, terms, false, changes)));
             assert!(
                 self.state.live_bytes() <= before.max(limit),
                 "the store grew past its quota"
             );
         }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    fn keeping_read_only(&mut self, step: impl FnOnce(&mut State)) {
+        let exported = |it: &State| (it.revision(), it.compact_revision(), it.lease_count());
+        let before = self.state.is_read_only().then(|| exported(&self.state));
+        step(&mut self.state);
+        assert!(
+            before.is_none_or(|before| before == exported(&self.state)),
+            "the store changed in read-only mode"
+        );
     }
 
     pub fn was_near_quota(&self, payload: &Bytes) -> bool {

@@ -72,6 +72,8 @@ pub enum Scenario {
     Sites,
     /// In the end, a waiter never takes its turn, beside crowds and a fault that does not heal.
     DeadWaiters,
+    /// Read-only mode comes and goes, while leaders change and nodes restart or start afresh.
+    ReadOnly,
 }
 
 /// What a scenario fixes.
@@ -107,6 +109,7 @@ impl Scenario {
             Self::MemberChanges => (3, 3, &[ChangeMembership, ChangeMembership, Isolate, Wipe]),
             Self::Crowds => (3, 1, &[Kill, Isolate, PowerLoss, Wipe]),
             Self::Sharing => (3, 1, &[Kill, Isolate, Depose, Stutter, PowerLoss]),
+            Self::ReadOnly => (3, 1, &[Kill, Isolate, Depose, Blackout, Wipe]),
             Self::NarrowLinks => (3, 1, &[Narrow]),
             Self::ReplicaTiers | Self::DeadWaiters => (3, 1, &[Kill]),
             Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),

@@ -202,6 +202,9 @@ impl World {
         if self.scenario == Scenario::GrayFailures {
             self.check_gray_failures_cost_little();
         }
+        if self.scenario == Scenario::ReadOnly {
+            self.resume_writes();
+        }
         if self.nemesis.reckless {
             self.heal();
             let committed = self.oracle.committed();

@@ -52,6 +52,18 @@ fn uploaders() {
 }
 
 #[test]
+fn read_only() {
+    assert_reaches(
+        Scenario::ReadOnly,
+        &[
+            "client: write refused in read-only mode",
+            "client: renewed in read-only mode",
+            "consensus: SnapshotInstalled",
+        ],
+    );
+}
+
+#[test]
 fn crowds() {
     assert_reaches(
         Scenario::Crowds,

@@ -29,8 +29,11 @@ impl State {
         std::mem::take(&mut self.effort)
     }
 
-    /// Moves the lease clock by whole milliseconds, rounding down.
+    /// Moves the lease clock by whole milliseconds, rounding down. It stands still in read-only mode.
     pub fn advance_clock(&mut self, elapsed: Duration) {
+        if self.is_read_only() {
+            return;
+        }
         let elapsed_ms = u64::try_from(elapsed.as_millis()).unwrap_or(u64::MAX);
         self.leases.clock_ms = self.leases.clock_ms.saturating_add(elapsed_ms);
     }
@@ -110,10 +113,8 @@ impl State {
     #[inline]
     fn carry_out(&mut self, command: Command, terms: Terms, out: Output) -> Result<Reply, Status> {
         let Command { caller, op } = command;
-        if !matches!(
-            op,
-            Op::Alarm(_) | Op::Auth(_) | Op::PublishMember(_) | Op::ShowCertificate(_)
-        ) {
+        self.check_writable(&op)?;
+        if !matches!(op, Op::Auth(_)) && !op.suits_read_only() {
             require(!self.alarmed(AlarmType::Corrupt), errors::CORRUPT)?;
         }
         let mut body = Body::default();
@@ -189,6 +190,10 @@ impl State {
             }
             Op::PublishMember(member) => self.set_member(member),
             Op::ShowCertificate(shown) => self.certificates.note(shown),
+            Op::SwitchReadOnly(seen) => {
+                self.auth.require_root(&caller)?;
+                self.apply_read_only_switch(seen);
+            }
         }
         Ok(Reply::ready(self.revision, body))
     }

@@ -60,6 +60,10 @@ impl Builder {
         self.state.revision
     }
 
+    pub fn lease_count(&self) -> usize {
+        self.ttls.len()
+    }
+
     /// The longest TTL among the leases and the locks that were ever taken, in seconds, or 0.
     pub fn longest_ttl(&self) -> i64 {
         (self.ttls.values().copied()).fold(self.state.longest_lock_ttl, i64::max)

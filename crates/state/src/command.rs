@@ -130,6 +130,9 @@ pub enum Op {
     /// Build with [`crate::Certificates::due`]. A node of an older format than 6 cannot read it.
     #[prost(message, tag = "40")]
     ShowCertificate(crate::ShownCertificate),
+    /// Build with [`crate::State::switch_read_only`]. A node of an older format than 7 cannot read it.
+    #[prost(uint64, tag = "41")]
+    SwitchReadOnly(u64),
 }
 
 impl Op {
@@ -242,11 +245,12 @@ const CALLER_SERVER: u32 = 16;
 const RESERVE_BYTES: u32 = 17;
 /// A variant of `Op` too.
 const CHOSEN_GRANT: u32 = 19;
-/// These three are variants of `Op` too.
+/// These five are variants of `Op` too.
 const JOIN: u32 = 21;
 const WITHDRAW: u32 = 22;
 const CLAIM: u32 = 30;
 const SHOW_CERTIFICATE: u32 = 40;
+const SWITCH_READ_ONLY: u32 = 41;
 /// Each set of rules has a field of its own, so that a node that lacks them stops.
 const RULES: [(u32, Rules); 5] = [
     (18, Rules::Format3),
@@ -317,7 +321,13 @@ impl Proposal {
             let (field, kind) = encoding::decode_key(input)?;
             let context = DecodeContext::default();
             match field {
-                1..=LAST_OP | CHOSEN_GRANT | JOIN | WITHDRAW | CLAIM | SHOW_CERTIFICATE => {
+                1..=LAST_OP
+                | CHOSEN_GRANT
+                | JOIN
+                | WITHDRAW
+                | CLAIM
+                | SHOW_CERTIFICATE
+                | SWITCH_READ_ONLY => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;
                     match op {

@@ -65,8 +65,10 @@ impl State {
         max_leases: usize,
         enough_keys: usize,
     ) -> (Vec<LeaseId>, Vec<Tree>) {
+        // The entry that begins the mode may also have made some overdue.
+        let mut is_full = self.is_read_only();
         let (mut ids, mut ended, leased) = (Vec::new(), Vec::new(), &mut self.keys.leased);
-        let (mut key_count, mut is_full) = (0, false);
+        let mut key_count = 0;
         while !is_full && ids.len() < max_leases {
             let wanted = LOOKUP_LEASES.min(max_leases - ids.len());
             let take = |due: &[LeaseId]| {

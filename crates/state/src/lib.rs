@@ -53,6 +53,7 @@ mod queue;
 mod queues;
 mod quota;
 mod range;
+mod read_only;
 mod record;
 mod reply;
 mod sessions;
@@ -72,7 +73,7 @@ pub use auth::Auth;
 pub use body::Body;
 pub use builder::Builder;
 pub use certificates::{Certificates, ShownCertificate};
-pub use checkpoint::{CheckpointError, Chunk, IndexEncoder};
+pub use checkpoint::{Assembly, CheckpointError, Chunk, IndexEncoder};
 pub use chosen::{ChosenGrant, GRANT_LAPSED};
 pub use chronicle::{Bounds, Cause, Chronicle};
 pub use command::{

@@ -53,6 +53,8 @@ pub struct State {
     /// The longest TTL among the leases that were inherited then. It is saved but not hashed, and is zero
     /// if that was before format 6.
     pub(crate) inherited_ttl_ms: u64,
+    /// Odd in [read-only mode](crate::read_only).
+    pub(crate) read_only_switches: u64,
     /// Sorted by id.
     pub(crate) members: Arc<Vec<pb::Member>>,
     /// Only in a backup: see [`State::peer_urls`]. It is saved but not hashed.
@@ -95,6 +97,7 @@ impl Default for State {
             chosen: ChosenIds::default(),
             grants_from_ms: 0,
             inherited_ttl_ms: 0,
+            read_only_switches: 0,
             members: Arc::default(),
             peer_urls: Vec::new(),
             certificates: Default::default(),
@@ -311,6 +314,11 @@ impl State {
         self.leases.get(id).map(|lease| lease.ttl)
     }
 
+    /// Every lease with its granted TTL, in id order.
+    pub fn lease_ttls(&self) -> impl Iterator<Item = (LeaseId, i64)> {
+        self.leases.iter().map(|(id, lease)| (id, lease.ttl))
+    }
+
     /// The time on the lease clock at which a lease that exists ends.
     pub fn lease_deadline(&self, id: LeaseId) -> Option<std::time::Duration> {
         Some(std::time::Duration::from_millis(
@@ -408,6 +416,9 @@ impl State {
         // A state of format 3 has no such records, and must keep its hash.
         if !self.keys.owners.is_empty() {
             hasher.update(&self.keys.owners.digest().to_le_bytes());
+        }
+        if self.read_only_switches > 0 {
+            hasher.update(&self.read_only_switches.to_le_bytes());
         }
         for member in self.members() {
             hasher.update(&member.encode_length_delimited_to_vec());

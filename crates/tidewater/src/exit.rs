@@ -59,8 +59,8 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         && status.retry_after.is_some()
     {
         eprintln!(
-            "A node answered, but asked to try later: it is busy, has no leader, or was just \
-             restored, or these writes are over a tenant's limit. See `tidewater status` and \
+            "A node answered, but asked to try later: it is busy, has no leader, is read-only or was \
+             just restored, or these writes are over a tenant's limit. See `tidewater status` and \
              `tidewater limit list`."
         );
     }

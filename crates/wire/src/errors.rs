@@ -79,7 +79,19 @@ pub const SESSION_EXPIRED: Status = Status::constant(Code::Unknown, "mutex: sess
 
 /// The request had no effect and may be sent again. This is the only kind of answer after which
 /// etcd's Go client repeats a write, so it must never be used once a write may have been proposed.
-pub const REFUSED: Status = Status::constant(Code::Unavailable, "there is no connection available");
+pub const REFUSED: Status = Status::constant(Code::Unavailable, REFUSAL);
+const REFUSAL: &str = "there is no connection available";
+
+/// [`REFUSED`] by a cluster in read-only mode. A stock client repeats the write, and so carries it to
+/// whichever store takes writes next. Ours do too, and stay on their node.
+pub const READ_ONLY: Status = Status {
+    code: Code::Unavailable,
+    message: std::borrow::Cow::Borrowed(REFUSAL),
+    retry_after: Some(Duration::from_millis(500)),
+    oldest_revision: None,
+    stale_ms: None,
+    is_limited: true,
+};
 
 /// The request had no effect, because its client has used a later [`Generation`](crate::Generation).
 /// The Rust client and the Go module know the text.

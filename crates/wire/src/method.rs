@@ -140,6 +140,8 @@ methods! {
         LimitRemove = "LimitRemove", Unary;
         LimitList = "LimitList", Unary;
         ReadLog = "ReadLog", Unary;
+        ReadOnlySet = "ReadOnlySet", Unary;
+        ReadOnlyGet = "ReadOnlyGet", Unary;
     }
     "tidewaterpb.Sharing" {
         Turn = "Turn", Unary;

@@ -78,7 +78,7 @@ pub struct Status {
     pub oldest_revision: Option<Revision>,
     /// With a reply from a node that is cut off: it may lack the writes of this many milliseconds.
     pub stale_ms: Option<NonZeroU32>,
-    /// With `retry_after`: the request was over a tenant's rate, and the node is not busy.
+    /// With `retry_after`: the request met a tenant's rate or read-only mode, and the node is not busy.
     pub is_limited: bool,
 }
 

@@ -98,6 +98,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
             oldest_revision: oldest.0,
             oldest_revision_age_seconds: oldest_age.unwrap_or_default().as_secs() as i64,
             grants_held_seconds: summary.grants_held.as_secs_f64().ceil() as u64,
+            read_only: summary.is_read_only,
             version: env!("CARGO_PKG_VERSION").into(),
             format: FORMAT.into(),
             members: members.unwrap_or_default(),

@@ -6,6 +6,7 @@ mod chronicle;
 
 mod clients;
 mod read_log;
+mod read_only;
 mod sessions;
 
 use std::time::UNIX_EPOCH;
@@ -39,6 +40,8 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         Method::FindTime => chronicle::find_time(call, Message::decode(request)?).await,
         Method::DateRevisions => chronicle::date_revisions(call, Message::decode(request)?).await,
         Method::ReadLog => read_log::read(call, Message::decode(request)?).await,
+        Method::ReadOnlySet => read_only::set(call, Message::decode(request)?).await,
+        Method::ReadOnlyGet => read_only::get(call).await,
         other => Err(Status::new(Code::Unimplemented, other.path())),
     }
 }

@@ -96,6 +96,7 @@ impl Readings {
         self.gauge("etcd_server_quota_backend_bytes", "Most live data that the store accepts", status.quota_bytes);
         self.flag("tidewater_serving", "Whether this node is current and answers clients", status.health.serving);
         self.flag("tidewater_cut_off", "Whether this node has lost its leader, and answers only serializable reads", status.health.cut_off);
+        self.flag("tidewater_read_only", "Whether the cluster is in read-only mode", summary.is_read_only);
         self.flag("tidewater_disk_full", "Whether writes are refused for want of disk", status.disk_full);
         self.gauge("tidewater_log_bytes", "The log's size on disk", status.log_bytes);
         self.gauge("tidewater_log_trimmed_index", "The last entry dropped from the log", status.trimmed.0);

@@ -32,6 +32,8 @@ impl World {
         refused.add_replies(&mut applied.replies);
         let lacks_room =
             matches!(applied.replies.first(), Some(Err(it)) if it.is(&errors::NO_SPACE));
+        let is_read_only =
+            matches!(applied.replies.first(), Some(Err(it)) if *it == errors::READ_ONLY);
         let (at, sent_at, now) = (applied.revision, round.proposed, self.now);
         self.process(machine).slack.end_round(round, now);
         tracing::debug!(%at, ?sent_at, "answered a write");
@@ -50,14 +52,20 @@ impl World {
         }
         match intent {
             Intent::Probe => self.clients.probe = Some(!lacks_room),
-            Intent::Put(..) | Intent::Grant(..) | Intent::Fenced(_) if lacks_room => {
-                self.count("client: write refused at the quota");
-                assert!(is_near_quota, "a write was refused well below the quota");
+            Intent::Put(..) | Intent::Grant(..) | Intent::Fenced(_)
+                if lacks_room || is_read_only =>
+            {
+                if is_read_only {
+                    self.count("client: write refused in read-only mode");
+                } else {
+                    self.count("client: write refused at the quota");
+                    assert!(is_near_quota, "a write was refused well below the quota");
+                }
                 if let Intent::Put(put, _) = intent {
                     let stored = self.record_at(&put.key, at);
                     assert!(
                         stored.is_none_or(|record| record.value() != put.value),
-                        "P3: a put that the quota refused is in history"
+                        "P3: a put that was refused is in history"
                     );
                 }
             }
@@ -90,6 +98,9 @@ impl World {
                 };
             }
             Intent::Renew(session, lease) if applied.ttls[0] > 0 => {
+                if self.oracle.state().is_read_only() {
+                    self.count("client: renewed in read-only mode");
+                }
                 self.acknowledge(machine, session, lease, round);
                 self.clients.sessions[session].renewing = false;
             }

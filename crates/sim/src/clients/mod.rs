@@ -5,6 +5,7 @@ mod checks;
 mod crowd;
 mod dead_waiters;
 mod lock_calls;
+mod read_only;
 mod renewals;
 mod sharing;
 mod successor;
@@ -46,6 +47,7 @@ pub struct Clients {
     probe: Option<bool>,
     lock_calls: lock_calls::LockCalls,
     sharing: sharing::Sharing,
+    last_switch: read_only::LastSwitch,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -161,6 +163,9 @@ impl World {
         self.run_lock_calls(machine);
         if self.scenario == crate::Scenario::Sharing {
             self.run_sharing(machine);
+        }
+        if self.scenario == crate::Scenario::ReadOnly {
+            self.switch_read_only(machine);
         }
         if self.scenario == crate::Scenario::Crowds && self.dice.one_in(4) {
             self.start_a_crowd(machine);

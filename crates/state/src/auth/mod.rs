@@ -278,7 +278,19 @@ impl Auth {
         self.users.values()
     }
 
-    pub(crate) fn roles(&self) -> impl Iterator<Item = &authpb::Role> {
+    /// The users as etcd stores them, with their password hashes.
+    pub fn etcd_users(&self) -> impl Iterator<Item = authpb::User> {
+        self.users().map(|user| authpb::User {
+            name: user.name.clone().into(),
+            password: user.password_hash.clone().into(),
+            roles: user.roles.clone(),
+            options: Some(authpb::UserAddOptions {
+                no_password: user.no_password,
+            }),
+        })
+    }
+
+    pub fn roles(&self) -> impl Iterator<Item = &authpb::Role> {
         self.roles.values().map(|role| &role.definition)
     }
 

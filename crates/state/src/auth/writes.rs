@@ -35,6 +35,7 @@ impl Auth {
             | Op::Auth(_)
             | Op::PublishMember(_)
             | Op::ShowCertificate(_)
+            | Op::SwitchReadOnly(_)
             | Op::Claim(_)
             | Op::Withdraw(_) => self.require_root(caller),
         }

@@ -13,6 +13,7 @@
 //! scales with cores. Checksums are the file's business. The hash in the head catches what they
 //! cannot: a chunk left out or repeated, or memory that went bad before it was written.
 
+mod assembly;
 mod index;
 
 use std::sync::Arc;
@@ -23,9 +24,9 @@ use prost::{
 };
 use tidewater_wire::{LeaseId, Revision, authpb, operatorpb::Limit, pb};
 
-pub use self::index::IndexEncoder;
+pub use self::{assembly::Assembly, index::IndexEncoder};
 use crate::{
-    MAX_TTL, MIN_TTL, Record, State,
+    Record, State,
     auth::{AuthSettings, User},
     chosen, chronicle,
     keys::Totals,
@@ -34,9 +35,9 @@ use crate::{
     tree::{Child, Tree},
 };
 
-/// Builds before format 3 read only version 1, and those of format 3 only up to 2. A state is saved in
-/// the oldest version that can hold it.
-const FORMAT_VERSION: u32 = 3;
+/// Builds before format 3 read only version 1, those of format 3 only up to 2, and those before
+/// format 7 only up to 3. A state is saved in the oldest version that can hold it.
+const FORMAT_VERSION: u32 = 4;
 /// A chunk of records ends with the one that passes this size.
 const CHUNK_BYTES: usize = 1 << 20;
 const LEASES_PER_CHUNK: usize = 32 << 10;
@@ -127,6 +128,8 @@ struct Head {
     certificates: Vec<crate::ShownCertificate>,
     #[prost(int64, optional, tag = "51")]
     last_empty_candidate: Option<i64>,
+    #[prost(uint64, tag = "60")]
+    read_only_switches: u64,
 }
 
 #[derive(Message)]
@@ -274,68 +277,17 @@ impl State {
     /// As [`State::from_chunks`], but chunks of keys are taken too, and give stubs.
     pub fn from_index(chunks: impl IntoIterator<Item = Chunk>) -> Result<Self, CheckpointError> {
         let mut chunks = chunks.into_iter();
-        let Some(Chunk(Decoded::Head(head))) = chunks.next() else {
-            return Err(Malformed("it does not start with a head"));
-        };
-        let hash = head.hash;
-        let mut state = Self::from_head(*head);
-        let mut leaves = Vec::new();
-        let mut last: Option<Record> = None;
-        for Chunk(chunk) in chunks {
-            match chunk {
-                Decoded::Head(_) => return Err(Malformed("it has two heads")),
-                Decoded::Leases(list) => {
-                    for SavedLease {
-                        id,
-                        ttl,
-                        deadline_ms,
-                        owner,
-                        grantee,
-                    } in list.leases
-                    {
-                        let fresh = id != 0 && state.leases.get(LeaseId(id)).is_none();
-                        if !fresh || !(MIN_TTL..=MAX_TTL).contains(&ttl) {
-                            return Err(Malformed("a lease is repeated or out of range"));
-                        }
-                        state.leases.insert(LeaseId(id), ttl, deadline_ms);
-                        state.keys.leased.add_lease(LeaseId(id));
-                        if let Some(user) = owner {
-                            state.leases.owners.note(LeaseId(id), &user);
-                        }
-                        if let Some(grantee) = grantee {
-                            state.leases.grantees.set(LeaseId(id), grantee);
-                        }
-                    }
-                }
-                Decoded::Owners(list) => {
-                    (list.owners.into_iter()).for_each(|owner| state.keys.owners.insert(owner));
-                }
-                Decoded::Records(stretch) => {
-                    if last.is_some_and(|last| last.key() >= stretch.first.key()) {
-                        return Err(Malformed("chunks are out of order"));
-                    }
-                    if !(stretch.leased.iter()).all(|record| state.keys.leased.attach(record)) {
-                        return Err(Malformed("a key names a lease that is missing"));
-                    }
-                    state.keys.totals.merge(stretch.totals);
-                    leaves.extend(stretch.leaves);
-                    last = Some(stretch.last);
-                }
-                Decoded::Changes(_) => return Err(Malformed("it is only a delta")),
-            }
-        }
-        state.keys.tree = Tree::from_leaves(leaves);
-        if state.hash() != hash {
-            return Err(CheckpointError::HashMismatch);
-        }
-        state.count_usage();
-        Ok(state)
+        let mut assembly = Assembly::begin(chunks.next())?;
+        chunks.try_for_each(|chunk| assembly.add(chunk))?;
+        assembly.finish()
     }
 
     fn head(&self) -> Head {
         Head {
-            version: if !self.keys.owners.is_empty() {
-                FORMAT_VERSION
+            version: if self.read_only_switches > 0 {
+                4
+            } else if !self.keys.owners.is_empty() {
+                3
             } else if self.needs_format_3() {
                 2
             } else {
@@ -356,6 +308,7 @@ impl State {
             last_picked_lease: self.leases.last_picked.0,
             grants_from_ms: self.grants_from_ms,
             inherited_ttl_ms: self.inherited_ttl_ms,
+            read_only_switches: self.read_only_switches,
             members: self.members.to_vec(),
             peer_urls: self.peer_urls.clone(),
             certificates: self.certificates.0.to_vec(),
@@ -385,6 +338,7 @@ impl State {
             chosen: head.chosen.map(Into::into).unwrap_or_default(),
             grants_from_ms: head.grants_from_ms,
             inherited_ttl_ms: head.inherited_ttl_ms,
+            read_only_switches: head.read_only_switches,
             members: Arc::new(head.members),
             peer_urls: head.peer_urls,
             certificates: crate::Certificates(Arc::new(head.certificates)),

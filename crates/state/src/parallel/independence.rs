@@ -62,6 +62,7 @@ impl State {
         let (all_bytes, all_puts) = (queue.bytes() + bytes, (queue.len() + puts.len()) as u64);
         !reads_queued_key
             && self.alarms.is_empty()
+            && !self.is_read_only()
             && self.grants_held().is_zero()
             && !self.leases.grantees.has_charges()
             && fits_quota(bytes)

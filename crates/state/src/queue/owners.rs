@@ -172,7 +172,8 @@ impl State {
         self.keys.owners.of(key)?.call
     }
 
-    pub(super) fn is_unclaimed(&self, key: &Record) -> bool {
+    /// Whether `key` is that of a Lock or Campaign call which cannot have been told that it won.
+    pub fn is_unclaimed(&self, key: &Record) -> bool {
         self.keys
             .owners
             .of(key)

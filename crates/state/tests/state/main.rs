@@ -10,6 +10,7 @@ mod list_cache;
 mod model;
 mod paging;
 mod random_log;
+mod read_only;
 mod rebuilding;
 mod sharing;
 mod store;

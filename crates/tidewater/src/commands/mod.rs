@@ -22,6 +22,7 @@ pub mod member;
 mod moment;
 mod nodes;
 mod position;
+pub mod read_only;
 pub mod register;
 pub mod render;
 pub mod resolver;

@@ -95,6 +95,7 @@ struct Node {
     oldest_revision: Option<i64>,
     history_seconds: Option<u64>,
     grants_held_seconds: Option<u64>,
+    read_only: bool,
     /// The cluster that this node's was restored from.
     predecessor: Option<String>,
     problems: Vec<String>,
@@ -400,6 +401,7 @@ impl Node {
                 .map(|node| node.oldest_revision_age_seconds.unsigned_abs())
                 .filter(|&seconds| seconds > 0),
             grants_held_seconds: extra.map(|node| node.grants_held_seconds),
+            read_only: extra.is_some_and(|node| node.read_only),
             predecessor: (extra.filter(|node| node.predecessor != 0))
                 .map(|node| ClusterId(node.predecessor).to_string()),
             problems,
@@ -420,6 +422,9 @@ impl Node {
             history += &format!(" ({age} ago)");
         }
         let mut remarks = self.problems.clone();
+        if self.read_only {
+            remarks.push("read-only: refuses writes, and ends no lease".into());
+        }
         if let Some(seconds @ 1..) = self.grants_held_seconds {
             remarks.push(format!(
                 "restored: grants no lease or lock for {seconds} s more"

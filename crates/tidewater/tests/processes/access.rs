@@ -98,6 +98,8 @@ fn table() -> Vec<Row> {
         (LimitList, "", Root, json!({}), None),
         (LimitRemove, "", Root, json!({"limits": [{"user": "owner", "resource": "BYTES"}]}), None),
         (ReadLog, "", Root, json!({}), None),
+        (ReadOnlySet, "", Root, json!({}), None),
+        (ReadOnlyGet, "", Root, json!({}), None),
         (FindTime, "", Stranger, json!({}), None),
         (DateRevisions, "", Stranger, json!({}), None),
         (HealthCheck, "", Anonymous, json!({}), None),

@@ -26,8 +26,8 @@ pub struct Circumstances<'a> {
 /// The withdrawals to propose now.
 pub fn due(store: &Store, orphans: &mut Orphans, node: &Circumstances, now: Duration) -> Vec<Op> {
     let (own, health, topology) = (node.own_run, node.health, node.topology);
-    // In an outage, clients cannot repeat their calls. The grace starts after it.
-    if !health.serving {
+    // In an outage, clients cannot repeat their calls. The grace starts after it, as it does after read-only mode.
+    if !health.serving || store.state().is_read_only() {
         *orphans = Orphans::default();
         return Vec::new();
     }

@@ -53,6 +53,9 @@ impl OwnCommands {
                     .due(digest, names_its_host, store.member, &members);
             due.ops.extend(note);
         }
+        if store.state().is_read_only() {
+            return Ok(due);
+        }
         due.ops.extend(store.due_withdrawals());
         if role == Role::Leader {
             due.compaction = compaction_due(store, config.retention)?;

@@ -29,7 +29,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | RoleAdd | RoleDelete | RoleGrantPermission | RoleRevokePermission
         | MemberAdd | MemberRemove | MemberUpdate | MemberPromote
         | MoveLeader | Compact | Kick | Alarm
-        | LimitSet | LimitRemove => Some(Kind::Admin),
+        | LimitSet | LimitRemove | ReadOnlySet => Some(Kind::Admin),
         Range | RangeStream | Put | DeleteRange | Txn | Watch
         | LeaseGrant | LeaseKeepAlive | LeaseTimeToLive | LeaseLeases
         | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign | Turn | Assign
@@ -37,7 +37,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | AuthStatus | UserGet | UserList | RoleGet | RoleList
         | Clients | LeaseHolders | Sessions | Locks
         | HealthCheck | HealthWatch
-        | Space | FindTime | DateRevisions | LimitList => None,
+        | Space | FindTime | DateRevisions | LimitList | ReadOnlyGet => None,
     }
 }
 
@@ -144,6 +144,10 @@ fn describe_cluster(method: Method, request: Bytes, line: &mut Line) -> Result<(
             member(line, alarm.member_id)
                 .text("op", alarm.action().as_str_name())
                 .text("alarm", alarm.alarm().as_str_name())
+        }
+        Method::ReadOnlySet => {
+            let set = operatorpb::ReadOnlySetRequest::decode(request)?;
+            line.text("mode", if set.read_only { "on" } else { "off" })
         }
         Method::LimitSet | Method::LimitRemove => {
             let limits = operatorpb::LimitChangeRequest::decode(request)?.limits;
