@@ -1,4 +1,4 @@
-//! Why no data folder was made.
+//! Why no data folder or snapshot was made.
 
 use std::io;
 
@@ -20,6 +20,10 @@ pub enum Error {
     /// Going on could reuse a revision or a token.
     #[error("{0}")]
     Unsafe(String),
+    #[error("etcd could not hold this store: {0}")]
+    Unfit(String),
+    #[error(transparent)]
+    Cluster(#[from] tidewater_client::Error),
     #[error("interrupted")]
     Cancelled,
 }

@@ -1,15 +1,6 @@
 //! From `etcdctl snapshot save` to a data folder.
 //!
-//! | Bucket | Key | Value |
-//! |---|---|---|
-//! | `key` | revision, `_`, position within it, and `t` for a deletion | `mvccpb.KeyValue` |
-//! | `meta` | `scheduledCompactRev`, `finishedCompactRev` | a revision |
-//! | `lease` | id | id and TTL |
-//! | `auth` | `authEnabled`, `authRevision` | a byte, a number |
-//! | `authUsers`, `authRoles` | name | `authpb.User`, `authpb.Role` |
-//!
-//! Numbers are big-endian. Replaying `key` in order rebuilds the keys, and from the compaction
-//! point on it is also the history. Members and alarms belong to the old cluster, and stay there.
+//! It reads etcd's [buckets](crate::buckets). Members and alarms belong to the old cluster, and stay there.
 //!
 //! etcd may have gone on after the snapshot, if only by ending leases. So the revision then skips
 //! ahead of anything that a client can have seen, and a watch or a read that names a skipped
@@ -31,6 +22,7 @@ use tidewater_wire::{LeaseId, Revision, authpb};
 use crate::{
     Error, Founded, METHOD,
     bolt::{Database, Entry},
+    buckets::{self, Lease},
     derive_number, epoch,
     error::damaged,
     progress::{Meter, Progress, Stage},
@@ -42,14 +34,6 @@ use crate::{
 
 /// Most of a year of etcd's writes at 50,000 a second.
 const LEAST_SKIP: i64 = 1_000_000_000_000;
-
-#[derive(Message)]
-struct Lease {
-    #[prost(int64, tag = "1")]
-    id: i64,
-    #[prost(int64, tag = "2")]
-    ttl: i64,
-}
 
 /// What the operator decides. It must be the same on every member.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,8 +75,13 @@ pub fn import(
     let founding = Founding::begin(config, lineage)?;
     let mut builder = source.checking_meanwhile(|| read(&source, &founding, progress))?;
     let after = builder.revision();
+    // An export's revision may be close to the clock's. If no client wrote, etcd went on only by ending leases.
+    let unseen = match options.keep_sessions && after.0 > LEAST_SKIP {
+        true => builder.lease_count() as i64,
+        false => LEAST_SKIP,
+    };
     let inheritance = Inheritance {
-        reached: Revision(after.0 + LEAST_SKIP),
+        reached: Revision(after.0 + unseen),
         longest_ttl_seconds: builder.longest_ttl(),
         ..Inheritance::default()
     };
@@ -143,15 +132,23 @@ fn read(source: &Source, founding: &Founding, progress: Progress) -> Result<Buil
 
     let mut builder = Builder::default();
     // etcd refuses reads below a compaction as soon as it is scheduled.
-    let scheduled = number(setting(&database, "meta", "scheduledCompactRev")?)?;
-    let finished = number(setting(&database, "meta", "finishedCompactRev")?)?;
+    let scheduled = number(setting(
+        &database,
+        buckets::META,
+        buckets::SCHEDULED_COMPACTION,
+    )?)?;
+    let finished = number(setting(
+        &database,
+        buckets::META,
+        buckets::FINISHED_COMPACTION,
+    )?)?;
     let compacted = Revision(scheduled.max(finished));
     let meter = Meter::new(progress, Stage::Reading, source.len);
-    let keys = database.bucket("key")?.ok_or(Error::WrongKind(
+    let keys = database.bucket(buckets::KEYS)?.ok_or(Error::WrongKind(
         "this is a bbolt database, but not one of etcd's",
     ))?;
     replay_keys(keys, compacted, &mut builder, founding, meter)?;
-    let leases = messages::<Lease>(&database, "lease")?.into_iter();
+    let leases = messages::<Lease>(&database, buckets::LEASES)?.into_iter();
     builder.set_leases(leases.map(|lease| (LeaseId(lease.id), lease.ttl)));
     builder.note_possible_locks();
     copy_auth(&database, &mut builder)?;
@@ -159,10 +156,11 @@ fn read(source: &Source, founding: &Founding, progress: Progress) -> Result<Buil
 }
 
 fn copy_auth(database: &Database, builder: &mut Builder) -> Result<(), Error> {
-    let enabled = setting(database, "auth", "authEnabled")?.is_some_and(|byte| byte == [1][..]);
-    let revision = number(setting(database, "auth", "authRevision")?)?;
-    let users: Vec<authpb::User> = messages(database, "authUsers")?;
-    let roles: Vec<authpb::Role> = messages(database, "authRoles")?;
+    let enabled = setting(database, buckets::AUTH, buckets::AUTH_ENABLED)?
+        .is_some_and(|byte| byte == [1][..]);
+    let revision = number(setting(database, buckets::AUTH, buckets::AUTH_REVISION)?)?;
+    let users: Vec<authpb::User> = messages(database, buckets::USERS)?;
+    let roles: Vec<authpb::Role> = messages(database, buckets::ROLES)?;
     builder.set_auth(enabled, revision.cast_unsigned(), users, roles);
     Ok(())
 }

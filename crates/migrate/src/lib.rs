@@ -1,14 +1,18 @@
-//! Making a data folder from a file: an etcd snapshot ([`import`]) or a backup ([`restore`]).
+//! Making a data folder from a file: an etcd snapshot ([`import`]) or a backup ([`restore`]). And the way
+//! back: an etcd snapshot from a cluster ([`export_cluster`]) or a backup ([`export_backup`]).
 //!
-//! Each member of the new cluster runs this by itself, on the same file. They must end up with
+//! Each member of the new cluster makes its folder by itself, on the same file. They must end up with
 //! the same state without talking, so nothing here draws a random number, and only a lone member
 //! uses its own clock. Whatever shapes the state also goes into the cluster's id, so members that
 //! were given different files or options refuse each other instead of diverging.
 
 mod bolt;
+mod buckets;
 mod epoch;
 mod error;
+mod export;
 mod import;
+mod new_file;
 mod progress;
 mod replay;
 mod restore;
@@ -23,7 +27,9 @@ use tidewater_state::{Builder, State};
 use tidewater_wire::{ClusterId, Revision};
 
 pub use error::Error;
+pub use export::{ExportOptions, Exported, Target, export_backup, export_cluster};
 pub use import::{ImportOptions, import};
+pub use new_file::NewFile;
 use progress::Meter;
 pub use progress::{Progress, Stage};
 pub use restore::{RestoreOptions, Verified, restore, restore_contents, verify, verify_contents};

@@ -8,6 +8,8 @@ use crate::Error;
 pub enum Stage {
     Checking,
     Reading,
+    /// It counts revisions, not bytes.
+    History,
     Writing,
 }
 

@@ -38,7 +38,7 @@ const QUEUED: usize = 4;
 enum Step {
     Change(Record),
     /// `etcdutl snapshot restore --bump-revision` files an empty value under the new revision, and
-    /// no compaction removes it.
+    /// no compaction removes it. An export files the deletion of no key.
     Bump(Revision),
 }
 
@@ -140,7 +140,7 @@ fn step(entry: Entry) -> Result<Step, Error> {
         _ => return Err(damaged("a change is not filed under a revision")),
     };
     let revision = Revision(number(Some(entry.key))?);
-    if entry.value.is_empty() && !is_deletion {
+    if entry.value.is_empty() {
         return Ok(Step::Bump(revision));
     }
     let kv = KeyValue::decode(entry.value)?;

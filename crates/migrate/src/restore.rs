@@ -156,7 +156,11 @@ fn restore_with(
 
 /// Fails if the backup's date suggests that the clock's count at `epoch` is below revisions that were
 /// used. One node's clock gave that date, so it never adds to the jump.
-fn check_date(epoch: Duration, state: &State, header: BackupHeader) -> Result<(), Error> {
+pub(crate) fn check_date(
+    epoch: Duration,
+    state: &State,
+    header: BackupHeader,
+) -> Result<(), Error> {
     let taken_at = since_1970(header.taken_at);
     if epoch < taken_at {
         return Err(Error::Unsafe(format!(

@@ -2,14 +2,14 @@
 
 use std::{
     fs::File,
-    io::Read,
+    io::{self, Read},
     os::unix::fs::FileExt,
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
 };
 
-use aws_lc_rs::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
+use aws_lc_rs::digest::{Context, Digest, SHA256, SHA256_OUTPUT_LEN};
 use tidewater_node::{BACKUP_MAGIC, BackupHeader};
 
 use crate::{
@@ -117,7 +117,7 @@ impl Source {
 
     /// The file from its start.
     pub fn reader<'a>(&'a self, stage: Stage, progress: Progress<'a>) -> Result<impl Read, Error> {
-        std::io::Seek::rewind(&mut &self.file)?;
+        io::Seek::rewind(&mut &self.file)?;
         Ok(Metered(&self.file, Meter::new(progress, stage, self.len)))
     }
 
@@ -140,16 +140,20 @@ impl Source {
     }
 
     fn check(&self, progress: Progress) -> Result<(), Error> {
-        let mut body = self.reader(Stage::Checking, progress)?.take(self.len);
-        let (mut context, mut buffer) = (Context::new(&SHA256), vec![0; READ_BYTES]);
-        while let read @ 1.. = body.read(&mut buffer)? {
-            context.update(&buffer[..read]);
-        }
-        if context.finish().as_ref() != self.checksum {
+        let body = self.reader(Stage::Checking, progress)?.take(self.len);
+        if checksum_of(body)?.as_ref() != self.checksum {
             return Err(damaged(WRONG_CHECKSUM));
         }
         Ok(())
     }
+}
+
+pub(crate) fn checksum_of(mut body: impl Read) -> io::Result<Digest> {
+    let (mut context, mut buffer) = (Context::new(&SHA256), vec![0; READ_BYTES]);
+    while let read @ 1.. = body.read(&mut buffer)? {
+        context.update(&buffer[..read]);
+    }
+    Ok(context.finish())
 }
 
 impl Kind {

@@ -202,24 +202,50 @@ impl Iterator for Backup {
 
 /// Reads a whole backup, and checks both the file's checksum and the state's own hash.
 pub fn read_backup(input: impl Read) -> Result<BackupContents, BackupError> {
-    let mut reader = Reader::new(input);
-    let header = reader.header()?;
-    let mut chunks = Vec::new();
-    while let len @ 1.. = u32::from_le_bytes(reader.array()?) {
-        chunks.push(Chunk::decode(&reader.bytes(len as usize)?)?);
-    }
-    reader.bytes(reader.tally.padding())?;
-    let checksum = reader.tally.hash.clone().finish();
-    if reader.array::<SHA256_OUTPUT_LEN>()? != checksum.as_ref() {
-        return Err(damaged("its contents do not match its checksum"));
-    }
-    if reader.input.read(&mut [0]).map_err(BackupError::Io)? > 0 {
-        return Err(damaged("it goes on after its checksum"));
-    }
+    let mut backup = BackupChunks::open(input)?;
+    let chunks: Vec<_> = backup.by_ref().collect::<Result<_, _>>()?;
     Ok(BackupContents {
-        header,
+        header: backup.header,
         state: State::from_chunks(chunks)?,
     })
+}
+
+/// A backup's chunks, read as they are asked for. The file's checksum is checked after the last.
+pub struct BackupChunks<R> {
+    pub header: BackupHeader,
+    reader: Reader<R>,
+}
+
+impl<R: Read> BackupChunks<R> {
+    pub fn open(input: R) -> Result<Self, BackupError> {
+        let mut reader = Reader::new(input);
+        let header = reader.header()?;
+        Ok(Self { header, reader })
+    }
+
+    fn try_next(&mut self) -> Result<Option<Chunk>, BackupError> {
+        let reader = &mut self.reader;
+        if let len @ 1.. = u32::from_le_bytes(reader.array()?) {
+            return Ok(Some(Chunk::decode(&reader.bytes(len as usize)?)?));
+        }
+        reader.bytes(reader.tally.padding())?;
+        let checksum = reader.tally.hash.clone().finish();
+        if reader.array::<SHA256_OUTPUT_LEN>()? != checksum.as_ref() {
+            return Err(damaged("its contents do not match its checksum"));
+        }
+        if reader.input.read(&mut [0]).map_err(BackupError::Io)? > 0 {
+            return Err(damaged("it goes on after its checksum"));
+        }
+        Ok(None)
+    }
+}
+
+impl<R: Read> Iterator for BackupChunks<R> {
+    type Item = Result<Chunk, BackupError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.try_next().transpose()
+    }
 }
 
 impl BackupHeader {

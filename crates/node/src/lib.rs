@@ -20,7 +20,9 @@ mod status;
 mod wall_clocks;
 
 pub use apply_pool::ApplyPool;
-pub use backup::{BACKUP_MAGIC, Backup, BackupContents, BackupError, BackupHeader, read_backup};
+pub use backup::{
+    BACKUP_MAGIC, Backup, BackupChunks, BackupContents, BackupError, BackupHeader, read_backup,
+};
 pub use config::{NodeConfig, PeerCheck, PeerTls, Retention};
 pub use error::{Fatal, StartError};
 pub use founding::Founding;

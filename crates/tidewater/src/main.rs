@@ -28,7 +28,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    Admin, access, assign, backup, completions, dev, discover, drain, fleet, found,
+    Admin, access, assign, backup, completions, dev, discover, drain, export, fleet, found,
     history, keys, kick, limit, lock, locks, member, read_only, register, render, resolver, revoke,
     rotate_secret, status, takeover, top, vouch, watch,
 };
@@ -92,6 +92,8 @@ enum Command {
     Restore(found::RestoreArgs),
     /// Make a member's data folder from an etcd snapshot
     Import(found::ImportArgs),
+    /// Write a snapshot that etcd can restore
+    Export(export::ExportArgs),
     /// Stop or resume writes on the whole cluster, while sessions stay alive
     ReadOnly(Admin<read_only::ReadOnly>),
     /// Add, remove and list members, or move the leadership
@@ -155,6 +157,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(found::restore(args)),
         Command::Import(args) => block_on(found::import(args)),
+        Command::Export(args) => block_on(export::run(args)),
         Command::ReadOnly(args) => block_on(read_only::run(args)),
         Command::Member(args) => block_on(member::run(args)),
         Command::Vouch(args) => vouch::run(args),

@@ -20,6 +20,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(2);
 pub struct ProgressBar {
     bar: indicatif::ProgressBar,
     logged: Cell<Option<Instant>>,
+    amount: fn(u64) -> String,
 }
 
 impl ProgressBar {
@@ -27,12 +28,14 @@ impl ProgressBar {
         Self::new(label, None, "{msg:9} {bytes} at {bytes_per_sec}")
     }
 
-    fn bounded(label: &'static str, total: u64) -> Self {
-        Self::new(
-            label,
-            Some(total),
-            "{msg:9} {wide_bar} {bytes}/{total_bytes}, {eta} left",
-        )
+    fn bounded(stage: Stage, total: u64) -> Self {
+        let bar = |template| Self::new(label(stage), Some(total), template);
+        if stage != Stage::History {
+            return bar("{msg:9} {wide_bar} {bytes}/{total_bytes}, {eta} left");
+        }
+        let mut bar = bar("{msg:9} {wide_bar} {pos}/{len} revisions, {eta} left");
+        bar.amount = |count| format!("{count} revisions");
+        bar
     }
 
     fn new(label: &'static str, total: Option<u64>, template: &str) -> Self {
@@ -43,6 +46,7 @@ impl ProgressBar {
                 .with_style(style)
                 .with_message(label),
             logged: Cell::new(None),
+            amount: |bytes| size(bytes).to_string(),
         }
     }
 
@@ -57,11 +61,11 @@ impl ProgressBar {
             let of = self
                 .bar
                 .length()
-                .map(|total| format!(" of {}", size(total)));
+                .map(|total| format!(" of {}", (self.amount)(total)));
             eprintln!(
                 "{}: {}{}",
                 self.bar.message(),
-                size(done),
+                (self.amount)(done),
                 of.unwrap_or_default()
             );
         }
@@ -90,8 +94,7 @@ pub async fn run<T: Send + 'static>(
         job(&|stage, done, total| {
             let mut shown = shown.borrow_mut();
             shown.take_if(|(known, _)| *known != stage);
-            let (_, bar) =
-                shown.get_or_insert_with(|| (stage, ProgressBar::bounded(label(stage), total)));
+            let (_, bar) = shown.get_or_insert_with(|| (stage, ProgressBar::bounded(stage, total)));
             bar.set(done);
             !cancelled.load(Relaxed)
         })
@@ -108,6 +111,7 @@ fn label(stage: Stage) -> &'static str {
     match stage {
         Stage::Checking => "checking",
         Stage::Reading => "reading",
+        Stage::History => "history",
         Stage::Writing => "writing",
     }
 }

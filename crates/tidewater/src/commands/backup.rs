@@ -11,9 +11,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tempfile::NamedTempFile;
 use tidewater_client::wire::{Method, pb};
-use tidewater_migrate::{Contents, StreamCheck, Verified};
+use tidewater_migrate::{Contents, NewFile, StreamCheck, Verified};
 use tidewater_node::{Backup, BackupHeader, NodeConfig};
 use tokio::time::timeout;
 
@@ -138,40 +137,19 @@ impl BackupArgs {
     }
 
     async fn save(&self, path: &Path) -> anyhow::Result<(u64, Option<BackupHeader>)> {
-        ensure!(!path.is_dir(), "it is a folder");
-        ensure!(path.is_file() || !path.exists(), "it is not a file");
-        ensure!(
-            self.overwrite || !path.exists(),
-            "it exists; add --overwrite to replace it"
-        );
-        // Replacing a link would leave the old backup in the file that it names.
-        let path = &match path.exists() {
-            true => path.canonicalize()?,
-            false => path.to_owned(),
-        };
-        let folder = std::path::absolute(path)?.with_file_name("");
         let mut part = Part {
-            file: tempfile::Builder::new()
-                .suffix(".part")
-                .tempfile_in(&folder)?,
+            file: NewFile::create(path, self.overwrite)?,
             bytes: 0,
             bar: ProgressBar::unbounded("saving"),
         };
         self.read(&mut |piece| part.append(piece)).await?;
         let Part { file, bytes, bar } = part;
         drop(bar);
-        file.as_file().sync_all()?;
-        let written = file.path().to_owned();
+        let written = file.part.path().to_owned();
         let header =
             progress::run(move |progress| tidewater_migrate::check_download(&written, progress))
                 .await?;
-        let placed = if self.overwrite {
-            file.persist(path)
-        } else {
-            file.persist_noclobber(path)
-        };
-        placed.map_err(|failure| failure.error)?;
-        File::open(folder)?.sync_all()?;
+        file.place()?;
         Ok((bytes, header))
     }
 
@@ -212,17 +190,17 @@ impl BackupArgs {
 
 /// A backup on its way to disk. Dropping it deletes it.
 struct Part {
-    file: NamedTempFile,
+    file: NewFile,
     bytes: u64,
     bar: ProgressBar,
 }
 
 impl Part {
     fn append(&mut self, piece: &[u8]) -> io::Result<()> {
-        self.file.write_all(piece)?;
+        self.file.part.write_all(piece)?;
         self.bytes += piece.len() as u64;
         if self.bytes % SYNC_BYTES < piece.len() as u64 {
-            self.file.as_file().sync_data()?;
+            self.file.part.as_file().sync_data()?;
         }
         self.bar.set(self.bytes);
         Ok(())

@@ -10,6 +10,7 @@ mod daemon;
 pub mod dev;
 pub mod discover;
 pub mod drain;
+pub mod export;
 pub mod fleet;
 pub mod found;
 pub mod history;

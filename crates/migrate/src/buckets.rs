@@ -1,0 +1,45 @@
+//! What etcd keeps in its bbolt file, from 3.4 to 3.7.
+//!
+//! | Bucket | Key | Value |
+//! |---|---|---|
+//! | `key` | revision, `_`, position within it, and `t` for a deletion | `mvccpb.KeyValue` |
+//! | `meta` | `scheduledCompactRev`, `finishedCompactRev` | a revision |
+//! | `lease` | id | id and TTL |
+//! | `auth` | `authEnabled`, `authRevision` | a byte, a number |
+//! | `authUsers`, `authRoles` | name | `authpb.User`, `authpb.Role` |
+//!
+//! Numbers are big-endian. Replaying `key` in order rebuilds the keys, and from the compaction
+//! point on it is also the history.
+
+use prost::Message;
+use tidewater_wire::Revision;
+
+pub(crate) const KEYS: &str = "key";
+pub(crate) const META: &str = "meta";
+pub(crate) const LEASES: &str = "lease";
+pub(crate) const AUTH: &str = "auth";
+pub(crate) const USERS: &str = "authUsers";
+pub(crate) const ROLES: &str = "authRoles";
+/// They belong to one cluster, and never move.
+pub(crate) const LOCAL: [&str; 4] = ["alarm", "cluster", "members", "members_removed"];
+
+pub(crate) const SCHEDULED_COMPACTION: &str = "scheduledCompactRev";
+pub(crate) const FINISHED_COMPACTION: &str = "finishedCompactRev";
+pub(crate) const AUTH_ENABLED: &str = "authEnabled";
+pub(crate) const AUTH_REVISION: &str = "authRevision";
+
+#[derive(Message)]
+pub(crate) struct Lease {
+    #[prost(int64, tag = "1")]
+    pub id: i64,
+    #[prost(int64, tag = "2")]
+    pub ttl: i64,
+}
+
+/// The key of a deletion. That of a put lacks the last byte.
+pub(crate) fn deletion_key(revision: Revision, position: u64) -> [u8; 18] {
+    let mut key = *b"revision_positiont";
+    key[..8].copy_from_slice(&revision.0.to_be_bytes());
+    key[9..17].copy_from_slice(&position.to_be_bytes());
+    key
+}
