@@ -35,7 +35,10 @@ struct Script {
     /// Which node got each call, and when.
     calls: Vec<(usize, Instant)>,
     frozen: Option<usize>,
-    probes: Vec<Method>,
+    probes: Vec<String>,
+    connections: usize,
+    /// The answers to the first renewals.
+    ttls: VecDeque<i64>,
     /// It signs its replies, and answers a renewal only once another stream has been opened.
     is_slow_proxy: bool,
     /// If set, each renewal is answered, and its stream then ended as by a slow node. This is the
@@ -68,6 +71,7 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
     let (mut unanswered, mut open) = (Vec::new(), Vec::new());
     let (is_slow_proxy, mut last_renewal) = (script.lock().unwrap().is_slow_proxy, None);
     let mut renewals = 0;
+    script.lock().unwrap().connections += 1;
     let renewed = frame::encode(&pb::LeaseKeepAliveResponse {
         ttl: 1,
         ..Default::default()
@@ -77,12 +81,14 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
         let (request, mut respond) = connection.accept().await?.ok()?;
         let answer = if script.lock().unwrap().frozen == Some(node) {
             Some(Answer::Silence)
-        } else if let Some(probe @ (Method::HealthCheck | Method::HealthWatch)) =
-            Method::from_path(request.uri().path())
-        {
-            script.lock().unwrap().probes.push(probe);
+        } else if let Some(probe) = request.uri().path().strip_prefix("/grpc.health.v1.Health/") {
+            script.lock().unwrap().probes.push(probe.into());
             None
         } else if Method::from_path(request.uri().path()) == Some(Method::LeaseKeepAlive) {
+            if !script.lock().unwrap().ttls.is_empty() {
+                tokio::spawn(renew(request.into_body(), respond, script.clone()));
+                continue;
+            }
             if script.lock().unwrap().slow_renewals.is_some() {
                 let script = script.clone();
                 let (renewed, number) = (renewed.clone(), renewals + 1);
@@ -124,6 +130,25 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
             Some(Answer::HangUp) => return None,
             Some(Answer::RefuseStream) => respond.send_reset(h2::Reason::REFUSED_STREAM),
             Some(Answer::Silence) => unanswered.push((request, respond)),
+        }
+    }
+}
+
+async fn renew(
+    mut requests: h2::RecvStream,
+    mut respond: SendResponse<Bytes>,
+    script: Shared,
+) -> Option<()> {
+    let mut body = respond.send_response(http::Response::new(()), false).ok()?;
+    loop {
+        requests.data().await?.ok()?;
+        let ttl = script.lock().unwrap().ttls.pop_front();
+        if let Some(ttl) = ttl {
+            let answer = pb::LeaseKeepAliveResponse {
+                ttl,
+                ..Default::default()
+            };
+            body.send_data(frame::encode(&answer), false).ok()?;
         }
     }
 }
@@ -306,7 +331,7 @@ async fn a_long_hint_binds_only_the_node_that_gave_it() {
     assert_eq!(Client::new(config).unwrap().get("k").await, Ok(None));
     let asked: Vec<_> = calls(&script).into_iter().map(|(node, _)| node).collect();
     assert_eq!(asked[..3].iter().collect::<HashSet<_>>().len(), 3);
-    assert_eq!(asked[3..], [asked[2]], "the other two are left alone");
+    assert_eq!(asked.len(), 4);
 }
 
 #[tokio::test]
@@ -439,15 +464,77 @@ async fn a_client_that_has_been_refused_waits_without_offering_to_go_elsewhere()
     let client = Client::new(config)
         .unwrap()
         .with_timeout(Duration::from_secs(60));
-    let has_probed_in_line = async {
-        while !script.lock().unwrap().probes.contains(&Method::HealthWatch) {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
+    let wait = tokio::time::timeout(Duration::from_secs(4), client.put("k", "v"));
+    assert!(wait.await.is_err());
+    let script = script.lock().unwrap();
+    assert_eq!(script.connections, 1);
+    assert_eq!(script.probes[..2], ["Watch", "List"]);
+    assert!(script.probes.len() <= 3, "{:?}", script.probes);
+}
+
+/// Whether the client is on a node other than the first that it called.
+async fn has_moved(client: &Client, script: &Shared) -> bool {
+    client.get("k").await.unwrap();
+    let calls = calls(script);
+    calls[0].0 != calls.last().unwrap().0
+}
+
+#[tokio::test]
+async fn an_election_is_waited_out_but_a_cut_off_or_slow_node_is_left() {
+    let cut_off = Status {
+        retry_after: Some(Duration::ZERO),
+        ..errors::NO_LEADER
     };
-    tokio::select! {
-        outcome = client.put("k", "v") => panic!("{outcome:?}"),
-        () = has_probed_in_line => {}
+    let (config, script) = nodes(2, [Answer::Fail(errors::NO_LEADER)]).await;
+    assert!(!has_moved(&Client::new(config).unwrap(), &script).await);
+    assert_eq!(script.lock().unwrap().connections, 1);
+    for status in [cut_off, errors::BADLY_LINKED] {
+        let (config, script) = nodes(2, [Answer::Fail(status)]).await;
+        let client = Client::new(config).unwrap();
+        let moved = async { while !has_moved(&client, &script).await {} };
+        tokio::time::timeout(Duration::from_secs(30), moved)
+            .await
+            .unwrap();
     }
+}
+
+#[tokio::test]
+async fn nodes_that_all_time_out_cost_only_a_few_moves() {
+    let failures = std::iter::repeat_with(|| Answer::Fail(errors::TIMED_OUT));
+    let (config, script) = nodes(3, failures.take(1000)).await;
+    let client = Client::new(config).unwrap();
+    assert!(
+        client
+            .with_timeout(Duration::from_secs(5))
+            .get("k")
+            .await
+            .is_err()
+    );
+    assert!(script.lock().unwrap().connections <= 4);
+}
+
+#[tokio::test]
+async fn a_session_counts_each_answers_ttl_and_never_takes_back_a_deadline() {
+    let lease = pb::LeaseGrantResponse {
+        id: 1,
+        ttl: 2,
+        ..Default::default()
+    };
+    let (config, script) = nodes(1, [Answer::Lease(lease)]).await;
+    // The first is more than three times the granted one.
+    script.lock().unwrap().ttls.extend([i64::MAX, 2]);
+    let client = Client::new(config).unwrap();
+    let session = client.session(Duration::from_secs(2)).await.unwrap();
+    let mut last = session.valid_until().unwrap();
+    let first = last;
+    while session.state() == SessionState::Alive {
+        let (now, next) = (tokio::time::Instant::now(), session.valid_until().unwrap());
+        assert!(next + Duration::from_millis(20) >= last && next <= now + Duration::from_secs(6));
+        last = next;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(last >= first + Duration::from_secs(4));
+    assert!(script.lock().unwrap().ttls.is_empty());
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@
 //! tries again gets further, however short its patience. A quick resolver is in effect asked each
 //! time, and a changed address is seen at once.
 //!
-//! A client also [recalls](resolve_or_recall) the address that it was on while its name server is down.
+//! A client also [recalls](recall) a name's last addresses while its name server is down.
 
 use std::{
     collections::BTreeMap,
@@ -47,10 +47,10 @@ pub async fn resolve(host: &str) -> io::Result<Vec<SocketAddr>> {
     resolve_with(host, ask_the_system).await
 }
 
-/// As [`resolve`], but if the name server fails or is silent, gives the address that the caller
-/// `was_on`, if that is among the name's last. The others may have passed to another cluster long ago.
-pub async fn resolve_or_recall(host: &str, was_on: Option<IpAddr>) -> io::Result<Vec<SocketAddr>> {
-    recall_with(host, was_on, ask_the_system).await
+/// As [`resolve`], but if the name server fails or is silent and the caller `may_recall`, gives the
+/// name's last addresses, and says so.
+pub async fn recall(host: &str, may_recall: bool) -> io::Result<(Vec<SocketAddr>, bool)> {
+    recall_with(host, may_recall, ask_the_system).await
 }
 
 type LookUp = fn(&str) -> io::Result<Vec<SocketAddr>>;
@@ -61,23 +61,18 @@ fn ask_the_system(host: &str) -> io::Result<Vec<SocketAddr>> {
 
 async fn recall_with(
     host: &str,
-    was_on: Option<IpAddr>,
+    may_recall: bool,
     look_up: LookUp,
-) -> io::Result<Vec<SocketAddr>> {
-    let mut fresh = pin!(resolve_with(host, look_up));
+) -> io::Result<(Vec<SocketAddr>, bool)> {
+    let mut fresh = pin!(async { Ok((resolve_with(host, look_up).await?, false)) });
     if host.parse::<IpAddr>().is_ok() {
         return fresh.await;
     }
     (NAMES.lock().entry(host.to_owned()).or_default()).may_be_recalled = true;
     let outcome = timeout(RECALL_AFTER, &mut fresh).await;
     let last = NAMES.lock().get(host).and_then(|name| name.last.clone());
-    match (
-        outcome,
-        last.into_iter()
-            .flatten()
-            .find(|it| Some(it.ip()) == was_on),
-    ) {
-        (Ok(Err(_)) | Err(_), Some(last)) => Ok(vec![last]),
+    match (outcome, last.filter(|_| may_recall)) {
+        (Ok(Err(_)) | Err(_), Some(last)) => Ok((last, true)),
         (Ok(outcome), _) => outcome,
         (Err(_), None) => fresh.await,
     }
@@ -167,7 +162,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_the_address_in_use_outlasts_its_name_server() {
+    async fn the_last_addresses_outlast_their_name_server_and_are_marked() {
         const HOST: &str = "kept.test";
         static SILENCE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
         let ask = async |look_up: LookUp| {
@@ -179,14 +174,14 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
             NAMES.lock().entry(HOST.into()).or_default().answer = None;
-            recall_with(HOST, Some([127, 0, 0, 1].into()), look_up)
-                .await
-                .ok()
+            recall_with(HOST, true, look_up).await.ok()
         };
         let down: LookUp = |_| Err(io::Error::other(format!("lookup: {}", NO_NAME_SERVER[0])));
         assert_eq!(ask(down).await, None);
         let both = ask(|_| Ok([1, 2].map(|last| ([127, 0, 0, last], 0).into()).into())).await;
-        let found = Some(both.unwrap()[..1].to_vec());
+        let (addresses, are_recalled) = both.unwrap();
+        assert!(!are_recalled);
+        let found = Some((addresses, true));
         assert_eq!(ask(down).await, found);
         let slow_denial: LookUp = |_| {
             drop(SILENCE.blocking_lock());

@@ -8,6 +8,7 @@ use crate::{
     routing::{
         connection::ConnectionState,
         login::{Credentials, Login, read_password},
+        nodes::Origin,
     },
     transport::Endpoint,
 };
@@ -60,7 +61,7 @@ impl Client {
     pub fn add_remote_endpoints(&self, endpoints: Vec<Endpoint>) -> Result<()> {
         let dialler = &self.router.dialler;
         check_schemes(&endpoints, &dialler.options)?;
-        dialler.add_remote(endpoints);
+        dialler.add(endpoints, Origin::Remote);
         Ok(())
     }
 }

@@ -41,7 +41,9 @@ impl Client {
         let reply: pb::MemberListResponse = self.read(Method::MemberList, &request).await?;
         let dialler = &self.router.dialler;
         let learned = fallbacks(reply.members, &dialler.given());
-        dialler.learn(reply.header.unwrap_or_default().cluster_id, &learned);
+        dialler
+            .nodes()
+            .learn(reply.header.unwrap_or_default().cluster_id, &learned);
         Ok(learned)
     }
 }

@@ -64,6 +64,11 @@ impl Failure {
     }
 }
 
+/// A refusal without a hint comes from a node that is stopping.
+pub(crate) fn is_going_away(status: &Status) -> bool {
+    status.retry_after.is_none() && (status.is(&errors::REFUSED) || status.is(&errors::SUPERSEDED))
+}
+
 /// How long the node that sent `status` wants to be left alone.
 pub(crate) fn hint_of(status: &Status) -> Option<Duration> {
     status.retry_after.map(|hint| hint.min(LONGEST_HINT))

@@ -1,47 +1,44 @@
 //! A connection in use, and the decision to leave it.
 //!
 //! A node is left when it is dead, not when it is slow: a fleet that reconnects under load only
-//! adds to the load. So a call that is slow, or that its caller gave up on, only has the node asked
-//! whether it is alive. That question outlives the call, whose timeout may be shorter.
+//! adds to the load. So a call that hears nothing, or that its caller gave up on, only has the node
+//! asked whether it is alive. That question outlives the call, whose timeout may be shorter.
 //!
-//! If not a byte comes back, another connection is made beside this one. The client moves only if
-//! that one is answered while this one is still silent, so it never trades a slow node for none.
-//! That dial comes within 0.3 s if the node fails a [knock](tidewater_dial::knock) that another passes.
-//! A node that passes is only busy, and gets longer.
+//! If not a byte comes back, a search for another node begins. So it does on [`Advice`], if the
+//! client's [patience](crate::routing::patience) allows. The client moves only once another node has
+//! answered, so it never trades a slow node for none.
 
 use std::{
     convert::Infallible,
-    sync::{Arc, Mutex, OnceLock},
+    net::SocketAddr,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use tidewater_dial::KNOCK_PATIENCE;
-use tidewater_wire::{Code, Status};
+use tidewater_wire::{Code, Status, errors};
 use tokio::{
     runtime::Handle,
-    sync::watch,
+    sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
     routing::{
         answers::Answers,
-        dial::{Dialler, Peer},
+        dial::{Dialler, Found},
+        patience::{Patience, Traffic},
         probe::probe,
     },
-    transport::Connection,
+    transport::{Connection, Receiver},
 };
 
-/// Once a call has waited this long, the node is asked whether it is alive.
-const PROBE_INTERVAL: Duration = Duration::from_millis(300);
-/// After [`EARLY_PROBE_REST`] without a probe, this is enough. So a node that is usually quick is soon
-/// found silent, and one that is always slow gets few more probes for that.
-const EARLY_PROBE: Duration = Duration::from_millis(100);
-const EARLY_PROBE_REST: Duration = Duration::from_secs(5);
-/// The interval doubles up to this. A fleet that waits for a busy node must not fill its link.
-const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// A node that is silent for this long is left even if no other answers.
-const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+/// A search for a node that is merely better is given up after this long.
+const ADVICE_LASTS: Duration = Duration::from_secs(3);
 
 const SILENT: Status = Status::constant(Code::Unavailable, "the node stopped answering");
 const CLOSED: Status = Status::constant(Code::Unavailable, "the connection was closed");
@@ -58,19 +55,29 @@ impl LinkId {
     }
 }
 
+/// Why a node that is alive should be left.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Advice {
+    /// Any new connection may do better, even to the same address, since that may be a balancer's.
+    Reconnect,
+    /// The node is slow or full. A new connection to it would only wait in its line.
+    GoElsewhere,
+}
+
 pub(crate) struct Link {
     id: LinkId,
     connection: Connection,
     dialler: Arc<Dialler>,
-    peer: Option<Peer>,
-    /// When the last probe was sent.
-    probed: Mutex<Option<Instant>>,
-    /// Whether another connection is being made, because the node is silent.
-    is_suspect: watch::Sender<bool>,
+    address: SocketAddr,
+    round_trip: Duration,
+    must_be_in: Option<u64>,
+    health: watch::Sender<Health>,
+    /// When a probe was last answered.
+    proved_alive: Mutex<Option<Instant>>,
+    is_advised: AtomicBool,
+    withdrawal: Notify,
     /// Why the client has left the node, if it has.
     left: watch::Sender<Option<Status>>,
-    /// No probe starts before this, or while one is out, so that waiting calls share one.
-    next_probe: Mutex<Option<Instant>>,
     /// When the latest renewal to have been answered was sent, by any session.
     renewed: Mutex<Option<Instant>>,
     /// Each repeat of a read that is out holds a clone.
@@ -83,21 +90,32 @@ pub(crate) struct Link {
 /// More repeats than this could fill a thin link, and keep the renewals waiting.
 pub(crate) const MOST_BLIND_REPEATS: usize = 8;
 
-/// Has the node probed unless it is disarmed.
-struct Unanswered<'a>(Option<&'a Arc<Link>>);
+/// Waiting calls share one probe.
+#[derive(Clone, Copy, PartialEq)]
+enum Health {
+    Trusted,
+    Questioned,
+    /// It has not answered, and another connection is being made.
+    Suspect,
+}
+
+/// Has the node questioned unless it is disarmed.
+struct Unanswered<'a>(Option<&'a Arc<Link>>, Instant);
 
 impl Link {
-    /// The `connection` must be the last that the `dialler` made.
-    pub fn new(id: LinkId, connection: Connection, dialler: Arc<Dialler>) -> Arc<Self> {
+    pub fn new(id: LinkId, found: Found, dialler: Arc<Dialler>) -> Arc<Self> {
         Arc::new(Self {
             id,
-            connection,
-            peer: dialler.peer_in_use(),
-            probed: Mutex::default(),
+            connection: found.connection,
             dialler,
-            is_suspect: watch::Sender::new(false),
+            address: found.address,
+            round_trip: found.round_trip,
+            must_be_in: found.must_be_in,
+            health: watch::Sender::new(Health::Trusted),
+            proved_alive: Mutex::default(),
+            is_advised: AtomicBool::new(false),
+            withdrawal: Notify::new(),
             left: watch::Sender::new(None),
-            next_probe: Mutex::new(Some(Instant::now())),
             renewed: Mutex::default(),
             repeats: Arc::default(),
             answers: Mutex::default(),
@@ -129,6 +147,7 @@ impl Link {
     }
 
     pub fn note_answer(&self, sent: Instant) {
+        self.dialler.patience().refill(Instant::now());
         if self.connection.is_proxied() {
             self.answers.lock().unwrap().note(sent);
         }
@@ -137,9 +156,18 @@ impl Link {
     /// A proxy may send new calls to another cluster, and leave open watches on the former. They find
     /// that out when they resume.
     pub fn note_cluster(&self, cluster: u64) {
-        if cluster != 0 && *self.cluster.get_or_init(|| cluster) != cluster {
-            self.leave(&OTHER_CLUSTER);
+        if cluster == 0 {
+            return;
         }
+        match *self.cluster.get_or_init(|| cluster) == cluster {
+            true => self.dialler.cluster.store(cluster, Relaxed),
+            false => self.leave(&OTHER_CLUSTER),
+        }
+    }
+
+    /// The cluster that the node has yet to prove itself to be in.
+    pub fn must_be_in(&self) -> Option<u64> {
+        self.must_be_in.filter(|_| self.cluster.get().is_none())
     }
 
     /// Whether a request that a proxy has not answered in time only waits behind earlier ones.
@@ -156,7 +184,8 @@ impl Link {
 
     /// Waits while the node is suspected, since a write that is sent to it may never be answered.
     pub async fn verdict(&self) {
-        let _ = self.is_suspect.subscribe().wait_for(|is| !is).await;
+        let mut health = self.health.subscribe();
+        let _ = health.wait_for(|&health| health != Health::Suspect).await;
     }
 
     /// Waits until the link is not usable, and says why. It does not keep the connection open.
@@ -185,11 +214,54 @@ impl Link {
             .send_modify(|left| _ = left.get_or_insert_with(|| cause.clone()));
     }
 
-    /// Follows the node's `advice` to move, unless the client knows no other node or has just moved.
-    pub async fn heed(&self, advice: &Status) {
-        if self.is_usable() && self.dialler.try_leaving(self.connection.endpoint()).await {
-            self.leave(advice);
+    /// Looks for a better node in the background, and leaves for `cause` if it finds one. Advice that
+    /// the client cannot afford is forgotten, since a lasting cause repeats it.
+    pub fn advise(self: &Arc<Self>, advice: Advice, cause: &Status) {
+        if !self.is_usable() || self.is_advised.swap(true, Relaxed) {
+            return;
         }
+        let (link, cause) = (self.clone(), cause.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = link.ended() => {}
+                () = link.withdrawal.notified() => {}
+                found = timeout(ADVICE_LASTS, link.follow(advice, &cause)) => if found == Ok(true) {
+                    link.leave(&cause);
+                },
+            }
+            link.end_search();
+            link.is_advised.store(false, Relaxed);
+        });
+    }
+
+    /// The node has served the client after all.
+    pub fn withdraw_advice(&self) {
+        self.withdrawal.notify_waiters();
+    }
+
+    async fn follow(&self, advice: Advice, cause: &Status) -> bool {
+        let shunned = (advice == Advice::GoElsewhere).then_some(self.address);
+        (shunned.is_none()
+            || self
+                .dialler
+                .knows_other_than(self.connection.endpoint())
+                .await)
+            && self.dialler.take_advice(cause.is(&errors::NO_LEADER))
+            && self.dialler.find_spare(shunned).await
+    }
+
+    /// After the link's end, its dials go on for whoever needs the next one.
+    fn end_search(&self) {
+        if self.is_usable() {
+            self.dialler.end_search();
+        }
+    }
+
+    /// Waits for as long as a node that is alive is given.
+    pub async fn wait_long(&self) {
+        let began = Instant::now();
+        self.dialler.wait(|patience| began + patience.long()).await;
     }
 
     /// Waits for `reply`, unless the client leaves this node first.
@@ -207,92 +279,98 @@ impl Link {
 
     /// Waits for `reply`. If it is slow because the node is dead, the client leaves the node.
     pub async fn probing<T>(self: &Arc<Self>, reply: impl Future<Output = T>) -> T {
-        let mut unanswered = Unanswered(Some(self));
+        let asked = Instant::now();
+        let mut unanswered = Unanswered(Some(self), asked);
         let result = tokio::select! {
             biased;
             result = reply => result,
-            never = self.keep_probing() => match never {},
+            never = self.keep_probing(asked) => match never {},
         };
         unanswered.0 = None;
         result
     }
 
-    async fn keep_probing(self: &Arc<Self>) -> Infallible {
-        let mut interval = PROBE_INTERVAL;
-        let probed = *self.probed.lock().unwrap();
-        let is_rested = probed.is_none_or(|at| at.elapsed() > EARLY_PROBE_REST);
-        sleep(self.round_trip() + if is_rested { EARLY_PROBE } else { interval }).await;
-        loop {
-            self.leave_if_dead();
-            interval = LONGEST_PROBE_INTERVAL.min(interval * 2);
-            sleep(interval).await;
+    async fn keep_probing(self: &Arc<Self>, asked: Instant) -> Infallible {
+        while self.is_usable() {
+            (self.dialler)
+                .wait(|patience| self.probe_due(patience, asked))
+                .await;
+            self.question(None);
+            let mut health = self.health.subscribe();
+            let _ = health.wait_for(|&health| health == Health::Trusted).await;
         }
+        std::future::pending().await
     }
 
-    fn round_trip(&self) -> Duration {
-        self.peer.map_or(Duration::ZERO, |peer| peer.round_trip)
+    fn probe_due(&self, patience: &Patience, asked: Instant) -> Instant {
+        patience.probe_due(Traffic {
+            asked,
+            heard: self.connection.last_heard().unwrap_or(asked),
+            proved_alive: *self.proved_alive.lock().unwrap(),
+            round_trip: self.round_trip,
+        })
     }
 
-    fn leave_if_dead(self: &Arc<Self>) {
-        let (mut next_probe, now) = (self.next_probe.lock().unwrap(), Instant::now());
-        let (true, Ok(runtime)) = (
-            next_probe.is_some_and(|due| due <= now) && self.is_usable(),
-            Handle::try_current(),
-        ) else {
+    /// Probes the node, and leaves it if it is dead. For a request that was `abandoned`, it does so only
+    /// if nothing has come by the time that the request would have had.
+    fn question(self: &Arc<Self>, abandoned: Option<Instant>) {
+        let begin = |health: &mut Health| {
+            let was_trusted = *health == Health::Trusted;
+            if was_trusted {
+                *health = Health::Questioned;
+            }
+            was_trusted
+        };
+        let Ok(runtime) = Handle::try_current() else {
             return;
         };
-        *next_probe = None;
-        *self.probed.lock().unwrap() = Some(now);
-        let link = self.clone();
+        if !self.is_usable() || !self.health.send_if_modified(begin) {
+            return;
+        }
+        let (link, heard) = (self.clone(), self.connection.last_heard());
         runtime.spawn(async move {
-            let verdict = tokio::select! {
-                biased;
-                answer = probe(&link.connection, link.dialler.will_queue()) => answer,
-                verdict = link.outwait_silence() => verdict,
-                _ = link.ended() => Ok(()),
-            };
-            if let Err(cause) = verdict {
-                link.leave(&cause);
+            let byte = link.connection.next_byte();
+            if link.connection.last_heard() == heard {
+                let mut reply = None;
+                tokio::select! {
+                    biased;
+                    () = byte => {}
+                    _ = link.ended() => {}
+                    () = link.outwait_silence(abandoned, &mut reply) => link.leave(&SILENT),
+                }
+                if let Some(mut reply) = reply {
+                    *link.proved_alive.lock().unwrap() = link.connection.last_heard();
+                    // A call that is dropped before its status would be reset.
+                    tokio::spawn(timeout(LONGEST_SILENCE, async move { reply.only().await }));
+                }
             }
-            link.is_suspect.send_replace(false);
-            *link.next_probe.lock().unwrap() = Some(Instant::now() + PROBE_INTERVAL);
+            link.end_search();
+            link.health.send_replace(Health::Trusted);
         });
     }
 
-    /// Fails if the node sends nothing until another has answered, or for too long.
-    async fn outwait_silence(&self) -> Result<(), Status> {
-        let read = self.connection.bytes_read();
-        let is_silent = || self.connection.bytes_read() == read;
-        let find_stand_in = async {
-            sleep(KNOCK_PATIENCE + self.round_trip()).await;
-            let peer = self.peer.filter(|_| is_silent())?;
-            Some(self.dialler.stand_in_for(peer).await)
-        };
-        let find_another = async {
-            let mut stand_in = tokio::select! {
-                () = sleep(self.dialler.patience()) => None,
-                Some(endpoint) = find_stand_in => Some(endpoint),
-            };
-            while is_silent() {
-                if !self.is_suspect.send_replace(true) {
-                    self.dialler.grow_patience();
-                }
-                match self.dialler.dial_from(stand_in.take()).await {
-                    Ok(other) if is_silent() => return self.dialler.keep_spare(other),
-                    Ok(_) => {}
-                    Err(_) => sleep(PROBE_INTERVAL).await,
-                }
-            }
-        };
-        let _ = timeout(LONGEST_SILENCE, find_another).await;
-        if is_silent() { Err(SILENT) } else { Ok(()) }
+    /// Returns when the node is to be left. Any byte from it cancels this.
+    async fn outwait_silence(&self, abandoned: Option<Instant>, reply: &mut Option<Receiver>) {
+        if let Some(asked) = abandoned {
+            (self.dialler)
+                .wait(|patience| self.probe_due(patience, asked))
+                .await;
+        }
+        let grace = self.dialler.patience().short(self.round_trip);
+        self.dialler.patience().spend();
+        *reply = probe(&self.connection).ok();
+        sleep(grace).await;
+        self.health.send_replace(Health::Suspect);
+        let _ = timeout(LONGEST_SILENCE, self.dialler.find_spare(None)).await;
     }
 }
 
 impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
-        if let Some(link) = self.0 {
-            link.leave_if_dead();
+        if let Self(Some(link), asked) = *self
+            && link.connection.last_heard() < Some(asked)
+        {
+            link.question(Some(asked));
         }
     }
 }

@@ -1,29 +1,23 @@
-//! Asking a node whether it serves.
+//! Asking a node whether it is alive, and whether it serves.
+//!
+//! Neither is a health Check, which a node may take for an offer to be sent elsewhere.
 
 use tidewater_wire::{
     Code, Method, Status, frame,
     healthpb::{self, health_check_response::ServingStatus},
 };
 
-use crate::transport::{Connection, Metadata};
+use crate::transport::{Connection, Metadata, Receiver};
 
-/// Tidewater takes a Check from a client in its line for a readiness to go elsewhere, and may send it
-/// away. The first reply to a Watch says the same of the node, and keeps the client's place.
-pub(crate) async fn probe(connection: &Connection, will_queue: bool) -> Result<(), Status> {
-    let method = if will_queue {
-        Method::HealthWatch
-    } else {
-        Method::HealthCheck
-    };
+/// Any byte answers it, so it does not matter whether the node knows the method.
+pub(crate) fn probe(connection: &Connection) -> Result<Receiver, Status> {
+    connection.request_at("/grpc.health.v1.Health/List", &Metadata::of_library())
+}
+
+pub(crate) async fn is_serving(connection: &Connection) -> Result<(), Status> {
     let request = frame::encode(&healthpb::HealthCheckRequest::default());
-    let mut replies = connection.request(method, request, &Metadata::default())?;
-    let reply = replies.next::<healthpb::HealthCheckResponse>().await;
-    // A Check that is dropped before its status would be reset.
-    let reply = match reply {
-        Ok(first) if !will_queue => replies.next_raw().await.map(|_| first),
-        reply => reply,
-    };
-    match reply {
+    let mut replies = connection.request(Method::HealthWatch, request, &Metadata::of_library())?;
+    match replies.next::<healthpb::HealthCheckResponse>().await {
         Ok(Some(reply)) if reply.status() == ServingStatus::NotServing => Err(Status::constant(
             Code::Unavailable,
             "the node is catching up or has no leader",

@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::{
     error::{Error, Result},
     routing::{
-        failure::{Failure, OVERLOAD_PATIENCE, hint_of},
+        failure::{Failure, OVERLOAD_PATIENCE, hint_of, is_going_away},
+        link::{Advice, LinkId},
         route::{Route, Router},
         vigil::Limits,
     },
@@ -20,9 +21,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE_AFTER_REJECTION: Duration = Duration::from_secs(8);
 /// A node that has no leader is left only after this long, which outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// It may be cut off from a healthy majority, so it gets only half of a session's time until doubt,
-/// or this if that is more.
-const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Who made a failed attempt.
 #[derive(Clone, Copy)]
@@ -38,12 +36,13 @@ pub(crate) struct Backoff {
     failures: u32,
     /// How many of them were streams that brought nothing.
     silences: u32,
-    turned_away_since: Option<Instant>,
+    /// With the link on which it was.
+    turned_away_since: Option<(LinkId, Instant)>,
     next_attempt: Option<Instant>,
-    /// A node's hint, which binds only while the client stays with that node.
-    hint: Option<(Arc<Route>, Instant)>,
-    /// A route whose node has advised the client to move.
-    slow_route: Option<Arc<Route>>,
+    /// Where the last attempt failed. The pause, and any hint, bind only while the client stays there.
+    route: Option<Arc<Route>>,
+    /// A refusal whose hint is a reason to look elsewhere.
+    long_refusal: Option<Status>,
 }
 
 impl Backoff {
@@ -56,18 +55,15 @@ impl Backoff {
     ) -> Result<()> {
         let (router, now) = (caller.router, Instant::now());
         router.note_failure(status);
-        let longest_pause = router.dialler.spacing().unwrap_or(LONGEST_PAUSE);
-        self.next_attempt = Some(now + self.next_pause().min(longest_pause));
         // With a hint, "no leader" means that the node is cut off. It says nothing of its load.
         let is_cut_off = status.is(&errors::NO_LEADER) && status.retry_after.is_some();
-        let hint = hint_of(status).filter(|_| !is_cut_off);
-        self.hint = route.cloned().zip(hint.map(|hint| now + hint));
+        let hint = hint_of(status).filter(|_| !is_cut_off && route.is_some());
+        self.next_attempt = Some(now + self.next_pause().max(hint.unwrap_or_default()));
+        (self.route, self.long_refusal) = (route.cloned(), None);
         // A tenant's limit concerns only this call, and the node welcomes all others.
         if status.is_limited {
+            self.route = None;
             return Ok(());
-        }
-        if let Some((route, until)) = &self.hint {
-            router.dialler.defer(route.connection().endpoint(), *until);
         }
         match (Failure::of(status), route) {
             (Failure::LoginExpired, Some(route)) if router.has_credentials() => {
@@ -79,32 +75,30 @@ impl Backoff {
                 return Err(Error::rejected(status.clone()));
             }
             (Failure::TurnedAway, Some(route)) => {
-                let refusing_for = now - *self.turned_away_since.get_or_insert(now);
-                let should_move = match hint {
-                    Some(hint) => {
-                        refusing_for + hint >= OVERLOAD_PATIENCE && router.dialler.has_alternative()
+                self.turned_away_since
+                    .take_if(|(link, _)| *link != route.id());
+                let refusing_for = now - self.turned_away_since.get_or_insert((route.id(), now)).1;
+                let patience = router.dialler.patience().hurried(PATIENCE);
+                match hint {
+                    Some(hint) if refusing_for + hint >= OVERLOAD_PATIENCE => {
+                        route.advise(Advice::GoElsewhere, status);
+                        self.long_refusal = Some(status.clone());
                     }
-                    None if status.is(&errors::SUPERSEDED) => true,
-                    // A refusal without a hint comes from a node that is going away.
-                    None if status.is(&errors::REFUSED) => true,
+                    Some(_) => {}
+                    None if is_going_away(status) => route.leave(status),
                     // A dial accepts only a node that serves, so this cannot go round a cluster that is down.
-                    None if is_cut_off => true,
-                    None => {
-                        let time_left = router.dialler.time_left().unwrap_or(PATIENCE);
-                        refusing_for >= time_left.clamp(LEAST_PATIENCE, PATIENCE)
+                    None if is_cut_off || refusing_for >= patience => {
+                        route.advise(Advice::Reconnect, status);
                     }
-                };
-                if should_move {
-                    self.turned_away_since = None;
-                    route.leave(status);
+                    None => {}
                 }
             }
             (Failure::Broken, _) if status.is(&SILENT_STREAM) => self.silences += 1,
-            (Failure::Broken, _) if status.is(&errors::BADLY_LINKED) => {
-                self.slow_route = route.cloned();
+            (Failure::Broken, Some(route)) if status.is(&errors::BADLY_LINKED) => {
+                route.advise(Advice::GoElsewhere, status);
             }
             (Failure::Broken, Some(route)) if !status.is(&errors::LEADER_CHANGED) => {
-                route.leave(status);
+                route.advise(Advice::Reconnect, status);
             }
             _ => {}
         }
@@ -121,30 +115,32 @@ impl Backoff {
         self.silences > 0 && route.connection().is_proxied()
     }
 
-    /// Has the next attempt come well within `time_left`, unless the node has asked for more.
-    pub fn hurry(&mut self, time_left: Duration) {
-        let pause = FIRST_PAUSE.max(time_left.mul_f64(rand::random_range(0.25..0.5)));
-        let latest = Instant::now() + pause;
-        self.next_attempt = self.next_attempt.map(|due| due.min(latest));
-    }
-
     fn next_pause(&mut self) -> Duration {
         doubling(FIRST_PAUSE, LONGEST_PAUSE, &mut self.failures)
     }
 
     /// Waits until the next attempt is due. Cancelling the wait does not shorten it.
     pub async fn pause(&mut self) {
-        if let Some(route) = &self.slow_route {
-            Box::pin(route.heed(&errors::BADLY_LINKED)).await;
+        let Some(due) = self.next_attempt else {
+            return;
+        };
+        match &self.route {
+            Some(route) => {
+                let look_for_room = async {
+                    loop {
+                        let refusal = self.long_refusal.as_ref()?;
+                        route.wait_long().await;
+                        route.advise(Advice::GoElsewhere, refusal);
+                    }
+                };
+                tokio::select! {
+                    _ = timeout_at(due, route.ended()) => {}
+                    Some(()) = Box::pin(look_for_room) => {}
+                }
+            }
+            None => sleep_until(due).await,
         }
-        self.slow_route = None;
-        if let Some(due) = self.next_attempt {
-            sleep_until(due).await;
-        }
-        if let Some((route, until)) = &self.hint {
-            let _ = timeout_at(*until, route.ended()).await;
-        }
-        self.hint = None;
+        (self.next_attempt, self.route) = (None, None);
     }
 }
 
@@ -174,81 +170,6 @@ fn doubling(first: Duration, longest: Duration, failures: &mut u32) -> Duration 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::client::calls::Client;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_pause_ends_within_the_time_that_is_left() {
-        let (began, time_left) = (Instant::now(), Duration::from_millis(160));
-        let mut backoff = Backoff {
-            next_attempt: Some(began + LONGEST_PAUSE),
-            ..Backoff::default()
-        };
-        backoff.hurry(time_left);
-        backoff.pause().await;
-        assert!(began.elapsed() < time_left);
-    }
-
-    /// A client that is connected to its only node.
-    async fn connected() -> (Client, Arc<Route>) {
-        let node = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let config = crate::Config::new([node.local_addr().unwrap().to_string()]).unwrap();
-        // Any answer to a health check shows a node to be alive.
-        tokio::spawn(async move {
-            let mut connection = h2::server::handshake(node.accept().await.ok()?.0)
-                .await
-                .ok()?;
-            while let Some(Ok((_, mut respond))) = connection.accept().await {
-                let mut body = respond.send_response(http::Response::new(()), false).ok()?;
-                body.send_trailers(Status::OK.to_trailers()).ok()?;
-            }
-            Some(())
-        });
-        let client = Client::new(config).unwrap();
-        let route = client.router.route().await.unwrap();
-        (client, route)
-    }
-
-    #[tokio::test]
-    async fn an_election_is_waited_out_but_a_cut_off_node_is_left_at_once() {
-        let ((client, route), mut backoff) = (connected().await, Backoff::default());
-        let mut status = errors::NO_LEADER;
-        backoff
-            .failed(client.caller(), Some(&route), &status)
-            .unwrap();
-        assert!(route.is_usable());
-        status.retry_after = Some(Duration::from_secs(1));
-        backoff
-            .failed(client.caller(), Some(&route), &status)
-            .unwrap();
-        assert!(!route.is_usable());
-    }
-
-    #[tokio::test]
-    async fn a_slow_node_is_left_only_if_there_is_another() {
-        let ((client, route), mut backoff) = (connected().await, Backoff::default());
-        for others in [vec![], vec!["127.0.0.2:2379".parse().unwrap()]] {
-            client.router.dialler.learn(1, &others);
-            (backoff.failed(client.caller(), Some(&route), &errors::BADLY_LINKED)).unwrap();
-            backoff.pause().await;
-            assert_eq!(route.is_usable(), others.is_empty());
-        }
-    }
-
-    #[tokio::test]
-    async fn a_node_without_a_leader_gets_only_half_of_a_sessions_time() {
-        let (client, route) = connected().await;
-        let half = PATIENCE / 4;
-        let _counted = client
-            .router
-            .dialler
-            .count_session(Arc::new(move || Some(half)));
-        let mut backoff = Backoff {
-            turned_away_since: Some(Instant::now() - half),
-            ..Backoff::default()
-        };
-        let outcome = backoff.failed(client.caller(), Some(&route), &errors::NO_LEADER);
-        assert!(outcome.is_ok() && !route.is_usable());
-    }
 
     #[test]
     fn pauses_grow_to_a_ceiling() {

@@ -18,15 +18,15 @@ use prost::Message;
 use tidewater_wire::{Code, Method, Status, errors, pb};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
     routing::{
         connection::ConnectionState,
         dial::Dialler,
-        failure::{Failure, OVERLOAD_PATIENCE, hint_of},
-        link::{Link, LinkId},
+        failure::{Failure, OVERLOAD_PATIENCE, hint_of, is_going_away},
+        link::{Advice, Link, LinkId},
         login::{Credentials, Login},
         sites::return_to_own_site,
     },
@@ -34,6 +34,8 @@ use crate::{
 };
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A search goes on for at least this long, whether or not a call still waits for it.
+const LEAST_SEARCH: Duration = Duration::from_secs(5);
 /// However many calls are retrying, the client as a whole waits this long after a failed attempt.
 const REST: Duration = Duration::from_millis(100);
 /// Longer, because each password costs the node a slow hash.
@@ -160,7 +162,20 @@ impl Router {
         let (done, attempt) = watch::channel(None);
         let router = self.clone();
         tokio::spawn(async move {
-            let outcome = router.make_route().await;
+            // One receiver is the router's own.
+            let unwanted = async {
+                sleep(LEAST_SEARCH).await;
+                while done.receiver_count() > 1 {
+                    sleep(LEAST_SEARCH).await;
+                }
+            };
+            let outcome = tokio::select! {
+                outcome = router.make_route() => outcome,
+                () = unwanted => Err(NO_ANSWER),
+            };
+            if outcome.as_ref().is_err_and(|status| status.is(&NO_ANSWER)) {
+                router.dialler.end_search();
+            }
             let mut shared = router.shared();
             shared.attempt = None;
             shared.route = outcome.clone().ok();
@@ -179,17 +194,16 @@ impl Router {
             let shared = self.shared();
             (shared.next_attempt, shared.link.clone())
         };
-        if due > Instant::now() {
-            sleep_until(due).await;
+        if let Some(link) = last.as_ref().filter(|_| due > Instant::now()) {
+            let _ = timeout_at(due, link.ended()).await;
         }
-        let last_id = last.as_ref().map(|link| link.id()).unwrap_or_default();
-        let (link, is_new) = match last.filter(|link| link.is_usable()) {
-            Some(link) => (link, false),
-            None => (self.make_link(last_id.next()).await?, true),
+        let link = match last {
+            Some(link) if link.is_usable() => link,
+            last => self.make_link(last.map(|link| link.id())).await,
         };
         loop {
             let login_changes = self.shared().login_changes;
-            let login = timeout(LOGIN_TIMEOUT, link.probing(self.admit(&link, is_new)));
+            let login = timeout(LOGIN_TIMEOUT, link.probing(self.admit(&link)));
             let token = link.unless_left(async { login.await.unwrap_or(Err(errors::TIMED_OUT)) });
             match token.await {
                 Ok(metadata) => {
@@ -204,33 +218,50 @@ impl Router {
                 }
                 // The refusal was of credentials that have been replaced since.
                 Err(_) if login_changes != self.shared().login_changes => {}
-                Err(status) => {
-                    self.login_failed(&link, is_new, &status);
-                    return Err(status);
-                }
+                Err(status) => return Err(self.login_failed(&link, status)),
             }
         }
     }
 
-    async fn admit(&self, link: &Link, is_new: bool) -> Result<Metadata, Status> {
+    async fn admit(&self, link: &Link) -> Result<Metadata, Status> {
+        let connection = link.connection();
         let metadata = Metadata {
-            token: self.log_in(link.connection()).await?,
+            token: self.log_in(connection).await?,
             require_leader: true,
-            ..Metadata::default()
+            ..Metadata::of_library()
         };
-        if is_new || self.shared().route.is_none() {
-            self.dialler.vet(link.connection(), &metadata).await?;
+        if let Some(cluster) = link.must_be_in() {
+            let request = pb::MemberListRequest::default();
+            let reply: pb::MemberListResponse = connection
+                .unary(Method::MemberList, &request, &metadata)
+                .await?;
+            if reply.header.unwrap_or_default().cluster_id != cluster {
+                self.dialler.nodes().forget_learned(connection.endpoint());
+                return Err(Status::constant(
+                    Code::Unavailable,
+                    "it belongs to another cluster",
+                ));
+            }
+            link.note_cluster(cluster);
+            connection.share_generation(self.dialler.generation.clone());
         }
         Ok(metadata)
     }
 
-    async fn make_link(self: &Arc<Self>, id: LinkId) -> Result<Arc<Link>, Status> {
-        let connection = self.dialler.dial().await.inspect_err(|cause| {
-            self.show(id, ConnectionState::Disconnected(cause.clone()));
-        })?;
-        let link = Link::new(id, connection, self.dialler.clone());
+    async fn make_link(self: &Arc<Self>, last: Option<LinkId>) -> Arc<Link> {
+        let id = last.unwrap_or_default().next();
+        let on_failure = |cause| {
+            self.note_failure(&cause);
+            self.show(id, ConnectionState::Disconnected(cause));
+        };
+        let found = self.dialler.dial(last.is_some(), on_failure).await;
+        let link = Link::new(id, found, self.dialler.clone());
         self.shared().link = Some(link.clone());
-        if self.dialler.is_in_other_site(link.connection().endpoint()) {
+        if self
+            .dialler
+            .nodes()
+            .is_in_other_site(link.connection().endpoint())
+        {
             tokio::spawn(return_to_own_site(
                 Arc::downgrade(&link),
                 self.dialler.clone(),
@@ -243,24 +274,31 @@ impl Router {
                 router.show(id, ConnectionState::Disconnected(cause));
             }
         });
-        Ok(link)
+        link
     }
 
     /// Streams that are open go on working without a login, so a link is kept where it can be.
-    fn login_failed(&self, link: &Link, is_new: bool, status: &Status) {
+    fn login_failed(&self, link: &Arc<Link>, mut status: Status) -> Status {
+        // It may be a stranger, whose refusal says nothing of the client's password.
+        if link.must_be_in().is_some() {
+            let cause = format!("{}: {}", link.connection().endpoint(), status.message);
+            status = Status::new(Code::Unavailable, cause);
+            link.leave(&status);
+        }
         self.show(link.id(), ConnectionState::Disconnected(status.clone()));
         let now = Instant::now();
-        match (Failure::of(status), hint_of(status)) {
+        match (Failure::of(&status), hint_of(&status)) {
             (Failure::Final, _) => self.shared().next_attempt = now + REST_AFTER_WRONG_PASSWORD,
-            (_, Some(hint)) if !is_new && hint < OVERLOAD_PATIENCE => {
+            (_, Some(hint)) if !status.is(&errors::NO_LEADER) => {
                 self.shared().next_attempt = now + hint;
+                if hint >= OVERLOAD_PATIENCE {
+                    link.advise(Advice::GoElsewhere, &status);
+                }
             }
-            (_, hint) => {
-                let endpoint = link.connection().endpoint();
-                self.dialler.defer(endpoint, now + hint.unwrap_or_default());
-                link.leave(status);
-            }
+            _ if is_going_away(&status) => link.leave(&status),
+            _ => link.advise(Advice::Reconnect, &status),
         }
+        status
     }
 
     /// Ignores news of a link that has been replaced, and of the health of one that has ended.

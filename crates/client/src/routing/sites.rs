@@ -25,10 +25,9 @@ pub(crate) async fn return_to_own_site(link: Weak<Link>, dialler: Arc<Dialler>) 
         if usable().is_none() {
             return;
         }
-        if let Some((connection, peer)) = dialler.dial_local().await
+        if dialler.find_local_spare().await.is_some()
             && let Some(link) = usable()
         {
-            dialler.move_to(connection, peer);
             return link.leave(&RETURNING);
         }
     }

@@ -19,7 +19,6 @@
 use std::{
     convert::Infallible,
     future::pending,
-    mem::take,
     pin::pin,
     sync::{
         Arc,
@@ -33,7 +32,7 @@ use tidewater_wire::{Code, Method, Status, errors, pb};
 use tokio::{
     runtime::Handle,
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -41,7 +40,12 @@ use crate::{
     client::calls::{Attempts, Client, revision_of},
     clock::Moment,
     error::{Error, Result},
-    routing::{link::LinkId, retry::Backoff, route::Route},
+    routing::{
+        link::{Advice, LinkId},
+        patience::Hurry,
+        retry::Backoff,
+        route::Route,
+    },
     session::{
         renewal_stream::{Answer, RenewalStream},
         roll::{Ownership, Roll},
@@ -53,10 +57,10 @@ use crate::{
 
 /// How often a waiter reads the queue while a limit refuses its watch.
 const PAUSE_WITHOUT_A_WATCH: Duration = Duration::from_secs(1);
-/// A node that leaves a renewal unanswered for this share of the TTL is left.
+/// A node that leaves a renewal unanswered for this share of the TTL should be left.
 const LATE_DIVISOR: u32 = 3;
-/// One that calls itself slow is left in any case if it took this share of the TTL.
-const SLOW_DIVISOR: u32 = 8;
+/// A lengthened lease is renewed no more often than this in its TTL, which relieves the node.
+const RENEWALS_PER_LONGER_TTL: u32 = 3;
 /// Doubt begins with this share of the TTL left, so that the holder has time to stop.
 const WARNING_DIVISOR: u32 = 5;
 /// No answer is believed for more than this many granted TTLs.
@@ -131,6 +135,7 @@ impl Lease {
             runtime: Handle::current(),
             grants: watch::Sender::default(),
         };
+        (lease.client.router.dialler.cluster).store(lease.cluster(), Ordering::Relaxed);
         tokio::spawn(lease.clone().maintain());
         lease
     }
@@ -311,6 +316,7 @@ impl Lease {
                 tracing::warn!(lease = %self.id, "the session is lost");
                 Some(Ok(()))
             }
+            never = self.hurry_while_late() => match never {},
             never = self.log_doubts() => match never {},
             never = self.strays.keep_sweeping(&self.client) => match never {},
             never = self.roll.keep_calling(&self.client, self.ttl) => match never {},
@@ -336,12 +342,55 @@ impl Lease {
         pending().await
     }
 
+    async fn hurry_while_late(&self) -> Infallible {
+        let (dialler, mut changes) = (&self.client.router.dialler, self.changes());
+        while let Some(last) = self.renewal() {
+            let hurry = async {
+                self.until_late(last).await;
+                let at_stake = dialler.hurry(Hurry {
+                    is_overdue: false,
+                    ttl: last.ttl,
+                });
+                last.sent.sleep_for(last.lasts).await;
+                let _overdue = dialler.hurry(Hurry {
+                    is_overdue: true,
+                    ttl: last.ttl,
+                });
+                drop(at_stake);
+                pending().await
+            };
+            tokio::select! {
+                () = hurry => {}
+                _ = changes.changed() => {}
+            }
+        }
+        pending().await
+    }
+
+    async fn until_late(&self, last: Renewal) {
+        last.sent.sleep_for(last.ttl / 2).await;
+    }
+
+    /// Completes when a late session should try again, whatever its pause or the node's hint.
+    async fn out_of_time(&self) {
+        let Some(last) = self.renewal() else {
+            return pending().await;
+        };
+        self.until_late(last).await;
+        let hurry = Hurry {
+            is_overdue: false,
+            ttl: last.ttl,
+        };
+        sleep(hurry.longest_pause().mul_f64(rand::random_range(0.5..1.0))).await;
+    }
+
     async fn renew_until_gone(&self) {
-        let (lease, dialler) = (self.clone(), &self.client.router.dialler);
-        let _counted = dialler.count_session(Arc::new(move || lease.time_left()));
         let mut backoff = Backoff::default();
         loop {
-            backoff.pause().await;
+            tokio::select! {
+                () = backoff.pause() => {}
+                () = self.out_of_time() => {}
+            }
             let (route, failure) = match self.client.router.route().await {
                 Ok(route) => match route.unless_left(self.renew_on(&route, &mut backoff)).await {
                     Ok(()) if self.renewal().is_none() => return pending().await,
@@ -353,9 +402,6 @@ impl Lease {
             // Even a final error, such as a changed password, does not show that the lease is
             // gone. The session falls into doubt, and recovers if the cause is put right.
             let _ = backoff.failed(self.client.caller(), route.as_ref(), &failure);
-            if let Some(time_left) = self.time_left() {
-                backoff.hurry(time_left);
-            }
         }
     }
 
@@ -366,32 +412,24 @@ impl Lease {
         backoff: &mut Backoff,
     ) -> std::result::Result<(), Status> {
         let mut stream = RenewalStream::open(route)?;
-        let (dialler, mut was_timely) = (&self.client.router.dialler, false);
         while let Some(last) = self.renewal() {
+            let interval = match last.ttl > self.ttl {
+                true => last.ttl / RENEWALS_PER_LONGER_TTL,
+                false => last.ttl / self.client.renewals_per_ttl,
+            };
             tokio::select! {
-                () = last.sent.sleep_for(last.ttl / self.client.renewals_per_ttl) => {}
-                cause = stream.ended() => {
-                    // Coming back to the same node would only cost a wait in its line of new clients.
-                    let may_stay = cause.is(&errors::BADLY_LINKED) && take(&mut was_timely);
-                    if may_stay && !dialler.try_leaving(route.connection().endpoint()).await {
-                        stream = RenewalStream::open(route)?;
-                        continue;
-                    }
-                    // Move now, with time to spare.
-                    if cause.is(&errors::BADLY_LINKED) {
-                        route.leave(&cause);
-                    }
-                    return Err(cause);
-                }
+                () = last.sent.sleep_for(interval) => {}
+                cause = stream.ended() => return Err(cause),
             }
             let answer = self.renew_once(route, stream).await?;
             if answer.ttl.is_zero() {
                 break;
             }
             self.cluster.store(answer.cluster, Ordering::Relaxed);
+            (self.client.router.dialler.cluster).store(answer.cluster, Ordering::Relaxed);
             let (sent, link) = (answer.sent, route.id());
             let ttl = answer.ttl.min(self.ttl * MOST_TTLS);
-            (stream, was_timely) = (answer.stream, sent.elapsed() < self.ttl / SLOW_DIVISOR);
+            stream = answer.stream;
             self.advance(|last| {
                 let had_gap =
                     link != last.link || self.state_after(Some(last)) != SessionState::Alive;
@@ -417,6 +455,7 @@ impl Lease {
     ) -> std::result::Result<Answer, Status> {
         let mut answer = pin!(route.probing(stream.renew(route, self.id, || self.time_left())));
         let ttl = self.renewal().map_or(self.ttl, |last| last.ttl);
+        let mut has_advised = false;
         loop {
             let began = Instant::now();
             if let Ok(answer) = timeout(ttl / LATE_DIVISOR, &mut answer).await {
@@ -424,14 +463,22 @@ impl Lease {
                     let sent = answer.sent.instant_after(Duration::ZERO);
                     route.note_renewal(sent);
                     route.note_answer(sent);
+                    if has_advised {
+                        route.withdraw_advice();
+                    }
                 });
             }
-            // A node can be alive and still unable to renew. Leave it while there is time. But
-            // leaving a proxy would take the other sessions off the nodes that answer them.
-            if self.time_left().is_none() || !route.has_overtaken(began) {
-                return Err(errors::TIMED_OUT);
+            if self.should_leave(route, began) {
+                route.advise(Advice::Reconnect, &errors::TIMED_OUT);
+                has_advised = true;
             }
         }
+    }
+
+    /// For a renewal that has been late `since` then. A node can be alive and still unable to renew. But
+    /// leaving a proxy would take the other sessions off the nodes that answer them.
+    fn should_leave(&self, route: &Route, since: Instant) -> bool {
+        self.time_left().is_none() || !route.has_overtaken(since)
     }
 
     async fn revoke(&self) -> Result<()> {
@@ -469,7 +516,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::client::calls::{Config, RENEWALS_PER_TTL};
+    use crate::client::calls::Config;
 
     /// It is never renewed in the background, nor in doubt, since both go by the machine's own clock.
     const TTL: Duration = Duration::from_secs(3600);
@@ -523,13 +570,10 @@ mod tests {
     #[tokio::test]
     async fn a_proxy_is_left_for_a_late_renewal_only_if_it_answers_no_others() {
         let (lease, route) = lease_behind_proxy(usize::MAX).await;
-        tokio::time::pause();
-        let mut renewal = pin!(lease.renew_once(&route, RenewalStream::open(&route).unwrap()));
-        tokio::select! {
-            outcome = timeout(TTL / 2, &mut renewal) => assert!(outcome.is_err()),
-            never = renew_others(&route, TTL / RENEWALS_PER_TTL) => match never {},
-        }
-        assert_eq!(renewal.await.err(), Some(errors::TIMED_OUT));
+        let sent = Instant::now();
+        assert!(lease.should_leave(&route, sent));
+        route.note_renewal(sent + Duration::from_millis(1));
+        assert!(!lease.should_leave(&route, sent));
     }
 
     #[tokio::test]

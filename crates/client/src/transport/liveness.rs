@@ -3,7 +3,7 @@
 use std::{
     future::pending,
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -14,7 +14,7 @@ use http::{HeaderMap, header};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::Notify,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::io::InspectReader;
 
@@ -47,9 +47,8 @@ pub(super) struct Liveness {
     is_proxied: AtomicBool,
     /// Shared by the connections of one `Client`. A connection that is used by itself has none.
     pub generation: OnceLock<Arc<NewestGeneration>>,
-    heard: AtomicBool,
-    bytes_read: AtomicUsize,
-    greeting: Notify,
+    last_heard: Mutex<Option<Instant>>,
+    hearing: Notify,
     closed: AtomicBool,
     closing: Notify,
     aborted: Notify,
@@ -72,19 +71,24 @@ impl Liveness {
     {
         let liveness = self.clone();
         InspectReader::new(io, move |bytes: &[u8]| {
-            if liveness.bytes_read.fetch_add(bytes.len(), Relaxed) == 0 && !bytes.is_empty() {
-                liveness.greeting.notify_waiters();
+            if !bytes.is_empty() {
+                *liveness.last_heard.lock().unwrap() = Some(Instant::now());
+                liveness.hearing.notify_waiters();
             }
         })
     }
 
-    pub fn bytes_read(&self) -> usize {
-        self.bytes_read.load(Relaxed)
+    pub fn last_heard(&self) -> Option<Instant> {
+        *self.last_heard.lock().unwrap()
+    }
+
+    pub fn next_byte(&self) -> impl Future<Output = ()> {
+        self.hearing.notified()
     }
 
     pub async fn greeted(self: &Arc<Self>) -> bool {
-        let greeting = self.greeting.notified();
-        self.bytes_read() > 0
+        let greeting = self.next_byte();
+        self.last_heard().is_some()
             || tokio::select! {
                 () = greeting => true,
                 () = self.clone().closed() => false,
@@ -117,9 +121,11 @@ impl Liveness {
             return pending().await;
         };
         loop {
+            let heard = self.last_heard();
             sleep(keepalive.interval).await;
-            // etcd also disconnects clients that ping with no call open.
-            if self.heard.swap(false, Relaxed) || self.open_calls.load(Relaxed) == 0 {
+            // A full node withholds its greeting, and must be waited for in silence. etcd also
+            // disconnects clients that ping with no call open.
+            if heard.is_none() || heard != self.last_heard() || self.open_calls.load(Relaxed) == 0 {
                 continue;
             }
             let pong = timeout(keepalive.timeout, pings.ping(Ping::opaque())).await;
@@ -174,10 +180,6 @@ impl Liveness {
 }
 
 impl OpenCall {
-    pub fn heard_from_peer(&self) {
-        self.liveness.heard.store(true, Relaxed);
-    }
-
     pub fn note_head(&self, head: &HeaderMap) {
         if let Some(newest) = self.liveness.generation.get() {
             newest.learn_from(head);

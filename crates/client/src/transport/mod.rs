@@ -32,6 +32,7 @@ use tidewater_wire::{Code, Method, Status, errors, frame};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    time::Instant,
 };
 use tokio_rustls::TlsConnector;
 
@@ -54,6 +55,7 @@ pub(crate) const NO_MORE_STREAMS: Status = Status::constant(
 /// The cause of a wait that ran out of time.
 pub(crate) const NO_ANSWER: Status = Status::constant(Code::Unavailable, "no answer in time");
 
+const ABILITIES: (&str, &str) = ("tidewater-client", "moves,resumes,ttl");
 const TOKEN: HeaderName = HeaderName::from_static("token");
 const HAS_LEADER: HeaderName = HeaderName::from_static("hasleader");
 
@@ -98,6 +100,16 @@ pub struct Metadata {
     pub require_leader: bool,
     /// Further headers, as lower-case names and their values.
     pub headers: &'static [(&'static str, &'static str)],
+}
+
+impl Metadata {
+    /// For the calls of a [`Client`](crate::Client), which tell the node what it can do.
+    pub(crate) fn of_library() -> Self {
+        Self {
+            headers: &[ABILITIES],
+            ..Self::default()
+        }
+    }
 }
 
 impl Connection {
@@ -179,8 +191,14 @@ impl Connection {
         self.liveness.is_proxied()
     }
 
-    pub(crate) fn bytes_read(&self) -> usize {
-        self.liveness.bytes_read()
+    /// When the last byte came.
+    pub(crate) fn last_heard(&self) -> Option<Instant> {
+        self.liveness.last_heard()
+    }
+
+    /// Waits for a byte that comes after those that have been read by now.
+    pub(crate) fn next_byte(&self) -> impl Future<Output = ()> {
+        self.liveness.next_byte()
     }
 
     /// Drops the socket at once, failing every call in progress.
@@ -223,13 +241,24 @@ impl Connection {
         Ok(receiver)
     }
 
+    /// Starts a call with an empty request, to a method that this crate has no other use for.
+    pub(crate) fn request_at(
+        &self,
+        path: &'static str,
+        metadata: &Metadata,
+    ) -> Result<Receiver, Status> {
+        let (sender, receiver) = self.start(path, metadata, self.liveness.begin_call())?;
+        sender.finish_with(frame::encode(&()));
+        Ok(receiver)
+    }
+
     /// Starts a call that streams both ways. Dropping both halves cancels it.
     pub fn stream(
         &self,
         method: Method,
         metadata: &Metadata,
     ) -> Result<(Sender, Receiver), Status> {
-        self.start(method, metadata, self.liveness.begin_call())
+        self.start(method.path(), metadata, self.liveness.begin_call())
     }
 
     /// As [`Self::stream`], for a watch or renewals. Calls beyond the peer's limit wait for a stream
@@ -246,19 +275,19 @@ impl Connection {
             (limit / 8).min(8)
         };
         let call = self.liveness.begin_lasting_call(limit - spared);
-        self.start(method, metadata, call.ok_or(NO_MORE_STREAMS)?)
+        self.start(method.path(), metadata, call.ok_or(NO_MORE_STREAMS)?)
     }
 
     fn start(
         &self,
-        method: Method,
+        path: &'static str,
         metadata: &Metadata,
         call: OpenCall,
     ) -> Result<(Sender, Receiver), Status> {
         let started = self
             .requests
             .clone()
-            .send_request(self.head(method, metadata), false);
+            .send_request(self.head(path, metadata), false);
         let Ok((response, body)) = started else {
             self.liveness.mark_closed();
             return Err(errors::REFUSED);
@@ -266,13 +295,13 @@ impl Connection {
         Ok((Sender::new(body), Receiver::new(response, call)))
     }
 
-    fn head(&self, method: Method, metadata: &Metadata) -> Request<()> {
+    fn head(&self, path: &'static str, metadata: &Metadata) -> Request<()> {
         let mut request = Request::new(());
         *request.method_mut() = http::Method::POST;
         *request.uri_mut() = Uri::builder()
             .scheme(self.endpoint.scheme())
             .authority(self.endpoint.authority().clone())
-            .path_and_query(PathAndQuery::from_static(method.path()))
+            .path_and_query(PathAndQuery::from_static(path))
             .build()
             .expect("each part is already valid");
         let headers = request.headers_mut();

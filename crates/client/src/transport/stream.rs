@@ -152,7 +152,6 @@ impl Receiver {
     pub fn poll_raw(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, Status>> {
         loop {
             if let Some(message) = self.deframer.next_message()? {
-                self.call.heard_from_peer();
                 return Poll::Ready(Ok(Some(message)));
             }
             let status = match &mut self.stage {

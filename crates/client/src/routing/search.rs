@@ -1,0 +1,318 @@
+//! When to dial, knock and hang up, while a client looks for a node. It does no I/O.
+//!
+//! One question is asked of a dial that has not been greeted: is its node alive? If so, the client
+//! waits there in silence, however full the node is. If not, it dials one other. At most two exist.
+//!
+//! ```text
+//! dial a frozen node    knock    dial the next, which is full    knock, answered    look elsewhere
+//!        0               0.1                 0.2                       0.4               2.4 s
+//! ```
+//!
+//! A look elsewhere is hung up unless it is greeted at once. So the client keeps its place in line,
+//! and still does not sleep on beside a node that has room.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::routing::patience::Patience;
+
+/// Between dials while every port is closed. Those cost a node no handshake.
+const CLOSED_PORT_PAUSE: Duration = Duration::from_millis(160);
+/// A client that has been in a node's line for this long looks elsewhere, and again whenever that
+/// time has doubled.
+const FIRST_LOOK: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Search {
+    /// The older first.
+    dials: Vec<Dial>,
+    count: u64,
+    last_dial: Option<Instant>,
+    /// The next dial comes no sooner than this after the last.
+    pause: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct DialId(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Order {
+    /// Connect to the next node, and hang up the dial that this replaces.
+    Dial {
+        id: DialId,
+        replaced: Option<DialId>,
+    },
+    Knock(DialId),
+    HangUp(DialId),
+}
+
+#[derive(Clone, Copy)]
+struct Dial {
+    id: DialId,
+    stage: Stage,
+    since: Instant,
+    round_trip: Duration,
+    /// How many looks elsewhere have found no room.
+    looks: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Connecting,
+    /// A kernel accepts connections for a frozen process too.
+    Accepted,
+    /// With how long the answer may take.
+    Knocked(Duration),
+    Alive,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Knock(usize),
+    /// Hang up a dial that has become needless.
+    Drop(usize),
+    /// Hang up the younger, which has found no room.
+    EndLook,
+    Dial,
+}
+
+impl Search {
+    /// When [`Self::poll`] next has an order, unless something happens first.
+    pub fn due(&self, now: Instant, patience: &Patience) -> Option<Instant> {
+        self.next_step(now, patience).map(|(at, _)| at)
+    }
+
+    /// Call it until there is none.
+    pub fn poll(&mut self, now: Instant, patience: &mut Patience) -> Option<Order> {
+        let (_, step) = self.next_step(now, patience).filter(|(at, _)| *at <= now)?;
+        Some(match step {
+            Step::Knock(place) => {
+                let dial = &mut self.dials[place];
+                (dial.stage, dial.since) = (Stage::Knocked(patience.short(dial.round_trip)), now);
+                patience.spend();
+                Order::Knock(dial.id)
+            }
+            Step::Drop(place) => Order::HangUp(self.dials.remove(place).id),
+            Step::EndLook => {
+                self.dials[0].looks += 1;
+                patience.spend();
+                Order::HangUp(self.dials.remove(1).id)
+            }
+            Step::Dial => {
+                if self
+                    .dials
+                    .last()
+                    .is_some_and(|it| it.stage == Stage::Connecting)
+                {
+                    patience.spend();
+                }
+                let replaced = (self.dials.len() == 2).then(|| self.dials.remove(1).id);
+                self.count += 1;
+                (self.last_dial, self.pause) = (Some(now), Duration::ZERO);
+                let id = DialId(self.count);
+                self.dials.push(Dial {
+                    id,
+                    stage: Stage::Connecting,
+                    since: now,
+                    round_trip: Duration::ZERO,
+                    looks: 0,
+                });
+                Order::Dial { id, replaced }
+            }
+        })
+    }
+
+    fn next_step(&self, now: Instant, patience: &Patience) -> Option<(Instant, Step)> {
+        let short = |dial: &Dial| dial.since + patience.short(dial.round_trip);
+        let mut steps = Vec::new();
+        if let [older, younger] = &self.dials[..] {
+            match (older.stage, younger.stage) {
+                (Stage::Connecting | Stage::Knocked(_), Stage::Alive) => {
+                    steps.push((now, Step::Drop(0)))
+                }
+                // The older was only slow to show life.
+                (Stage::Accepted | Stage::Alive, _) if Some(older.since) > self.last_dial => {
+                    steps.push((now, Step::Drop(1)));
+                }
+                (Stage::Alive, _) if patience.hurry.is_none() => {
+                    steps.push((short(younger), Step::EndLook));
+                }
+                // A late session gives a full node time to greet, since its own may never do so.
+                (Stage::Alive, Stage::Alive) => {
+                    steps.push((younger.since + patience.long_of(FIRST_LOOK), Step::EndLook));
+                }
+                _ => {}
+            }
+        }
+        let is_looking = !steps.is_empty();
+        let accepted =
+            (self.dials.iter().enumerate()).filter(|(_, it)| it.stage == Stage::Accepted);
+        steps.extend(accepted.map(|(place, dial)| (short(dial), Step::Knock(place))));
+        let next_dial = match self.dials.last() {
+            None => Some(now),
+            Some(_) if is_looking => None,
+            Some(newest) => match newest.stage {
+                Stage::Connecting => Some(patience.pace()),
+                Stage::Accepted => None,
+                Stage::Knocked(grace) => Some(grace),
+                Stage::Alive => Some(patience.long_of(FIRST_LOOK) * 2u32.pow(newest.looks)),
+            }
+            .map(|wait| newest.since + wait),
+        };
+        let earliest = self.last_dial.map_or(now, |last| last + self.pause);
+        steps.extend(next_dial.map(|at| (at.max(earliest), Step::Dial)));
+        steps.into_iter().min_by_key(|(at, _)| (*at).max(now))
+    }
+
+    pub fn since_last_dial(&self, now: Instant) -> Duration {
+        self.last_dial.map_or(Duration::MAX, |last| now - last)
+    }
+
+    pub fn handle_accepted(&mut self, id: DialId, now: Instant, round_trip: Duration) {
+        if let Some(dial) = self.dials.iter_mut().find(|dial| dial.id == id) {
+            (dial.stage, dial.since, dial.round_trip) = (Stage::Accepted, now, round_trip);
+        }
+    }
+
+    /// The node has answered a knock, or sent anything.
+    pub fn handle_alive(&mut self, id: DialId, now: Instant) {
+        let is_news = |dial: &&mut Dial| dial.id == id && dial.stage != Stage::Alive;
+        if let Some(dial) = self.dials.iter_mut().find(is_news) {
+            (dial.stage, dial.since) = (Stage::Alive, now);
+        }
+    }
+
+    pub fn handle_closed_port(&mut self, id: DialId, has_tried_all: bool, patience: &Patience) {
+        self.forget(id);
+        if has_tried_all {
+            self.pause = patience.hurried(patience.spread(CLOSED_PORT_PAUSE));
+        }
+    }
+
+    /// The dial has ended in any other way.
+    pub fn handle_failure(&mut self, id: DialId, patience: &mut Patience) {
+        self.forget(id);
+        self.handle_loss(patience);
+    }
+
+    /// A connection that had been greeted has ended.
+    pub fn handle_loss(&mut self, patience: &mut Patience) {
+        self.pause = patience.pace();
+        patience.spend();
+    }
+
+    /// One dial has been greeted, or none is wanted any more. The caller hangs up.
+    pub fn end(&mut self) {
+        self.dials.clear();
+    }
+
+    fn forget(&mut self, id: DialId) {
+        self.dials.retain(|dial| dial.id != id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::routing::patience::Hurry;
+
+    #[derive(Clone, Copy, PartialEq)]
+    enum Node {
+        Closed,
+        Dark,
+        Frozen,
+        Full,
+        Free,
+    }
+    use Node::{Closed, Dark, Free, Frozen, Full};
+
+    #[derive(Debug, Default)]
+    struct Story {
+        /// In milliseconds.
+        dials: Vec<u128>,
+        knocks: usize,
+        /// The numbers of the dials that are open at the end.
+        open: Vec<u64>,
+    }
+
+    /// Dials the nodes in turn, for a minute or until one is free.
+    fn play(nodes: &[Node], hurry: Option<Hurry>) -> Story {
+        let (mut search, mut patience) = (Search::default(), Patience::new(0.0));
+        patience.hurry = hurry;
+        let (began, mut story) = (Instant::now(), Story::default());
+        let node = |id: DialId| nodes[(id.0 as usize - 1) % nodes.len()];
+        let mut now = began;
+        while now - began < Duration::from_secs(60) {
+            match search.poll(now, &mut patience) {
+                None => now = search.due(now, &patience).unwrap(),
+                Some(Order::Dial { id, .. }) => {
+                    story.dials.push((now - began).as_millis());
+                    let has_tried_all = story.dials.len() >= nodes.len();
+                    match node(id) {
+                        Closed => search.handle_closed_port(id, has_tried_all, &patience),
+                        Dark => {}
+                        Frozen | Full => search.handle_accepted(id, now, Duration::ZERO),
+                        Free => break,
+                    }
+                }
+                Some(Order::Knock(id)) => {
+                    story.knocks += 1;
+                    if node(id) == Full {
+                        search.handle_alive(id, now);
+                    }
+                }
+                Some(Order::HangUp(_)) => {}
+            }
+            assert!(search.dials.len() <= 2);
+        }
+        story.open = search.dials.iter().map(|dial| dial.id.0).collect();
+        story
+    }
+
+    fn late() -> Option<Hurry> {
+        let ttl = Duration::from_secs(8);
+        Some(Hurry {
+            is_overdue: false,
+            ttl,
+        })
+    }
+
+    #[test]
+    fn two_silent_nodes_are_passed_within_a_second() {
+        assert_eq!(play(&[Frozen, Frozen, Free], None).dials, [0, 200, 600]);
+        assert_eq!(play(&[Dark, Dark, Free], None).dials, [0, 100, 300]);
+        assert_eq!(play(&[Closed, Closed, Free], None).dials, [0, 0, 0]);
+    }
+
+    #[test]
+    fn a_client_keeps_its_place_among_full_nodes_and_looks_elsewhere_ever_less() {
+        for hurry in [None, late()] {
+            let story = play(&[Full; 5], hurry);
+            assert!(story.dials.len() <= 6 && story.knocks <= 6, "{story:?}");
+            assert_eq!(story.open, [1]);
+        }
+    }
+
+    #[test]
+    fn a_client_in_line_finds_room_elsewhere() {
+        assert_eq!(play(&[Full, Free], None).dials, [0, 2100]);
+    }
+
+    #[test]
+    fn a_late_session_keeps_dialling_one_silent_balancer() {
+        let story = play(&[Full], late());
+        assert!(
+            story.dials.iter().filter(|&&at| at < 5000).count() >= 3,
+            "{story:?}"
+        );
+    }
+
+    #[test]
+    fn closed_ports_are_dialled_at_a_steady_pace() {
+        assert_eq!(
+            play(&[Closed; 3], None).dials[..6],
+            [0, 0, 0, 160, 320, 480]
+        );
+    }
+}
