@@ -259,6 +259,7 @@ impl Reconciler {
             key: key.clone(),
             value,
             cluster: session.lease().cluster(),
+            lease: session.id(),
         };
         let entry = stored
             .record

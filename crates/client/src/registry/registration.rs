@@ -424,11 +424,12 @@ impl Registration {
     }
 
     pub(crate) fn last_owned(&self) -> Option<Owned> {
-        let cluster = self.session().ok()?.lease().cluster();
+        let session = self.session().ok()?;
         matches!(*self.entry.borrow(), Ok(Entry::Ours(_))).then(|| Owned {
             key: self.key.clone(),
             value: self.value.clone(),
-            cluster,
+            cluster: session.lease().cluster(),
+            lease: session.id(),
         })
     }
 
