@@ -43,7 +43,10 @@ pub async fn run(endpoints: &str) -> crate::Outcome {
         // The files are read again at each connection, and have changed by the next line.
         questions.next_line().await?;
     }
-    let client = Client::new(config)?;
+    let mut client = Client::new(config)?;
+    if env::var("PATIENT").is_ok() {
+        client = client.with_patient_watches();
+    }
 
     let names = env::var("VIEWS").unwrap_or_default();
     let ranges: Vec<_> = names

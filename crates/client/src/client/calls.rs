@@ -43,6 +43,8 @@ pub struct Client {
     pub(crate) timeout: Duration,
     pub(crate) stale_after: Duration,
     pub(crate) renewals_per_ttl: u32,
+    /// Whether the node may delay the events of its watches.
+    pub(crate) has_patient_watches: bool,
     /// Set if its watches share a stream, which only the library's own tasks may do.
     pub(crate) trunks: Option<Arc<Trunks>>,
 }
@@ -141,6 +143,7 @@ impl Client {
             timeout: config.timeout.min(FOREVER),
             stale_after: DEFAULT_STALE_AFTER,
             renewals_per_ttl: RENEWALS_PER_TTL,
+            has_patient_watches: false,
             trunks: None,
         })
     }
@@ -167,6 +170,23 @@ impl Client {
     pub fn with_renewals_per_ttl(&self, renewals: u32) -> Self {
         Self {
             renewals_per_ttl: renewals.clamp(3, 10),
+            ..self.clone()
+        }
+    }
+
+    /// The same client and connection, whose new watches and views are patient, also those of
+    /// [`Self::join`]. Their events may wait for the next renewal's answer, 3 s at most, which saves
+    /// most of an instance's packets. Locks, elections and registrations stay prompt.
+    pub fn with_patient_watches(&self) -> Self {
+        Self {
+            has_patient_watches: true,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn with_prompt_watches(&self) -> Self {
+        Self {
+            has_patient_watches: false,
             ..self.clone()
         }
     }

@@ -194,7 +194,8 @@ impl Reconciler {
 
     /// Returns `Ok` when the session is lost.
     async fn run_session(&mut self) -> Result<()> {
-        let view = CatalogView::open(&self.client, self.keys.ranges());
+        let prompt = self.client.with_prompt_watches();
+        let view = CatalogView::open(&prompt, self.keys.ranges());
         let opening = async { tokio::try_join!(self.sessions.live(), view) };
         let (session, view) = tokio::select! {
             opened = opening => opened?,

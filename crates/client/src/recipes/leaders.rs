@@ -28,7 +28,8 @@ impl Client {
 
     /// Follows an election without taking part.
     pub async fn observe(&self, name: impl AsRef<[u8]>) -> Result<Leaders> {
-        Ok(Leaders(self.view(keys_of(name.as_ref())).await?))
+        let client = self.with_prompt_watches();
+        Ok(Leaders(client.view(keys_of(name.as_ref())).await?))
     }
 }
 

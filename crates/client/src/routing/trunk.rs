@@ -23,7 +23,7 @@ use crate::{
         vigil::{Limits, Twin, Verdict, Vigil},
     },
     task::Task,
-    transport::{Receiver, SILENT_STREAM, Sender, decode},
+    transport::{ABILITIES, Receiver, SILENT_STREAM, Sender, decode},
 };
 
 const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the watch");
@@ -40,15 +40,23 @@ pub(crate) struct Line {
     route: Arc<Route>,
 }
 
+/// What watches need of their stream.
+#[derive(Clone, Copy)]
+pub(crate) struct Manner {
+    pub asks_for_progress: bool,
+    pub is_patient: bool,
+}
+
 enum Source {
     /// One watch on its own stream. While it is not read, flow control holds the node back.
     Own(Sender, Receiver),
     Shared(Tap),
 }
 
-/// Finds the stream that a client's watches share at present. Each [`Twin`] has its own.
+/// Finds the stream that a client's watches share at present. Each [`Twin`] has its own, and so
+/// have patient watches.
 #[derive(Default)]
-pub(crate) struct Trunks([Mutex<Weak<Trunk>>; 2]);
+pub(crate) struct Trunks([[Mutex<Weak<Trunk>>; 2]; 2]);
 
 /// A shared stream. It closes with its last tap.
 struct Trunk {
@@ -85,17 +93,17 @@ impl Line {
         limits: Limits,
         trunks: Option<&Trunks>,
         twin: Twin,
-        asks_for_progress: bool,
+        manner: Manner,
         creations: Vec<pb::WatchCreateRequest>,
     ) -> Result<Self, Status> {
         let source = match trunks {
             Some(trunks) => {
-                let trunk = trunks.on(route, twin, asks_for_progress)?;
-                Source::Shared(trunk.tap(asks_for_progress, creations)?)
+                let trunk = trunks.on(route, twin, manner)?;
+                Source::Shared(trunk.tap(manner.asks_for_progress, creations)?)
             }
             None => {
                 assert_eq!(creations.len(), 1);
-                let (mut requests, replies) = open_stream(route)?;
+                let (mut requests, replies) = open_stream(route, manner)?;
                 let creations = creations.into_iter().map(RequestUnion::CreateRequest);
                 send(&mut requests, creations);
                 Source::Own(requests, replies)
@@ -172,32 +180,31 @@ impl Source {
     }
 }
 
-fn open_stream(route: &Route) -> Result<(Sender, Receiver), Status> {
-    route
-        .connection()
-        .lasting_stream(Method::Watch, &route.metadata)
+fn open_stream(route: &Route, manner: Manner) -> Result<(Sender, Receiver), Status> {
+    let mut metadata = route.metadata.clone();
+    if manner.is_patient {
+        metadata.headers = &[ABILITIES, ("tidewater-patient", "1")];
+    }
+    route.connection().lasting_stream(Method::Watch, &metadata)
 }
 
 impl Trunks {
     /// A stream has one asker in its life. The notice for an earlier one would say nothing of
     /// watches that were created since.
-    fn on(
-        &self,
-        route: &Arc<Route>,
-        twin: Twin,
-        asks_for_progress: bool,
-    ) -> Result<Arc<Trunk>, Status> {
-        let mut current = self.0[twin as usize].lock().unwrap();
+    fn on(&self, route: &Arc<Route>, twin: Twin, manner: Manner) -> Result<Arc<Trunk>, Status> {
+        let mut current = self.0[twin as usize][usize::from(manner.is_patient)]
+            .lock()
+            .unwrap();
         let fits = |trunk: &Arc<Trunk>| {
             let exchange = trunk.exchange.lock().unwrap();
             Arc::ptr_eq(&trunk.route, route)
                 && exchange.failure.is_none()
-                && !(asks_for_progress && exchange.asker.is_some())
+                && !(manner.asks_for_progress && exchange.asker.is_some())
         };
         if let Some(trunk) = current.upgrade().filter(fits) {
             return Ok(trunk);
         }
-        let (requests, replies) = open_stream(route)?;
+        let (requests, replies) = open_stream(route, manner)?;
         let exchange = Arc::new(Mutex::new(Exchange {
             requests,
             // 0 would leave the choice to the node.

@@ -55,7 +55,7 @@ pub(crate) const NO_MORE_STREAMS: Status = Status::constant(
 /// The cause of a wait that ran out of time.
 pub(crate) const NO_ANSWER: Status = Status::constant(Code::Unavailable, "no answer in time");
 
-const ABILITIES: (&str, &str) = ("tidewater-client", "moves,resumes,ttl");
+pub(crate) const ABILITIES: (&str, &str) = ("tidewater-client", "moves,resumes,ttl");
 const TOKEN: HeaderName = HeaderName::from_static("token");
 const HAS_LEADER: HeaderName = HeaderName::from_static("hasleader");
 

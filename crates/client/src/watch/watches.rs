@@ -20,7 +20,7 @@ use crate::{
         link::LinkId,
         retry::Backoff,
         route::Route,
-        trunk::{Line, Reply},
+        trunk::{Line, Manner, Reply},
         vigil::{Limits, Twin, hedged},
     },
     task::Task,
@@ -178,7 +178,7 @@ impl Client {
             from: Some(seen.next()),
             previous_values: false,
         };
-        let mut watch = self.watch(range, options).await?;
+        let mut watch = self.with_prompt_watches().watch(range, options).await?;
         while !watch.next().await?.events.iter().any(&wanted) {}
         Ok(())
     }
@@ -439,7 +439,10 @@ impl Group {
             limits,
             trunks,
             twin,
-            self.asks_for_progress,
+            Manner {
+                asks_for_progress: self.asks_for_progress,
+                is_patient: client.has_patient_watches,
+            },
             creations,
         )?;
         let mut early = VecDeque::new();
