@@ -20,9 +20,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// These clients do not obey the TTL in a renewal's answer yet.
-var withoutToldTTLs = []client{"rust"}
-
 const (
 	// A member asks for the first and is told that it has it. The lease really has the second.
 	ownTTL, longTTL = 8 * time.Second, 24 * time.Second
@@ -69,9 +66,6 @@ type renewal struct {
 // It requires that the leader stops before any TTL that it was told has passed, and returns the
 // renewals and the last moment at which it is known to have led.
 func holdUntilSilence(t *testing.T, member client, tell func(earlier []renewal) (ttl, delay time.Duration)) ([]renewal, time.Time) {
-	if slices.Contains(withoutToldTTLs, member) {
-		t.Skip("it counts the TTL that it was granted")
-	}
 	s := member.site(t)
 	s.front.set("grant", func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
 		r.Body, r.ContentLength = withTTL(r.Body, r.ProtoMajor == 2, askedTTL, longTTL), -1

@@ -22,9 +22,6 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-// These clients do not check the cluster at an address that they only remember.
-var withoutClusterChecks = []client{"rust"}
-
 // nameServer gives every name the same addresses, and fails while it has none.
 type nameServer struct {
 	mu    sync.Mutex
@@ -115,9 +112,6 @@ func TestRuleOfNames(t *testing.T) {
 	}
 	checking := func(name string, play func(t *testing.T, member client)) {
 		scenario(t, name, func(t *testing.T, member client) {
-			if slices.Contains(withoutClusterChecks, member) {
-				t.Skip("it recalls only the address that it was on")
-			}
 			play(t, member)
 		})
 	}

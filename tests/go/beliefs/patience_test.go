@@ -18,8 +18,6 @@ import (
 
 // These clients do not keep to a budget yet.
 var withoutBudgets = []client{
-	"rust",
-
 	"java",
 
 	"python",

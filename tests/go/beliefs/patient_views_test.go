@@ -4,7 +4,6 @@ package beliefs
 
 import (
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,17 +12,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// With PATIENT, a member's views are patient. These clients' members ignore it.
-var withoutPatientViews = []client{
-	"rust",
-}
-
+// With PATIENT, a member's views are patient.
 func TestRuleOfPatientViews(t *testing.T) {
 	t.Parallel()
 	scenario(t, "only a patient view's stream may wait", func(t *testing.T, member client) {
-		if slices.Contains(withoutPatientViews, member) {
-			t.Skip("its member has no such setting")
-		}
 		s := member.site(t)
 		var patient, prompt atomic.Int64
 		count := func(w http.ResponseWriter, r *http.Request, forward http.Handler) {

@@ -4,7 +4,6 @@ package beliefs
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,11 +13,6 @@ import (
 
 	"tidewater/tests/internal/cluster"
 )
-
-// These clients still delete any key with their value when they leave a restored cluster.
-var deletesByValue = []client{
-	"rust",
-}
 
 // leaseOf is 0 for a key that is absent.
 func (s *memberSite) leaseOf(key string) clientv3.LeaseID {
@@ -130,9 +124,6 @@ func TestRuleOfRegistrations(t *testing.T) {
 		require.Equal(t, newer, s.leaseOf("instance"))
 	})
 	scenario(t, "leaving beside a newer instance after a restore", func(t *testing.T, member client) {
-		if slices.Contains(deletesByValue, member) {
-			t.Skip("it goes by the value alone")
-		}
 		s := registered(t, member)
 		s.restore()
 		newer := s.putAsNewer()
