@@ -7,7 +7,7 @@ use std::{
 };
 
 use tidewater_client::{
-    ChangedKeys, Client, Error, Result, Revision,
+    ChangedKeys, Client, ConnectionState, Error, Result, Revision,
     mirror::{self, Mirror, Update},
     wire::{Code, Method, errors, pb},
 };
@@ -63,6 +63,7 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
             Err(error) = follower.follow(&allowed), if may_list => {
                 follower.handle_failure(&error, &allowed).await
             }
+            () = user_is_deleted(&client), if may_list => Vec::new(),
             permitted = other_permissions(&client, &wanted, &allowed), if allowed != wanted => permitted,
         };
         for prefix in allowed.iter().filter(|it| !permitted.contains(it)) {
@@ -229,6 +230,15 @@ impl Follower<'_> {
         };
         sleep(pause).await;
         allowed.into()
+    }
+}
+
+/// An open view outlasts a failed login, so that a change of password stops no traffic.
+async fn user_is_deleted(client: &Client) {
+    let mut state = client.connection_state();
+    while !matches!(&state, ConnectionState::Disconnected(cause) if cause.is(&errors::USER_NOT_FOUND))
+    {
+        state = client.connection_changed_from(&state).await;
     }
 }
 

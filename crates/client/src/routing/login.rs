@@ -42,17 +42,26 @@ impl Login {
 }
 
 impl Credentials {
-    /// The token, or `None` if the cluster has authentication off.
+    /// The token, or `None` if the cluster has authentication off. Only to a client that shows a
+    /// `former` token of the user's does Tidewater say that the user has been deleted.
     pub(crate) async fn log_in(
         self,
         connection: &Connection,
+        former: Option<HeaderValue>,
     ) -> std::result::Result<Option<HeaderValue>, Status> {
         let request = pb::AuthenticateRequest {
             name: self.user,
             password: self.password,
         };
         let reply: std::result::Result<pb::AuthenticateResponse, _> = connection
-            .unary(Method::Authenticate, &request, &Metadata::default())
+            .unary(
+                Method::Authenticate,
+                &request,
+                &Metadata {
+                    token: former,
+                    ..Metadata::of_library()
+                },
+            )
             .await;
         match reply {
             Ok(reply) => HeaderValue::try_from(reply.token)

@@ -53,6 +53,9 @@ struct Shared {
     login: Option<Login>,
     /// How often `login` has been replaced.
     login_changes: u64,
+    last_token: Option<HeaderValue>,
+    /// Whether the last login was refused for its name or password.
+    was_refused: bool,
     /// It is replaced only once it is not usable. It outlasts a login.
     link: Option<Arc<Link>>,
     route: Option<Arc<Route>>,
@@ -86,6 +89,8 @@ impl Router {
                     password_file: None,
                 }),
                 login_changes: 0,
+                last_token: None,
+                was_refused: false,
                 link: None,
                 route: None,
                 attempt: None,
@@ -298,6 +303,10 @@ impl Router {
             _ if is_going_away(&status) => link.leave(&status),
             _ => link.advise(Advice::Reconnect, &status),
         }
+        // Only the connection's state tells the two apart. Calls fail as they do on etcd.
+        if status.is(&errors::USER_NOT_FOUND) {
+            return errors::AUTH_FAILED;
+        }
         status
     }
 
@@ -337,11 +346,20 @@ impl Router {
     }
 
     async fn log_in(&self, connection: &Connection) -> Result<Option<HeaderValue>, Status> {
-        let credentials = self.shared().login.as_mut().map(Login::refresh);
-        match credentials {
-            Some(credentials) => credentials.log_in(connection).await,
-            None => Ok(None),
-        }
+        let (credentials, former) = {
+            let mut shared = self.shared();
+            let former = shared.last_token.clone().filter(|_| shared.was_refused);
+            (shared.login.as_mut().map(Login::refresh), former)
+        };
+        let Some(credentials) = credentials else {
+            return Ok(None);
+        };
+        let outcome = credentials.log_in(connection, former).await;
+        let mut shared = self.shared();
+        shared.was_refused = (outcome.as_ref()).is_err_and(|status| {
+            status.is(&errors::AUTH_FAILED) || status.is(&errors::USER_NOT_FOUND)
+        });
+        outcome.inspect(|token| shared.last_token.clone_from(token))
     }
 }
 

@@ -77,6 +77,11 @@ async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<A
     if !auth.enabled() {
         return Err(errors::AUTH_NOT_ENABLED);
     }
+    // Strangers must not learn which users exist, but one of a user's own clients may.
+    let former = (call.token.as_ref()).and_then(|token| Claims::verify(token, auth.token_secret()));
+    if former.is_some_and(|claims| *claims.user == request.name && !auth.has_user(&claims.user)) {
+        return Err(errors::USER_NOT_FOUND);
+    }
     let server = call.server();
     let hash = auth
         .password_hash(&request.name)

@@ -55,7 +55,17 @@ async fn a_resolver_shows_only_what_its_user_may_read() {
     assert_eq!(at.get("prometheus").0, 403);
 
     run("role grant-permission web read /services/vault/ --prefix --user=root:secret");
-    eventually(async || at.records("vault.service", "A") == ["127.0.0.3"]).await;
+    let has_vault = async || at.records("vault.service", "A") == ["127.0.0.3"];
+    eventually(has_vault).await;
+
+    // A changed password leaves the list, which only grows stale. A deleted user takes it away.
+    fs::write(cluster.dir().join("other"), "other").unwrap();
+    run("user passwd web --new-password-file=other --user=root:secret");
+    eventually(async || at.get("services/vault").1["stale"] == true).await;
+    assert!(has_vault().await);
+    run("user delete web --user=root:secret");
+    eventually(async || at.dig("vault.service").contains("REFUSED")).await;
+    eventually(async || !saved_state(&cluster).contains("127.0.0.3")).await;
 }
 
 #[tokio::test]
