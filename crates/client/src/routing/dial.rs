@@ -55,6 +55,7 @@ pub(crate) struct Found {
     pub connection: Connection,
     pub address: SocketAddr,
     pub round_trip: Duration,
+    pub took: Duration,
     /// For an address that is only remembered, and so may have passed to a stranger: the cluster to expect.
     pub must_be_in: Option<u64>,
 }
@@ -442,6 +443,7 @@ impl Errand {
                 connection,
                 address,
                 round_trip,
+                took: began.elapsed(),
                 must_be_in: target.must_be_in,
             })
         };

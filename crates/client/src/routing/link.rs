@@ -12,7 +12,7 @@ use std::{
     convert::Infallible,
     net::SocketAddr,
     sync::{
-        Arc, Mutex, OnceLock,
+        Arc, Mutex, OnceLock, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -22,7 +22,7 @@ use tidewater_wire::{Code, Status, errors};
 use tokio::{
     runtime::Handle,
     sync::{Notify, watch},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -40,7 +40,15 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 /// A search for a node that is merely better is given up after this long.
 const ADVICE_LASTS: Duration = Duration::from_secs(3);
 
+/// A node that was this slow to greet may have done so only to keep the client, and still be full.
+const LATE_GREETING: Duration = Duration::from_secs(1);
+/// Until it serves a call, the client looks for room after this long, and whenever that has doubled.
+const FIRST_LOOK: Duration = Duration::from_secs(8);
+/// Shorter than a late greeting, so that the client does not trade one line for another.
+const LOOK_LASTS: Duration = Duration::from_millis(800);
+
 const SILENT: Status = Status::constant(Code::Unavailable, "the node stopped answering");
+const ROOM_ELSEWHERE: Status = Status::constant(Code::Unavailable, "another node has room");
 const CLOSED: Status = Status::constant(Code::Unavailable, "the connection was closed");
 const OTHER_CLUSTER: Status =
     Status::constant(Code::Unavailable, "the connection leads to another cluster");
@@ -62,6 +70,8 @@ pub(crate) enum Advice {
     Reconnect,
     /// The node is slow or full. A new connection to it would only wait in its line.
     GoElsewhere,
+    /// The client is in its line. This is paced by the time there, and costs no patience.
+    LookForRoom,
 }
 
 pub(crate) struct Link {
@@ -74,6 +84,8 @@ pub(crate) struct Link {
     health: watch::Sender<Health>,
     /// When a probe was last answered.
     proved_alive: Mutex<Option<Instant>>,
+    /// Whether any call has succeeded here.
+    has_served: AtomicBool,
     is_advised: AtomicBool,
     withdrawal: Notify,
     /// Why the client has left the node, if it has.
@@ -104,7 +116,7 @@ struct Unanswered<'a>(Option<&'a Arc<Link>>, Instant);
 
 impl Link {
     pub fn new(id: LinkId, found: Found, dialler: Arc<Dialler>) -> Arc<Self> {
-        Arc::new(Self {
+        let link = Arc::new(Self {
             id,
             connection: found.connection,
             dialler,
@@ -113,6 +125,7 @@ impl Link {
             must_be_in: found.must_be_in,
             health: watch::Sender::new(Health::Trusted),
             proved_alive: Mutex::default(),
+            has_served: AtomicBool::new(false),
             is_advised: AtomicBool::new(false),
             withdrawal: Notify::new(),
             left: watch::Sender::new(None),
@@ -120,7 +133,26 @@ impl Link {
             repeats: Arc::default(),
             answers: Mutex::default(),
             cluster: OnceLock::new(),
-        })
+        });
+        if found.took > LATE_GREETING + 4 * found.round_trip {
+            tokio::spawn(Self::look_for_room(Arc::downgrade(&link)));
+        }
+        link
+    }
+
+    async fn look_for_room(link: Weak<Self>) -> Option<()> {
+        let (began, mut wait) = (
+            Instant::now(),
+            link.upgrade()?.dialler.patience().spread(FIRST_LOOK),
+        );
+        loop {
+            sleep_until(began + wait).await;
+            let link = link
+                .upgrade()
+                .filter(|it| it.is_usable() && !it.has_served.load(Relaxed))?;
+            link.advise(Advice::LookForRoom, &ROOM_ELSEWHERE);
+            wait *= 2;
+        }
     }
 
     pub fn id(&self) -> LinkId {
@@ -147,6 +179,7 @@ impl Link {
     }
 
     pub fn note_answer(&self, sent: Instant) {
+        self.has_served.store(true, Relaxed);
         self.dialler.patience().refill(Instant::now());
         if self.connection.is_proxied() {
             self.answers.lock().unwrap().note(sent);
@@ -221,12 +254,16 @@ impl Link {
             return;
         }
         let (link, cause) = (self.clone(), cause.clone());
+        let lasts = match advice {
+            Advice::LookForRoom => LOOK_LASTS + 2 * self.round_trip,
+            _ => ADVICE_LASTS,
+        };
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 _ = link.ended() => {}
                 () = link.withdrawal.notified() => {}
-                found = timeout(ADVICE_LASTS, link.follow(advice, &cause)) => if found == Ok(true) {
+                found = timeout(lasts, link.follow(advice, &cause)) => if found == Ok(true) {
                     link.leave(&cause);
                 },
             }
@@ -241,13 +278,14 @@ impl Link {
     }
 
     async fn follow(&self, advice: Advice, cause: &Status) -> bool {
-        let shunned = (advice == Advice::GoElsewhere).then_some(self.address);
+        let shunned = (advice != Advice::Reconnect).then_some(self.address);
         (shunned.is_none()
             || self
                 .dialler
                 .knows_other_than(self.connection.endpoint())
                 .await)
-            && self.dialler.take_advice(cause.is(&errors::NO_LEADER))
+            && (advice == Advice::LookForRoom
+                || self.dialler.take_advice(cause.is(&errors::NO_LEADER)))
             && self.dialler.find_spare(shunned).await
     }
 
@@ -302,8 +340,14 @@ impl Link {
         std::future::pending().await
     }
 
+    /// A late session on a slow path would leave each new node just before its first answer.
+    fn own(&self, mut patience: Patience) -> Patience {
+        patience.hurry.take_if(|_| !self.has_served.load(Relaxed));
+        patience
+    }
+
     fn probe_due(&self, patience: &Patience, asked: Instant) -> Instant {
-        patience.probe_due(Traffic {
+        self.own(*patience).probe_due(Traffic {
             asked,
             heard: self.connection.last_heard().unwrap_or(asked),
             proved_alive: *self.proved_alive.lock().unwrap(),
@@ -356,7 +400,7 @@ impl Link {
                 .wait(|patience| self.probe_due(patience, asked))
                 .await;
         }
-        let grace = self.dialler.patience().short(self.round_trip);
+        let grace = self.own(*self.dialler.patience()).short(self.round_trip);
         self.dialler.patience().spend();
         *reply = probe(&self.connection).ok();
         sleep(grace).await;

@@ -235,12 +235,15 @@ impl Router {
             require_leader: true,
             ..Metadata::of_library()
         };
-        if let Some(cluster) = link.must_be_in() {
+        if let Some(expected) = link.must_be_in() {
             let request = pb::MemberListRequest::default();
             let reply: pb::MemberListResponse = connection
                 .unary(Method::MemberList, &request, &metadata)
                 .await?;
-            if reply.header.unwrap_or_default().cluster_id != cluster {
+            let cluster = reply.header.unwrap_or_default().cluster_id;
+            let is_successor = (connection.generation_of(cluster))
+                .supersedes(self.dialler.generation.of(expected));
+            if cluster != expected && !is_successor {
                 self.dialler.nodes().forget_learned(connection.endpoint());
                 return Err(Status::constant(
                     Code::Unavailable,

@@ -47,6 +47,8 @@ pub(super) struct Liveness {
     is_proxied: AtomicBool,
     /// Shared by the connections of one `Client`. A connection that is used by itself has none.
     pub generation: OnceLock<Arc<NewestGeneration>>,
+    /// What its replies have named until then.
+    pub unshared_generation: NewestGeneration,
     last_heard: Mutex<Option<Instant>>,
     hearing: Notify,
     closed: AtomicBool,
@@ -181,9 +183,12 @@ impl Liveness {
 
 impl OpenCall {
     pub fn note_head(&self, head: &HeaderMap) {
-        if let Some(newest) = self.liveness.generation.get() {
-            newest.learn_from(head);
-        }
+        let Liveness {
+            generation,
+            unshared_generation,
+            ..
+        } = &*self.liveness;
+        (generation.get().map_or(unshared_generation, Arc::as_ref)).learn_from(head);
         // No node signs its replies with these headers, and most proxies do.
         if head.contains_key(header::SERVER) || head.contains_key(header::VIA) {
             self.liveness.is_proxied.store(true, Relaxed);

@@ -28,7 +28,7 @@ use std::{io, net::IpAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Request, Uri, header, uri::PathAndQuery};
 use prost::Message;
-use tidewater_wire::{Code, Method, Status, errors, frame};
+use tidewater_wire::{Code, Generation, Method, Status, errors, frame};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -164,6 +164,11 @@ impl Connection {
     /// From now on, its replies raise `newest`, and its calls carry that.
     pub(crate) fn share_generation(&self, newest: Arc<NewestGeneration>) {
         self.liveness.generation.get_or_init(|| newest);
+    }
+
+    /// The generation of the `cluster` that has answered, before [`Self::share_generation`].
+    pub(crate) fn generation_of(&self, cluster: u64) -> Generation {
+        self.liveness.unshared_generation.of(cluster)
     }
 
     /// Where this connection leads.
