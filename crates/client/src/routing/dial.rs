@@ -23,7 +23,7 @@ use crate::{
     routing::{
         nodes::{Nodes, Origin},
         patience::{Hurry, Patience},
-        probe::is_serving,
+        probe::{UNFIT, until_serving},
         search::{DialId, Order, Search},
     },
     task::Task,
@@ -81,6 +81,7 @@ struct Dials {
 struct Running {
     endpoint: Endpoint,
     address: Option<SocketAddr>,
+    is_unfit: bool,
     /// The dial, and its knock.
     tasks: Vec<Task<()>>,
 }
@@ -98,6 +99,7 @@ enum Report {
     MoreAddresses(Vec<Target>),
     Accepted(SocketAddr, Duration),
     Alive,
+    Unfit,
     Ended(io::Result<Found>),
 }
 
@@ -271,10 +273,10 @@ impl Dialler {
     }
 
     async fn find(&self, dials: &mut Dials, on_failure: impl Fn(Status)) -> Found {
-        let fail = |dials: &mut Dials, id, cause: &dyn std::fmt::Display| {
-            let Some(Running { endpoint, .. }) = dials.running.remove(&id) else {
-                return;
-            };
+        let blame = |dials: &mut Dials, id, cause: &dyn std::fmt::Display| {
+            let is_last = || self.nodes().next(&dials.passed, Instant::now()).is_none();
+            dials.has_tried_all |= dials.waiting.is_empty() && is_last();
+            let endpoint = &dials.running[&id].endpoint;
             tracing::debug!(%endpoint, %cause, "cannot connect");
             if dials.has_tried_all {
                 on_failure(Status::new(
@@ -296,7 +298,12 @@ impl Dialler {
                     let order = self.search().poll(Instant::now(), &mut self.patience());
                     match order {
                         Some(Order::Dial { id, replaced }) => {
-                            replaced.inspect(|&replaced| fail(dials, replaced, &"no answer"));
+                            if let Some(replaced) = replaced {
+                                if !dials.running[&replaced].is_unfit {
+                                    blame(dials, replaced, &"no answer");
+                                }
+                                dials.running.remove(&replaced);
+                            }
                             self.start(dials, id);
                         }
                         Some(Order::Knock(id)) => self.knock(dials, id),
@@ -316,14 +323,18 @@ impl Dialler {
                     self.search().handle_accepted(id, now, round_trip);
                 }
                 Report::Alive => self.search().handle_alive(id, now),
+                Report::Unfit => {
+                    running.is_unfit = true;
+                    blame(dials, id, &UNFIT.message);
+                    self.search().handle_unfit(id, &mut self.patience());
+                }
                 Report::Ended(Ok(found)) => {
                     self.hang_up(dials);
                     return found;
                 }
                 Report::Ended(Err(cause)) => {
-                    dials.has_tried_all |=
-                        dials.waiting.is_empty() && self.nodes().next(&dials.passed, now).is_none();
-                    fail(dials, id, &cause);
+                    blame(dials, id, &cause);
+                    dials.running.remove(&id);
                     let (mut search, mut patience) = (self.search(), self.patience());
                     match cause.kind() {
                         io::ErrorKind::ConnectionRefused => {
@@ -358,6 +369,7 @@ impl Dialler {
         let running = Running {
             endpoint,
             address: None,
+            is_unfit: false,
             tasks: vec![task],
         };
         dials.running.insert(id, running);
@@ -437,7 +449,8 @@ impl Errand {
                     report(Report::Alive);
                 }
             };
-            let (answer, ()) = tokio::join!(is_serving(&connection), greeted);
+            let serving = until_serving(&connection, || report(Report::Unfit));
+            let (answer, ()) = tokio::join!(serving, greeted);
             answer.map_err(|status| io::Error::other(status.message))?;
             Ok(Found {
                 connection,

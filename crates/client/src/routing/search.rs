@@ -65,6 +65,8 @@ enum Stage {
     /// With how long the answer may take.
     Knocked(Duration),
     Alive,
+    /// The node says that it does not serve, and will say when it does.
+    Unfit,
 }
 
 #[derive(Clone, Copy)]
@@ -128,7 +130,7 @@ impl Search {
         let mut steps = Vec::new();
         if let [older, younger] = &self.dials[..] {
             match (older.stage, younger.stage) {
-                (Stage::Connecting | Stage::Knocked(_), Stage::Alive) => {
+                (Stage::Connecting | Stage::Knocked(_) | Stage::Unfit, Stage::Alive) => {
                     steps.push((now, Step::Drop(0)))
                 }
                 // The older was only slow to show life.
@@ -155,6 +157,7 @@ impl Search {
             Some(newest) => match newest.stage {
                 Stage::Connecting => Some(patience.pace()),
                 Stage::Accepted => None,
+                Stage::Unfit => Some(Duration::ZERO),
                 Stage::Knocked(grace) => Some(grace),
                 Stage::Alive => Some(patience.long_of(FIRST_LOOK) * 2u32.pow(newest.looks)),
             }
@@ -177,10 +180,24 @@ impl Search {
 
     /// The node has answered a knock, or sent anything.
     pub fn handle_alive(&mut self, id: DialId, now: Instant) {
-        let is_news = |dial: &&mut Dial| dial.id == id && dial.stage != Stage::Alive;
+        let is_news =
+            |dial: &&mut Dial| dial.id == id && !matches!(dial.stage, Stage::Alive | Stage::Unfit);
         if let Some(dial) = self.dials.iter_mut().find(is_news) {
             (dial.stage, dial.since) = (Stage::Alive, now);
         }
+    }
+
+    pub fn handle_unfit(&mut self, id: DialId, patience: &mut Patience) {
+        if let Some(dial) = self.dials.iter_mut().find(|dial| dial.id == id) {
+            dial.stage = Stage::Unfit;
+            self.pay_for_handshake(patience);
+        }
+    }
+
+    /// A fleet must not keep shaking hands with nodes that cannot serve it, so this pause has no pace's cap.
+    fn pay_for_handshake(&mut self, patience: &mut Patience) {
+        self.pause = patience.short(Duration::ZERO);
+        patience.spend();
     }
 
     pub fn handle_closed_port(&mut self, id: DialId, has_tried_all: bool, patience: &Patience) {
@@ -192,8 +209,11 @@ impl Search {
 
     /// The dial has ended in any other way.
     pub fn handle_failure(&mut self, id: DialId, patience: &mut Patience) {
+        match (self.dials.iter()).any(|dial| dial.id == id && dial.stage == Stage::Alive) {
+            true => self.pay_for_handshake(patience),
+            false => self.handle_loss(patience),
+        }
         self.forget(id);
-        self.handle_loss(patience);
     }
 
     /// A connection that had been greeted has ended.
@@ -223,9 +243,10 @@ mod tests {
         Dark,
         Frozen,
         Full,
+        Leaderless,
         Free,
     }
-    use Node::{Closed, Dark, Free, Frozen, Full};
+    use Node::{Closed, Dark, Free, Frozen, Full, Leaderless};
 
     #[derive(Debug, Default)]
     struct Story {
@@ -253,6 +274,7 @@ mod tests {
                         Closed => search.handle_closed_port(id, has_tried_all, &patience),
                         Dark => {}
                         Frozen | Full => search.handle_accepted(id, now, Duration::ZERO),
+                        Leaderless => search.handle_unfit(id, &mut patience),
                         Free => break,
                     }
                 }
@@ -306,6 +328,14 @@ mod tests {
             story.dials.iter().filter(|&&at| at < 5000).count() >= 3,
             "{story:?}"
         );
+    }
+
+    #[test]
+    fn a_client_waits_for_an_election_on_a_connection_and_dials_ever_less() {
+        assert_eq!(play(&[Leaderless, Free], None).dials, [0, 100]);
+        let story = play(&[Leaderless; 3], None);
+        assert_eq!(story.dials[4..8], [1500, 3100, 6300, 9500]);
+        assert!(!story.open.is_empty());
     }
 
     #[test]
