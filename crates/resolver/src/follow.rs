@@ -246,8 +246,10 @@ async fn user_is_deleted(client: &Client) {
 async fn other_permissions(client: &Client, wanted: &[String], allowed: &[String]) -> Vec<String> {
     loop {
         sleep(RETRY_AFTER_REJECTION).await;
+        // A failed login says nothing of permissions, and may be a change of password.
         if let Ok(permitted) = readable(client, wanted).await
             && permitted != allowed
+            && matches!(client.connection_state(), ConnectionState::Connected(_))
         {
             return permitted;
         }
