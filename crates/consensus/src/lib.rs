@@ -10,20 +10,21 @@
 //! ```
 //!
 //! `raft` wraps raft-rs. Around it, `batches` gets each write into the log exactly once,
-//! `lease_clock` stamps the time by which leases expire, and `gate` keeps a node whose disk was
+//! `clock` stamps the time by which leases expire, and `gate` keeps a node whose disk was
 //! rolled back from voting. A Raft id names one log, an *incarnation* of a member, and `membership`
 //! says which have a vote. `health` decides who serves and who should lead, and `timing` names every wait.
 //! Peers may fail, but are trusted not to lie.
 
 mod api;
 mod batches;
+mod clock;
+mod context;
 mod core;
 mod entry;
+mod feed;
 mod flow;
 mod gate;
 mod health;
-mod leader_clock;
-mod lease_clock;
 mod log;
 mod membership;
 mod message;
@@ -35,14 +36,15 @@ mod term_nonces;
 mod tiers;
 mod timing;
 mod topology;
+mod voter;
 
 pub use crate::api::*;
 pub use crate::batches::BATCH_TIMEOUT;
+pub use crate::clock::{LeaseClock, Loads, Move, QUIET_LAG};
 pub use crate::core::Core;
 pub use crate::entry::{Batch, Committed, Content, Origin, Seed};
 pub use crate::gate::Grounds;
 pub use crate::health::{LagMonitor, Report, Serve, Symptom, TransitMonitor};
-pub use crate::lease_clock::{LeaseClock, Loads, Move, QUIET_LAG};
 pub use crate::membership::{FORMAT, Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};
 pub use crate::runs::{LogDoubt, RestartNote, RunId, SurveyState};

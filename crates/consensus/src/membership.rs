@@ -116,6 +116,10 @@ impl Membership {
             .map(|(id, _)| *id)
     }
 
+    pub(crate) fn voters_but(&self, own: NodeId) -> Vec<NodeId> {
+        self.voters().filter(|id| *id != own).collect()
+    }
+
     pub fn is_voter(&self, id: NodeId) -> bool {
         self.members.get(&id).is_some_and(|member| !member.learner)
     }

@@ -768,6 +768,19 @@ pub struct Feed {
     pub is_deferred: bool,
 }
 
+static PADDING: [u8; crate::health::MOST_PADDING] = [0; _];
+/// Padding that tests for lost packets is larger than a jumbo frame.
+pub const PADDING_BYTES: usize = 16 << 10;
+
+impl Body {
+    pub fn padding(bytes: usize) -> Self {
+        Self::Forward(Forward {
+            padding: Bytes::from_static(&PADDING[..bytes]),
+            ..Forward::default()
+        })
+    }
+}
+
 impl From<crate::Entry> for Entry {
     fn from(entry: crate::Entry) -> Self {
         Self {

@@ -7,6 +7,7 @@
 use prost::Message as _;
 use tidewater_wire::{LogIndex, Term};
 
+use crate::log::Log;
 use crate::{DecodeError, Position, proto};
 
 /// About 6 KiB in a checkpoint. A node that was away for more elections is compared by term alone.
@@ -17,6 +18,21 @@ const MAX_TERMS: usize = 256;
 pub struct TermNonces(Vec<(Position, u64)>);
 
 impl TermNonces {
+    /// Names the entry at `index`, which the log holds, for another node to compare.
+    pub(crate) fn mark(&self, log: &Log, index: LogIndex) -> Option<proto::Mark> {
+        let position = log.position(index)?;
+        Some(proto::Mark::new(position, self.nonce(position.term)))
+    }
+
+    pub(crate) fn trimmed(&self, log: &Log) -> proto::Body {
+        let Position { term, index } = log.base();
+        proto::Body::Trimmed(proto::Trimmed {
+            term: term.0,
+            index: index.0,
+            term_nonces: self.into(),
+        })
+    }
+
     /// Takes note of an entry, which replaces any at or after its index.
     pub fn note(&mut self, position: Position, nonce: u64) {
         self.forget_after(LogIndex(position.index.0 - 1));

@@ -1,73 +1,34 @@
 //! Handing committed entries to the state machine, and skipping ahead by snapshot.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
-use super::sites::SnapshotSender;
-use crate::flow::Window;
 use crate::log::{Log, Unreadable, weight};
 use crate::proto::{Body, Mark, Trimmed};
+use crate::voter::sites::SnapshotSender;
 use crate::{Committed, Content, Event, Membership, Output, Position, TermNonces};
 
 /// How often a snapshot is asked of the upstream alone. After that the voters get every other turn.
 const REQUESTS_OF_UPSTREAM: usize = 3;
 
-pub struct Delivery {
-    pub delivered: LogIndex,
-    pub applied: LogIndex,
-    /// The state has something that waits for the lease clock, such as a lease.
-    pub needs_ticks: bool,
-    /// The commit index at start. Changes of membership up to it are known only once delivered.
-    replay_through: LogIndex,
-    unapplied: Window,
-    /// Where each unapplied group of entries, or snapshot, ends, and when it was delivered.
-    delivered_at: VecDeque<(LogIndex, Duration)>,
-    next_snapshot_request: Duration,
-    snapshot_requests: usize,
-}
-
-impl Delivery {
-    pub fn new(applied: LogIndex, replay_through: LogIndex) -> Self {
-        Self {
-            delivered: applied,
-            applied,
-            // Until the node says otherwise: the checkpoint may hold leases.
-            needs_ticks: true,
-            replay_through,
-            unapplied: Window::default(),
-            delivered_at: VecDeque::new(),
-            next_snapshot_request: Duration::ZERO,
-            snapshot_requests: 0,
-        }
-    }
-
-    pub fn has_replayed(&self) -> bool {
-        self.delivered >= self.replay_through
-    }
-}
-
 impl Core {
     /// The leader logs empty entries to move the lease clock only while `needs_ticks`.
     pub fn handle_applied(&mut self, through: LogIndex, needs_ticks: bool) {
-        self.delivery.applied = through;
+        self.delivery.note_applied(through);
         self.delivery.needs_ticks = needs_ticks;
-        self.delivery.unapplied.release(through);
-        (self.delivery.delivered_at).retain(|(last, _)| *last > through);
     }
 
     /// How long the oldest entry or snapshot that is not yet applied has waited.
     pub fn apply_lag(&self) -> Duration {
-        let oldest = self.delivery.delivered_at.front();
-        oldest.map_or(Duration::ZERO, |(_, at)| self.now - *at)
+        self.delivery.lag(self.cx.now)
     }
 
     /// How far this node's own log takes the state machine, with no help from a peer.
     pub fn replayable(&self) -> LogIndex {
-        match self.raft.log().base().index > self.delivery.delivered {
-            true => self.delivery.delivered,
+        match self.raft.log().base().index > self.delivery.delivered() {
+            true => self.delivery.delivered(),
             false => self.committed(),
         }
     }
@@ -81,27 +42,22 @@ impl Core {
         membership: Membership,
         term_nonces: TermNonces,
     ) -> bool {
-        if position.index <= self.delivery.delivered {
+        if position.index <= self.delivery.delivered() {
             return false;
         }
-        self.count(Event::SnapshotInstalled);
+        self.cx.count(Event::SnapshotInstalled);
         // A log that already holds the entry may go on to others that were acknowledged.
         if !self.raft.log().holds(position) && position.index > self.committed() {
             self.become_follower(self.term().max(position.term));
             self.raft
-                .reset_log(Log::empty_after(position, self.config.limits));
+                .reset_log(Log::empty_after(position, self.cx.config.limits));
             self.durability.reset_to(position);
             self.members.forget_logged();
             self.term_nonces = TermNonces::default();
         }
         self.term_nonces.rebase(term_nonces, position);
         self.raft.commit_to(position.index);
-        self.delivery.delivered = position.index;
-        (self.delivery.delivered_at).push_back((position.index, self.now));
-        (
-            self.delivery.next_snapshot_request,
-            self.delivery.snapshot_requests,
-        ) = (self.now, 0);
+        self.delivery.note_snapshot(position.index, self.cx.now);
         self.members.saved = self.members.saved.max(membership.version);
         self.adopt_members(membership);
         while let Some((seq, fate)) = self.upstream.pending.pop_tagged() {
@@ -121,9 +77,9 @@ impl Core {
         if self.upstream_peer() != Some(from) {
             return;
         }
-        self.monitors.bulk_lane.fed_at = self.now;
+        self.monitors.bulk_lane.fed_at = self.cx.now;
         if let Some(source) = self.role.source_mut() {
-            source.note_snapshot_offer(from, self.now);
+            source.note_snapshot_offer(from, self.cx.now);
         }
         if !self.raft.log().holds(base) && base.index > self.committed() {
             return match self.is_excluded_by(&trimmed.term_nonces.into()) {
@@ -145,15 +101,23 @@ impl Core {
     /// Says whom it has asked, if it was time to. Without an upstream any member will do, so they
     /// are asked in turn: there may be no leader until this node can stand.
     fn request_snapshot(&mut self, at_least: LogIndex, upstream: Option<NodeId>) -> Option<NodeId> {
-        if self.now < self.delivery.next_snapshot_request {
-            return None;
-        }
-        let neighbour = match upstream.map(|upstream| self.choose_snapshot_sender(upstream)) {
+        let turn = self.delivery.snapshot_turn(self.cx.now)?;
+        let (topology, members) = (self.gossip.topology(), &self.members.current);
+        let choose = |upstream| {
+            let current_at = self.reads.current_at;
+            (self.sites).choose_snapshot_sender(
+                &mut self.cx,
+                topology,
+                members,
+                current_at,
+                upstream,
+            )
+        };
+        let neighbour = match upstream.map(choose) {
             Some(SnapshotSender::NotYetKnown) => return None,
             Some(SnapshotSender::Neighbour(neighbour)) => Some(neighbour),
             Some(SnapshotSender::Usual) | None => None,
         };
-        let turn = self.delivery.snapshot_requests;
         let nth = |peers: Vec<NodeId>, n: usize| peers.get(n % peers.len().max(1)).copied();
         let usual = match upstream {
             Some(upstream) if turn < REQUESTS_OF_UPSTREAM || turn.is_multiple_of(2) => upstream,
@@ -161,22 +125,23 @@ impl Core {
             None => nth(self.other_members(), turn)?,
         };
         let from = neighbour.unwrap_or(usual);
-        self.delivery.next_snapshot_request = self.now + self.timing.recovery.fetch_retry;
-        self.delivery.snapshot_requests += 1;
+        self.delivery
+            .note_snapshot_request(self.cx.now + self.cx.timing.recovery.fetch_retry);
         // A node can call only the members that it knows, and these may have changed since.
-        self.send(from, Body::Members((&self.members.current).into()));
-        self.out.push(Output::FetchSnapshot { from, at_least });
+        self.cx
+            .send(from, Body::Members((&self.members.current).into()));
+        self.cx.emit(Output::FetchSnapshot { from, at_least });
         Some(from)
     }
 
     pub(super) fn poll_delivery(&mut self) {
-        while self.delivery.delivered < self.committed()
-            && self.delivery.unapplied.bytes() < self.config.limits.queue
+        while self.delivery.delivered() < self.committed()
+            && self.delivery.has_room(self.cx.config.limits)
         {
             let entries = match self
                 .raft
                 .log()
-                .read(self.delivery.delivered.next(), self.committed())
+                .read(self.delivery.delivered().next(), self.committed())
             {
                 Ok(entries) => entries,
                 Err(Unreadable::OnDisk) => return,
@@ -189,20 +154,19 @@ impl Core {
                 group.push(committed);
             }
             let bytes = entries.iter().map(|entry| weight(&entry.data)).sum();
-            self.delivery.unapplied.push(self.delivery.delivered, bytes);
-            (self.delivery.delivered_at).push_back((self.delivery.delivered, self.now));
-            self.out.push(Output::Apply(group));
+            self.delivery.end_group(bytes, self.cx.now);
+            self.cx.emit(Output::Apply(group));
         }
     }
 
     fn note_delivered(&mut self, entry: &Committed) {
-        self.delivery.delivered = entry.position.index;
+        self.delivery.note_entry(entry.position.index);
         if self.upstream.pending.saw_term(entry.position.term) {
-            self.count(Event::BatchesRetagged);
+            self.cx.count(Event::BatchesRetagged);
         }
         for batch in &entry.batches {
             if batch.origin == self.origin() {
-                self.upstream.pending.saw_committed(batch.seq, self.now);
+                self.upstream.pending.saw_committed(batch.seq, self.cx.now);
                 self.monitors.bulk_lane.note_own_commit(batch.seq);
             }
             if let Content::Membership(membership) = &batch.content {
@@ -223,7 +187,7 @@ impl Core {
     pub(super) fn request_snapshot_through(&mut self, base: Position, upstream: Option<NodeId>) {
         if let Some(peer) = self.request_snapshot(base.index, upstream) {
             // It may hold the entries without knowing that they are committed.
-            self.send(peer, Body::Commit(base.into()));
+            self.cx.send(peer, Body::Commit(base.into()));
         }
     }
 }

@@ -9,11 +9,11 @@
 
 use rand::RngExt;
 use tidewater_wire::planted::Bug;
-use tidewater_wire::{LogIndex, NodeId, Term};
+use tidewater_wire::{NodeId, Term};
 
 use super::Core;
 use crate::proto::{self, EntryBody, Mark};
-use crate::{Event, Position, TermNonces, Ticket};
+use crate::{Event, TermNonces, Ticket};
 
 #[derive(Default)]
 pub struct DivergenceCheck {
@@ -36,32 +36,17 @@ impl Core {
         let members = &self.members.current;
         let begins_lineage =
             members.is_past_format_1() && members.version == 0 && self.term_nonces.is_empty();
-        let seed = begins_lineage.then_some(self.config.seed);
+        let seed = begins_lineage.then_some(self.cx.config.seed);
         let body = EntryBody {
-            nonce: self.rng.random_range(1..=u64::MAX),
+            nonce: self.cx.rng.random_range(1..=u64::MAX),
             seed: seed.map(|seed| seed.secret.to_vec()),
             seed_time_us: seed.map_or(0, |seed| seed.time.as_micros() as u64),
-            sole_clock: self.sole_clock(),
+            sole_clock: self.dates.sole_clock(members),
             ..EntryBody::default()
         };
         let data = bytes::Bytes::from(prost::Message::encode_to_vec(&body));
         self.raft.take_office(&data);
         self.divergence.dispute = None;
-    }
-
-    /// Names the entry at `index`, which the log holds, for another node to compare.
-    pub(super) fn mark(&self, index: LogIndex) -> Option<Mark> {
-        let position = self.raft.log().position(index)?;
-        Some(Mark::new(position, self.term_nonces.nonce(position.term)))
-    }
-
-    pub(super) fn trimmed(&self) -> proto::Body {
-        let Position { term, index } = self.raft.log().base();
-        proto::Body::Trimmed(proto::Trimmed {
-            term: term.0,
-            index: index.0,
-            term_nonces: (&self.term_nonces).into(),
-        })
     }
 
     /// Whether a log that has these `entries` after `previous` cannot be this node's.
@@ -79,25 +64,23 @@ impl Core {
 
     /// The same for a log of which only the term nonces are known.
     pub(super) fn is_excluded_by(&self, term_nonces: &TermNonces) -> bool {
-        let committed = self.committed_position();
+        let committed = self.raft.committed_position();
         !Bug::UncheckedHistory.is_planted()
             && term_nonces.exclude(committed, self.term_nonces.nonce(committed.term))
     }
 
     fn contradicts(&self, mark: Mark) -> bool {
-        let (theirs, committed, log) =
-            (mark.position(), self.committed_position(), self.raft.log());
+        let (theirs, committed, log) = (
+            mark.position(),
+            self.raft.committed_position(),
+            self.raft.log(),
+        );
         self.term_nonces.has_rival(theirs.term, mark.nonce)
             || match log.position(theirs.index) {
                 _ if theirs.index > committed.index => theirs.term < committed.term,
                 Some(ours) => ours != theirs,
                 None => theirs.term > log.base().term,
             }
-    }
-
-    pub(super) fn committed_position(&self) -> Position {
-        let position = self.raft.log().position(self.committed());
-        position.expect("only committed entries are trimmed")
     }
 
     pub(super) fn agree(&mut self) {
@@ -122,7 +105,7 @@ impl Core {
             return true;
         };
         if through >= dispute && !std::mem::replace(&mut self.divergence.diverged, true) {
-            self.count(Event::Diverged);
+            self.cx.count(Event::Diverged);
         }
         false
     }

@@ -1,110 +1,35 @@
-//! The leader's grant of write credit, and how it reaches every node.
-//!
-//! Load reports count the nodes on their way up, and carry each voter's sealing rate. The grant goes
-//! down with appends, heartbeats and feeds. It is only advice, so one that is late does no harm.
-//!
-//! A node that writes much shares the credit only with the others that do. The rest hardly use theirs.
-//! If those outnumber the voters, their shares follow their [demand](tidewater_flow::demand), which
-//! travels in the topology.
-
-use std::time::Duration;
+//! The node's calls about [write credit](crate::voter::grants).
 
 use tidewater_flow::credit::Grant;
-use tidewater_flow::demand::{Demand, DemandMeter};
-use tidewater_flow::sealing::{Sealing, Unsealed};
+use tidewater_flow::sealing::Unsealed;
 
 use super::Core;
-use crate::health::WAIT_UNIT;
-use crate::proto;
-
-/// A node writes much if it proposes this weight in one period: some 40 small puts.
-const MUCH: u64 = 16 << 10;
-/// How long it takes at most for the leader to count a writer, and for its grant to come back.
-const COUNTED_AFTER_HEARTBEATS: u32 = 5;
-/// A renewal waits for two syncs, and the most slack that it can ask for covers no slower ones.
-const SLOWEST_USUAL_SYNC: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub struct Grants {
-    /// The weight proposed, and since when.
-    written: (u64, Duration),
-    writer_since: Duration,
-    writer_until: Duration,
-    pub meter: DemandMeter,
-    /// As of the latest topology.
-    pub demand: Demand,
-    /// See [`ApplyTime::fleet_size`](crate::ApplyTime::fleet_size).
-    pub fleet_size: u64,
-    pub sealing: Sealing,
-    /// `None` until a leader has made a grant.
-    pub latest: Option<proto::Grant>,
-}
 
 impl Core {
     /// Call it before each poll. It looks at the history only now and then.
     pub fn observe_sealing(&mut self, unsealed: impl FnOnce() -> Unsealed) {
-        self.grants.sealing.observe(self.now, unsealed);
+        self.grants.sealing.observe(self.cx.now, unsealed);
     }
 
     /// The same for the log that no checkpoint covers.
     pub fn observe_log(&mut self, uncovered: impl FnOnce() -> Unsealed) {
         self.grants.sealing.fleet_size = self.grants.fleet_size;
-        self.grants.sealing.observe_log(self.now, uncovered);
+        self.grants.sealing.observe_log(self.cx.now, uncovered);
     }
 
     /// Takes the [weight](tidewater_flow::credit::weight) of writes that were proposed on credit.
     pub fn report_written(&mut self, weight: u64) {
-        let (now, timing, grants) = (self.now, self.timing.credit, &mut self.grants);
-        if now >= grants.written.1 + timing.writer_period {
-            grants.written = (0, now);
-        }
-        grants.written.0 += weight;
-        grants.meter.record(now, weight);
-        if grants.written.0 >= MUCH {
-            if now >= grants.writer_until {
-                grants.writer_since = now;
-            }
-            grants.writer_until = now + timing.writer_for;
-        }
+        self.grants.note_written(&self.cx, weight);
+    }
+
+    /// What this node may write.
+    pub fn grant(&self) -> Grant {
+        (self.grants).grant(&self.cx, self.members.current.voters().count() as u32)
     }
 
     /// How many write much, of this node and those that report to it.
     pub(super) fn writers(&self) -> u32 {
-        let own = self.now < self.grants.writer_until;
+        let own = self.grants.writes_much(self.cx.now);
         self.loads.writers_below().saturating_add(own.into())
-    }
-
-    /// How long the leader's disk makes each commit take, which is no sign that renewals are stuck.
-    pub(super) fn usual_sync(&self) -> Duration {
-        let tenths = self.grants.latest.map_or(0, |grant| grant.sync_time);
-        (WAIT_UNIT * tenths).min(SLOWEST_USUAL_SYNC)
-    }
-
-    /// What this node may write. Its own sealing limits it even where the leader does not heed that.
-    pub fn grant(&self) -> Grant {
-        let Grants {
-            sealing,
-            latest,
-            demand,
-            fleet_size,
-            ..
-        } = &self.grants;
-        let voters = self.members.current.voters().count() as u32;
-        let counted_at =
-            self.grants.writer_since + self.config.heartbeat * COUNTED_AFTER_HEARTBEATS;
-        let is_counted = (counted_at..self.grants.writer_until).contains(&self.now);
-        let sharing = |grant: proto::Grant| match is_counted {
-            true if grant.writers > voters => {
-                demand.parts(grant.writers.min(grant.nodes)).max(voters)
-            }
-            true => voters.min(grant.nodes),
-            false => grant.nodes,
-        };
-        let granted_rate = latest.and_then(|grant| grant.rate);
-        Grant {
-            nodes: latest.map_or(voters, sharing),
-            rate: granted_rate.into_iter().chain(sealing.rate()).min(),
-            fleet_size: *fleet_size,
-        }
     }
 }

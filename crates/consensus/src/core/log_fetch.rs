@@ -23,16 +23,14 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId};
 
 use super::Core;
-use super::log_slices::Slices;
-use crate::log::weight;
-use crate::proto::{self, Body, LogPiece, LogRequest};
+use crate::context::Context;
+use crate::proto::{Body, LogPiece, LogRequest, SlicePlace};
+use crate::voter::lender::{Lender, Lent};
+use crate::voter::slices::Slices;
 use crate::{Event, Position};
 
 /// The node warns once for this many requests that brought nothing.
 const TIMEOUTS_PER_WARNING: usize = 10;
-/// Half of the reads from disk that the log keeps.
-const MOST_READS_PER_PIECE: usize = 8;
-
 /// A recovering voter's progress in copying a peer's log.
 #[derive(Default)]
 pub struct LogFetch {
@@ -83,11 +81,11 @@ impl Core {
             return;
         }
         let after = self.copied_through(fetch).0;
-        if self.is_due(fetch.next_request) {
+        if self.cx.is_due(fetch.next_request) {
             self.request_piece(fetch, holders, helpers, after);
         }
         if let Some(slices) = &mut fetch.slices {
-            self.poll_slices(slices, after);
+            slices.poll(&mut self.cx, after);
         }
     }
 
@@ -101,17 +99,21 @@ impl Core {
         let has_timed_out = std::mem::replace(&mut fetch.awaits_reply, true);
         if has_timed_out {
             fetch.timeouts += 1;
-            self.try_slices(&mut fetch.slices, holders);
+            Slices::begin(&mut self.cx, &mut fetch.slices, holders);
             if let Some(peer) = fetch.holder
                 && fetch.timeouts.is_multiple_of(TIMEOUTS_PER_WARNING)
             {
-                tracing::warn!(%peer, "a peer has entries that this node needs before it can vote, and does not send them: reconnect or upgrade that peer");
+                tracing::warn!(%peer, "a peer has entries that this node needs before it can vote, and does not send them: reconnect that peer");
             }
         }
-        let is_idle = |id: &NodeId| fetch.sending_until.get(id).is_none_or(|it| *it <= self.now);
+        let is_idle = |id: &NodeId| {
+            fetch
+                .sending_until
+                .get(id)
+                .is_none_or(|it| *it <= self.cx.now)
+        };
         // A piece on a helper's slow link holds up that voter's writes, so a mere delay is no reason to ask.
-        let is_narrow =
-            (fetch.slices.as_ref()).is_some_and(|it| self.have_slices_outrun_a_piece(it));
+        let is_narrow = (fetch.slices.as_ref()).is_some_and(|it| it.have_outrun_a_piece(&self.cx));
         let spare = helpers.iter().filter(|id| is_narrow && is_idle(id));
         let sources = Vec::from_iter(holders.iter().chain(spare).copied());
         let turn = sources.iter().position(|id| fetch.holder == Some(*id));
@@ -121,48 +123,29 @@ impl Core {
         if fetch.holder.replace(holder).is_none() {
             tracing::info!(peer = %holder, "no leader has come: copying a peer's newer log");
         }
-        fetch.next_request = self.now + self.timing.recovery.fetch_retry;
-        self.send(holder, Body::LogRequest(LogRequest { after }));
+        fetch.next_request = self.cx.now + self.cx.timing.recovery.fetch_retry;
+        self.cx.send(holder, Body::LogRequest(LogRequest { after }));
     }
 
-    /// Answers with a window of entries, once those that have left memory have been read.
+    /// `None` while this log is disputed, since it may be of an abandoned history.
+    pub(super) fn lending(&mut self) -> Option<(&mut Lender, &mut Context, Lent<'_>)> {
+        let log = Lent {
+            raft: &self.raft,
+            term_nonces: &self.term_nonces,
+        };
+        (!self.divergence.is_disputed()).then_some((&mut self.lender, &mut self.cx, log))
+    }
+
     pub(super) fn handle_log_request(&mut self, from: NodeId, request: LogRequest) {
-        if self.divergence.is_disputed() {
-            return;
-        }
-        let limits = self.config.limits;
-        let reads = (limits.window / limits.message).clamp(1, MOST_READS_PER_PIECE);
-        if let Some(piece) = self.read_piece(request.after, reads) {
-            self.durability.log_requests.remove(&from);
-            self.send(from, Body::LogPiece(piece));
-        } else {
-            self.durability.log_requests.insert(from, request);
+        if let Some((lender, cx, log)) = self.lending() {
+            lender.answer(cx, log, from, request);
         }
     }
 
-    /// Up to so many messages' worth of entries. `None` if some are now being read from disk.
-    pub(super) fn read_piece(&self, after: u64, reads: usize) -> Option<LogPiece> {
-        // A lone voter leads before its term is synced, so its unsynced entries may be made again.
-        let (log, through) = (self.raft.log(), self.synced().max(self.committed()));
-        let after = LogIndex(after).clamp(log.base().index, through);
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        for _ in 0..reads {
-            let next = LogIndex(after.0 + entries.len() as u64).next();
-            let read = log.read(next, through).ok()?;
-            // One entry may be larger than a window, and several would not fit in a frame.
-            bytes += read.iter().map(|entry| weight(&entry.data)).sum::<usize>();
-            if bytes > self.config.limits.window && !entries.is_empty() {
-                break;
-            }
-            entries.extend(read);
+    pub(super) fn handle_slice_request(&mut self, from: NodeId, place: SlicePlace) {
+        if let Some((lender, cx, log)) = self.lending() {
+            lender.answer_with_slice(cx, log, from, place);
         }
-        Some(LogPiece {
-            previous: self.mark(after).expect("the log holds it"),
-            is_trimmed: after == log.base().index,
-            entries: entries.into_iter().map(proto::Entry::from).collect(),
-            last: log.position(through).expect("the log holds it").into(),
-            commit: self.committed().0,
-        })
     }
 
     /// Appends the piece as far as `floor`, unless this log reaches that. Of a log that does not reach
@@ -196,7 +179,7 @@ impl Core {
         // A helper that has only a snapshot to give does not keep its turn.
         if fits || last >= floor {
             fetch.awaits_reply = false;
-            fetch.next_request = self.now + self.config.heartbeat;
+            fetch.next_request = self.cx.now + self.cx.config.heartbeat;
         }
         if !fits {
             // The next request starts from the commit index, where all logs agree.
@@ -214,8 +197,8 @@ impl Core {
         piece.entries.truncate(below_floor.count() + 1);
         let copied = LogIndex(previous.index.0 + piece.entries.len() as u64);
         if copied > fetch.copied.max(previous.index) {
-            self.count(Event::LogCopied);
-            (fetch.copied, fetch.next_request) = (copied, self.now);
+            self.cx.count(Event::LogCopied);
+            (fetch.copied, fetch.next_request) = (copied, self.cx.now);
         }
         (self.raft).append_copied(previous, piece.entries, LogIndex(piece.commit));
         self.settle();

@@ -1,6 +1,8 @@
 //! The core: its state, its inputs, and the order of the work in one poll.
 //!
-//! [`Raft`] decides who leads and what is committed. Each file here drives one part of it, and calls
+//! The state is in parts, which cannot reach one another: those in [`voter`](crate::voter),
+//! [`feed`](crate::feed), [`clock`](crate::clock) and [`health`](crate::health). Each file here lends
+//! some of them what they need. Only these files step [`Raft`], and they call
 //! [`settle`](Core::settle) afterwards to collect what it did.
 
 mod checkup;
@@ -12,7 +14,6 @@ mod gossip;
 mod grants;
 mod leader;
 mod log_fetch;
-mod log_slices;
 mod members;
 mod probes;
 mod reads;
@@ -20,7 +21,6 @@ mod recovery;
 mod replicas;
 mod role;
 mod runs;
-mod sites;
 mod suspicion;
 mod transport;
 mod upstream;
@@ -33,55 +33,39 @@ use rand::{RngExt, SeedableRng};
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
-use self::delivery::Delivery;
 use self::divergence::DivergenceCheck;
-use self::durability::Durability;
-use self::election::Election;
-use self::gossip::TopologyGossip;
-use self::grants::Grants;
 use self::leader::Cooldowns;
-use self::log_slices::SlicedPiece;
-use self::members::Members;
-use self::reads::Reads;
 use self::recovery::Recovery;
-use self::replicas::Feed;
 use self::role::RoleState;
 use self::runs::Settling;
-use self::sites::Sites;
-use self::suspicion::Suspicions;
-use self::upstream::Upstream;
+use crate::clock::{Dates, Loads};
+use crate::context::Context;
+use crate::feed::feeds::Feeds;
+use crate::feed::gossip::TopologyGossip;
 use crate::health::{Monitors, Serve, Symptom};
-use crate::lease_clock::Loads;
 use crate::log::Log;
-use crate::proto::Body;
+use crate::proto::{Body, Load};
 use crate::raft::{Raft, State};
-use crate::timing::Timing;
+use crate::voter::delivery::Delivery;
+use crate::voter::durability::Durability;
+use crate::voter::election::Election;
+use crate::voter::grants::Grants;
+use crate::voter::lender::Lender;
+use crate::voter::members::Members;
+use crate::voter::reads::Reads;
+use crate::voter::sites::Sites;
+use crate::voter::suspicion::Suspicions;
+use crate::voter::upstream::Upstream;
 use crate::{
-    ApplyTime, Committed, Config, Event, FORMAT, LogDoubt, Message, Origin, Output, Position,
-    Recovered, Role, RunId, Status, SurveyState, TermNonces,
+    ApplyTime, Committed, Config, Event, LogDoubt, Message, Origin, Output, Position, Recovered,
+    Role, RunId, Status, SurveyState, TermNonces,
 };
 
 /// One member or replica. Give it any number of inputs, then call [`poll`](Self::poll) once.
 /// `now` is monotonic time since any fixed moment.
 pub struct Core {
-    config: Config,
-    timing: Timing,
-    /// The time for which this node has been awake. After a pause, what peers sent meanwhile is
-    /// still in the sockets, so their silence must not be held against them.
-    now: Duration,
-    /// The caller's clock, as last given.
-    callers_now: Duration,
-    /// See [`set_date`](Self::set_date).
-    date: Duration,
-    /// The term in which this node led while that clock stepped, until an entry says so.
-    date_stepped_in: Option<Term>,
-    /// The last term in which this node led, and compared that clock with most voters'.
-    date_compared_in: Option<Term>,
-    /// See [`set_boot_date`](Self::set_boot_date).
-    boot_date: Option<i64>,
-    /// The earliest time that this poll has asked to be woken at.
-    deadline: Duration,
-    rng: Xoshiro256PlusPlus,
+    cx: Context,
+    dates: Dates,
     raft: Raft,
     members: Members,
     term_nonces: TermNonces,
@@ -107,14 +91,10 @@ pub struct Core {
     reads: Reads,
     loads: Loads,
     grants: Grants,
-    /// By the recovering voter that is asking for it.
-    sliced_pieces: BTreeMap<NodeId, SlicedPiece>,
-    feeds: BTreeMap<NodeId, Feed>,
-    triage: replicas::Triage,
+    lender: Lender,
+    feeds: Feeds,
     gossip: TopologyGossip,
     status: Status,
-    events: BTreeMap<Event, u64>,
-    out: Vec<Output>,
 }
 
 impl Core {
@@ -165,18 +145,9 @@ impl Core {
             node: config.id,
             boot: config.boot,
         };
-        let timing = Timing::new(config.heartbeat, config.election_timeout)
-            .with_fixed_leader_timeout(config.is_election_timeout_fixed);
+        let cx = Context::new(config, rng, now);
         let mut core = Self {
-            timing,
-            now: Duration::ZERO,
-            callers_now: now,
-            date: Duration::ZERO,
-            date_stepped_in: None,
-            date_compared_in: None,
-            boot_date: None,
-            deadline: Duration::ZERO,
-            rng,
+            dates: Dates::default(),
             raft,
             members: Members::saved_at(membership.version),
             term_nonces,
@@ -190,25 +161,22 @@ impl Core {
             cooldowns: Cooldowns::default(),
             sites: Sites::default(),
             last_led: None,
-            role: match config.replica {
+            role: match cx.config.replica {
                 true => RoleState::Replica(Box::default()),
                 false => RoleState::Recovering(Box::new(Recovery::new(copied, meets_note))),
             },
             survey_state,
             witnessed_run: None,
             settling: None,
-            upstream: Upstream::new(origin, applied.term, config.limits),
+            upstream: Upstream::new(origin, applied.term, cx.config.limits),
             reads: Reads::default(),
-            loads: Loads::new(&timing),
+            loads: Loads::new(&cx.timing),
             grants: Grants::default(),
-            sliced_pieces: BTreeMap::new(),
-            feeds: BTreeMap::new(),
-            triage: replicas::Triage::default(),
+            lender: Lender::default(),
+            feeds: Feeds::default(),
             gossip: TopologyGossip::default(),
             status: Status::default(),
-            events: BTreeMap::new(),
-            out: Vec::new(),
-            config,
+            cx,
         };
         core.set_members(membership);
         for entry in core
@@ -232,10 +200,10 @@ impl Core {
     /// Runs timers, starts the rounds that are due, and appends all pending work to `out`.
     pub fn poll(&mut self, now: Duration, out: &mut Vec<Output>) {
         self.observe(now);
-        self.deadline = self.now + self.config.heartbeat / 2;
+        self.cx.begin_poll();
         self.poll_monitors();
         self.poll_recovery();
-        self.forget_sliced_pieces();
+        self.lender.forget_lapsed(&self.cx);
         self.poll_election();
         self.poll_source();
         self.poll_delivery();
@@ -252,26 +220,28 @@ impl Core {
         let status = self.current_status();
         if status != self.status {
             self.status = status;
-            self.out.push(Output::Status(status));
+            self.cx.emit(Output::Status(status));
         }
-        out.append(&mut self.out);
+        self.cx.end_poll(out);
     }
 
     /// When to poll again if no input comes first.
     pub fn next_deadline(&self) -> Duration {
-        self.callers_now + self.deadline.saturating_sub(self.now)
+        self.cx.next_deadline()
     }
 
     pub fn handle_message(&mut self, from: NodeId, message: Message, now: Duration) {
         self.observe(now);
-        if from == self.config.id || self.divergence.diverged {
+        if from == self.cx.config.id || self.divergence.diverged {
             return;
         }
         if !self.admits(from, &message) {
             return;
         }
         if self.members.removed {
-            return self.handle_after_removal(from, message.body);
+            return self
+                .members
+                .handle_after_removal(&self.cx, from, message.body);
         }
         match message.body {
             Body::Raft(message) => self.handle_raft(from, message),
@@ -279,13 +249,14 @@ impl Core {
             Body::Forward(forward) => self.handle_forward(from, forward),
             Body::Missing(check) => self.handle_missing(check),
             Body::Passed(()) => self.handle_passed(from),
-            Body::Read(request) => self.handle_read(from, request),
+            Body::Read(request) => self.reads.relay(from, request),
             Body::ReadReply(reply) => self.handle_read_reply(reply),
             Body::TermCheck(check) => self.handle_term_check(from, check),
             Body::TermReply(reply) => self.handle_term_reply(from, reply),
             Body::Survey(survey) => self.handle_survey(from, survey),
             Body::Answer(answer) => {
-                self.note_voter_is_up(from);
+                self.election
+                    .note_voter_is_up(&self.cx, &self.members.current, from);
                 self.handle_answer(from, answer);
             }
             Body::Runs(runs) => self.handle_runs(&runs),
@@ -300,26 +271,26 @@ impl Core {
             Body::Probe(probe) => self.handle_probe(from, probe),
             Body::Echo(echo) => self.handle_echo(from, &echo),
             Body::Suspicion(suspicion) => self.handle_suspicion(from, suspicion),
-            Body::Listings(passed) => self.handle_listings(passed.listings),
+            Body::Listings(passed) => self.gossip.hear(&self.cx, passed.listings),
             Body::Topology(topology) => self.handle_topology(from, topology),
-            Body::Load(load) => {
-                let format = load.format.try_into().unwrap_or(u8::MAX);
-                if format < FORMAT {
-                    self.members.older_heard_at.insert(format, self.now);
-                }
-                if let Some(follower) = self.follower_if_leading(from) {
-                    follower.format = format;
-                    follower.reported = load.symptoms();
-                    follower.sealing_rate = load.sealing_rate;
-                    (follower.headway, follower.applied) = (load.headway, LogIndex(load.applied));
-                } else if !self.feeds.contains_key(&from) {
-                    // It was held up from when its sender reported here, and would count it twice.
-                    return;
-                }
-                self.monitors.bulk_lane.note_report(self.now, from);
-                self.loads.report(self.now, from, load);
-            }
+            Body::Load(load) => self.handle_load(from, load),
         }
+    }
+
+    fn handle_load(&mut self, from: NodeId, load: Load) {
+        let format = load.format.try_into().unwrap_or(u8::MAX);
+        self.members.note_format(format, self.cx.now);
+        if let Some(follower) = self.follower_if_leading(from) {
+            follower.format = format;
+            follower.reported = load.symptoms();
+            follower.sealing_rate = load.sealing_rate;
+            (follower.headway, follower.applied) = (load.headway, LogIndex(load.applied));
+        } else if !self.feeds.includes(from) {
+            // It was held up from when its sender reported here, and would count it twice.
+            return;
+        }
+        self.monitors.bulk_lane.note_report(self.cx.now, from);
+        self.loads.report(self.cx.now, from, load);
     }
 
     /// A connection to `peer` was reset. Only a hint, which speeds up failover.
@@ -339,16 +310,16 @@ impl Core {
     /// Reports lapse, so send one about every heartbeat.
     pub fn report_front_end(&mut self, lag: Duration, has_clients: bool) {
         self.monitors.lag.front_end = lag;
-        (self.monitors.lag).note_renewal_delay(self.now, lag, &self.timing.health);
+        (self.monitors.lag).note_renewal_delay(self.cx.now, lag, &self.cx.timing.health);
         if has_clients {
-            self.loads.note_clients(self.now);
+            self.loads.note_clients(self.cx.now);
         }
     }
 
     /// Lets the leader end leases no faster than this node can follow. Report each entry once.
     pub fn report_apply(&mut self, time: ApplyTime, now: Duration) {
         self.observe(now);
-        self.loads.report_apply(self.now, time);
+        self.loads.report_apply(self.cx.now, time);
         self.grants.fleet_size = time.fleet_size;
         if let Some(leading) = self.role.leading_mut() {
             leading.lease_clock.note_applied(time);
@@ -357,8 +328,8 @@ impl Core {
 
     pub fn origin(&self) -> Origin {
         Origin {
-            node: self.config.id,
-            boot: self.config.boot,
+            node: self.cx.config.id,
+            boot: self.cx.config.boot,
         }
     }
 
@@ -372,36 +343,25 @@ impl Core {
     }
 
     pub fn last_index(&self) -> LogIndex {
-        self.raft.log().last().index
+        self.raft.last_index()
     }
 
     /// How often each uncommon thing has happened since the start.
     pub fn events(&self) -> &BTreeMap<Event, u64> {
-        &self.events
+        self.cx.events()
     }
 
     fn observe(&mut self, callers_now: Duration) {
-        let passed = callers_now.saturating_sub(self.callers_now);
-        self.callers_now += passed;
-        // Until the first poll there is no deadline.
-        if !self.deadline.is_zero() {
-            let lateness = (self.now + passed).saturating_sub(self.deadline);
-            (self.monitors.leader).note_own_lateness(self.now, lateness, &self.timing.election);
-            if self.config.replica {
-                self.monitors.transit.observe(self.now, passed, lateness);
+        let (interval, monitors) = (self.cx.advance(callers_now), &mut self.monitors);
+        if let Some(lateness) = interval.lateness {
+            (monitors.leader).note_own_lateness(interval.began, lateness, &self.cx.timing.election);
+            if self.cx.config.replica {
+                monitors
+                    .transit
+                    .observe(interval.began, interval.length, lateness);
             }
         }
-        let counted = passed.min(self.config.heartbeat * 2);
-        self.loads.note_pause(passed - counted);
-        self.now += counted;
-    }
-
-    /// Whether `time` has come. If not, the next poll will be no later.
-    fn is_due(&mut self, time: Duration) -> bool {
-        if self.now < time {
-            self.deadline = self.deadline.min(time);
-        }
-        self.now >= time
+        self.loads.note_pause(interval.pause);
     }
 
     /// Collects what Raft has just done: entries, a change of role, messages and reads.
@@ -424,30 +384,14 @@ impl Core {
         self.raft.leader()
     }
 
-    fn send(&mut self, to: NodeId, mut body: Body) {
-        if let Body::Load(load) = &mut body {
-            load.format = (self.least_format_within(self.timing.membership.sighting_lapse)).into();
-        }
-        let message = Message {
-            format: self.members.current.format,
-            lineage: self.members.current.lineage,
-            body,
-        };
-        self.out.push(Output::Send { to, message });
-    }
-
-    fn count(&mut self, event: Event) {
-        *self.events.entry(event).or_default() += 1;
-    }
-
     fn current_status(&self) -> Status {
-        let mut seats = self.members.current.incarnations(self.config.member);
+        let mut seats = self.members.current.incarnations(self.cx.config.member);
         let role = match self.raft.state() {
             _ if self.divergence.diverged => Role::Diverged,
             _ if self.is_among_strangers() => Role::Foreign,
-            _ if self.config.replica => Role::Replica,
+            _ if self.cx.config.replica => Role::Replica,
             _ if self.members.may_leave() => {
-                match self.members.current.has_member(self.config.member) {
+                match self.members.current.has_member(self.cx.config.member) {
                     true => Role::Replaced,
                     false => Role::Removed,
                 }
@@ -457,13 +401,13 @@ impl Core {
             State::Follower if seats.any(|(_, seat)| seat.is_entitled()) => Role::Follower,
             State::Follower => Role::Learner,
         };
-        let health = self.own_health();
+        let health = self.checkup().own_health();
         // One that has a leader is behind instead, and its readers are better off on another node.
         let cut_off = health.serves() == Serve::StaleReads
             && self.reads.current_at.is_some()
             && self.leader().is_none()
             && !matches!(role, Role::Diverged | Role::Foreign);
-        let recovering = self.role.is_recovering() || self.lacks_vote();
+        let recovering = self.role.is_recovering() || self.checkup().lacks_vote();
         Status {
             role,
             term: self.term(),
@@ -472,9 +416,9 @@ impl Core {
             cut_off,
             recovering,
             stalled: health.has(Symptom::LongStall),
-            out_of_touch: self.config.replica
+            out_of_touch: self.cx.config.replica
                 && health.serves() <= Serve::StaleReads
-                && self.now >= self.reads.confirmed_at + self.timing.replica.source_timeout,
+                && self.cx.now >= self.reads.confirmed_at + self.cx.timing.replica.source_timeout,
             badly_linked: health.sheds_sessions(),
             shedding: health.shedding(),
         }

@@ -83,7 +83,11 @@ impl Core {
     /// floor that only an absent voter reaches.
     pub fn survey_wait(&self) -> Option<SurveyWait> {
         let recovery = self.role.recovery()?;
-        let is_admitted = self.members.current.members.contains_key(&self.config.id);
+        let is_admitted = self
+            .members
+            .current
+            .members
+            .contains_key(&self.cx.config.id);
         (is_admitted && self.leader().is_none())
             .then(|| recovery.gate.wait(&self.asker(recovery)))?
     }
@@ -96,7 +100,7 @@ impl Core {
     }
 
     pub(super) fn may_take_part(&self) -> bool {
-        !self.config.replica && !self.members.removed && self.has_passed()
+        !self.cx.config.replica && !self.members.removed && self.has_passed()
     }
 
     pub(super) fn has_passed(&self) -> bool {
@@ -128,12 +132,12 @@ impl Core {
     }
 
     fn asker(&self, recovery: &Recovery) -> Asker<'_> {
-        let patience = self.timing.recovery.stranded_after;
+        let patience = self.cx.timing.recovery.stranded_after;
         Asker {
-            is_stranded: (recovery.passed_at).is_some_and(|at| self.now >= at + patience),
-            committed: self.mark(self.committed()),
-            config: &self.config,
-            timing: self.timing.recovery,
+            is_stranded: (recovery.passed_at).is_some_and(|at| self.cx.now >= at + patience),
+            committed: self.term_nonces.mark(self.raft.log(), self.committed()),
+            config: &self.cx.config,
+            timing: self.cx.timing.recovery,
             membership: &self.members.current,
             term: self.term(),
             last: self.raft.log().last(),
@@ -155,16 +159,20 @@ impl Core {
         if self.durability.synced_survey_state.own_run != self.survey_state.own_run {
             return;
         }
-        let admitted = self.members.current.members.contains_key(&self.config.id);
+        let admitted = self
+            .members
+            .current
+            .members
+            .contains_key(&self.cx.config.id);
         let asker = self.asker(recovery);
         let (last, is_stranded) = (asker.last, asker.is_stranded);
         let fence = recovery.gate.fence();
         let mut pass = admitted
-            .then(|| recovery.gate.judge(&asker, self.now))
+            .then(|| recovery.gate.judge(&asker, self.cx.now))
             .flatten();
         if pass.is_some() && self.is_tentative(recovery) {
             (pass, recovery.could_pass) = (None, true);
-            (recovery.gate, recovery.next_survey) = (Gate::default(), self.now);
+            (recovery.gate, recovery.next_survey) = (Gate::default(), self.cx.now);
         }
         if Bug::RolledBackVote.is_planted() && admitted {
             pass = Some(Pass {
@@ -176,25 +184,27 @@ impl Core {
         if let Some(pass) = pass {
             match recovery.floor.replace(pass.floor) {
                 None => {
-                    recovery.passed_at = Some(self.now);
+                    recovery.passed_at = Some(self.cx.now);
                     self.take_part(pass);
                 }
-                Some(floor) if is_stranded && pass.floor < floor => self.count(Event::FloorLowered),
+                Some(floor) if is_stranded && pass.floor < floor => {
+                    self.cx.count(Event::FloorLowered)
+                }
                 Some(_) => {}
             }
         }
         let (holders, helpers) = self.logs_to_copy(recovery);
         self.poll_log_fetch(&mut recovery.fetch, &holders, &helpers);
-        if recovery.gate.fence() != fence || self.is_due(recovery.next_survey) {
+        if recovery.gate.fence() != fence || self.cx.is_due(recovery.next_survey) {
             // The first are sent while the links are still coming up.
-            let heartbeat = self.config.heartbeat;
-            recovery.next_survey = self.now + (self.now / 2).clamp(heartbeat / 16, heartbeat);
-            self.deadline = self.deadline.min(recovery.next_survey);
+            let heartbeat = self.cx.config.heartbeat;
+            recovery.next_survey = self.cx.now + (self.cx.now / 2).clamp(heartbeat / 16, heartbeat);
+            self.cx.wake_by(recovery.next_survey);
             let fence = recovery.gate.fence().unwrap_or_default();
             self.send_surveys(fence, self.is_tentative(recovery));
         }
-        if !admitted && self.now >= recovery.next_reminder {
-            recovery.next_reminder = self.now + REMINDER;
+        if !admitted && self.cx.now >= recovery.next_reminder {
+            recovery.next_reminder = self.cx.now + REMINDER;
             tracing::warn!(
                 "waiting for a leader to admit this log: that takes a majority without it, every \
                  member upgraded, its peer URL leading here, and its predecessor silent"
@@ -228,7 +238,8 @@ impl Core {
 
     pub(super) fn handle_log_slice(&mut self, from: NodeId, slice: LogSlice) {
         self.with_log_fetch(|core, fetch, floor| {
-            if let Some(piece) = core.take_log_slice(&mut fetch.slices, from, slice) {
+            let slices = fetch.slices.as_mut();
+            if let Some(piece) = slices.and_then(|it| it.take(core.cx.now, from, slice)) {
                 core.take_log_piece(fetch, floor, from, piece);
             }
         });
@@ -245,7 +256,7 @@ impl Core {
 
     /// Part of a long message has come from `from`, which may be the piece of its log that is awaited.
     pub(super) fn note_trickle_of_log(&mut self, from: NodeId) {
-        let retry_at = self.now + self.timing.recovery.fetch_retry;
+        let retry_at = self.cx.now + self.cx.timing.recovery.fetch_retry;
         if let Some(recovery) = self.role.recovery_mut() {
             recovery.fetch.postpone_retry(from, retry_at);
         }
@@ -254,12 +265,12 @@ impl Core {
     pub(super) fn send_surveys(&mut self, fence: Term, is_tentative: bool) {
         let survey = Survey {
             is_tentative,
-            boot: self.config.boot,
+            boot: self.cx.config.boot,
             fence: fence.0,
             run: self.durability.synced_survey_state.own_run.0,
         };
         for peer in self.other_members() {
-            self.send(peer, Body::Survey(survey));
+            self.cx.send(peer, Body::Survey(survey));
         }
     }
 
@@ -275,7 +286,7 @@ impl Core {
         if has_witnesses && self.raft.is_voter() && !self.other_voters().is_empty() {
             self.witnessed_run = Some(self.survey_state.own_run);
         }
-        self.count(Event::Passed(pass.grounds));
+        self.cx.count(Event::Passed(pass.grounds));
         self.become_follower(self.term().max(pass.term));
         if pass.grounds != Grounds::RestartNote || !notes_are_proof(&self.members.current) {
             // It may have voted in this term and forgotten.
@@ -285,13 +296,14 @@ impl Core {
         let moment = if self.other_voters().is_empty() {
             Duration::ZERO
         } else {
-            self.config.heartbeat / 4
+            self.cx.config.heartbeat / 4
         };
-        self.take_turn_after(self.now + moment, NodeId(0));
+        self.take_turn_after(self.cx.now + moment, NodeId(0));
     }
 
     pub(super) fn handle_survey(&mut self, from: NodeId, survey: Survey) {
-        if self.config.replica || !(survey.is_tentative || self.accept_run(from, RunId(survey.run)))
+        if self.cx.config.replica
+            || !(survey.is_tentative || self.accept_run(from, RunId(survey.run)))
         {
             return;
         }
@@ -299,7 +311,7 @@ impl Core {
         if let Some(recovery) = self.role.recovery_mut()
             && !recovery.gate.has_heard(from)
         {
-            let soon = self.now + self.config.heartbeat / 16;
+            let soon = self.cx.now + self.cx.config.heartbeat / 16;
             recovery.next_survey = recovery.next_survey.min(soon);
         }
         if self.members.current.is_voter(from) {
@@ -312,7 +324,7 @@ impl Core {
             follower.reported = restarted.with(Symptom::NotCurrent, true);
         }
         if survey.fence > self.term().0 && !self.is_in_touch_with_leader() {
-            self.count(Event::Fenced);
+            self.cx.count(Event::Fenced);
             self.become_follower(Term(survey.fence));
         }
         let standing = match self.role.recovery() {
@@ -321,7 +333,8 @@ impl Core {
         };
         let leading = self.role.is_leader();
         let (committed, log) = (self.committed(), self.raft.log());
-        let is_stalled = self.durability.stall(self.now) >= self.timing.health.log_stalled_after;
+        let is_stalled =
+            self.durability.stall(self.cx.now) >= self.cx.timing.health.log_stalled_after;
         let stalled_at = log
             .position(self.synced().max(committed))
             .filter(|_| is_stalled && !leading);
@@ -330,7 +343,7 @@ impl Core {
             .filter(|_| !leading)
             .map(|(term, inherited)| Abdication {
                 term: term.0,
-                reached: inherited.max(self.committed_position()).into(),
+                reached: inherited.max(self.raft.committed_position()).into(),
             });
         let is_old = (self.role.recovery()).is_some_and(|it| self.asker(it).is_old());
         let mut runs = self.known_runs();
@@ -338,7 +351,7 @@ impl Core {
         if !is_tentative {
             // The asker may know that this run has been displaced, before this node does.
             let own_run = self.durability.synced_survey_state.own_run;
-            runs.latest.insert(self.config.id.0, own_run.0);
+            runs.latest.insert(self.cx.config.id.0, own_run.0);
         }
         let answer = Answer {
             runs,
@@ -351,7 +364,7 @@ impl Core {
             saved_version: self.members.saved,
             stalled_at: stalled_at.map(Into::into),
             abdication,
-            committed: self.mark(committed),
+            committed: self.term_nonces.mark(self.raft.log(), committed),
             term_nonces: (&self.term_nonces).into(),
             boot: survey.boot,
             term: self.term().0,
@@ -371,21 +384,21 @@ impl Core {
         let has_synced_run =
             self.durability.synced_survey_state.run_of(from) == self.survey_state.run_of(from);
         if self.durability.has_synced_term(self.term()) && (has_synced_run || is_stalled) {
-            self.send(from, Body::Answer(answer));
+            self.cx.send(from, Body::Answer(answer));
         } else {
             self.durability.send_once_synced(from, Body::Answer(answer));
         }
     }
 
     pub(super) fn handle_answer(&mut self, from: NodeId, answer: Answer) {
-        if answer.boot != self.config.boot {
+        if answer.boot != self.cx.config.boot {
             return;
         }
         self.handle_runs(&answer.runs);
         let answered_run = answer
             .runs
             .latest
-            .get(&self.config.id.0)
+            .get(&self.cx.config.id.0)
             .copied()
             .map(RunId);
         let is_for_this_run = match answer.is_tentative {
@@ -402,10 +415,10 @@ impl Core {
         let recovery = self.role.recovery_mut().expect("it is recovering");
         let is_news = went_backwards && self.survey_state.doubt != LogDoubt::RolledBack;
         let has_stale_note = went_backwards && recovery.meets_note();
-        recovery.gate.record(from, answer, self.now);
+        recovery.gate.record(from, answer, self.cx.now);
         if is_news {
             tracing::warn!(leader = %from, "this disk lacks entries that the node has acknowledged");
-            self.count(Event::RollbackProved);
+            self.cx.count(Event::RollbackProved);
             self.survey_state.doubt = LogDoubt::RolledBack;
             self.durability.write_survey_state();
         }

@@ -6,7 +6,7 @@
 
 use super::leader::Leading;
 use super::recovery::Recovery;
-use super::replicas::Source;
+use crate::feed::source::Source;
 
 #[derive(Default)]
 pub enum RoleState {
@@ -91,17 +91,6 @@ impl RoleState {
         match self {
             Self::Replica(source) => Some(source),
             _ => None,
-        }
-    }
-
-    /// Moves the state out if the node has this role, which leaves it a follower.
-    pub fn take_source(&mut self) -> Option<Box<Source>> {
-        match std::mem::take(self) {
-            Self::Replica(source) => Some(source),
-            other => {
-                *self = other;
-                None
-            }
         }
     }
 }

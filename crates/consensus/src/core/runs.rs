@@ -31,12 +31,10 @@ impl Core {
     pub fn restart_note(&self) -> Option<RestartNote> {
         let run = self.survey_state.own_run;
         // A process that meets the note keeps its vote, so the one that the survey took must be on disk.
-        let is_ballot_synced =
-            (self.durability.passed_writes).is_none_or(|it| it <= self.durability.synced_writes);
         let is_met = self.role.recovery().is_none_or(Recovery::meets_note)
-            && is_ballot_synced
+            && self.durability.is_ballot_synced()
             && self.durability.synced_survey_state.own_run == run;
-        (is_met && !self.config.replica).then_some(RestartNote {
+        (is_met && !self.cx.config.replica).then_some(RestartNote {
             run,
             writes: self.durability.synced_writes,
             was_detached: false,
@@ -48,8 +46,8 @@ impl Core {
     pub(super) fn accept_run(&mut self, peer: NodeId, run: RunId) -> bool {
         let latest = self.survey_state.run_of(peer);
         if latest.displaces(run) {
-            self.count(Event::EarlierRunIgnored);
-            self.send(peer, Body::Runs(self.known_runs()));
+            self.cx.count(Event::EarlierRunIgnored);
+            self.cx.send(peer, Body::Runs(self.known_runs()));
             return false;
         }
         if latest != run {
@@ -77,12 +75,12 @@ impl Core {
     }
 
     pub(super) fn handle_runs(&mut self, runs: &Runs) {
-        if self.config.replica {
+        if self.cx.config.replica {
             return;
         }
         for (&id, &run) in &runs.latest {
             let (id, run) = (NodeId(id), RunId(run));
-            if id == self.config.id {
+            if id == self.cx.config.id {
                 if run.displaces(self.survey_state.own_run) {
                     self.begin_run_after(run);
                 }
@@ -104,9 +102,9 @@ impl Core {
             tracing::warn!(
                 "a peer knows a later run of this log: the disk was rolled back, or has a clone"
             );
-            self.count(Event::RunDisplaced);
+            self.cx.count(Event::RunDisplaced);
         }
-        let random = self.rng.random();
+        let random = self.cx.rng.random();
         self.survey_state.begin_run_after(latest, doubt, random);
         self.durability.write_survey_state();
         self.survey_again(is_harmless);

@@ -15,7 +15,8 @@ impl Core {
         let has_no_teacher = !self.may_take_part() || self.leader().is_none();
         if has_no_teacher && wire.members > self.members.current.version {
             // Every peer that this node knows of may have been replaced while it was away.
-            self.send(from, Body::Members((&self.members.current).into()));
+            self.cx
+                .send(from, Body::Members((&self.members.current).into()));
         }
         if let Some(runs) = &wire.runs {
             self.handle_runs(runs);
@@ -42,16 +43,16 @@ impl Core {
                     return;
                 }
                 if !message.entries.is_empty() && self.disk_is_backed_up() {
-                    return self.count(Event::AppendDropped);
+                    return self.cx.count(Event::AppendDropped);
                 }
                 if message.term >= self.term() {
-                    self.hear_leader();
-                    let timing = &self.timing.election;
-                    (self.monitors.leader).note_heard(self.now, from, message.term, timing);
+                    self.election.hear_leader(&self.cx);
+                    let timing = &self.cx.timing.election;
+                    (self.monitors.leader).note_heard(self.cx.now, from, message.term, timing);
                     self.grants.latest = wire.grant;
                     if !message.entries.is_empty() {
                         let bytes = message.entries.iter().map(|it| it.data.len()).sum();
-                        self.monitors.inflow.note_entries(self.now, bytes);
+                        self.monitors.inflow.note_entries(self.cx.now, bytes);
                     }
                     self.durability.is_awaited |= kind == Kind::Append && !wire.is_spare;
                 }
@@ -109,7 +110,7 @@ impl Core {
     pub(super) fn send_raft_messages(&mut self) {
         for (to, outgoing) in self.raft.take_messages() {
             let Outgoing::Message(mut message) = outgoing else {
-                self.send(to, self.trimmed());
+                self.cx.send(to, self.term_nonces.trimmed(self.raft.log()));
                 continue;
             };
             let kind = message.kind;
@@ -160,7 +161,7 @@ impl Core {
                 ..message.into()
             });
             if promises_nothing {
-                self.send(to, body);
+                self.cx.send(to, body);
             } else {
                 self.durability.send_once_synced(to, body);
             }

@@ -161,6 +161,10 @@ impl Raft {
         self.0.store()
     }
 
+    pub fn last_index(&self) -> LogIndex {
+        self.log().last().index
+    }
+
     pub fn log_mut(&mut self) -> &mut Log {
         self.0.mut_store()
     }
@@ -232,6 +236,11 @@ impl Raft {
 
     pub fn committed(&self) -> LogIndex {
         LogIndex(self.0.raft_log.committed)
+    }
+
+    pub fn committed_position(&self) -> Position {
+        let position = self.log().position(self.committed());
+        position.expect("only committed entries are trimmed")
     }
 
     pub fn has_committed_in_term(&self) -> bool {

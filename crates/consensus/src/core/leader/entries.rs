@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use prost::Message as _;
 
+use crate::clock::Hold;
 use crate::flow::FULL_ROUND_BYTES;
 use crate::health::{LeaseHold, Report};
-use crate::lease_clock::Hold;
 use crate::log::weight;
 use crate::proto::{Batch, Content, EntryBody};
 use crate::{Core, Event, Membership};
@@ -17,41 +17,31 @@ const TICK: Duration = Duration::from_millis(50);
 impl Core {
     /// The wall clock, since 1970. A leader copies it into its entries, and decides nothing by it.
     pub fn set_date(&mut self, date: Duration) {
-        self.date = date;
+        self.dates.now = date;
     }
 
     /// Call when that clock has stepped. A leader logs it at once, for whoever reads its dates later.
     pub fn note_step_of_date(&mut self) {
-        if self.role.is_leader() && self.members.current.format >= 6 {
-            self.date_stepped_in = Some(self.term());
+        if self.role.is_leader() {
+            self.dates.note_step(self.term(), &self.members.current);
         }
     }
 
     /// Call while most voters' clocks are known. A clock that is disputed at the start of a term
     /// may have stepped before it. A later dispute comes of a follower's step, or is logged anyway.
     pub fn note_comparison_of_date(&mut self, is_disputed: bool) {
-        if !self.role.is_leader() || self.members.current.format < 6 {
-            return;
+        if self.role.is_leader() {
+            (self.dates).note_comparison(self.term(), &self.members.current, is_disputed);
         }
-        let term = self.term();
-        let is_first = self.date_compared_in.replace(term) != Some(term);
-        let leading = self.lead();
-        leading.is_date_disputed = is_disputed && (is_first || leading.is_date_disputed);
     }
 
     /// The second, since 1970, in which this machine booted by that clock.
     pub fn set_boot_date(&mut self, seconds: i64) {
-        self.boot_date = Some(seconds);
-    }
-
-    /// See [`Committed::sole_clock`](crate::Committed::sole_clock).
-    pub(in crate::core) fn sole_clock(&self) -> Option<i64> {
-        let members = &self.members.current;
-        (self.boot_date).filter(|_| members.format >= 6 && members.voters().count() == 1)
+        self.dates.boot_s = Some(seconds);
     }
 
     pub(super) fn append_entries(&mut self, health: Report) {
-        let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
+        let (now, committed, limits) = (self.cx.now, self.committed(), self.cx.config.limits);
         let unfinished = committed < self.last_index();
         let mut own_change = self.next_own_change();
         let (apply_lag, is_paced) = (self.apply_lag(), self.loads.is_expiry_paced());
@@ -61,7 +51,6 @@ impl Core {
         if leading.intake.bytes() >= 2 * FULL_ROUND_BYTES {
             leading.pacer.hurry();
         }
-        let has_news_of_dispute = leading.is_date_disputed != leading.is_dispute_logged;
         let start_at = if own_change.is_some() {
             now
         } else if leading.intake.front().is_some() {
@@ -69,17 +58,14 @@ impl Core {
                 .pacer
                 .next_round(unfinished && !leading.pacer.allows_a_pair(now))
                 .max(leading.pacer.next_round_for_apply(apply_lag, is_paced))
-        } else if self.needs_entry_to_settle()
-            || self.date_stepped_in == Some(self.term())
-            || has_news_of_dispute
-        {
+        } else if self.needs_entry_to_settle() || self.dates.has_news(self.term()) {
             now
         } else if self.delivery.needs_ticks && !stalled {
             self.next_tick(health)
         } else {
             return;
         };
-        if !self.is_due(start_at) {
+        if !self.cx.is_due(start_at) {
             return;
         }
         while self.has_room() {
@@ -100,19 +86,10 @@ impl Core {
                 self.loads.hold(now, health)
             };
             if hold.slows() {
-                self.count(Event::LeaseClockHeld);
+                self.cx.count(Event::LeaseClockHeld);
             }
             body.advance_ms = self.lead().lease_clock.stamp(now, hold);
-            body.date_s = self.date.as_secs();
-            body.date_has_stepped = self.date_stepped_in.take() == Some(self.term());
-            let leading = self.lead();
-            if leading.is_date_disputed != leading.is_dispute_logged {
-                leading.is_dispute_logged = leading.is_date_disputed;
-                body.date_is_disputed = Some(leading.is_date_disputed);
-            }
-            if body.date_has_stepped {
-                body.sole_clock = self.sole_clock();
-            }
+            (self.dates).stamp(&mut body, self.raft.term(), &self.members.current);
             let data = body.encode_to_vec();
             let (index, bytes) = (self.last_index().next(), weight(&data));
             self.raft.propose(data.into());
@@ -128,7 +105,7 @@ impl Core {
             if leading.intake.bytes() < limits.message {
                 if leading.intake.front().is_some() {
                     let next_round = leading.pacer.next_round(true);
-                    self.deadline = self.deadline.min(next_round);
+                    self.cx.wake_by(next_round);
                 }
                 return;
             }
@@ -137,7 +114,7 @@ impl Core {
 
     /// Each tick is a sync on every node, which one long lease is not worth.
     fn next_tick(&mut self, health: Report) -> Duration {
-        let (now, is_applied) = (self.now, self.delivery.applied == self.last_index());
+        let (now, is_applied) = (self.cx.now, self.delivery.applied() == self.last_index());
         let lease_clock = &self.lead().lease_clock;
         if is_applied && lease_clock.may_defer() && now >= lease_clock.stamped_at() + TICK {
             let hold = self.loads.hold(now, health);
@@ -153,9 +130,9 @@ impl Core {
     fn has_room(&mut self) -> bool {
         self.lead().transfer.is_none()
             && !self.members.awaits_a_pair()
-            && self.lead().uncommitted.bytes() < self.config.limits.queue
+            && self.lead().uncommitted.bytes() < self.cx.config.limits.queue
             && !self.disk_is_backed_up()
-            && self.delivery.delivered == self.committed()
+            && self.delivery.delivered() == self.committed()
     }
 
     fn entry_for(&mut self, event: Event, mut next: Membership) -> EntryBody {
@@ -174,7 +151,7 @@ impl Core {
     fn next_entry(&mut self) -> EntryBody {
         let (mut body, mut bytes) = (EntryBody::default(), 0);
         let may_change = self.may_change_members();
-        while bytes < self.config.limits.message
+        while bytes < self.cx.config.limits.message
             && let Some(next) = self.lead().intake.front()
         {
             if let Some(Content::Change(change)) = &next.content {

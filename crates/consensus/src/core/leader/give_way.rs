@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId, Term};
 
+use crate::core::checkup::Checkup;
 use crate::health::{Method, Report, Successor};
 use crate::timing::GiveWayTiming;
 use crate::{Core, Event, TransferError};
@@ -74,11 +75,11 @@ impl Core {
         }
         let to = match to {
             Some(member) => self.members.current.voter_of(member),
-            None => self.successor(Successor::Any),
+            None => self.checkup().successor(Successor::Any),
         };
         let to = to.ok_or(TransferError::NotAVoter)?;
-        if to != self.config.id {
-            self.sites.declines_until = self.now + self.timing.site.decline_for;
+        if to != self.cx.config.id {
+            self.sites.declines_until = self.cx.now + self.cx.timing.site.decline_for;
             self.start_transfer(to);
         }
         Ok(())
@@ -89,29 +90,88 @@ impl Core {
         for reason in health.reasons_to_give_way() {
             let is_allowed = match reason.method {
                 Method::Transfer => {
-                    self.lead().transfer.is_none() && self.now >= self.cooldowns.next_transfer
+                    self.lead().transfer.is_none() && self.cx.now >= self.cooldowns.next_transfer
                 }
-                Method::StepDown => self.cooldowns.allows_step_down_in(self.term(), self.now),
+                Method::StepDown => self.cooldowns.allows_step_down_in(self.term(), self.cx.now),
                 Method::Resign => true,
             };
-            if is_allowed && let Some(successor) = self.successor(reason.successor) {
+            if is_allowed && let Some(successor) = self.checkup().successor(reason.successor) {
                 tracing::warn!(%successor, "giving way: {}", reason.reason);
-                self.count(reason.event);
+                self.cx.count(reason.event);
                 if reason.successor == Successor::InBetterSite {
-                    self.sites.backoff.note_attempt(self.now, &self.timing.site);
+                    self.sites
+                        .backoff
+                        .note_attempt(self.cx.now, &self.cx.timing.site);
                 }
                 return self.give_way(reason.method, successor);
             }
         }
     }
 
+    fn give_way(&mut self, method: Method, successor: NodeId) {
+        let (now, timing) = (self.cx.now, self.cx.timing.give_way);
+        match method {
+            Method::Transfer => {
+                self.cooldowns.next_transfer = now + timing.transfer_cooldown;
+                self.start_transfer(successor);
+            }
+            Method::StepDown => {
+                self.cooldowns.note_step_down(now, &timing);
+                self.step_down_for(successor);
+            }
+            Method::Resign => self.step_down_for(successor),
+        }
+    }
+
+    fn step_down_for(&mut self, successor: NodeId) {
+        let (committed, timing) = (self.committed(), self.cx.timing.give_way);
+        self.cooldowns.resigned = (committed, self.cooldowns.resignations_at(committed) + 1);
+        self.raft.send_timeout_now(successor);
+        self.send_raft_messages();
+        self.become_follower(self.term());
+        // It now stands late in any case, which makes up the rest.
+        let wait = timing.abstain_for - timing.unfit_candidate_delay;
+        self.take_turn_after(self.cx.now + wait, self.cx.config.id);
+    }
+
+    /// Whether this voter has given up the job, and knows of no commit since. It would fail again.
+    pub(in crate::core) fn has_failed_as_leader(&self) -> bool {
+        self.cooldowns.resignations_at(self.committed()) > 0
+    }
+
+    fn start_transfer(&mut self, to: NodeId) {
+        self.cx.count(Event::HandoverStarted);
+        self.lead().transfer = Some(Transfer {
+            to,
+            ends_at: self.cx.now + self.cx.timing.give_way.transfer_timeout,
+            next_ask: self.cx.now,
+        });
+    }
+
+    /// Tells the successor to stand once it has the whole log, and again each heartbeat.
+    pub(super) fn poll_transfer(&mut self) {
+        let now = self.cx.now;
+        let Some(mut transfer) = self.lead().transfer.take().filter(|it| now < it.ends_at) else {
+            return;
+        };
+        if self.acknowledged_by(transfer.to) == self.last_index()
+            && self.cx.is_due(transfer.next_ask)
+        {
+            transfer.next_ask = now + self.cx.config.heartbeat;
+            self.raft.send_timeout_now(transfer.to);
+        }
+        self.lead().transfer = Some(transfer);
+    }
+}
+
+impl Checkup<'_> {
     /// The fittest voter of this kind, and among equals the one in the best site, then with the longest log.
     pub(in crate::core) fn successor(&self, kind: Successor) -> Option<NodeId> {
         let fitness = |id: &NodeId| {
             (
                 self.follower_health(*id).is_fit_to_lead(),
                 self.priority_as_successor(*id),
-                self.acknowledged_by(*id),
+                self.raft.matched(*id),
             )
         };
         // A follower that large packets still reach looks fittest, but may share this leader's uplink.
@@ -137,62 +197,8 @@ impl Core {
                 .filter(|id| self.is_kept_waiting(*id))
                 .max_by_key(beyond_the_fault),
             Successor::WellLinked => {
-                (self.monitors.links.well_linked_peers(self.now)).max_by_key(beyond_the_fault)
+                (self.monitors.links.well_linked_peers(self.cx.now)).max_by_key(beyond_the_fault)
             }
         }
-    }
-
-    fn give_way(&mut self, method: Method, successor: NodeId) {
-        let (now, timing) = (self.now, self.timing.give_way);
-        match method {
-            Method::Transfer => {
-                self.cooldowns.next_transfer = now + timing.transfer_cooldown;
-                self.start_transfer(successor);
-            }
-            Method::StepDown => {
-                self.cooldowns.note_step_down(now, &timing);
-                self.step_down_for(successor);
-            }
-            Method::Resign => self.step_down_for(successor),
-        }
-    }
-
-    fn step_down_for(&mut self, successor: NodeId) {
-        let (committed, timing) = (self.committed(), self.timing.give_way);
-        self.cooldowns.resigned = (committed, self.cooldowns.resignations_at(committed) + 1);
-        self.raft.send_timeout_now(successor);
-        self.send_raft_messages();
-        self.become_follower(self.term());
-        // It now stands late in any case, which makes up the rest.
-        let wait = timing.abstain_for - timing.unfit_candidate_delay;
-        self.take_turn_after(self.now + wait, self.config.id);
-    }
-
-    /// Whether this voter has given up the job, and knows of no commit since. It would fail again.
-    pub(in crate::core) fn has_failed_as_leader(&self) -> bool {
-        self.cooldowns.resignations_at(self.committed()) > 0
-    }
-
-    fn start_transfer(&mut self, to: NodeId) {
-        self.count(Event::HandoverStarted);
-        self.lead().transfer = Some(Transfer {
-            to,
-            ends_at: self.now + self.timing.give_way.transfer_timeout,
-            next_ask: self.now,
-        });
-    }
-
-    /// Tells the successor to stand once it has the whole log, and again each heartbeat.
-    pub(super) fn poll_transfer(&mut self) {
-        let now = self.now;
-        let Some(mut transfer) = self.lead().transfer.take().filter(|it| now < it.ends_at) else {
-            return;
-        };
-        if self.acknowledged_by(transfer.to) == self.last_index() && self.is_due(transfer.next_ask)
-        {
-            transfer.next_ask = now + self.config.heartbeat;
-            self.raft.send_timeout_now(transfer.to);
-        }
-        self.lead().transfer = Some(transfer);
     }
 }

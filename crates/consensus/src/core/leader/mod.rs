@@ -28,9 +28,9 @@ use super::Core;
 use super::role::RoleState;
 use crate::Event;
 use crate::batches::Intake;
+use crate::clock::LeaseClock;
 use crate::flow::{Pacer, Window};
 use crate::health::{Condition, Report, WAIT_UNIT};
-use crate::lease_clock::LeaseClock;
 use crate::proto::{Grant, Headway};
 use crate::raft::{Progress, State};
 
@@ -44,9 +44,6 @@ pub struct Leading {
     /// The follower that last forwarded batches, and so is the likeliest to wait for a commit.
     pub last_forwarder: Option<NodeId>,
     pub lease_clock: LeaseClock,
-    /// Whether its date has been disputed at each comparison in this term, and whether the log says so.
-    is_date_disputed: bool,
-    is_dispute_logged: bool,
     pacer: Pacer,
     spares: Spares,
     followers: BTreeMap<NodeId, Follower>,
@@ -95,11 +92,10 @@ pub struct Follower {
 impl Core {
     /// The earliest entry that a peer in touch has yet to get. Trimming it forces a snapshot.
     pub fn needed_by_peers(&self) -> Option<LogIndex> {
-        let in_touch = (self.members.current.members.keys()).filter(|id| self.hears_follower(**id));
+        let in_touch =
+            (self.members.current.members.keys()).filter(|id| self.checkup().hears_follower(**id));
         let followers = in_touch.filter_map(|id| self.raft.progress(*id).map(Progress::needs));
-        followers
-            .chain(self.feeds.values().map(super::Feed::needs))
-            .min()
+        followers.chain(self.feeds.needs()).min()
     }
 
     pub(super) fn follow_role(&mut self) {
@@ -113,7 +109,7 @@ impl Core {
                 .followers
                 .into_keys()
                 .for_each(|id| self.loads.forget(id));
-            self.take_turn_after(self.now + self.config.heartbeat, self.config.id);
+            self.take_turn_after(self.cx.now + self.cx.config.heartbeat, self.cx.config.id);
         }
         if let Some(term) = leads {
             assert!(
@@ -121,35 +117,33 @@ impl Core {
                 "only a follower stands for election"
             );
             tracing::info!(%term, "elected leader");
-            self.count(Event::Elected);
-            let mut lease_clock = LeaseClock::new(self.now, &self.timing.lease_clock);
+            self.cx.count(Event::Elected);
+            let mut lease_clock = LeaseClock::new(self.cx.now, &self.cx.timing.lease_clock);
             // A leader that has not served since it started takes over after an outage rather than a
             // failover. The clock has stood for all of that, so clients get no further grace.
             if self.reads.current_at.is_some() {
-                lease_clock.note_failover(self.now, self.election.wait_skipped);
+                lease_clock.note_failover(self.cx.now, self.election.wait_skipped);
             }
-            self.hear_leader();
+            self.election.hear_leader(&self.cx);
             self.cooldowns.note_elected();
             let inherited = self.raft.log().position(LogIndex(self.last_index().0 - 1));
             self.last_led = inherited.map(|inherited| (term, inherited));
             self.role = RoleState::Leader(Box::new(Leading {
                 term,
-                elected_at: self.now,
+                elected_at: self.cx.now,
                 inherited: self.other_members(),
                 intake: Intake::default(),
                 last_forwarder: None,
-                is_date_disputed: false,
-                is_dispute_logged: false,
                 lease_clock,
                 pacer: Pacer::default(),
                 spares: Spares::default(),
                 followers: BTreeMap::new(),
                 uncommitted: Window::default(),
                 last_commit: self.committed(),
-                last_commit_at: self.now,
+                last_commit_at: self.cx.now,
                 recent_commits: signals::RecentCommits::default(),
                 commit_time: Duration::ZERO,
-                next_heartbeat: self.now + self.config.heartbeat,
+                next_heartbeat: self.cx.now + self.cx.config.heartbeat,
                 transfer: None,
                 roll_call: None,
             }));
@@ -170,15 +164,6 @@ impl Core {
             .then(|| self.follower(id))
     }
 
-    pub(super) fn heard_follower(&self, id: NodeId) -> Option<&Follower> {
-        let follower = self.role.leading()?.followers.get(&id)?;
-        (self.now < follower.heard_at? + self.timing.health.follower_timeout).then_some(follower)
-    }
-
-    fn hears_follower(&self, id: NodeId) -> bool {
-        self.heard_follower(id).is_some()
-    }
-
     pub(super) fn acknowledged_by(&self, id: NodeId) -> LogIndex {
         self.raft.matched(id)
     }
@@ -189,14 +174,14 @@ impl Core {
         }
         if self.has_lost_majority() {
             tracing::warn!("stepping down: a majority has been silent for an election timeout");
-            self.count(Event::MajorityLost);
+            self.cx.count(Event::MajorityLost);
             return self.become_follower(self.term());
         }
         self.note_commit();
         self.note_standstills();
         self.note_followers_ahead();
         self.renew_grant();
-        let health = self.leader_health();
+        let health = self.checkup().leader_health();
         self.give_way_if_unfit(health);
         if !self.role.is_leader() {
             return;
@@ -208,8 +193,8 @@ impl Core {
         self.call_on_spares();
         self.announce_commit();
         let next_heartbeat = self.lead().next_heartbeat;
-        if self.is_due(next_heartbeat) {
-            self.lead().next_heartbeat = self.now + self.config.heartbeat;
+        if self.cx.is_due(next_heartbeat) {
+            self.lead().next_heartbeat = self.cx.now + self.cx.config.heartbeat;
             self.lead()
                 .followers
                 .values_mut()
@@ -229,7 +214,7 @@ impl Core {
             .flat_map(|leading| &leading.followers);
         let asked = followers.filter_map(|(&id, follower)| {
             (follower.sealing_rate)
-                .filter(|_| self.members.current.is_voter(id) && self.hears_follower(id))
+                .filter(|_| self.members.current.is_voter(id) && self.checkup().hears_follower(id))
         });
         self.grants.latest = Some(Grant {
             nodes: self.loads.nodes(),
@@ -246,8 +231,9 @@ impl Core {
         let members = &self.members.current;
         let up = members
             .voters()
-            .filter(|id| self.condition(*id) != Condition::Down)
+            .filter(|id| self.checkup().condition(*id) != Condition::Down)
             .count();
-        up < members.majority() && self.now >= elected_at + self.timing.health.follower_timeout
+        up < members.majority()
+            && self.cx.now >= elected_at + self.cx.timing.health.follower_timeout
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId};
 
 use crate::Core;
+use crate::core::checkup::Checkup;
 use crate::health::Report;
 
 /// A leader's record of whether one voter could take over.
@@ -24,9 +25,13 @@ pub struct Readiness {
 impl Core {
     /// A leader does this each heartbeat.
     pub(in crate::core) fn review_readiness(&mut self) {
-        let (now, last, max_lag) = (self.now, self.last_index(), self.timing.site.max_log_lag);
+        let (now, last, max_lag) = (
+            self.cx.now,
+            self.last_index(),
+            self.cx.timing.site.max_log_lag,
+        );
         for id in self.other_voters() {
-            let is_healthy = self.follower_health(id) == Report::default()
+            let is_healthy = self.checkup().follower_health(id) == Report::default()
                 && (self.monitors.links.well_linked_peers(now)).any(|peer| peer == id);
             let acknowledged = self.acknowledged_by(id);
             let readiness = &mut self.follower(id).readiness;
@@ -38,7 +43,9 @@ impl Core {
             readiness.ready_since = is_ready.then(|| readiness.ready_since.unwrap_or(now));
         }
     }
+}
 
+impl Checkup<'_> {
     /// The priority of this voter's site, or zero unless the voter is ready now.
     pub(super) fn priority_as_successor(&self, id: NodeId) -> usize {
         (self.ready_since(id)).map_or(0, |_| self.sites.voters.priority(id))
@@ -46,8 +53,9 @@ impl Core {
 
     /// Whether this voter's site is preferred to the leader's, and it has been ready for long enough.
     pub(super) fn is_ready_in_better_site(&self, id: NodeId) -> bool {
-        self.priority_as_successor(id) > self.sites.voters.priority(self.config.id)
-            && (self.ready_since(id)).is_some_and(|at| self.now >= at + self.timing.site.ready_for)
+        self.priority_as_successor(id) > self.sites.voters.priority(self.cx.config.id)
+            && (self.ready_since(id))
+                .is_some_and(|at| self.cx.now >= at + self.cx.timing.site.ready_for)
     }
 
     fn ready_since(&self, id: NodeId) -> Option<Duration> {

@@ -2,11 +2,10 @@
 
 use tidewater_wire::NodeId;
 
-use crate::Core;
-use crate::Event;
 use crate::log::weight;
 use crate::proto::Body;
 use crate::raft::{Kind, Message, Progress};
+use crate::{Core, Event};
 
 /// Appends to one follower that are not yet acknowledged, however small.
 const MAX_APPENDS_IN_FLIGHT: usize = 256;
@@ -37,7 +36,7 @@ impl Core {
 
     /// Raft limits appends in flight by number. This sets the number that the bytes allow.
     fn fit_window(&mut self, id: NodeId) {
-        let limits = self.config.limits;
+        let limits = self.cx.config.limits;
         let count = self
             .raft
             .progress(id)
@@ -64,7 +63,7 @@ impl Core {
                 && let Some(position) = self.raft.log().position(index)
             {
                 self.follower(id).told_commit = index;
-                self.send(id, Body::Commit(position.into()));
+                self.cx.send(id, Body::Commit(position.into()));
             }
         }
     }
@@ -91,15 +90,17 @@ impl Core {
         if !self.role.is_leader() || response.term != self.term() {
             return self.step(from, response);
         }
-        self.follower(from).heard_at = Some(self.now);
+        self.follower(from).heard_at = Some(self.cx.now);
         if response.kind == Kind::HeartbeatReply {
-            self.note_read_answer(from, response.read_ticket());
+            if self.members.current.is_voter(from) {
+                self.reads.note_answer(from, response.read_ticket());
+            }
             self.raft.step_heartbeat_reply(from, response);
             if std::mem::take(&mut self.follower(from).check_due) {
                 self.raft.send_empty_append(from);
             }
         } else if self.raft.step_append_reply(from, response) {
-            self.count(Event::FollowerWentBackwards);
+            self.cx.count(Event::FollowerWentBackwards);
         }
         self.settle();
     }

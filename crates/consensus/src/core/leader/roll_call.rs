@@ -28,11 +28,11 @@ impl Core {
         &mut self,
         change: MemberChange,
     ) -> Option<Result<Membership, Refusal>> {
-        let (now, entry) = (self.now, self.last_index().next());
+        let (now, entry) = (self.cx.now, self.last_index().next());
         let mut call = self.lead().roll_call.take().unwrap_or_else(|| {
             self.lead().next_heartbeat = now;
             let members = &self.members.current;
-            let next = members.changed(change.clone(), |id| self.condition(id));
+            let next = members.changed(change.clone(), |id| self.checkup().condition(id));
             RollCall {
                 since: now,
                 entry: next
@@ -45,16 +45,17 @@ impl Core {
         if Some(self.committed()) >= call.entry {
             call.committed_at.get_or_insert(now);
         }
-        let is_quiet =
-            |id| (self.heard_follower(id)).is_some_and(|it| it.heard_at <= Some(call.since));
+        let is_quiet = |id| {
+            (self.checkup().heard_follower(id)).is_some_and(|it| it.heard_at <= Some(call.since))
+        };
         let answered = |id| match !is_quiet(id) && Some(self.acknowledged_by(id)) >= call.entry {
-            true => self.condition(id),
+            true => self.checkup().condition(id),
             false => Condition::Down,
         };
-        let are_silent = now >= call.since + self.timing.health.silent_after;
+        let are_silent = now >= call.since + self.cx.timing.health.silent_after;
         let may_answer = |id| match are_silent && is_quiet(id) {
             true => Condition::Down,
-            false => self.condition(id),
+            false => self.checkup().condition(id),
         };
         let members = &self.members.current;
         let verdict = members.changed(change.clone(), answered).and_then(|next| {
@@ -62,7 +63,8 @@ impl Core {
             has_leader.then_some(next).ok_or(Refusal::WouldLoseQuorum)
         });
         let at_best = members.changed(change, may_answer);
-        let is_over = (call.committed_at).is_some_and(|at| now >= at + self.sync_patience());
+        let is_over =
+            (call.committed_at).is_some_and(|at| now >= at + self.checkup().sync_patience());
         if verdict == at_best || at_best.is_err() {
             return Some(at_best);
         }
@@ -79,7 +81,7 @@ impl Core {
         call: &RollCall,
         is_up: impl Fn(NodeId) -> bool,
     ) -> bool {
-        if next.is_voter(self.config.id) {
+        if next.is_voter(self.cx.config.id) {
             return true;
         }
         let up = || next.voters().filter(|id| is_up(*id));
@@ -99,7 +101,7 @@ impl Core {
             follower.unheard = Some(unheard.into());
         }
         if let Some(call) = self.role.leading_mut().and_then(|it| it.roll_call.as_mut())
-            && self.now >= call.since + self.config.heartbeat
+            && self.cx.now >= call.since + self.cx.config.heartbeat
         {
             let heard = (self.members.current.voters()).filter(|id| !unheard.contains(&id.0));
             call.hears.entry(by).or_default().extend(heard);

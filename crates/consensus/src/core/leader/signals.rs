@@ -10,6 +10,7 @@ use tidewater_wire::{LogIndex, NodeId};
 
 use super::Follower;
 use crate::Core;
+use crate::core::checkup::Checkup;
 use crate::health::{Condition, Serve, WAIT_UNIT};
 
 /// Equal disks differ by up to 2, since a write may wait out the sync before its own.
@@ -42,20 +43,8 @@ impl RecentCommits {
 }
 
 impl Core {
-    /// What a member counts for in a change of membership.
-    pub(in crate::core) fn condition(&self, id: NodeId) -> Condition {
-        match id == self.config.id {
-            true => Condition::Current,
-            false => self.follower_health(id).condition(),
-        }
-    }
-
-    pub(super) fn heard_voters(&self) -> impl Iterator<Item = (NodeId, &Follower)> {
-        (self.members.current.voters()).filter_map(|id| Some((id, self.heard_follower(id)?)))
-    }
-
     pub(super) fn note_commit(&mut self) {
-        let (now, committed) = (self.now, self.committed());
+        let (now, committed) = (self.cx.now, self.committed());
         let unfinished = committed < self.last_index();
         let commit_time = self.durability.wait_of(committed, now);
         let leading = self.lead();
@@ -70,13 +59,13 @@ impl Core {
 
     /// Notes which followers acknowledge nothing new, and whose writes do not arrive.
     pub(super) fn note_standstills(&mut self) {
-        let (now, committed) = (self.now, self.committed());
+        let (now, committed) = (self.cx.now, self.committed());
         let blocked =
             Vec::from_iter((self.members.current.voters()).filter(|id| self.misses_writes_of(*id)));
         let leading = self.role.leading_mut().expect("this node leads");
         for (id, follower) in &mut leading.followers {
             if blocked.contains(id) {
-                follower.writes_blocked_until = now + self.timing.health.writes_blocked_for;
+                follower.writes_blocked_until = now + self.cx.timing.health.writes_blocked_for;
             }
             let acknowledged = self.raft.matched(*id);
             let still = follower.stands_at.filter(|(at, _)| *at == acknowledged);
@@ -84,41 +73,59 @@ impl Core {
                 still.or((acknowledged < committed).then_some((acknowledged, now)));
         }
     }
+}
+
+impl<'a> Checkup<'a> {
+    /// What a member counts for in a change of membership.
+    pub(in crate::core) fn condition(&self, id: NodeId) -> Condition {
+        match id == self.cx.config.id {
+            true => Condition::Current,
+            false => self.follower_health(id).condition(),
+        }
+    }
+
+    pub(super) fn heard_voters(&self) -> impl Iterator<Item = (NodeId, &Follower)> {
+        (self.members.current.voters()).filter_map(|id| Some((id, self.heard_follower(id)?)))
+    }
 
     /// How long after the commit a follower with a disk like this one may take to acknowledge.
     pub(in crate::core) fn sync_patience(&self) -> Duration {
-        (self.timing.health.log_stalled_after).max(self.durability.sync_time * OUTRUN_FACTOR)
+        (self.cx.timing.health.log_stalled_after).max(self.durability.sync_time * OUTRUN_FACTOR)
     }
 
     /// How long this leader's entries have waited without any being committed. Zero on other nodes.
     pub(in crate::core) fn commit_stall(&self) -> Duration {
-        (self.role.leading()).map_or(Duration::ZERO, |leading| self.now - leading.last_commit_at)
+        self.leading.map_or(Duration::ZERO, |leading| {
+            self.cx.now - leading.last_commit_at
+        })
     }
 
     /// Whether the others commit without this disk, and much sooner. If not, moving would not
     /// help, and the election would stop writes for several syncs.
     pub(in crate::core) fn is_log_outrun(&self) -> bool {
-        let stall = self.durability.stall(self.now);
+        let stall = self.durability.stall(self.cx.now);
         // The other disks may have stalled just after the last commit.
-        let others_time = (self.role.leading()).map(|it| it.commit_time.max(self.commit_stall()));
-        stall >= self.timing.health.log_stalled_after
-            && self.committed() > self.synced()
+        let others_time = self
+            .leading
+            .map(|it| it.commit_time.max(self.commit_stall()));
+        stall >= self.cx.timing.health.log_stalled_after
+            && self.raft.committed() > self.raft.synced()
             && others_time.is_some_and(|time| time * LOG_OUTRUN_FACTOR <= stall)
     }
 
     /// Whether a fit voter has applied what this node is stuck at, and has not lately waited nearly as long.
     pub(super) fn applies_faster(&self, id: NodeId) -> bool {
-        let own_stall = self.monitors.apply.stall(self.now);
+        let own_stall = self.monitors.apply.stall(self.cx.now);
         let ahead = self
             .heard_follower(id)
-            .filter(|it| it.applied > self.delivery.applied);
+            .filter(|it| it.applied > self.delivery.applied());
         let headway = ahead.and_then(|follower| follower.headway);
         headway.is_some_and(|it| WAIT_UNIT * it.longest_wait * OUTRUN_FACTOR <= own_stall)
             && self.follower_health(id).is_fit_to_lead()
     }
 
     pub(in crate::core) fn some_voter_serves(&self) -> bool {
-        self.is_current()
+        self.reads.is_current(self.cx)
             || (self.heard_voters())
                 .any(|(_, follower)| follower.reported.serves() > Serve::StaleReads)
     }
@@ -139,15 +146,15 @@ impl Core {
     /// Whether only small messages pass between this leader and a follower, in either direction, or
     /// large ones far more slowly than the follower can send them.
     fn is_blocked(&self, id: NodeId, follower: &Follower) -> bool {
-        let patience = self.timing.health.entries_blocked_after;
+        let patience = self.cx.timing.health.entries_blocked_after;
         let gets_nothing = follower.headway.is_some_and(|headway| headway.gets_nothing);
         // Commits go on without it if the followers whose writes are lost still take entries.
         let is_left_behind =
-            (follower.stands_at).is_some_and(|(_, since)| self.now >= since + patience);
+            (follower.stands_at).is_some_and(|(_, since)| self.cx.now >= since + patience);
         let lacks_entries = is_left_behind
-            || (self.commit_stall() >= patience && self.acknowledged_by(id) < self.last_index());
+            || (self.commit_stall() >= patience && self.raft.matched(id) < self.raft.last_index());
         (gets_nothing && lacks_entries)
-            || self.now < follower.writes_blocked_until
+            || self.cx.now < follower.writes_blocked_until
             || self.is_outsent_by(follower)
     }
 
@@ -166,9 +173,19 @@ impl Core {
     /// voters may have longer logs.
     pub(super) fn blocked_voters_could_elect(&self, id: NodeId) -> bool {
         let backers = Vec::from_iter(self.heard_voters().filter_map(|(voter, follower)| {
-            let is_no_further = self.acknowledged_by(voter) <= self.acknowledged_by(id);
+            let is_no_further = self.raft.matched(voter) <= self.raft.matched(id);
             (is_no_further && self.is_blocked(voter, follower)).then_some(voter)
         }));
         backers.contains(&id) && backers.len() >= self.members.current.majority()
+    }
+
+    pub(in crate::core) fn heard_follower(&self, id: NodeId) -> Option<&'a Follower> {
+        let follower = self.leading?.followers.get(&id)?;
+        (self.cx.now < follower.heard_at? + self.cx.timing.health.follower_timeout)
+            .then_some(follower)
+    }
+
+    pub(super) fn hears_follower(&self, id: NodeId) -> bool {
+        self.heard_follower(id).is_some()
     }
 }

@@ -57,7 +57,7 @@ impl Core {
             return;
         };
         let is_committed = self.committed() >= index;
-        let waited = self.now - since;
+        let waited = self.cx.now - since;
         // A follower that has turned slow by degrees is never late, so the usual time is checked too.
         let spares = &self.lead().spares;
         if waited >= spares.late_after() || spares.usual_commit > ROUND_PATIENCE {
@@ -82,7 +82,7 @@ impl Core {
 
     /// Follows the appends of this poll, since any of them wakes a spare too.
     pub(super) fn call_on_spares(&mut self) {
-        let (newest, now) = (self.last_index(), self.now);
+        let (newest, now) = (self.last_index(), self.cx.now);
         if self.committed() == newest {
             return;
         }
@@ -90,7 +90,7 @@ impl Core {
         let (_, since) = *leading.spares.timed.get_or_insert((newest, now));
         let late_at = since + leading.spares.late_after();
         if !leading.spares.needed.is_empty() {
-            self.deadline = self.deadline.min(late_at);
+            self.cx.wake_by(late_at);
             return;
         }
         let followers = leading.followers.iter_mut();
@@ -98,7 +98,7 @@ impl Core {
             followers.filter_map(|(id, it)| std::mem::take(&mut it.is_resting).then_some(*id));
         for id in Vec::from_iter(resting) {
             if self.raft.progress(id).is_some() {
-                self.count(Event::SparesCalled);
+                self.cx.count(Event::SparesCalled);
                 self.raft.send_empty_append(id);
             }
         }

@@ -37,21 +37,21 @@ impl Core {
     pub(super) fn announce_own_change(&mut self, event: Event, next: &mut Membership) {
         // A cluster of format 1 draws its lineage in its first change, which it may not have made.
         if next.lineage == 0 {
-            next.lineage = self.rng.random_range(1..=u64::MAX);
+            next.lineage = self.cx.rng.random_range(1..=u64::MAX);
         }
         tracing::info!(step = ?event, version = next.version, "changing the membership");
-        self.count(event);
+        self.cx.count(event);
     }
 
     /// Moves to the newest format that every member, and every replica lately heard of, knows.
     fn upgrade(&self) -> Option<(Event, Membership)> {
         let (current, leading) = (&self.members.current, self.role.leading()?);
-        let quiet = self.timing.membership.upgrade_after;
-        if current.format >= FORMAT || self.now < leading.elected_at + quiet {
+        let quiet = self.cx.timing.membership.upgrade_after;
+        if current.format >= FORMAT || self.cx.now < leading.elected_at + quiet {
             return None;
         }
         let known_by = |(id, member): (&NodeId, &Member)| {
-            if *id == self.config.id {
+            if *id == self.cx.config.id {
                 FORMAT
             } else if self.newcomer_at(member.id).is_some() {
                 // A newcomer knows format 2. It says what else it knows once it is admitted.
@@ -60,8 +60,10 @@ impl Core {
                 (leading.followers.get(id)).map_or(0, |follower| follower.format)
             }
         };
-        let format = (current.members.iter().map(known_by))
-            .fold(self.least_format_within(quiet), std::cmp::min);
+        let format = (current.members.iter().map(known_by)).fold(
+            self.members.least_format_within(&self.cx, quiet),
+            std::cmp::min,
+        );
         (format > current.format).then(|| {
             let mut next = current.next_version();
             next.format = format;
@@ -73,7 +75,9 @@ impl Core {
     fn heirs(&self) -> impl Iterator<Item = (NodeId, Option<NodeId>)> {
         let current = &self.members.current;
         (current.members.iter())
-            .filter(|(id, member)| member.awaits_vote && self.condition(**id) == Condition::Current)
+            .filter(|(id, member)| {
+                member.awaits_vote && self.checkup().condition(**id) == Condition::Current
+            })
             .map(|(id, member)| (*id, current.voter_of(member.id)))
     }
 
@@ -99,8 +103,8 @@ impl Core {
     /// Whoever is at a member's URL takes the place of its learner, or drops it if it is the voter.
     fn admission(&self) -> Option<(Event, Membership)> {
         let current = &self.members.current;
-        self.members.occupants.keys().find_map(|&member| {
-            let occupant = self.occupant_of(member)?;
+        self.members.occupied().find_map(|member| {
+            let occupant = self.members.occupant_of(&self.cx, member)?;
             let others = || (current.incarnations(member)).filter(|(id, _)| *id != occupant);
             let is_new = !current.members.contains_key(&occupant);
             let mut rivals = others().filter(|(_, other)| is_new || other.learner);
@@ -124,18 +128,19 @@ impl Core {
     }
 
     fn if_quorate(&self, event: Event, next: Membership) -> Option<(Event, Membership)> {
-        (next.is_quorate(|id| self.condition(id))).then_some((event, next))
+        (next.is_quorate(|id| self.checkup().condition(id))).then_some((event, next))
     }
 
     fn newcomer_at(&self, member: NodeId) -> Option<NodeId> {
-        (self.occupant_of(member)).filter(|id| !self.members.current.members.contains_key(id))
+        (self.members.occupant_of(&self.cx, member))
+            .filter(|id| !self.members.current.members.contains_key(id))
     }
 
     /// For an election timeout, or since it was added, so that twins cannot evict each other in turn.
     fn is_silent(&self, id: NodeId) -> bool {
-        self.condition(id) == Condition::Down
+        self.checkup().condition(id) == Condition::Down
             && (self.role.leading()).is_some_and(|leading| {
-                self.now >= leading.elected_at + self.timing.health.follower_timeout
+                self.cx.now >= leading.elected_at + self.cx.timing.health.follower_timeout
                     || !leading.inherited.contains(&id)
             })
     }

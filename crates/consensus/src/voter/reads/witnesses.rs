@@ -21,8 +21,20 @@ use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId, Term};
 
+use super::Reads;
+use crate::context::Context;
 use crate::proto::{Body, Runs, TermCheck, TermReply};
-use crate::{Core, RunId, Ticket};
+use crate::raft::Raft;
+use crate::{Membership, RunId, Ticket};
+
+/// All that a follower needs to confirm its own reads.
+pub struct Witnessing<'a> {
+    pub reads: &'a mut Reads,
+    pub cx: &'a mut Context,
+    pub raft: &'a Raft,
+    pub members: &'a Membership,
+    pub run: RunId,
+}
 
 #[derive(Default)]
 pub struct FollowerReads {
@@ -48,25 +60,24 @@ struct Witness {
     through: Ticket,
 }
 
-impl Core {
+impl Witnessing<'_> {
     /// Asks the leader and the witnesses about the reads up to `through`. Returns false if the round
     /// must go through the leader instead.
-    pub(super) fn ask_witnesses(
-        &mut self,
-        leader: NodeId,
-        through: Ticket,
-        has_probe: bool,
-    ) -> bool {
-        if !self.may_confirm_as_follower() {
-            return false;
-        }
-        let (needed, late_at) = (self.witnesses_needed(), self.now + self.witness_timeout());
-        let state = self.follower_reads();
+    pub fn ask(&mut self, leader: NodeId, through: Ticket, has_probe: bool) -> bool {
+        assert!(
+            self.members.is_voter(self.cx.config.id),
+            "a learner makes no majority"
+        );
+        let (needed, late_at) = (
+            self.witnesses_needed(),
+            self.cx.now + self.witness_timeout(),
+        );
+        let state = self.state();
         if has_probe {
             if std::mem::take(&mut state.has_readers) {
                 state.witnesses.clear();
                 (state.canvassed, state.timed, state.is_late) = (through, None, false);
-                let mut followers = self.other_voters();
+                let mut followers = self.members.voters_but(self.cx.config.id);
                 followers.retain(|id| *id != leader && needed > 0);
                 self.send_term_checks(followers, through);
             }
@@ -84,17 +95,17 @@ impl Core {
     }
 
     /// Has a late round asked again, through the leader.
-    pub(super) fn poll_witnesses(&mut self) {
+    pub fn poll(&mut self) {
         let (asked, confirmed) = (self.reads.asked, self.reads.confirmed);
         let late_at = self.reads.asked_at + self.witness_timeout();
-        let timed = &mut self.follower_reads().timed;
+        let timed = &mut self.state().timed;
         if timed.take_if(|(round, _)| *round <= confirmed).is_some() && asked > confirmed {
             *timed = Some((asked, late_at));
         }
         if let Some((_, late_at)) = *timed
-            && self.is_due(late_at)
+            && self.cx.is_due(late_at)
         {
-            let state = self.follower_reads();
+            let state = self.state();
             (state.timed, state.is_late) = (None, true);
             self.reads.asked = confirmed;
         }
@@ -102,47 +113,22 @@ impl Core {
 
     fn send_term_checks(&mut self, voters: Vec<NodeId>, through: Ticket) {
         let check = TermCheck {
-            boot: self.config.boot,
+            boot: self.cx.config.boot,
             through: through.0,
-            term: self.term().0,
-            members: self.members.current.version,
-            run: self.survey_state.own_run.0,
+            term: self.raft.term().0,
+            members: self.members.version,
+            run: self.run.0,
         };
         for voter in voters {
-            self.send(voter, Body::TermCheck(check));
+            self.cx.send(voter, Body::TermCheck(check));
         }
     }
 
-    pub(in crate::core) fn handle_term_check(&mut self, from: NodeId, check: TermCheck) {
-        let leads = self.role.is_leader();
-        // A new leader does not know the commit index until an entry of its own has committed.
-        if self.may_take_part()
-            && self.accept_run(from, RunId(check.run))
-            && self.agrees_with(&check)
-            && (!leads || self.raft.has_committed_in_term())
-        {
-            let reply = TermReply {
-                check,
-                run: self.survey_state.own_run.0,
-                commit: leads.then(|| self.committed().0),
-                runs: leads.then(|| self.known_runs()),
-            };
-            self.send(from, Body::TermReply(reply));
-        }
-    }
-
-    pub(in crate::core) fn handle_term_reply(&mut self, from: NodeId, reply: TermReply) {
+    /// Takes a voter's reply to a check of this run, term and membership.
+    pub fn take_reply(&mut self, from: NodeId, reply: TermReply) {
         let (check, run) = (reply.check, RunId(reply.run));
-        let is_valid = (check.boot, check.run) == (self.config.boot, self.survey_state.own_run.0)
-            && self.agrees_with(&check)
-            && self.may_confirm_as_follower()
-            && self.members.current.is_voter(from)
-            && self.accept_run(from, run);
-        if !is_valid {
-            return;
-        }
-        let (through, is_leader) = (Ticket(check.through), self.leader() == Some(from));
-        let state = self.follower_reads();
+        let (through, is_leader) = (Ticket(check.through), self.raft.leader() == Some(from));
+        let state = self.state();
         if is_leader {
             if let Some((commit, runs)) = reply.commit.zip(reply.runs)
                 && (state.leader.as_ref()).is_none_or(|(last, ..)| *last < through)
@@ -162,15 +148,15 @@ impl Core {
             }
         }
         if let Some((through, index)) = self.confirmed_by_majority() {
-            self.follower_reads().is_late = false;
-            self.confirm(through, index);
+            self.state().is_late = false;
+            self.reads.confirm(self.cx, through, index);
         }
     }
 
     /// The last ticket that the leader and enough witnesses have answered for, and what to apply first.
     fn confirmed_by_majority(&mut self) -> Option<(Ticket, LogIndex)> {
         let needed = self.witnesses_needed();
-        let state = self.follower_reads();
+        let state = self.state();
         let (through, index, runs) = state.leader.as_ref()?;
         let witnesses = state.witnesses.get(..needed)?;
         // The leader may be the only one of this majority to know that a witness has a clone.
@@ -181,30 +167,18 @@ impl Core {
         (!witnesses.iter().any(is_displaced)).then_some((through, *index))
     }
 
-    fn may_confirm_as_follower(&self) -> bool {
-        let members = &self.members.current;
-        members.is_voter(self.config.id)
-            && self.may_take_part()
-            && !self.divergence.is_disputed()
-            && self.upstream_peer().is_some_and(|id| members.is_voter(id))
-    }
-
-    fn agrees_with(&self, check: &TermCheck) -> bool {
-        (check.term, check.members) == (self.term().0, self.members.current.version)
-    }
-
     /// How many voters make a majority together with the leader and this node.
     fn witnesses_needed(&self) -> usize {
-        self.members.current.majority().saturating_sub(2)
+        self.members.majority().saturating_sub(2)
     }
 
     fn witness_timeout(&self) -> Duration {
-        super::ASK_THE_REST_AFTER + self.round_trip()
+        super::ASK_THE_REST_AFTER + self.reads.round_trip()
     }
 
     /// The state for the present leader, term and membership. What was known under others is dropped.
-    fn follower_reads(&mut self) -> &mut FollowerReads {
-        let context = (self.leader(), self.term(), self.members.current.version);
+    fn state(&mut self) -> &mut FollowerReads {
+        let context = (self.raft.leader(), self.raft.term(), self.members.version);
         let state = &mut self.reads.as_follower;
         if state.context != context {
             *state = FollowerReads {

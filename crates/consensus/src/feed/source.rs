@@ -21,12 +21,15 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_wire::{LogIndex, NodeId};
 
-use crate::core::Core;
-use crate::core::role::RoleState;
+use super::first_window;
+use crate::context::Context;
 use crate::log::weight;
-use crate::proto::{self, Body, Pull};
+use crate::proto::{self, Body, PADDING_BYTES, Pull};
+use crate::raft::Raft;
 use crate::tiers::MAX_TIERS;
-use crate::{Event, Listing};
+use crate::voter::reads::Reads;
+use crate::voter::sites::Sites;
+use crate::{Event, Listing, Membership};
 
 /// A pull after this index only asks whether its receiver would make a good source. No log gets
 /// so far.
@@ -40,7 +43,7 @@ pub struct Source {
     pub assigned_source: Option<NodeId>,
     /// Those that have failed since one last worked.
     tried: BTreeSet<NodeId>,
-    pub(super) link: Option<Link>,
+    link: Option<Link>,
     next_enquiry: Duration,
     rests_until: Duration,
     /// The move that failed. The rest does not keep it from another place.
@@ -52,8 +55,8 @@ pub struct Source {
     deaf: BTreeMap<NodeId, Duration>,
 }
 
-pub(super) struct Link {
-    pub peer: NodeId,
+struct Link {
+    peer: NodeId,
     since: Duration,
     heard_at: Option<Duration>,
     /// When it last sent entries or a piece of them, or offered a snapshot.
@@ -70,16 +73,28 @@ pub(super) struct Link {
     awaited: Vec<Awaited>,
     /// The last entry that was awaited took too long, and the replica gained no ground meanwhile.
     is_too_slow: bool,
-    pub next_pull: Duration,
+    next_pull: Duration,
     /// By the caller's clock, which counts this node's pauses, as the source's does.
     pulled_at: Duration,
-    pub rewind: bool,
-    pub next_rewind: Duration,
+    rewind: bool,
+    next_rewind: Duration,
     unacknowledged_bytes: usize,
     /// How many bytes the source now lets be in flight.
     window: usize,
     /// The entry that the feed's next message should follow.
     fed_through: u64,
+}
+
+/// All that a replica looks at to choose its source, and to pull from it.
+pub struct Chooser<'a> {
+    pub cx: &'a mut Context,
+    pub raft: &'a Raft,
+    pub members: &'a Membership,
+    pub reads: &'a Reads,
+    pub sites: &'a Sites,
+    pub topology: &'a [Listing],
+    /// Its own apply or disk is behind, so a late entry says nothing of the source.
+    pub is_busy: bool,
 }
 
 /// An entry that was known to be committed at this time, when the replica lacked so many.
@@ -102,6 +117,61 @@ enum Rank {
 impl Source {
     pub fn peer(&self) -> Option<NodeId> {
         self.link.as_ref().map(|link| link.peer)
+    }
+
+    pub fn prefer(&mut self, sources: Vec<NodeId>, members: &Membership) {
+        // Sources become known only after the start. A member that was picked meanwhile would have
+        // to send every new replica its snapshot.
+        if self.preferred.is_empty() && !sources.is_empty() {
+            (self.link).take_if(|link| link.heard_at.is_none() && !sources.contains(&link.peer));
+        }
+        let voters = sources.iter().filter(|id| members.is_voter(**id));
+        self.wants_assignment |= voters.count() >= members.majority();
+        self.preferred = sources;
+    }
+
+    /// Takes note of a feed, and has it rewound if it leaves a gap. False unless it is the source's.
+    pub fn hear(
+        &mut self,
+        cx: &Context,
+        from: NodeId,
+        feed: &proto::Feed,
+        committed: LogIndex,
+    ) -> bool {
+        let Some(link) = self.link.as_mut().filter(|link| link.peer == from) else {
+            return false;
+        };
+        link.hear(feed, cx.now);
+        link.count_bytes(feed, first_window(cx.config.limits));
+        if feed.after > committed.0 && cx.now >= link.next_rewind {
+            (link.rewind, link.next_pull) = (true, cx.now);
+            link.next_rewind = cx.now + cx.config.heartbeat * 2;
+        }
+        true
+    }
+
+    /// When the source was taken, once it has answered.
+    pub fn linked_at(&self) -> Option<Duration> {
+        let link = self.link.as_ref()?;
+        link.heard_at.and(Some(link.since))
+    }
+
+    /// The nodes that entries pass on their way here, nearest first.
+    pub fn via(&self) -> Vec<u64> {
+        (self.link.as_ref()).map_or_else(Vec::new, |link| [&[link.peer.0], &link.via[..]].concat())
+    }
+
+    /// Whether this replica has lost its source, and the next has not answered or is no better off. A
+    /// source that merely waits for an election, or has a full link, is still in reach.
+    pub fn is_lost(&self, cx: &Context, reads: &Reads) -> bool {
+        let patience = cx.timing.replica.source_silent_after + cx.timing.health.read_probe_gap;
+        let is_useless = |link: &Link| match link.heard_at {
+            None => link.fed_at == link.since,
+            Some(_) => link.unready && !link.is_deferred,
+        };
+        reads.current_at.is_some()
+            && cx.now >= reads.confirmed_at + patience
+            && self.link.as_ref().is_none_or(is_useless)
     }
 
     pub fn shunned_relay(&self, now: Duration) -> Option<NodeId> {
@@ -137,7 +207,7 @@ impl Source {
 
 impl Link {
     /// A message that does not follow the last begins a new feed, which has only the first window.
-    pub fn count_bytes(&mut self, feed: &proto::Feed, first_window: usize) {
+    fn count_bytes(&mut self, feed: &proto::Feed, first_window: usize) {
         let through = feed.after + feed.entries.len() as u64;
         if std::mem::replace(&mut self.fed_through, through) != feed.after {
             (self.window, self.unacknowledged_bytes) = (first_window, 0);
@@ -146,7 +216,7 @@ impl Link {
         self.unacknowledged_bytes += weights.sum::<usize>();
     }
 
-    pub fn hear(&mut self, feed: &proto::Feed, now: Duration) {
+    fn hear(&mut self, feed: &proto::Feed, now: Duration) {
         (self.heard_at, self.doubted, self.unready) = (Some(now), false, feed.unready);
         self.via.clone_from(&feed.via);
         (self.is_deferred, self.hears_no_writes) = (feed.is_deferred, feed.is_unheard);
@@ -157,164 +227,133 @@ impl Link {
     }
 }
 
-impl Core {
-    /// For a replica: the members or replicas to prefer as its source, of those that it is
-    /// connected to now. It falls back on all members.
-    pub fn set_sources(&mut self, sources: Vec<NodeId>) {
-        let Some(source) = self.role.source_mut() else {
-            return;
-        };
-        // Sources become known only after the start. A member that was picked meanwhile would have
-        // to send every new replica its snapshot.
-        if source.preferred.is_empty() && !sources.is_empty() {
-            (source.link).take_if(|link| link.heard_at.is_none() && !sources.contains(&link.peer));
+impl Chooser<'_> {
+    /// Moves to `from`, if its answer to an enquiry shows it to be ready and better.
+    pub fn consider(&mut self, source: &mut Source, from: NodeId, answer: &proto::Feed) {
+        if !answer.unready
+            && answer.leader().is_some()
+            && !self.is_dead_end(&answer.via)
+            && answer.base <= self.raft.committed().0
+            && self.better_sources(source).contains(&from)
+        {
+            self.cx.count(Event::SourceChanged);
+            let left = source.link.replace(self.link_to(from, true));
+            if let Some(left) = left.filter(|left| left.is_too_slow && !left.unready) {
+                self.shun(source, left.peer);
+            }
         }
-        let members = &self.members.current;
-        let voters = sources.iter().filter(|id| members.is_voter(**id));
-        source.wants_assignment |= voters.count() >= members.majority();
-        source.preferred = sources;
     }
 
-    /// The replicas to keep links to, beside those in the flags. Ask again with each new topology.
-    pub fn relays(&self) -> impl Iterator<Item = &Listing> {
-        let source = self.role.source().filter(|source| source.wants_assignment);
-        let wanted =
-            (source.into_iter()).flat_map(|source| [source.peer(), source.assigned_source]);
-        let listed = wanted.filter_map(|id| Listing::find(self.topology(), id?));
-        listed.filter(|listing| listing.is_replica)
-    }
-
-    /// The node that this replica copies from.
-    pub fn source(&self) -> Option<NodeId> {
-        self.role.source()?.peer()
-    }
-
-    /// Whether this replica has lost its source, and the next has not answered or is no better off. A
-    /// source that merely waits for an election, or has a full link, is still in reach.
-    pub(in crate::core) fn has_lost_its_sources(&self) -> bool {
-        let patience = self.timing.replica.source_silent_after + self.timing.health.read_probe_gap;
-        let is_useless = |link: &Link| match link.heard_at {
-            None => link.fed_at == link.since,
-            Some(_) => link.unready && !link.is_deferred,
-        };
-        self.reads.current_at.is_some()
-            && self.now >= self.reads.confirmed_at + patience
-            && (self.role.source()).is_some_and(|it| it.link.as_ref().is_none_or(is_useless))
-    }
-
-    pub(in crate::core) fn poll_source(&mut self) {
-        let Some(mut source) = self.role.take_source() else {
-            return;
-        };
+    pub fn poll(&mut self, source: &mut Source) {
         if (source.link.as_ref()).is_none_or(|link| self.has_failed(link)) {
-            self.replace_source(&mut source);
+            self.replace_source(source);
         }
         let timeout = match source.peer() {
-            Some(peer) if self.is_relay(&source, peer) => self.timing.replica.relay_timeout,
-            _ => self.timing.replica.source_timeout,
+            Some(peer) if self.is_relay(source, peer) => self.cx.timing.replica.relay_timeout,
+            _ => self.cx.timing.replica.source_timeout,
         };
         if let Some(link) = &mut source.link {
             self.time_feed(link, timeout);
         }
-        if self.now >= source.next_enquiry
-            && let Some(&peer) = self.better_sources(&source).choose(&mut self.rng)
+        if self.cx.now >= source.next_enquiry
+            && let Some(&peer) = self.better_sources(source).choose(&mut self.cx.rng)
         {
             // One at a time, or every replica would go to whichever answers first.
-            source.next_enquiry = self.now + self.config.heartbeat;
+            source.next_enquiry = self.cx.now + self.cx.config.heartbeat;
             self.pull(peer, ENQUIRY, false);
         }
-        self.try_deaf_sources(&mut source);
+        self.try_deaf_sources(source);
         if let Some(link) = &mut source.link
-            && (self.is_due(link.next_pull) || link.unacknowledged_bytes > link.window / 4)
+            && (self.cx.is_due(link.next_pull) || link.unacknowledged_bytes > link.window / 4)
         {
-            link.window = (link.window + link.unacknowledged_bytes).min(self.config.limits.window);
+            link.window =
+                (link.window + link.unacknowledged_bytes).min(self.cx.config.limits.window);
             // The source drops a paused replica's feed, and the next begins with a small window.
-            let silence = self.callers_now - link.pulled_at;
-            link.pulled_at = self.callers_now;
-            if link.rewind || silence >= self.timing.replica.feed_lapse / 2 {
-                link.window = self.first_feed_window();
+            let silence = self.cx.callers_now - link.pulled_at;
+            link.pulled_at = self.cx.callers_now;
+            if link.rewind || silence >= self.cx.timing.replica.feed_lapse / 2 {
+                link.window = first_window(self.cx.config.limits);
             }
-            link.next_pull = self.now + self.config.heartbeat;
+            link.next_pull = self.cx.now + self.cx.config.heartbeat;
             link.unacknowledged_bytes = 0;
             let rewind = std::mem::take(&mut link.rewind);
-            self.pull(link.peer, self.committed().0, rewind);
+            self.pull(link.peer, self.raft.committed().0, rewind);
         }
-        self.role = RoleState::Replica(source);
     }
 
     fn try_deaf_sources(&mut self, source: &mut Source) {
-        let due = (source.deaf.iter_mut()).filter(|(_, next_try)| self.now >= **next_try);
+        let due = (source.deaf.iter_mut()).filter(|(_, next_try)| self.cx.now >= **next_try);
         for (&peer, next_try) in Vec::from_iter(due) {
-            *next_try = self.now + self.timing.replica.source_timeout;
-            self.send_padding(peer);
+            *next_try = self.cx.now + self.cx.timing.replica.source_timeout;
+            self.cx.send(peer, Body::padding(PADDING_BYTES));
         }
     }
 
     fn pull(&mut self, from: NodeId, after: u64, rewind: bool) {
-        let members = self.members.current.version;
+        let members = self.members.version;
         let pull = Pull {
             after,
             rewind,
             members,
         };
-        self.send(from, Body::Pull(pull));
+        self.cx.send(from, Body::Pull(pull));
     }
 
     fn has_failed(&self, link: &Link) -> bool {
         let silence = if link.doubted {
-            self.config.heartbeat / 2
+            self.cx.config.heartbeat / 2
         } else {
-            self.timing.replica.source_silent_after
+            self.cx.timing.replica.source_silent_after
         };
         // The first message of a backlog is large, and can take longer than that to arrive whole.
         let heard_at = link.heard_at.unwrap_or(link.since).max(link.fed_at);
         // A replica that is catching up stays put, since only this source keeps the log for it.
         let fed_at = link.fed_at.max(self.reads.current_at.unwrap_or_default());
         let useful_at = fed_at.min(link.since.max(self.reads.confirmed_at));
-        self.now >= heard_at.max(self.reads.confirmed_at) + silence
-            || self.now >= useful_at + self.timing.replica.source_timeout
+        self.cx.now >= heard_at.max(self.reads.confirmed_at) + silence
+            || self.cx.now >= useful_at + self.cx.timing.replica.source_timeout
             || self.is_dead_end(&link.via)
             || link.hears_no_writes
     }
 
     /// Whether this replica's writes would never reach the leader through a source with this `via`.
     fn is_dead_end(&self, via: &[u64]) -> bool {
-        via.len() >= MAX_TIERS || via.contains(&self.config.id.0)
+        via.len() >= MAX_TIERS || via.contains(&self.cx.config.id.0)
     }
 
     /// Whether `id` is a replica, and no choice of the operator's.
     fn is_relay(&self, source: &Source, id: NodeId) -> bool {
-        source.wants_assignment && self.members.current.member_of(id).is_none()
+        source.wants_assignment && self.members.member_of(id).is_none()
     }
 
     fn time_feed(&self, link: &mut Link, timeout: Duration) {
-        let (index, committed) = (self.reads.confirmed_index, self.committed());
+        let (index, committed) = (self.reads.confirmed_index, self.raft.committed());
         let next = Awaited {
             index,
-            since: self.now,
+            since: self.cx.now,
             lacking: index.0.saturating_sub(committed.0),
         };
-        let is_own_fault = self.monitors.lag.is_busy() || self.disk_is_backed_up();
         let timed = link.awaited.len();
-        (link.awaited).retain(|it| committed < it.index && !is_own_fault);
+        (link.awaited).retain(|it| committed < it.index && !self.is_busy);
         link.is_too_slow &= link.awaited.len() == timed;
         if let Some(oldest) = link.awaited.first()
-            && self.now >= oldest.since + timeout
+            && self.cx.now >= oldest.since + timeout
         {
             link.is_too_slow = next.lacking >= oldest.lacking;
             link.awaited.clear();
         }
         // Several are timed at once, or one that came just in time would put off the verdict until the
         // replica had stopped serving.
-        if (link.awaited.last()).is_none_or(|it| self.now >= it.since + self.config.heartbeat) {
+        if (link.awaited.last()).is_none_or(|it| self.cx.now >= it.since + self.cx.config.heartbeat)
+        {
             link.awaited.push(next);
         }
     }
 
     fn shun(&mut self, source: &mut Source, peer: NodeId) {
         tracing::warn!(source = %peer, "leaving a source that feeds this replica too slowly");
-        self.count(Event::SourceShunned);
-        let (now, timing) = (self.now, self.timing.replica);
+        self.cx.count(Event::SourceShunned);
+        let (now, timing) = (self.cx.now, self.cx.timing.replica);
         source
             .shunned
             .retain(|_, (until, span)| now < *until + *span);
@@ -330,19 +369,19 @@ impl Core {
 
     fn replace_source(&mut self, source: &mut Source) {
         if let Some(link) = source.link.take() {
-            self.count(Event::SourceChanged);
+            self.cx.count(Event::SourceChanged);
             if self.reads.current_at > Some(link.since) {
                 source.tried.clear();
             }
             source.tried.insert(link.peer);
             if link.hears_no_writes {
-                source.deaf.insert(link.peer, self.now);
+                source.deaf.insert(link.peer, self.cx.now);
             }
             // A node that can answer but cannot feed would otherwise draw it back at once.
-            let rest = self.timing.replica.move_cooldown;
-            if link.by_choice && !link.doubted && self.now < link.since + rest {
+            let rest = self.cx.timing.replica.move_cooldown;
+            if link.by_choice && !link.doubted && self.cx.now < link.since + rest {
                 // Replicas that made a loop by moving together must not do so again.
-                source.rests_until = self.now + rest.mul_f64(self.rng.random_range(0.5..1.0));
+                source.rests_until = self.cx.now + rest.mul_f64(self.cx.rng.random_range(0.5..1.0));
                 source.rests_from = Some(link.peer);
             }
         }
@@ -350,23 +389,28 @@ impl Core {
         let mut untried = self.ranked_sources(source);
         untried.retain(|(_, id)| !source.tried.contains(id));
         let order = |&(rank, id): &(Rank, NodeId)| {
-            (source.deaf.contains_key(&id), rank, !self.is_neighbour(id))
+            (
+                source.deaf.contains_key(&id),
+                rank,
+                !self.sites.is_neighbour(self.cx, self.topology, id),
+            )
         };
         let best = untried.iter().map(order).min();
         untried.retain(|source| Some(order(source)) == best);
-        match untried.choose(&mut self.rng) {
+        match untried.choose(&mut self.cx.rng) {
             Some(&(_, peer)) => source.link = Some(self.link_to(peer, false)),
             None => source.tried.clear(),
         }
     }
 
     fn link_to(&self, peer: NodeId, by_choice: bool) -> Link {
+        assert_ne!(peer, self.cx.config.id, "a replica cannot feed itself");
         tracing::debug!(source = %peer, "copying entries");
         Link {
             peer,
-            since: self.now,
+            since: self.cx.now,
             heard_at: None,
-            fed_at: self.now,
+            fed_at: self.cx.now,
             doubted: false,
             by_choice,
             unready: false,
@@ -375,12 +419,12 @@ impl Core {
             via: Vec::new(),
             awaited: Vec::new(),
             is_too_slow: false,
-            next_pull: self.now,
-            pulled_at: self.callers_now,
+            next_pull: self.cx.now,
+            pulled_at: self.cx.callers_now,
             rewind: true,
-            next_rewind: self.now + self.config.heartbeat,
+            next_rewind: self.cx.now + self.cx.config.heartbeat,
             unacknowledged_bytes: 0,
-            window: self.first_feed_window(),
+            window: first_window(self.cx.config.limits),
             fed_through: 0,
         }
     }
@@ -390,7 +434,7 @@ impl Core {
         let was_place = self.is_relay(source, id);
         if Some(id) == source.assigned_source {
             Rank::Assigned
-        } else if Some(id) == self.leader() {
+        } else if Some(id) == self.raft.leader() {
             Rank::Leader
         } else if was_place || source.preferred.contains(&id) {
             Rank::Preferred
@@ -400,10 +444,10 @@ impl Core {
     }
 
     fn ranked_sources(&self, source: &Source) -> Vec<(Rank, NodeId)> {
-        let members = self.members.current.members.keys();
+        let members = self.members.members.keys();
         let named = source.preferred.iter().chain(&source.assigned_source);
         let known: BTreeSet<_> = named.chain(members).copied().collect();
-        let others = known.into_iter().filter(|id| *id != self.config.id);
+        let others = known.into_iter().filter(|id| *id != self.cx.config.id);
         others.map(|id| (self.rank(source, id), id)).collect()
     }
 
@@ -412,22 +456,23 @@ impl Core {
         let Some(link) = &source.link else {
             return Vec::new();
         };
-        let is_late = link.heard_at.is_none() && self.now >= link.fed_at + self.config.heartbeat;
+        let is_late =
+            link.heard_at.is_none() && self.cx.now >= link.fed_at + self.cx.config.heartbeat;
         let present = self.rank(source, link.peer);
         let best = source
             .assigned_source
             .map_or(Rank::Preferred, |_| Rank::Assigned);
-        let rests = self.now < source.rests_until
+        let rests = self.cx.now < source.rests_until
             && (source.assigned_source.is_none() || source.assigned_source == source.rests_from);
         // A relay has clients, and so less to spare for a backlog than the source that is sending it.
         let is_catching_up = (link.awaited.first())
-            .is_some_and(|oldest| self.now >= oldest.since + self.config.heartbeat * 2)
-            || self.read_lag() >= self.timing.replica.relay_timeout
-            || !self.is_current();
+            .is_some_and(|oldest| self.cx.now >= oldest.since + self.cx.config.heartbeat * 2)
+            || self.reads.lag(self.cx) >= self.cx.timing.replica.relay_timeout
+            || !self.reads.is_current(self.cx);
         let stays_off_relays = is_catching_up && !link.is_too_slow && !link.unready;
         let must_beat = match link.unready || is_late {
             _ if link.is_too_slow => Rank::Leader,
-            true if self.is_current() => Rank::Leader,
+            true if self.reads.is_current(self.cx) => Rank::Leader,
             // After a blackout the members are ready first, and must not draw every tier.
             true => present.max(Rank::StandIn),
             false if present <= best || rests => {
@@ -439,7 +484,7 @@ impl Core {
         let better = ranked.filter(|(rank, id)| *rank < must_beat && *id != link.peer);
         // A source that is not ready is worse than a slow one, and a slow relay than a slow member.
         let leaves_relay = link.is_too_slow && self.is_relay(source, link.peer);
-        let is_shunned = |id| !link.unready && source.shuns(id, self.now);
+        let is_shunned = |id| !link.unready && source.shuns(id, self.cx.now);
         better
             .filter(|(_, id)| !source.deaf.contains_key(id))
             .filter(|&(_, id)| match self.is_relay(source, id) {
@@ -448,51 +493,5 @@ impl Core {
             })
             .map(|(_, id)| id)
             .collect()
-    }
-
-    pub(super) fn answer_enquiry(&mut self, from: NodeId) {
-        let lately = self
-            .now
-            .saturating_sub(self.timing.replica.source_silent_after);
-        // Until a new source has proved itself, this node does not know who feeds it.
-        let linked_at = self.role.source().map_or(Some(Duration::ZERO), |source| {
-            let link = source.link.as_ref()?;
-            link.heard_at.and(Some(link.since))
-        });
-        let is_ready = self.status.serving
-            && linked_at.is_some_and(|at| self.reads.current_at > Some(lately.max(at)))
-            && self.accepts(from);
-        let answer = proto::Feed {
-            after: ENQUIRY,
-            unready: !is_ready,
-            base: self.raft.log().base().index.0,
-            ..self.empty_feed()
-        };
-        self.send(from, Body::Feed(answer));
-    }
-
-    pub(super) fn handle_enquiry_answer(&mut self, from: NodeId, answer: &proto::Feed) {
-        let is_ready = !answer.unready && answer.leader().is_some();
-        let is_dead_end = self.is_dead_end(&answer.via) || self.feeds.contains_key(&from);
-        let is_better = |source| self.better_sources(source).contains(&from);
-        if is_ready
-            && !is_dead_end
-            && answer.base <= self.committed().0
-            && self.role.source().is_some_and(is_better)
-        {
-            self.count(Event::SourceChanged);
-            let mut source = self.role.take_source().expect("it is a replica");
-            let left = source.link.replace(self.link_to(from, true));
-            if let Some(left) = left.filter(|left| left.is_too_slow && !left.unready) {
-                self.shun(&mut source, left.peer);
-            }
-            self.role = RoleState::Replica(source);
-        }
-    }
-
-    /// The nodes that entries pass on their way here, nearest first.
-    pub(super) fn via(&self) -> Vec<u64> {
-        let link = self.role.source().and_then(|source| source.link.as_ref());
-        link.map_or_else(Vec::new, |link| [&[link.peer.0], &link.via[..]].concat())
     }
 }

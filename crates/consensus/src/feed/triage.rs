@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use tidewater_wire::NodeId;
 
+use super::feeds::Feeds;
 use crate::Listing;
-use crate::core::Core;
+use crate::context::Context;
 use crate::tiers::MEMBER_FAN_OUT;
 
 /// A guest waits this many source timeouts for its host. One that is about to catch up would only lose time by moving.
@@ -22,7 +23,7 @@ pub struct Triage {
     next_guest: Duration,
     lagging: BTreeMap<NodeId, Laggard>,
     /// The replicas that get no entries for now.
-    pub(super) deferred: BTreeSet<NodeId>,
+    pub deferred: BTreeSet<NodeId>,
 }
 
 /// A guest that does not serve, and asks to move here.
@@ -34,44 +35,54 @@ struct Laggard {
     waits_since: Duration,
 }
 
-impl Core {
-    pub(super) fn poll_triage(&mut self) {
+impl Feeds {
+    pub fn poll_triage(&mut self, cx: &Context, topology: &[Listing], is_link_full: bool) {
         self.triage.deferred.clear();
-        if self.feeds.len() <= MEMBER_FAN_OUT || !self.monitors.transit.is_link_full() {
+        if self.by_replica.len() <= MEMBER_FAN_OUT || !is_link_full {
             return;
         }
-        let mut feeds = Vec::from_iter(&self.feeds);
-        feeds.sort_by_key(|(id, feed)| (!self.is_place_of(**id), Reverse(feed.acknowledged)));
+        let mut feeds = Vec::from_iter(&self.by_replica);
+        feeds.sort_by_key(|(id, feed)| {
+            (!is_place_of(cx, topology, **id), Reverse(feed.acknowledged))
+        });
         let (first, rest) = feeds.split_at(MEMBER_FAN_OUT);
-        let late_after = self.timing.replica.feed_late_after;
-        let late = (first.iter()).filter(|(_, feed)| feed.delay(self.now) >= late_after);
+        let late_after = cx.timing.replica.feed_late_after;
+        let late = (first.iter()).filter(|(_, feed)| feed.delay(cx.now) >= late_after);
         if late.count() * 2 > first.len() {
             self.triage.deferred.extend(rest.iter().map(|(id, _)| **id));
         }
     }
 
     /// Whether this node can feed `replica`, which has asked and has a source that works.
-    pub(super) fn accepts(&mut self, replica: NodeId) -> bool {
-        if self.is_place_of(replica) {
+    pub fn accepts(
+        &mut self,
+        cx: &Context,
+        topology: &[Listing],
+        is_link_full: bool,
+        leader: Option<NodeId>,
+        replica: NodeId,
+    ) -> bool {
+        if is_place_of(cx, topology, replica) {
             return true;
         }
-        let is_guest = self.feeds.len() >= MEMBER_FAN_OUT
-            && Listing::find(self.topology(), replica).is_some_and(|it| {
-                it.wants_assignment && it.source != self.leader().map(|leader| leader.0)
+        let is_guest = self.by_replica.len() >= MEMBER_FAN_OUT
+            && Listing::find(topology, replica).is_some_and(|it| {
+                it.wants_assignment && it.source != leader.map(|leader| leader.0)
             });
         if !is_guest {
             return self.triage.deferred.is_empty();
         }
-        let (timing, is_full) = (self.timing.replica, self.monitors.transit.is_link_full());
-        let has_room = self.now >= self.triage.next_guest && (!is_full || self.can_rescue(replica));
+        let timing = cx.timing.replica;
+        let has_room = cx.now >= self.triage.next_guest
+            && (!is_link_full || self.can_rescue(cx, topology, replica));
         if has_room {
             // On a full link, the last guest's effect on the feeds must show before the next comes.
-            let gap = if is_full {
+            let gap = if is_link_full {
                 timing.source_timeout
             } else {
                 timing.guest_gap
             };
-            self.triage.next_guest = self.now + gap;
+            self.triage.next_guest = cx.now + gap;
         }
         has_room
     }
@@ -79,26 +90,27 @@ impl Core {
     /// Whether `replica` has stopped serving in its own place, or long ago as a guest, while most others
     /// serve and every feed here is prompt. The link's queue is then other traffic's, and the replica must
     /// not stay behind a slow source for as long as that lasts.
-    fn can_rescue(&mut self, replica: NodeId) -> bool {
-        let has_waited_in_vain = self.has_waited_in_vain(replica);
-        let others = (self.topology().iter()).filter(|it| it.is_replica && it.id != replica.0);
+    fn can_rescue(&mut self, cx: &Context, topology: &[Listing], replica: NodeId) -> bool {
+        let has_waited_in_vain = self.has_waited_in_vain(cx, topology, replica);
+        let others = topology
+            .iter()
+            .filter(|it| it.is_replica && it.id != replica.0);
         let most_serve = others.clone().filter(|it| it.is_serving).count() * 2 > others.count();
         let is_stranded = |it: &Listing| !it.is_serving && it.source == it.assigned_source;
-        let late_after = self.timing.replica.feed_late_after;
-        Listing::find(self.topology(), replica)
-            .is_some_and(|it| has_waited_in_vain || is_stranded(it))
+        let late_after = cx.timing.replica.feed_late_after;
+        Listing::find(topology, replica).is_some_and(|it| has_waited_in_vain || is_stranded(it))
             && most_serve
-            && (self.feeds.values()).all(|feed| feed.delay(self.now) < late_after)
+            && (self.by_replica.values()).all(|feed| feed.delay(cx.now) < late_after)
     }
 
     /// Whether `replica` has long been asking without serving, while its source has brought no other
     /// replica back. A source that is only crowded does, one after another.
-    fn has_waited_in_vain(&mut self, replica: NodeId) -> bool {
-        let (now, timeout) = (self.now, self.timing.replica.source_timeout);
+    fn has_waited_in_vain(&mut self, cx: &Context, topology: &[Listing], replica: NodeId) -> bool {
+        let (now, timeout) = (cx.now, cx.timing.replica.source_timeout);
         let lags = |it: &&Listing| it.is_replica && !it.is_serving;
-        let own = Listing::find(self.topology(), replica).filter(lags);
+        let own = Listing::find(topology, replica).filter(lags);
         let crowd = own.map(|own| {
-            let laggards = self.topology().iter().filter(lags);
+            let laggards = topology.iter().filter(lags);
             laggards.filter(|it| it.source == own.source).count()
         });
         let lagging = &mut self.triage.lagging;
@@ -116,9 +128,9 @@ impl Core {
             now >= waits_since + GUEST_PATIENCE * timeout
         })
     }
+}
 
-    fn is_place_of(&self, replica: NodeId) -> bool {
-        Listing::find(self.topology(), replica)
-            .is_some_and(|listing| listing.assigned_source == Some(self.config.id.0))
-    }
+fn is_place_of(cx: &Context, topology: &[Listing], replica: NodeId) -> bool {
+    Listing::find(topology, replica)
+        .is_some_and(|listing| listing.assigned_source == Some(cx.config.id.0))
 }

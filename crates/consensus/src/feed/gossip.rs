@@ -1,0 +1,177 @@
+//! How every node comes to hold the same [`Topology`].
+//!
+//! ```text
+//!   leader ── follower ── replica ── replica      listings flow left, merged on the way;
+//!                                                 the topology flows right, twice a second
+//! ```
+//!
+//! The leader drops the nodes that have fallen silent, and gives the replicas their places in the
+//! [tiers](crate::tiers). Nothing is logged. A new leader starts from the last topology that it was
+//! sent, so an election moves only the replicas that it must.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_wire::{NodeId, Term};
+
+use crate::clock::Loads;
+use crate::context::Context;
+use crate::proto::{self, Body};
+use crate::topology::MAX_LISTINGS;
+use crate::{Bounds, Listing, Move, Profile, Topology, tiers};
+
+/// The gap between a node's listings, and between topologies.
+const PERIOD_HEARTBEATS: u32 = 5;
+/// The leader drops a node that it has not heard of for this many periods.
+const LAPSE_PERIODS: u32 = 3;
+
+#[derive(Default)]
+pub struct TopologyGossip {
+    /// A node without one is not listed.
+    pub profile: Option<Profile>,
+    pub sessions: u32,
+    pub waiting: u32,
+    pub bounds: Option<Bounds>,
+    next_listing: Duration,
+    listed_at: Option<NodeId>,
+    /// When this node's upstream last changed.
+    moved_at: Duration,
+    /// On the leader, each node's latest listing. Elsewhere, those that wait to be passed on.
+    heard: BTreeMap<u64, (Listing, Duration)>,
+    next_relay: Duration,
+    /// `None` unless this node leads.
+    next_topology: Option<Duration>,
+    /// A listing has shown a change of source since the last topology.
+    has_heard_of_move: bool,
+    topology: Topology,
+    /// The topology's term and its time on that leader's clock, and when it came.
+    edition: (u64, u64),
+    came_at: Duration,
+}
+
+impl TopologyGossip {
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// Whether this node should be listed again, now that it has this upstream.
+    pub fn take_listing_turn(&mut self, cx: &Context, upstream: Option<NodeId>) -> bool {
+        let has_moved = upstream != self.listed_at;
+        if has_moved {
+            self.moved_at = cx.now;
+        }
+        let is_due = cx.now >= self.next_listing || has_moved;
+        if is_due {
+            (self.next_listing, self.listed_at) = (cx.now + period(cx), upstream);
+        }
+        is_due
+    }
+
+    pub fn last_move(&self, cx: &Context) -> Move {
+        Move {
+            boot: cx.config.boot,
+            at_ms: self.moved_at.as_millis() as u64,
+        }
+    }
+
+    pub fn hear(&mut self, cx: &Context, listings: Vec<Listing>) {
+        let heard = &mut self.heard;
+        for listing in listings {
+            let known_move = heard.get(&listing.id).and_then(|(last, _)| last.last_move);
+            if let Some((known, listed)) = known_move.zip(listing.last_move) {
+                // A listing that was held up at a former source must not undo the move.
+                if known.is_after(listed.boot, listed.at_ms) {
+                    continue;
+                }
+                self.has_heard_of_move |= known != listed;
+            }
+            if heard.len() < MAX_LISTINGS || heard.contains_key(&listing.id) {
+                heard.insert(listing.id, (listing, cx.now));
+            }
+        }
+    }
+
+    /// For a node that does not lead: passes on what it has heard.
+    pub fn relay(&mut self, cx: &mut Context, upstream: Option<NodeId>) {
+        if self.next_topology.take().is_some() {
+            self.heard.clear();
+        } else if let Some(upstream) = upstream
+            && !self.heard.is_empty()
+            && cx.now >= self.next_relay
+        {
+            self.next_relay = cx.now + cx.config.heartbeat;
+            let heard = std::mem::take(&mut self.heard).into_values();
+            let listings = proto::Topology {
+                listings: heard.map(|(listing, _)| listing).collect(),
+                ..proto::Topology::default()
+            };
+            cx.send(upstream, Body::Listings(listings));
+        }
+    }
+
+    /// For the leader: the next topology, if one is due.
+    pub fn publish(&mut self, cx: &Context, term: Term, loads: &Loads) -> Option<proto::Topology> {
+        // By then everyone has had time to find the new leader.
+        let next_topology = *self.next_topology.get_or_insert(cx.now + period(cx) * 2);
+        if cx.now < next_topology && !self.is_urgent(cx, term, loads) {
+            return None;
+        }
+        self.next_topology = Some(cx.now + period(cx));
+        self.make(cx, term)
+    }
+
+    /// A replica that seems silent may only have moved, and its former source holds the lease clock
+    /// for it until a topology says so. A leader's first topology is never hurried.
+    fn is_urgent(&self, cx: &Context, term: Term, loads: &Loads) -> bool {
+        self.has_heard_of_move
+            && self.edition.0 == term.0
+            && cx.now >= self.came_at + cx.config.heartbeat
+            && loads.is_any_silent(cx.now)
+    }
+
+    fn make(&mut self, cx: &Context, term: Term) -> Option<proto::Topology> {
+        let (now, lapse) = (cx.now, period(cx) * LAPSE_PERIODS);
+        let Self {
+            heard, topology, ..
+        } = self;
+        heard.retain(|_, (_, at)| now < *at + lapse);
+        let mut listings: Vec<_> = (heard.values())
+            .map(|(listing, _)| Listing {
+                assigned_source: Listing::find(topology, NodeId(listing.id))
+                    .and_then(|former| former.assigned_source.filter(|_| listing.wants_assignment)),
+                ..listing.clone()
+            })
+            .collect();
+        if listings.is_empty() {
+            return None;
+        }
+        let is_crowded = Listing::judge_slowness(&mut listings);
+        tiers::arrange(&mut listings, cx.config.id);
+        assert!(
+            listings.is_sorted_by_key(|it| it.id),
+            "a topology is searched by id"
+        );
+        Some(proto::Topology {
+            listings,
+            term: term.0,
+            made_ms: now.as_millis() as u64,
+            is_crowded,
+        })
+    }
+
+    /// A term that elected nobody may be used again, so an old edition does not bar others for ever.
+    pub fn is_news(&self, cx: &Context, topology: &proto::Topology) -> bool {
+        (topology.term, topology.made_ms) > self.edition
+            || cx.now >= self.came_at + period(cx) * LAPSE_PERIODS
+    }
+
+    pub fn adopt(&mut self, topology: proto::Topology, now: Duration) {
+        (self.edition, self.came_at) = ((topology.term, topology.made_ms), now);
+        self.topology = topology.listings.into();
+        self.has_heard_of_move = false;
+    }
+}
+
+fn period(cx: &Context) -> Duration {
+    cx.config.heartbeat * PERIOD_HEARTBEATS
+}
