@@ -72,7 +72,7 @@ impl Committed {
         let time = Duration::from_micros(body.seed_time_us);
         let seed = body
             .seed
-            .map(|seed| seed.try_into().map(|secret| Seed { secret, time }))
+            .map(|seed| seed[..].try_into().map(|secret| Seed { secret, time }))
             .transpose();
         let batches = body
             .batches

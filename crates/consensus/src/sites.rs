@@ -17,18 +17,8 @@ use std::time::Duration;
 
 use tidewater_wire::{NodeId, Term};
 
+pub use crate::proto::Placement;
 use crate::timing::SiteTiming;
-
-/// Where a node runs, and where its operator wants the leader.
-#[derive(Clone, PartialEq, Eq, prost::Message)]
-pub struct Placement {
-    /// The node's datacenter or zone. Empty if it was given none.
-    #[prost(string, tag = "1")]
-    pub site: String,
-    /// The sites that should lead, best first. All others rank equally, after these.
-    #[prost(string, repeated, tag = "2")]
-    pub leader_sites: Vec<String>,
-}
 
 impl Placement {
     /// Whether both nodes are known to be in one site.

@@ -6,7 +6,7 @@ use tidewater_flow::demand::Demand;
 use tidewater_flow::rebalance::{Room, Standing};
 use tidewater_wire::NodeId;
 
-use crate::{Move, Placement};
+pub use crate::proto::{Bounds, Listing, Profile};
 
 /// Further replicas still serve, from a member, but nobody lists or places them.
 pub const MAX_LISTINGS: usize = 1024;
@@ -17,87 +17,6 @@ const SHORTER_LINE_DIVISOR: u32 = 4;
 
 /// In order of id. It is only advice, and may be a second or two old, or older without a leader.
 pub type Topology = Arc<[Listing]>;
-
-/// How others find a node.
-#[derive(Clone, PartialEq, Eq, prost::Message)]
-pub struct Profile {
-    /// What clients call the node.
-    #[prost(fixed64, tag = "1")]
-    pub member: u64,
-    #[prost(string, tag = "2")]
-    pub name: String,
-    #[prost(string, tag = "3")]
-    pub peer_url: String,
-    #[prost(string, repeated, tag = "4")]
-    pub client_urls: Vec<String>,
-    #[prost(message, required, tag = "5")]
-    pub placement: Placement,
-}
-
-/// What one node says of itself, and where the leader has placed it.
-#[derive(Clone, PartialEq, Eq, prost::Message)]
-pub struct Listing {
-    /// The incarnation.
-    #[prost(fixed64, tag = "1")]
-    pub id: u64,
-    #[prost(message, required, tag = "2")]
-    pub profile: Profile,
-    #[prost(bool, tag = "3")]
-    pub is_replica: bool,
-    /// The node that a replica copies from.
-    #[prost(fixed64, optional, tag = "4")]
-    pub source: Option<u64>,
-    /// A replica that was given the voters, and leaves the choice of its source to the leader.
-    #[prost(bool, tag = "5")]
-    pub wants_assignment: bool,
-    /// The leader's choice.
-    #[prost(fixed64, optional, tag = "6")]
-    pub assigned_source: Option<u64>,
-    #[prost(bool, tag = "7")]
-    pub is_serving: bool,
-    /// It has lately been unable to keep up. The leader leaves this set only if few are.
-    #[prost(bool, tag = "8")]
-    pub is_slow: bool,
-    /// How many streams of renewals it serves.
-    #[prost(uint32, tag = "9")]
-    pub sessions: u32,
-    /// A replica that has just lagged, if only for a moment, or too far to serve.
-    #[prost(bool, tag = "20")]
-    pub is_strained: bool,
-    /// A voter that sends its sessions elsewhere, since its links are much worse than another's.
-    #[prost(bool, tag = "21")]
-    pub is_badly_linked: bool,
-    /// The weight that it has lately written, by which write credit is shared.
-    #[prost(uint64, tag = "40")]
-    pub write_demand: u64,
-    #[prost(message, optional, tag = "30")]
-    pub bounds: Option<Bounds>,
-    /// When a replica took its source.
-    #[prost(message, optional, tag = "50")]
-    pub last_move: Option<Move>,
-    /// How long a replica's machine has lately held messages up, in milliseconds.
-    #[prost(uint32, tag = "22")]
-    pub transit_delay_ms: u32,
-    /// The replica that this one has lately left, for feeding it too slowly.
-    #[prost(fixed64, optional, tag = "23")]
-    pub shunned_relay: Option<u64>,
-    /// How many clients wait for admission to a replica.
-    #[prost(uint32, optional, tag = "24")]
-    pub waiting: Option<u32>,
-    /// Of the process that says all this.
-    #[prost(fixed64, required, tag = "25")]
-    pub boot: u64,
-}
-
-/// What a node's own flags, memory and disk allow.
-#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
-pub struct Bounds {
-    #[prost(uint64, tag = "1")]
-    pub quota_bytes: u64,
-    /// The revision at which history would start under half of its retention, or zero.
-    #[prost(int64, tag = "2")]
-    pub half_retention: i64,
-}
 
 impl Listing {
     /// Whether it should be given clients, and replicas to feed.

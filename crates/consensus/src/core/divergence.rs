@@ -39,7 +39,7 @@ impl Core {
         let seed = begins_lineage.then_some(self.cx.config.seed);
         let body = EntryBody {
             nonce: self.cx.rng.random_range(1..=u64::MAX),
-            seed: seed.map(|seed| seed.secret.to_vec()),
+            seed: seed.map(|seed| seed.secret.to_vec().into()),
             seed_time_us: seed.map_or(0, |seed| seed.time.as_micros() as u64),
             sole_clock: self.dates.sole_clock(members),
             ..EntryBody::default()
