@@ -146,6 +146,10 @@ impl State {
                     return Ok(Writer::new(self, out).delete(&delete));
                 }
             }
+            Op::NoteQuiet(list) => {
+                self.auth.require_root(&caller)?;
+                self.note_quiet(&list);
+            }
             Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,
             Op::LeaseGrant(request) => {
                 self.check_grant(&caller, &request)?;
@@ -269,6 +273,7 @@ impl State {
         require(revision <= self.revision, errors::FUTURE_REVISION)?;
         self.compacted = revision;
         self.chronicle.compact(revision);
+        self.quiet_spans.compact(revision);
         Ok(())
     }
 

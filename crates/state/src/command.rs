@@ -133,6 +133,9 @@ pub enum Op {
     /// Build with [`crate::State::switch_read_only`]. A node of an older format than 7 cannot read it.
     #[prost(uint64, tag = "41")]
     SwitchReadOnly(u64),
+    /// A node of an older format than 7 cannot read it.
+    #[prost(message, tag = "50")]
+    NoteQuiet(crate::QuietSpanList),
 }
 
 impl Op {
@@ -251,6 +254,7 @@ const WITHDRAW: u32 = 22;
 const CLAIM: u32 = 30;
 const SHOW_CERTIFICATE: u32 = 40;
 const SWITCH_READ_ONLY: u32 = 41;
+const NOTE_QUIET: u32 = 50;
 /// Each set of rules has a field of its own, so that a node that lacks them stops.
 const RULES: [(u32, Rules); 5] = [
     (18, Rules::Format3),
@@ -327,7 +331,8 @@ impl Proposal {
                 | WITHDRAW
                 | CLAIM
                 | SHOW_CERTIFICATE
-                | SWITCH_READ_ONLY => {
+                | SWITCH_READ_ONLY
+                | NOTE_QUIET => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;
                     match op {

@@ -51,6 +51,7 @@ mod past;
 pub mod prefetch;
 mod queue;
 mod queues;
+mod quiet_spans;
 mod quota;
 mod range;
 mod read_only;
@@ -89,6 +90,7 @@ pub use queue::{
     CallId, Join, KeyClaim, NodeRun, Orphans, Place, Position, Release, RunVerdict, Withdraw,
     Withdrawal, guarded, has, still_there,
 };
+pub use quiet_spans::{QuietSpan, QuietSpanList, QuietSpans, WatchedId};
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use sessions::renamed_lease;

@@ -46,6 +46,7 @@ impl Op {
             Self::Alarm(_)
             | Self::PublishMember(_)
             | Self::ShowCertificate(_)
+            | Self::NoteQuiet(_)
             | Self::SwitchReadOnly(_) => true,
             Self::Auth(AuthChange { op }) => {
                 matches!(op, Some(AuthOp::ExtendTokens(_) | AuthOp::RotateSecret(_)))

@@ -63,6 +63,8 @@ pub struct State {
     pub(crate) certificates: crate::Certificates,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
+    /// Saved but not hashed. No command depends on them.
+    pub(crate) quiet_spans: crate::QuietSpans,
     pub(crate) withdrawals: crate::queue::Withdrawals,
     /// The revision at which `withdrawals` last lost an entry, or was emptied by loading a checkpoint.
     /// It is neither hashed nor saved.
@@ -103,6 +105,7 @@ impl Default for State {
             certificates: Default::default(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),
+            quiet_spans: Default::default(),
             withdrawals: Arc::default(),
             withdrawals_forgotten_at: Revision(0),
             empty_candidates: Default::default(),

@@ -4,6 +4,7 @@
 
 mod filling;
 mod marking;
+mod quiet;
 mod tally;
 
 use std::{
@@ -17,6 +18,7 @@ use tidewater_wire::{KeyRange, Revision};
 
 pub use filling::Fetch;
 pub use marking::Lane;
+pub use quiet::QuietWatches;
 pub use tally::Tally;
 
 use crate::{
@@ -32,6 +34,9 @@ const RANGE_BYTES_PER_WEIGHT: usize = 256;
 
 /// At the peak of a restart of 40,000 instances, several seconds' worth of changes.
 const USUAL_KEPT_BYTES: usize = 16 << 20;
+
+/// No client has this place.
+const NOWHERE: Revision = Revision(-1);
 
 const EMPTY_RANGE: &str = "mvcc: watcher range is empty";
 const DUPLICATE_ID: &str = "mvcc: duplicate watch ID provided on the WatchStream";
@@ -90,6 +95,10 @@ struct Watch {
     sent: Revision,
     /// The client's place: the last revision that it was told of, after which it would resume.
     told: Revision,
+    /// How far a quiet span would carry the client beyond that place.
+    spanned: Revision,
+    /// A place from which no span can carry it, so that it needs a reminder after all.
+    stranded_at: Revision,
     id: i64,
     stream: StreamId,
     group: GroupId,
@@ -218,14 +227,18 @@ impl<T> Hub<T> {
             Ok(id) => id,
             Err(reason) => return self.refuse(reason, out),
         };
-        let sent = spec.start.map_or(self.head, Revision::previous);
+        let told = spec.start.map_or(self.head, Revision::previous);
+        let sent = spec.quiet_through.unwrap_or(told);
         out.created(id, spec.stamp(self.head));
         if sent < Revision(0) || sent.next() < oldest {
             return out.compacted(id, self.head, oldest.max(Revision(1)));
         }
         let slot = self.watches.insert(Watch {
             sent,
-            told: sent,
+            told,
+            spanned: sent,
+            // Until `fill` has looked at that revision.
+            stranded_at: if spec.start.is_none() { told } else { NOWHERE },
             id,
             stream,
             group: self.groups.join(&spec.range, self.head),
@@ -328,7 +341,11 @@ impl<T> Hub<T> {
 
 impl Watch {
     fn needs_reminder(&self, horizon: Revision) -> bool {
-        self.told < horizon && self.options.takes_reminders()
+        self.told < horizon && (self.options.takes_reminders() || self.is_stranded())
+    }
+
+    fn is_stranded(&self) -> bool {
+        self.told == self.stranded_at && self.options.rests_on_spans()
     }
 
     /// Takes note of the last revision of the events that were written, if any were.

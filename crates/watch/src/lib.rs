@@ -32,7 +32,7 @@ mod long;
 mod output;
 mod spec;
 
-pub use hub::{Fetch, Hub, Lane, StreamId, Tally};
+pub use hub::{Fetch, Hub, Lane, QuietWatches, StreamId, Tally};
 pub use interest::{Scope, WatchedRanges};
 pub use long::{LongRevision, Selection};
 pub use output::Output;

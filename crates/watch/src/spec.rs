@@ -1,7 +1,8 @@
 //! What a client asks a watch to do.
 
+use aws_lc_rs::digest;
 use bytes::Bytes;
-use tidewater_state::Change;
+use tidewater_state::{Change, QuietSpans, WatchedId};
 use tidewater_wire::{KeyRange, Revision, pb, pb::watch_create_request::FilterType};
 
 /// A request for one watch.
@@ -15,6 +16,8 @@ pub struct WatchSpec {
     /// An id of the client's choosing.
     pub(crate) id: Option<i64>,
     pub(crate) options: Options,
+    /// See [`WatchSpec::past_quiet_span`].
+    pub(crate) quiet_through: Option<Revision>,
 }
 
 /// What a client's library does about a broken stream, which decides what it must be told.
@@ -26,6 +29,8 @@ pub enum Resumption {
     /// It resumes by itself from the last revision that it was told of, and understands a progress
     /// notice that it did not ask for.
     Unprompted,
+    /// It resumes so too, but would hand such a notice to a program that expects events.
+    Exposed,
     /// It does not resume, and reads the header of "created" as the store's revision: if that is
     /// before its start, it gives the watch up.
     Never,
@@ -67,6 +72,28 @@ impl Options {
         self.progress_notify || self.resumption == Resumption::Unprompted
     }
 
+    /// Whether [quiet spans](tidewater_state::QuietSpans) keep its place, in place of reminders.
+    pub fn rests_on_spans(self) -> bool {
+        !self.progress_notify && self.resumption == Resumption::Exposed
+    }
+
+    /// The hash is a cryptographic one, or a tenant could pass its quiet range off as another's.
+    pub fn watched_id(self, range: &KeyRange) -> WatchedId {
+        let (kind, key, end): (u8, &[u8], &[u8]) = match range {
+            KeyRange::Key(key) => (0, key, &[]),
+            KeyRange::Between(key, end) => (1, key, end),
+            KeyRange::From(key) => (2, key, &[]),
+        };
+        let mut hash = digest::Context::new(&digest::SHA256);
+        hash.update(&[kind, self.puts.into(), self.deletes.into()]);
+        hash.update(&(key.len() as u64).to_le_bytes());
+        hash.update(key);
+        hash.update(end);
+        let hash = hash.finish();
+        let half = hash.as_ref().first_chunk().expect("it has 32 bytes");
+        WatchedId(u128::from_le_bytes(*half))
+    }
+
     pub fn wants(self, change: &Change) -> bool {
         if change.record.is_tombstone() {
             self.deletes
@@ -80,6 +107,21 @@ impl WatchSpec {
     pub fn for_client(mut self, resumption: Resumption) -> Self {
         self.options.resumption = resumption;
         self
+    }
+
+    /// The same watch, if it starts before `oldest` and a quiet span may carry it beyond.
+    pub fn past_quiet_span(
+        &self,
+        oldest: Revision,
+        spans: impl FnOnce() -> QuietSpans,
+    ) -> Option<Self> {
+        let is_compacted = |start: &Revision| (Revision(1)..oldest).contains(start);
+        let start = (self.start.filter(is_compacted)).filter(|_| self.options.rests_on_spans())?;
+        let watched = self.options.watched_id(&self.range);
+        Some(Self {
+            quiet_through: Some(spans().quiet_through(watched, start.previous())),
+            ..self.clone()
+        })
     }
 
     /// The revision in the header of "created".
@@ -119,6 +161,7 @@ impl From<&pb::WatchCreateRequest> for WatchSpec {
             start: (request.start_revision != 0).then_some(Revision(request.start_revision)),
             is_unlimited: request.unlimited,
             id: (request.watch_id != 0).then_some(request.watch_id),
+            quiet_through: None,
             options: Options {
                 puts: allows(FilterType::Noput),
                 deletes: allows(FilterType::Nodelete),

@@ -32,6 +32,7 @@ impl Auth {
             Op::Alarm(request) if request.action() == AlarmAction::Get => Ok(()),
             Op::Alarm(_)
             | Op::Compact(_)
+            | Op::NoteQuiet(_)
             | Op::Auth(_)
             | Op::PublishMember(_)
             | Op::ShowCertificate(_)

@@ -114,6 +114,8 @@ struct Head {
     limits: Vec<Limit>,
     #[prost(message, required, tag = "20")]
     chronicle: chronicle::Saved,
+    #[prost(message, repeated, tag = "70")]
+    quiet_spans: Vec<crate::QuietSpan>,
     #[prost(int64, tag = "40")]
     epoch_micros: i64,
     #[prost(int64, tag = "41")]
@@ -315,6 +317,7 @@ impl State {
             last_empty_candidate: Some(self.empty_candidates.last().0),
             alarms: self.alarms.to_vec(),
             chronicle: self.chronicle.save(),
+            quiet_spans: self.quiet_spans.save(),
             auth: self.auth.settings.clone(),
             users: self.auth.users().cloned().collect(),
             roles: self.auth.roles().cloned().collect(),
@@ -344,6 +347,7 @@ impl State {
             certificates: crate::Certificates(Arc::new(head.certificates)),
             alarms: Arc::new(head.alarms),
             chronicle: head.chronicle.into(),
+            quiet_spans: crate::QuietSpans::load(&head.quiet_spans),
             ..Self::default()
         };
         state.leases.clock_ms = head.clock_ms;

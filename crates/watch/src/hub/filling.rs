@@ -173,7 +173,9 @@ impl<T> Hub<T> {
             self.streams[stream.0].owed.push_back(slot);
         } else {
             if watch.needs_reminder(self.horizon) {
-                watch.notify(self.head, out);
+                watch.remind(self.head, out);
+            } else if watch.is_stranded() {
+                watch.settle_first_place(&self.groups[watch.group].range, history);
             }
             let waiting = &mut self.groups[watch.group].waiting;
             watch.position = Position::Waiting(waiting.len());

@@ -160,7 +160,7 @@ impl<T> Hub<T> {
     }
 
     #[inline]
-    fn queue(&mut self, slot: usize, current_through: Revision, lane: Lane) {
+    pub(super) fn queue(&mut self, slot: usize, current_through: Revision, lane: Lane) {
         let watch = &mut self.watches[slot];
         // Moving the cursor over the quiet stretch keeps an idle watch ahead of compaction.
         watch.sent = watch.sent.max(current_through);
