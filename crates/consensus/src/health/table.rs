@@ -280,7 +280,7 @@ impl Condition {
     }
 }
 
-/// What a node needs of the lease clock. `lease_clock/loads.rs` weighs the nodes' needs together.
+/// What a node needs of the lease clock. `clock/lease/loads.rs` weighs the nodes' needs together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LeaseHold {
     Run,

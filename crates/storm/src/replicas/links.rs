@@ -1,7 +1,7 @@
 //! Each node's link, which its clients share with the replicas that it feeds, and the choice of a source.
 //!
 //! The leader's arrangement of the tiers is the shipped code. When a replica moves is restated from
-//! `core/replicas` in `tidewater-consensus`.
+//! `feed` in `tidewater-consensus`.
 
 use std::time::Duration;
 
