@@ -1,6 +1,6 @@
-# A copy from a full disk passed for current (partly open)
+# A copy from a full disk passed for current
 
-> Area: recovery. Status: current. Result: The data folder keeps an empty spare file.
+> Area: recovery. Status: current. Result: The data folder keeps an empty spare file, which its note names.
 
 `0.4/trace-1`, **found by** a tester's script on real processes. It is a gap in [the fix for copies of a running node](copies-that-passed-for-originals.md).
 
@@ -23,7 +23,21 @@ Renaming `log-reach` itself was considered and not built. A copy of a running no
 
 **Tests.** `apart::a_copy_from_a_full_disk_shows_when_it_is_written_back_and_a_reboot_is_no_copy`. The find's script passes with one and three voters, on tmpfs and ext4, and without bytes or inodes. A plain reboot on such disks served, and took deletions.
 
+## A copy without a mark
+
+The first fix missed a copy that has no mark, if the tool that writes it back deletes the newer mark, as `rsync --delete` does. Either the log had not grown since the disk filled, or the mark was renamed under the copy. On a busy node the second is likely, since it is renamed twice a second.
+
+| Option | Outcome |
+|---|---|
+| A birthmark in the spare's name | Closes only the first case: a copy that missed the file looks like a folder that never had one. Not built |
+| **The note holds the spare's birthmark** | A note whose spare is gone, or is a new file, counts as a copy. That closes both. Chosen |
+
+A false alarm here would stop every voter after a power cut. So the spare is synced before a note names it, and afterwards it is only renamed, which is atomic. A note of 0.5.0 names no spare, and is believed as before. 0.5.0 ignores the new fields. A file system with neither birth times nor generations is not checked.
+
+**Cost.** Whoever deletes the empty spare makes the folder a copy until the next note, as with `log/birthmark`.
+
+**Tests.** The test above now writes back all three copies, and fails without this. `a_power_cut_at_any_step_of_a_note_or_a_mark_makes_no_copy` cuts the power at each step, with six seeds. `a_note_that_names_no_spare_is_no_copy` has a note of 0.5.0. Four helpers that play a block-level clone now keep the spare's inode too, as a clone does.
+
 ## Left
 
-- The copy has no mark, since the log had not grown since the disk filled or the mark vanished under the copy. The disk stays full, and the tool that writes the copy back deletes the newer mark, as `rsync --delete` does. `tests/known-bugs/disks/copy_from_a_full_disk.py` shows it. A birthmark in the spare's name would close the first case. That was not tried.
-- The file system refuses even the rename, or had no inode for the spare when this build first ran.
+The file system refuses even the rename, or has never had an inode for the spare.

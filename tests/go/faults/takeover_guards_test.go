@@ -20,7 +20,7 @@ func (s *site) cloneDisk(original, clone *cluster.Node) {
 	s.must(original.Stop(s.ctx))
 	s.must(os.CopyFS(clone.DataDir, os.DirFS(original.DataDir)))
 	// A clone of the disk keeps these files' inodes, by which a node would notice a copy.
-	for _, file := range []string{"log/birthmark", "log-reach"} {
+	for _, file := range []string{"log/birthmark", "log-reach", "log-reach-spare"} {
 		if os.Remove(filepath.Join(clone.DataDir, file)) == nil {
 			s.must(os.Link(filepath.Join(original.DataDir, file), filepath.Join(clone.DataDir, file)))
 		}

@@ -16,7 +16,7 @@ if not rig.CONTROL:
     clone = rig.Node(1, nodes)
     clone.data = shutil.copytree(original.data, rig.DIR / "clone")
     # A clone of the disk has these files' inodes.
-    for name in "log/birthmark", "log-reach":
+    for name in "log/birthmark", "log-reach", "log-reach-spare":
         if (original.data / name).exists():
             (clone.data / name).unlink()
             os.link(original.data / name, clone.data / name)

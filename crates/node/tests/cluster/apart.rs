@@ -15,7 +15,9 @@ use tidewater_node::{
         salvage_what_is_intact,
     },
 };
-use tidewater_storage::{Disk, Entry, HardState, Log, MemDisk, read_small_file, write_small_file};
+use tidewater_storage::{
+    Disk, Entry, HardState, Log, MemDisk, read_small_file, write_birthmarked_file, write_small_file,
+};
 use tidewater_wire::Term;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -441,15 +443,20 @@ fn a_copy_from_a_full_disk_shows_when_it_is_written_back_and_a_reboot_is_no_copy
         }
 
         // As `rsync --delete` does. No file at the top has changed its contents.
-        let ((old_log, old_names), synced) = (&copies[1], data.image());
-        let names = synced.list().unwrap();
-        for name in names.iter().filter(|it| !old_names.contains(it)) {
-            synced.remove(name).unwrap();
+        // The first copy has the spare, and the second a mark. A third missed the mark as it was renamed.
+        let mut missed = copies[1].clone();
+        missed.1.retain(|it| !it.starts_with("log-reach-at-"));
+        for (old_log, old_names) in copies.iter().chain([&missed]) {
+            let synced = data.image();
+            let names = synced.list().unwrap();
+            for name in names.iter().filter(|it| !old_names.contains(it)) {
+                synced.remove(name).unwrap();
+            }
+            for name in old_names.iter().filter(|it| !names.contains(it)) {
+                synced.create(name).unwrap();
+            }
+            assert!(is_in_doubt(&synced, old_log), "{old_names:?}");
         }
-        for name in old_names.iter().filter(|it| !names.contains(it)) {
-            synced.create(name).unwrap();
-        }
-        assert!(is_in_doubt(&synced, old_log));
 
         data.set_capacity(None);
         let store = start(data, &log, &config).unwrap().store;
@@ -459,5 +466,56 @@ fn a_copy_from_a_full_disk_shows_when_it_is_written_back_and_a_reboot_is_no_copy
         });
         Notary::new(is_eager).step(&store).unwrap();
         assert_eq!(data.list().unwrap(), copies[0].1, "room ends the mark");
+    }
+}
+
+#[test]
+fn a_note_that_names_no_spare_is_no_copy() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let (data, config) = (&founders.disks[0], Founders::config(0));
+    let (log, _) = grow_on_a_full_disk(data, &config, false);
+    data.set_capacity(None);
+    // As 0.5.0 writes it.
+    let note = read_small_file(&data.disk(), "log-reach").unwrap().unwrap();
+    write_birthmarked_file(&data.disk(), "log-reach", |own| {
+        [
+            &note[..32],
+            &own.inode.to_le_bytes(),
+            &own.born.to_le_bytes(),
+        ]
+        .concat()
+    })
+    .unwrap();
+    assert!(!start(data, &log, &config).unwrap().recovered.copied);
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_note_or_a_mark_makes_no_copy() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let config = Founders::config(0);
+    for (steps, seed) in (0..30).flat_map(|steps| (0..6).map(move |seed| (steps, seed))) {
+        let (data, log_disk) = (founders.disks[0].image(), founders.disks[0].image());
+        let Recovery { store, mut log, .. } = start(&data, &log_disk, &config).unwrap();
+        store.view.set_status(Status {
+            recovering: false,
+            ..Status::default()
+        });
+        let mut notary = Notary::new(true);
+        data.crash_after(Some(steps));
+        let outcome = [false, true, true, false]
+            .into_iter()
+            .try_for_each(|is_full| {
+                data.set_capacity(is_full.then(|| data.used_bytes()));
+                append(&mut log);
+                store.sync_log(&mut log).unwrap();
+                notary.step(&store).map(drop)
+            });
+        assert!(steps < 29 || outcome.is_ok(), "some steps are left out");
+        drop((store, log));
+        data.power_loss(seed);
+        let is_copied = start(&data, &log_disk, &config).unwrap().recovered.copied;
+        assert!(!is_copied, "after {steps} steps, with seed {seed}");
     }
 }

@@ -186,7 +186,7 @@ async fn a_block_level_clone_makes_no_majority_with_one_other_voter() {
     cluster.kill_together(&[0, 1]).unwrap();
     fs::rename(&clone, &original).unwrap();
     copy_in_place(&original, &clone);
-    for file in ["log/birthmark", "log-reach"] {
+    for file in ["log/birthmark", "log-reach", "log-reach-spare"] {
         fs::remove_file(clone.join(file)).unwrap();
         fs::hard_link(original.join(file), clone.join(file)).unwrap();
     }

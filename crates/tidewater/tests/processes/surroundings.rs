@@ -567,7 +567,7 @@ async fn assert_clone_waits_for_its_original(name_hides_original: bool, has_move
     cluster.kill(2).unwrap();
     let (source, folder) = (cluster.data_dir(2), cluster.dir().join("clone"));
     succeed(Command::new("cp").arg("-a").args([&source, &folder]));
-    for file in ["log/birthmark", "log-reach"] {
+    for file in ["log/birthmark", "log-reach", "log-reach-spare"] {
         if fs::remove_file(folder.join(file)).is_ok() {
             fs::hard_link(source.join(file), folder.join(file)).unwrap();
         }

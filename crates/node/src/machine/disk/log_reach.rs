@@ -78,9 +78,15 @@ impl LogReach {
         incarnation: NodeId,
     ) -> Result<(), StorageError> {
         let (term, committed, tip) = (self.term.0, self.committed.0, self.tip.0);
-        write_birthmarked_file(data, FILE, |Birthmark { inode, born }| {
-            let fields = [incarnation.0, term, committed, tip, inode, born];
-            fields.map(u64::to_le_bytes).concat()
+        let spare = match spare(data) {
+            Err(StorageError::Full(_)) => Birthmark::default(),
+            spare => spare?.1,
+        };
+        write_birthmarked_file(data, FILE, |own| {
+            let reach = [incarnation.0, term, committed, tip];
+            let files = [own.inode, own.born, spare.inode, spare.born];
+            let fields = [reach, files].concat();
+            fields.into_iter().flat_map(u64::to_le_bytes).collect()
         })?;
         if let Some(changed) = data.open(FILE)?.settle_change_time()? {
             write_small_file(data, CHANGE_FILE, &changed.to_le_bytes())?;
@@ -135,44 +141,76 @@ pub(crate) fn is_spare_or_mark(name: &str) -> bool {
     name == SPARE_FILE || name.starts_with(MARK_PREFIX)
 }
 
+fn spare_and_marks(data: &Arc<dyn Disk>) -> Result<Vec<String>, StorageError> {
+    let mut names = data.list()?;
+    names.retain(|it| is_spare_or_mark(it));
+    Ok(names)
+}
+
+/// The present name of the spare file, and its birthmark. A new one is durable before a note names it.
+fn spare(data: &Arc<dyn Disk>) -> Result<(String, Birthmark), StorageError> {
+    if let Some(name) = spare_and_marks(data)?.pop() {
+        return data.open(&name)?.birthmark().map(|it| (name, it));
+    }
+    let file = data.create(SPARE_FILE)?;
+    file.sync()?;
+    data.sync_folder()?;
+    Ok((SPARE_FILE.into(), file.birthmark()?))
+}
+
 /// Leaves one file of the spare and the marks, and names it by its birthmark.
 fn rename_spare(
     data: &Arc<dyn Disk>,
     name: impl FnOnce(Birthmark) -> String,
 ) -> Result<(), StorageError> {
-    let mut names = data.list()?;
-    names.retain(|it| is_spare_or_mark(it));
-    let (old, file) = match names.pop() {
-        Some(old) => data.open(&old).map(|file| (old, file))?,
-        None => (SPARE_FILE.into(), data.create(SPARE_FILE)?),
-    };
-    let new = name(file.birthmark()?);
-    if old == new && names.is_empty() {
+    let (old, birthmark) = spare(data)?;
+    let (new, mut others) = (name(birthmark), spare_and_marks(data)?);
+    if others == [new.as_str()] {
         return Ok(());
     }
     if old != new {
         data.rename(&old, &new)?;
     }
-    names.retain(|it| *it != new);
-    names.iter().try_for_each(|it| data.remove(it))?;
+    others.retain(|it| *it != old && *it != new);
+    others.iter().try_for_each(|it| data.remove(it))?;
     data.sync_folder()
 }
 
-/// The incarnation, its [`LogReach`], and the birthmark of the file itself. Zeroes for what is missing.
-fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 6], StorageError> {
+/// Whether the spare that a note names is still there, under any name. On a full disk the note keeps
+/// its file, and only the spare's name moves on. A tool that puts an old copy back, and deletes what
+/// the copy lacks, then leaves a new file for the spare, or none.
+fn has_spare(data: &Arc<dyn Disk>, noted: Birthmark) -> Result<bool, StorageError> {
+    // The note names none, or a bare inode number that a mount may change.
+    if noted.born == 0 {
+        return Ok(true);
+    }
+    for name in spare_and_marks(data)? {
+        match data.open(&name) {
+            Err(StorageError::NotFound(_)) => {}
+            Ok(file) if !file.birthmark()?.matches(noted) => {}
+            file => return file.map(|_| true),
+        }
+    }
+    Ok(false)
+}
+
+/// The incarnation, its [`LogReach`], and the birthmarks of the file itself and of the spare. Zeroes
+/// for what is missing.
+fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 8], StorageError> {
     let bytes = match read_small_file(data, FILE) {
         Err(StorageError::Damaged { .. }) => Vec::new(),
         read => read?.unwrap_or_default(),
     };
     let mut fields = &bytes[..];
-    Ok([(); 6].map(|()| fields.try_get_u64_le().unwrap_or(0)))
+    Ok([(); 8].map(|()| fields.try_get_u64_le().unwrap_or(0)))
 }
 
 /// A copy of the note can show that a log is old, but not that it is current.
 pub(crate) fn is_note_original(data: &Arc<dyn Disk>) -> Result<bool, StorageError> {
-    let [.., inode, born] = read_note(data)?;
-    let written = Birthmark { inode, born };
-    if written == Birthmark::default() {
+    let [.., inode, born, spare_inode, spare_born] = read_note(data)?;
+    let [written, spare] =
+        [(inode, born), (spare_inode, spare_born)].map(|(inode, born)| Birthmark { inode, born });
+    if written == Birthmark::default() || !has_spare(data, spare)? {
         return Ok(false);
     }
     let file = data.open(FILE)?;
@@ -192,7 +230,7 @@ pub(crate) fn is_note_copied(
     if (Mark::all_of(data, incarnation)?.iter()).any(|mark| mark.is_copy) {
         return Ok(true);
     }
-    let [id, .., inode, _] = read_note(data)?;
+    let [id, _, _, _, inode, ..] = read_note(data)?;
     if inode == 0 {
         return is_note_blank(data);
     }
