@@ -6,6 +6,7 @@ mod duration;
 mod generation;
 mod process;
 mod release;
+mod subvolume;
 #[cfg(target_os = "linux")]
 mod tcp;
 
@@ -20,6 +21,7 @@ use rustix::{
     process::{Resource, Rlimit, getrlimit, setrlimit},
     time::{ClockId, clock_gettime},
 };
+pub use subvolume::btrfs_subvolume;
 #[cfg(target_os = "linux")]
 pub use tcp::tcp_info;
 

@@ -34,13 +34,15 @@ pub type FolderLock = Box<dyn Send + Sync>;
 pub struct Birthmark {
     pub inode: u64,
     /// Nanoseconds since 1970. Where the file system or the kernel does not say, it is the inode's
-    /// [generation](Self::of_generation), or else zero.
+    /// [generation](Self::of_generation), or else zero. On Btrfs it is the [subvolume](Self::of_subvolume).
     pub born: u64,
 }
 
 impl Birthmark {
     /// Marks a generation in `born`.
     const GENERATION: u64 = 1 << 63;
+    /// Marks a subvolume. It includes the other mark, so that 0.5.0 compares it with no birth time.
+    const SUBVOLUME: u64 = 0xffff << 48;
 
     /// For a file without a birth time, whose inode number may have been another's.
     pub fn of_generation(inode: u64, generation: Option<u32>) -> Self {
@@ -48,10 +50,18 @@ impl Birthmark {
         Self { inode, born }
     }
 
+    /// For a file on Btrfs, where a snapshot has its original's birth times, and a power cut can garble
+    /// them before Linux 6.16.2. Inode numbers only rise while a subvolume is mounted.
+    pub fn of_subvolume(inode: u64, subvolume: u64) -> Self {
+        let born = Self::SUBVOLUME | subvolume;
+        Self { inode, born }
+    }
+
     /// Unlike `==`, this does not take a kernel that has learned to report birth times for a copy.
     pub fn matches(self, other: Self) -> bool {
-        let are_comparable =
-            self.born.min(other.born) != 0 && (self.born ^ other.born) & Self::GENERATION == 0;
+        let kind =
+            |it: Self| [Self::GENERATION, Self::SUBVOLUME].map(|bits| it.born & bits == bits);
+        let are_comparable = self.born.min(other.born) != 0 && kind(self) == kind(other);
         self.inode == other.inode && (self.born == other.born || !are_comparable)
     }
 }

@@ -408,9 +408,12 @@ fn sync_parents(
 
 fn birthmark(file: &File) -> io::Result<Birthmark> {
     let metadata = file.metadata()?;
+    let inode = metadata.ino();
+    if let Some(subvolume) = tidewater_host::btrfs_subvolume(file) {
+        return Ok(Birthmark::of_subvolume(inode, subvolume));
+    }
     let born = metadata.created().ok();
     let born = born.and_then(|born| born.duration_since(UNIX_EPOCH).ok());
-    let inode = metadata.ino();
     Ok(match born.map_or(0, |born| born.as_nanos() as u64) {
         0 => Birthmark::of_generation(inode, tidewater_host::inode_generation(file)),
         born => Birthmark { inode, born },
@@ -455,6 +458,15 @@ mod tests {
         let with_time = Birthmark { inode: 7, born: 1 };
         assert!(of(Some(1)).matches(of(Some(1))) && !of(Some(0)).matches(of(Some(1))));
         assert!(of(Some(2)).matches(of(None)) && of(Some(2)).matches(with_time));
+    }
+
+    #[test]
+    fn a_subvolume_is_compared_only_with_another() {
+        let of = |subvolume| Birthmark::of_subvolume(7, subvolume);
+        assert!(of(1).matches(of(1)) && !of(1).matches(of(2)));
+        assert!(!of(1).matches(Birthmark::of_subvolume(8, 1)));
+        assert!(of(1).matches(Birthmark { inode: 7, born: 2 }));
+        assert!(of(1).matches(Birthmark::of_generation(7, Some(2))));
     }
 
     #[test]
