@@ -6,7 +6,7 @@
 //! The oracle knows one history. When the founder has converted its folders, the old oracle is put
 //! aside and a new one follows the successor. The successor's history is then compared with the old one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
@@ -48,8 +48,6 @@ struct RunningCall {
     config: NodeConfig,
     /// What each node within the callee's reach says of itself, by peer URL.
     peers: Vec<(String, Description)>,
-    /// The running nodes, by peer URL.
-    lenders: Vec<(String, Arc<Store>)>,
     stops: Stops,
 }
 
@@ -64,12 +62,6 @@ impl Call for RunningCall {
         match duty {
             Some(Duty::Stop(_)) => self.stops.lock().push(self.machine),
             Some(Duty::Propose(_)) => panic!("P1: a takeover gave up on a listed survivor"),
-            Some(Duty::Borrow(url)) => {
-                for (_, lender) in self.lenders.iter().filter(|(at, _)| *at == url) {
-                    let call = Box::new(Lender(PeerSession::new(lender.clone())));
-                    Backfiller::borrow(&self.store, call, || true).expect("the disk is sound");
-                }
-            }
             None => {}
         }
         Ok(response)
@@ -367,13 +359,17 @@ impl World {
                 peers: (self.machines.iter().map(|it| it.url()))
                     .filter_map(|url| Some((url.into(), self.describe(index, url)?)))
                     .collect(),
-                lenders: (self.machines.iter())
-                    .filter_map(|it| Some((it.url().into(), it.loaded()?.store.clone())))
-                    .collect(),
                 stops: stops.clone(),
             })),
             (None, Some(lobby)) => Ok(lobby.open()),
             (None, None) => Err(io::ErrorKind::ConnectionRefused.into()),
+        }
+    }
+
+    fn lent_store(&self, urls: &[String]) -> Option<Arc<Store>> {
+        match &self.machines.iter().find(|it| it.url() == urls[0])?.lobby {
+            Some(Lobby::Pledged(node)) => node.lent_store(),
+            _ => None,
         }
     }
 
@@ -391,11 +387,27 @@ impl World {
         machine.volumes.crash_after(ambush);
         let (tuning, mut dice) = (machine.tuning.clone(), Dice::new(self.dice.number()));
         let probe = |urls: &[String]| self.probe(index, urls);
-        let borrow = |_: &Store, lenders: Vec<_>| {
-            assert!(lenders.is_empty(), "survivors that ran did not lend then");
-            Ok(())
+        // A real founder keeps asking a lender that is not ready. This one gives up its step, and repeats it.
+        let awaits_lender = Cell::new(false);
+        let borrow = |store: &Store, lenders: Vec<Vec<String>>| {
+            let mut is_one_absent = false;
+            for urls in lenders {
+                match self.lent_store(&urls) {
+                    Some(lent) => {
+                        let call = Box::new(Lender(PeerSession::new(lent)));
+                        Backfiller::borrow(store, call, || true)?;
+                    }
+                    None => is_one_absent = true,
+                }
+            }
+            awaits_lender.set(is_one_absent && !store.history.gaps().is_empty());
+            match awaits_lender.get() {
+                true => Err(Fatal::NoPeerToRepair("a lender is not ready".into())),
+                false => Ok(()),
+            }
         };
         let is_waiting = match node.step(&tuning, probe, borrow, || dice.number()) {
+            Err(_) if awaits_lender.get() => true,
             Ok(reason) => reason.is_some(),
             Err(StartError::Fatal(fatal)) => {
                 self.count("takeover: the power failed as folders were changed");

@@ -1,6 +1,6 @@
 # A takeover dropped history that a survivor had
 
-> Area: backup. Status: current. Result: Before it draws a plan, the command has the future founder fetch its gaps from each other survivor, two seconds at a call.
+> Area: backup. Status: superseded. Result: The founder fetched its gaps before the plan, or else after the pledges. Now [only the second way](takeover-gave-up-on-a-busy-lender.md) is left.
 
 **Found by** a tester's script on real processes (`0.4/takeover-15`).
 

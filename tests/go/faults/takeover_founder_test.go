@@ -89,6 +89,44 @@ func TestFounderFetchesHistoryWhenSurvivorsHaveNotStarted(t *testing.T) {
 	})
 }
 
+func TestFounderFetchesAChangeThatItsLenderDoesNotKnowToBeCommitted(t *testing.T) {
+	s := openSite(t, 5, shortLog)
+	s.writeUntilTrimmed()
+	leader, err := s.Leader(s.ctx)
+	s.must(err)
+	followers := cluster.Except(s.nodes, leader)
+	founder, lender, lost := followers[0], followers[1], followers[2:]
+	// The lender must sync the last put before that can commit, and no later entry tells it so.
+	lost[0].Pause()
+	lost[1].Pause()
+	s.write(leader, "last", 1)
+	lender.Kill()
+	lost[0].Resume()
+	lost[1].Resume()
+	// Grants take no revision. They put that entry out of the founder's log.
+	status, err := leader.Status(s.ctx)
+	s.must(err)
+	s.insist(founder, func(ctx context.Context, client *clientv3.Client) error {
+		for trimmed := 0.0; trimmed < float64(status.RaftIndex); {
+			if _, err := client.Grant(ctx, 60); err != nil {
+				return err
+			}
+			trimmed, _ = founder.Metric("tidewater_log_trimmed_index")
+		}
+		return nil
+	})
+	s.must(founder.Stop(s.ctx))
+	cluster.Kill(leader, lost[0], lost[1])
+	s.must(os.RemoveAll(filepath.Join(founder.DataDir, "history")))
+
+	survivors := []*cluster.Node{founder, lender}
+	s.start(survivors...)
+	_, err = s.takeOver(survivors)
+	s.must(err)
+	s.serve(survivors...)
+	s.must(s.watchFromTheStart(founder))
+}
+
 // watchFromTheStart fails unless a watch gives the put of every key.
 func (s *site) watchFromTheStart(node *cluster.Node) error {
 	return s.call(node, time.Minute, func(ctx context.Context, client *clientv3.Client) error {

@@ -22,8 +22,8 @@ use crate::{
     machine::{
         Backfiller, Call, Disks, Request, Response, Store, Tuning, describe,
         takeover::{
-            BORROW_LIMIT, Coordinator, Duty, Fence, Loan, Plan, PledgedNode, Sighting,
-            TakeoverOptions, TakeoverProgress, TakeoverRefusal,
+            Coordinator, Duty, Fence, Loan, Plan, PledgedNode, Sighting, TakeoverOptions,
+            TakeoverProgress, TakeoverRefusal,
         },
     },
     peer::{Caller, Credentials, Lobby, new_runtime},
@@ -36,8 +36,8 @@ const MAX_OPEN_CALLS: usize = 12;
 const MAX_OPEN_CALLS_IN_ALL: usize = 96;
 /// How often a member of a takeover before format 6 looks whether its notice has been shared.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a survivor fetches history for one call, which must be answered in time.
-const BORROW_SLICE: Duration = Duration::from_secs(2);
+/// How long the cluster stays down so that the founder can fetch history. Only old watches need that.
+const BORROW_LIMIT: Duration = Duration::from_secs(30);
 /// How often a pledged node that is waiting says so.
 const REMINDER: Duration = Duration::from_secs(10);
 /// How often a successor's member says that it cannot get through to a lost member that runs.
@@ -228,12 +228,6 @@ pub(super) fn answer(shared: &Shared, request: &Request) -> Option<Response> {
     match duty {
         Some(Duty::Stop(reason)) => shared.fail(reason),
         Some(Duty::Propose(change)) => shared.send(Input::Change(change, oneshot::channel().0)),
-        Some(Duty::Borrow(url)) => {
-            let until = Instant::now() + BORROW_SLICE;
-            if let Err(fatal) = borrow_history(&shared.store, &shared.peers, &[url], until) {
-                shared.fail(fatal);
-            }
-        }
         None => {}
     }
     Some(response)

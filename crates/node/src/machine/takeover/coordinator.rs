@@ -1,6 +1,6 @@
 //! The operator's side of a takeover. Each step reads the survivors' state, and does what is missing.
 
-use std::{collections::BTreeSet, io, mem::replace, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use tidewater_consensus::FORMAT;
 use tidewater_state::{Beginning, Unsettled};
@@ -16,10 +16,6 @@ use crate::machine::{Call, Description, Identity, Stage, describe};
 const MAX_SURVIVORS: usize = 9;
 /// How long the finding that the old majority is gone holds, before the members are asked again.
 const CHECK_LIFE: Duration = Duration::from_secs(5);
-/// How long the cluster stays down so that the founder can fetch history. Only old watches need that.
-pub(crate) const BORROW_LIMIT: Duration = Duration::from_secs(30);
-/// How often in a row the founder may fetch nothing from all the others, before it does without.
-const VAIN_BORROWINGS: u32 = 3;
 /// How long a successor whose voters answer may be without a leader before it is not just electing one.
 const ELECTION_LIMIT: Duration = Duration::from_secs(10);
 
@@ -158,16 +154,8 @@ pub struct Coordinator {
     adopted: Option<ClusterId>,
     /// When the old majority was last found to be gone.
     checked_at: Option<Duration>,
-    borrowing: Option<Borrowing>,
     /// Since when every step has found a majority of the successor's voters without a leader.
     leaderless_since: Option<Duration>,
-}
-
-/// How the founder's fetching of history has gone.
-struct Borrowing {
-    began: Duration,
-    missing_revisions: i64,
-    vain_tries: u32,
 }
 
 /// A survivor that has answered in this step.
@@ -180,8 +168,6 @@ struct Contact {
     is_converting: bool,
     newest_format: u32,
     is_stranded: bool,
-    missing_revisions: i64,
-    is_waiting_copy: bool,
 }
 
 impl Contact {
@@ -197,8 +183,6 @@ impl Contact {
             is_converting: report.is_converting,
             newest_format: report.newest_format,
             is_stranded: report.is_stranded,
-            missing_revisions: report.missing_revisions,
-            is_waiting_copy: report.is_waiting_copy,
         })
     }
 
@@ -245,7 +229,6 @@ impl Coordinator {
             options,
             adopted: None,
             checked_at: None,
-            borrowing: None,
             leaderless_since: None,
         })
     }
@@ -341,14 +324,6 @@ impl Coordinator {
         }
 
         let old = common_cluster(&contacts)?;
-        let is_led = contacts.iter().any(|it| it.is_led_in(old.cluster));
-        if begun.is_none()
-            && !is_led
-            && do_all_run(&contacts)
-            && let Some(reason) = self.gather_history(&mut contacts, now)
-        {
-            return Ok(TakeoverProgress::Waiting(reason));
-        }
         if begun.is_none() || self.checked_at.is_none_or(|at| now >= at + CHECK_LIFE) {
             check_majority_is_gone(dial, &contacts, &old)?;
             self.checked_at = Some(now);
@@ -369,37 +344,6 @@ impl Coordinator {
             true => TakeoverProgress::Joining(reason),
             false => TakeoverProgress::Waiting(reason),
         }
-    }
-
-    /// Has the future founder fetch the history that it lacks, since the others are about to set theirs
-    /// aside. Says what it waits for, unless that is over.
-    fn gather_history(&mut self, contacts: &mut [Contact], now: Duration) -> Option<String> {
-        let id = best_of(contacts.iter().map(|it| &it.survivor))?.id;
-        let others = contacts.iter().filter(|it| it.survivor.id != id);
-        let lenders = Vec::from_iter(others.map(|it| it.url.clone()));
-        let founder = contacts.iter_mut().find(|it| it.survivor.id == id)?;
-        let missing_revisions = founder.missing_revisions;
-        if missing_revisions == 0 || lenders.is_empty() {
-            return None;
-        }
-        let so_far = self.borrowing.get_or_insert(Borrowing {
-            began: now,
-            missing_revisions: 0,
-            vain_tries: 0,
-        });
-        let is_same =
-            replace(&mut so_far.missing_revisions, missing_revisions) == missing_revisions;
-        so_far.vain_tries = if is_same { so_far.vain_tries + 1 } else { 0 };
-        if so_far.vain_tries >= VAIN_BORROWINGS || now >= so_far.began + BORROW_LIMIT {
-            return None;
-        }
-        // The next step shows what has come of it.
-        let _ = (lenders.into_iter())
-            .try_for_each(|url| send(&mut *founder.call, Some(Action::Borrow(url))).map(drop));
-        Some(format!(
-            "{}: it is fetching history from the others",
-            founder.url
-        ))
     }
 
     /// Has the stranded survivors return to their pledges, if the operator abandons their `plan`.
@@ -563,7 +507,7 @@ impl Coordinator {
             is_declared_real: self.options.is_rehearsal == Some(false),
             lost_urls: unlisted(contacts, old, earlier_urls),
             earlier_predecessors: earlier_predecessors.collect(),
-            lends_once_pledged: !(founder.has_all_history || do_all_run(contacts)),
+            lends_once_pledged: !founder.has_all_history,
             survivors,
         })
     }
@@ -606,11 +550,6 @@ fn leave_out_the_silent(dial: Dial, member: &mut Contact) -> String {
         Some(Err(error)) => format!("{}: {error}", member.url),
         _ => format!("too few survivors vote; awaited: {}", urls.join(",")),
     }
-}
-
-/// Only nodes that run can lend and borrow history before there is a plan.
-fn do_all_run(contacts: &[Contact]) -> bool {
-    !(contacts.iter()).any(|it| it.is_pledged() || it.is_waiting_copy)
 }
 
 /// The one to found the successor, by Raft's order. A deposed leader's log may be longer, and still lack

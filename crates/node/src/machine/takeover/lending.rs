@@ -1,8 +1,7 @@
 //! Lets a pledged survivor lend its history to the founder.
 //!
-//! Survivors that run lend before there is a plan. One that waits on a copy of its folders, or is pledged
-//! to an abandoned takeover, can neither lend nor borrow then. The plan then has them all do it once
-//! they have pledged, and before any sets its files aside.
+//! If the founder lacks history, the others lend once they have pledged, and before any sets its files
+//! aside. By then nothing else fetches from them, and the plan shows which of their entries are committed.
 //!
 //! A lender only reads its folders. It lends nothing past its state, so that state knows of every
 //! certificate that was barred before the last change that it lends.

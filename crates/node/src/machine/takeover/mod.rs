@@ -39,7 +39,6 @@ mod stranded;
 mod survivor;
 mod waiting_copy;
 
-pub(crate) use coordinator::BORROW_LIMIT;
 pub use coordinator::{Coordinator, TakeoverOptions, TakeoverProgress, TakeoverRefusal};
 pub use fencing::Fence;
 pub(crate) use lending::Loan;

@@ -116,7 +116,7 @@ pub struct Plan {
     /// The clusters from which real takeovers had led to the predecessor. The successor inherits their archive.
     #[prost(fixed64, repeated, tag = "12")]
     pub earlier_predecessors: Vec<u64>,
-    /// Whether the founder still has history to [borrow](super::lending) when all have pledged.
+    /// Whether the founder has history to [borrow](super::lending) when all have pledged.
     #[prost(bool, tag = "13")]
     pub lends_once_pledged: bool,
 }
@@ -330,18 +330,13 @@ pub(super) struct Report {
     /// See [`stranded`](super::stranded).
     #[prost(bool, tag = "8")]
     pub is_stranded: bool,
-    /// How many revisions its history lacks. Zero unless it runs, and so can fetch them.
-    #[prost(int64, tag = "9")]
-    pub missing_revisions: i64,
-    /// See [`waiting_copy`](super::waiting_copy).
-    #[prost(bool, tag = "10")]
-    pub is_waiting_copy: bool,
+    // 0.5.0 uses tags 9 and 10.
 }
 
 #[derive(Clone, Message)]
 pub(crate) struct TakeoverCall {
     /// `None` only asks for the report.
-    #[prost(oneof = "Action", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "Action", tags = "1, 2, 3, 4, 5")]
     pub(super) action: Option<Action>,
 }
 
@@ -367,9 +362,7 @@ pub(super) enum Action {
     /// Tells a stranded survivor to leave the successor with this id.
     #[prost(fixed64, tag = "5")]
     TurnBack(u64),
-    /// Has the future founder fetch some of the history that it lacks from the survivor at this URL.
-    #[prost(string, tag = "6")]
-    Borrow(String),
+    // 0.5.0 uses tag 6.
 }
 
 #[derive(Clone, Message)]

@@ -31,8 +31,6 @@ pub enum Duty {
     Stop(Fatal),
     /// Nobody awaits the outcome. The coordinator asks again until it sees the change.
     Propose(MemberChange),
-    /// [Borrow](crate::machine::Backfiller::borrow) history from the node at this URL. The answer waits for that.
-    Borrow(String),
 }
 
 impl Store {
@@ -76,7 +74,6 @@ impl Store {
                 .yield_to_takeover(&plan, config)
                 .map(|it| Some(Duty::Stop(it))),
             Some(Action::LeaveOut(id)) => Ok(self.leave_out(NodeId(id)).map(Duty::Propose)),
-            Some(Action::Borrow(url)) => Ok(Some(Duty::Borrow(url))),
             Some(Action::TurnBack(plan)) => stranded::turn_back(&self.disks, stranded, plan)
                 .map(|successor| Some(Duty::Stop(Fatal::PledgedToTakeover(successor)))),
         };
@@ -84,9 +81,6 @@ impl Store {
             let report = Report {
                 is_rehearsal,
                 is_stranded,
-                missing_revisions: (self.history.gaps().iter())
-                    .map(|it| it.through.0 - it.after.0)
-                    .sum(),
                 ..Report::of(&self.disks, survivor, &description)?
             };
             Ok(report.encode_to_vec().into())

@@ -87,10 +87,7 @@ impl WaitingCopy {
             }
             _ => return Err("it has not started yet".into()),
         }
-        let report = Report {
-            is_waiting_copy: true,
-            ..Report::of(&self.disks, survivor, description)?
-        };
+        let report = Report::of(&self.disks, survivor, description)?;
         Ok(report.encode_to_vec().into())
     }
 
