@@ -26,3 +26,5 @@ It needs no new command. A new certificate passes, and so does the old one once 
 **A barred replica waited without a word (`0.4/tools6-11`,** from the check of the operator's tools**).** Only the control lane logged a refusal, and that lane stays open. The others now log this one. The test is `a_replica_with_a_barred_certificate_logs_why_it_gets_no_data`.
 
 **A restore or a takeover forgot the bar (K38).** The successor's first state began without records. It now inherits those of the certificates that were barred, and no others: with all of them, a machine that was only left behind could not follow the successor as a replica. They are kept under an id that no member has, since a restore derives ids from peer URLs, and a founder with the removed member's id would seem to have shown its certificate. A founder has shown none at first, so it lifts the bar as any new member does, and a restore on the removed member's machine still works. The cost above now holds for a successor's members too. The test is `a_successor_inherits_the_bar_and_adds_nobody_to_it`.
+
+**A new member lifted the bar for everyone (K38).** While a member at the certificate's host had yet to catch up, a replica could attach with it. So it could after a restore, until the last founder had started. The bar is now lifted only on a connection whose greeting names that member. A greeting proves nothing, so the holder can still pose as the member. That cannot be closed here, since it has all that the real one has. It would take a secret that `member add` hands out, or a new certificate for each new member. `a_member_that_is_added_at_the_same_host_lifts_the_bar_for_no_replica` replaces the script.

@@ -37,30 +37,33 @@ impl CertificateBar {
     pub(super) fn check(
         &self,
         chain: &[CertificateDer],
+        member: NodeId,
         lane: Lane,
         own: &PeerTls,
     ) -> Result<(), &'static str> {
         match lane {
             Lane::Control | Lane::Calls => Ok(()),
-            Lane::Bulk | Lane::Answers => self.check_for_data(chain, own),
+            Lane::Bulk | Lane::Answers => self.check_for_data(chain, member, own),
         }
     }
 
     pub(super) fn check_for_data(
         &self,
         chain: &[CertificateDer],
+        member: NodeId,
         own: &PeerTls,
     ) -> Result<(), &'static str> {
         let Some(leaf) = chain.first() else {
             return Ok(());
         };
         let (digest, (certificates, members)) = (digest_of(leaf), self.0.lock().clone());
-        // A member that has shown no certificate lifts the bar only on those that it could join with.
+        // A member that has shown no certificate lifts the bar only for itself, and only on those that
+        // it could join with.
         let members = (members.iter())
             .filter(|(id, urls)| {
-                certificates.has_any_of(**id)
-                    || !certificates.is_tied_to_hosts(&digest)
-                    || names_a_host_of(leaf, urls)
+                let could_join =
+                    || !certificates.is_tied_to_hosts(&digest) || names_a_host_of(leaf, urls);
+                certificates.has_any_of(**id) || (**id == member && could_join())
             })
             .map(|(id, _)| *id)
             .collect();

@@ -3,6 +3,7 @@
 use std::{io, time::Duration};
 
 use rustls::pki_types::CertificateDer;
+use tidewater_wire::NodeId;
 
 use super::{Credentials, Lane, certificate_bar::CertificateBar};
 use crate::{config::PeerTls, machine::Request};
@@ -14,16 +15,23 @@ pub struct CertificateTrust(Option<Judged>);
 
 struct Judged {
     chain: Vec<CertificateDer<'static>>,
+    member: NodeId,
     tls: PeerTls,
     bar: CertificateBar,
     lane: Lane,
 }
 
 impl CertificateTrust {
-    /// `chain` is what the other end presented at the TLS handshake.
-    pub fn new(chain: Option<&[CertificateDer<'static>]>, own: &Credentials, lane: Lane) -> Self {
+    /// `chain` is what the other end presented at the TLS handshake, and `member` who it says it is.
+    pub fn new(
+        chain: Option<&[CertificateDer<'static>]>,
+        member: NodeId,
+        own: &Credentials,
+        lane: Lane,
+    ) -> Self {
         Self(chain.zip(own.tls.as_ref()).map(|(chain, tls)| Judged {
             chain: chain.to_vec(),
+            member,
             tls: tls.clone(),
             bar: own.bar.clone(),
             lane,
@@ -34,7 +42,7 @@ impl CertificateTrust {
         let verdict = match &self.0 {
             None => Ok(()),
             Some(it) if (it.tls.still_trusts)(&it.chain) => {
-                it.bar.check(&it.chain, it.lane, &it.tls)
+                it.bar.check(&it.chain, it.member, it.lane, &it.tls)
             }
             Some(_) => Err("its certificate has been revoked, or its authority withdrawn"),
         };
@@ -45,7 +53,7 @@ impl CertificateTrust {
     pub fn check_request(&self, request: &Request) -> Result<(), &'static str> {
         match &self.0 {
             Some(it) if !request.is_open_to_former_members() => {
-                it.bar.check_for_data(&it.chain, &it.tls)
+                it.bar.check_for_data(&it.chain, it.member, &it.tls)
             }
             _ => Ok(()),
         }

@@ -241,7 +241,7 @@ impl Credentials {
                 ));
             }
             self.check_user(&stream)?;
-            self.check_bar(&stream, lane).map_err(refused)?;
+            (self.check_bar(&stream, welcome.names, lane)).map_err(refused)?;
             self.check_format(&hello, welcome.names).map_err(refused)?;
             Ok(self.connection(stream, welcome.id, welcome.names, lane))
         });
@@ -254,6 +254,7 @@ impl Credentials {
             {
                 Err(io::Error::new(error.kind(), Unwelcomed))
             }
+            Err(error) if self.same_user_only => Err(same_user::explain(error)),
             outcome => outcome,
         }
     }
@@ -304,7 +305,8 @@ impl Credentials {
     }
 
     async fn welcome(&self, mut stream: Stream, hello: Hello) -> io::Result<Connection> {
-        let verdict = (self.judge(&hello)).and_then(|lane| self.check_bar(&stream, lane));
+        let verdict =
+            (self.judge(&hello)).and_then(|lane| self.check_bar(&stream, hello.names, lane));
         let welcome = Welcome {
             id: self.id.0,
             refusal: verdict.clone().err(),
@@ -330,11 +332,12 @@ impl Credentials {
         names: Option<LogOwner>,
         lane: Lane,
     ) -> Connection {
+        let member = NodeId(names.unwrap_or_default().member);
         Connection {
-            trust: CertificateTrust::new(stream.peer_certificates(), self, lane),
+            trust: CertificateTrust::new(stream.peer_certificates(), member, self, lane),
             stream,
             peer: NodeId(peer),
-            member: NodeId(names.unwrap_or_default().member),
+            member,
             boot: names.unwrap_or_default().boot,
             lane,
         }
@@ -362,9 +365,15 @@ impl Credentials {
         Ok((stream, hello))
     }
 
-    fn check_bar(&self, stream: &Stream, lane: Lane) -> Result<Lane, String> {
+    fn check_bar(
+        &self,
+        stream: &Stream,
+        names: Option<LogOwner>,
+        lane: Lane,
+    ) -> Result<Lane, String> {
         if let Some((chain, tls)) = stream.peer_certificates().zip(self.tls.as_ref()) {
-            self.bar.check(chain, lane, tls)?;
+            let member = NodeId(names.unwrap_or_default().member);
+            self.bar.check(chain, member, lane, tls)?;
         }
         Ok(lane)
     }

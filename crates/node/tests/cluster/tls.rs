@@ -442,6 +442,18 @@ async fn a_member_that_is_added_at_another_host_lifts_no_bar() {
 }
 
 #[tokio::test]
+async fn a_member_that_is_added_at_the_same_host_lifts_the_bar_for_no_replica() {
+    let (cluster, removed, own) = after_a_removal().await;
+    let started = Instant::now();
+    while cluster.node(0).members().len() < 3 {
+        assert!(started.elapsed() < PATIENCE, "it cannot be added");
+        _ = cluster.node(0).add_member(removed.urls(), true).await;
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert_replica_gets_no_data(&cluster, &own).await;
+}
+
+#[tokio::test]
 async fn a_removed_members_certificate_gets_no_data_until_it_is_a_members_again() {
     let (cluster, mut removed, own) = after_a_removal().await;
     assert_replica_gets_no_data(&cluster, &own).await;
