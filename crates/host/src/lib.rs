@@ -6,6 +6,7 @@ mod duration;
 mod generation;
 mod process;
 mod release;
+#[cfg(target_os = "linux")]
 mod subvolume;
 #[cfg(target_os = "linux")]
 mod tcp;
@@ -21,6 +22,7 @@ use rustix::{
     process::{Resource, Rlimit, getrlimit, setrlimit},
     time::{ClockId, clock_gettime},
 };
+#[cfg(target_os = "linux")]
 pub use subvolume::btrfs_subvolume;
 #[cfg(target_os = "linux")]
 pub use tcp::tcp_info;
