@@ -57,7 +57,8 @@ Written by `scripts/index-journal.py`.
 | [A voter whose name server was silent passed for dead](silent-name-server-passed-for-a-dead-voter.md) | A dial that runs out of time after that handshake now counts as a rejection, for the command, the founder's last check and the successor's warning | current |
 | [Survivors could not take over again once their founder had died](stranded-survivors.md) | Such a survivor says that it is stranded, also while it still looks for its cluster | current |
 | [A survivor exited on a log disk at `log/`, or on a damaged record](survivors-files.md) | Files are set aside on their own mount, and the record is kept twice | current |
-| [A takeover dropped history that a survivor had](takeover-dropped-a-survivors-history.md) | Before it draws a plan, the command has the future founder fetch its gaps from each other survivor, two seconds at a call | current |
+| [A takeover dropped history that a survivor had](takeover-dropped-a-survivors-history.md) | The founder fetched its gaps before the plan, or else after the pledges. Now only the second way is left | superseded |
+| [A takeover gave up on a lender that was busy with the founder itself](takeover-gave-up-on-a-busy-lender.md) | History is lent only after the pledges, and the lending before the plan is deleted | current |
 | [A takeover on a cloned machine stopped production](takeover-guessed-its-purpose.md) | Every new plan needs `--rehearsal` or `--no-rehearsal`, as every restore does | current |
 | [Four smaller faults around a takeover](takeover-small-wrongs.md) | Four fixes, each with a test | current |
 | [Takeovers that stopped the wrong cluster, or none (takeover-2, -6, -7, -8, names-5)](takeover-stops-the-wrong-cluster.md) | The founder runs closed until it has asked the old members again | current |

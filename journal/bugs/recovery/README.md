@@ -5,13 +5,14 @@ Written by `scripts/index-journal.py`.
 | Entry | Result | Status |
 |---|---|---|
 | [After a power cut, a bare majority waits (open, with a proof)](bare-majority-waits.md) | Open: no rule can be both safe and live here | current |
+| [On Btrfs, a snapshot passed for its original, and an original could pass for a copy](btrfs.md) | On Btrfs a file's birthmark is its inode number and its subvolume's UUID, and birth times are not read | current |
 | [A block-level clone gave two majorities (members-12, K6)](clones.md) | A node away from its member's URLs asks there first | current |
 | [Members that were founded again kept the cluster's id (check-1)](cluster-founded-again-kept-its-id.md) | The id is that of the flags, XOR the lineage | current |
 | [Old folders that were copied over the present ones were served](copied-over-in-place.md) | The data folder's `log-reach` already holds its own inode and birth time, and is a new file each time that it is written: once a start has caught up, at each checkpoint, and at a clean stop | current |
 | [Members on copied folders could not take over, and displaced their originals](copies-had-no-way-out.md) | A copy answers a takeover from a read-only view of its folders | current |
 | [A start took what it found for durable (power-3, power-4)](copies-not-synced.md) | `Disks::make_durable` syncs every file and folder of the node before it takes part, whether or not the folder is known to be a copy | current |
 | [More ways in which old copies passed for originals](copies-that-passed-for-originals.md) | `log-reach` gets a new file within half a second of any growth | current |
-| [A copy from a full disk passed for current (partly open)](copy-from-a-full-disk.md) | The data folder keeps an empty spare file | current |
+| [A copy from a full disk passed for current](copy-from-a-full-disk.md) | The data folder keeps an empty spare file, which its note names | current |
 | [Health checks passed on a node that had nothing (0.4/upgrade-1, 0.4/upgrade-4)](empty-node-passes-checks.md) | No check under `/readyz` passes on a member before it has caught up once | current |
 | [A member refused to restart over its first start's flags (reports-2)](first-start-flags.md) | Flags are compared only while the folder has no identity | current |
 | [First starts that were refused](first-starts-that-etcd-accepts.md) | A node resolves its names once, and saves the pair | current |
