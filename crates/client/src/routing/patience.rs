@@ -2,7 +2,7 @@
 //!
 //! Every wait is made of one span. Each step that the client takes beyond its work doubles that, and
 //! only answers bring it down again. Time alone does not. So a fleet that gets no answers grows
-//! quieter, and cannot keep an overload going (docs/client-failover.md).
+//! quieter, and cannot keep an overload going (docs/clients.md).
 
 use std::time::Duration;
 
