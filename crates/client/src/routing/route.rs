@@ -23,6 +23,7 @@ use tokio::{
 
 use crate::{
     routing::{
+        beat::Beat,
         connection::ConnectionState,
         dial::Dialler,
         failure::{Failure, OVERLOAD_PATIENCE, hint_of, is_going_away},
@@ -46,6 +47,7 @@ type Outcome = Result<Arc<Route>, Status>;
 pub(crate) struct Router {
     pub dialler: Arc<Dialler>,
     pub state: watch::Sender<ConnectionState>,
+    pub beat: Beat,
     shared: Mutex<Shared>,
 }
 
@@ -83,6 +85,7 @@ impl Router {
         Self {
             dialler: Arc::new(Dialler::new(endpoints, options)),
             state: watch::Sender::new(ConnectionState::Idle),
+            beat: Beat::default(),
             shared: Mutex::new(Shared {
                 login: credentials.map(|credentials| Login {
                     credentials,

@@ -421,6 +421,7 @@ impl Lease {
                 () = last.sent.sleep_for(interval) => {}
                 cause = stream.ended() => return Err(cause),
             }
+            self.client.router.beat.strike(route.connection());
             let answer = self.renew_once(route, stream).await?;
             if answer.ttl.is_zero() {
                 break;

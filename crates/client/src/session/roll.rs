@@ -15,7 +15,7 @@ use tidewater_wire::{
     Method,
     pb::{self, request_op::Request},
 };
-use tokio::{sync::watch, time::sleep_until};
+use tokio::sync::watch;
 
 use crate::{
     Event, EventType, KeyRange, KeyValue, LeaseId, Revision,
@@ -28,6 +28,8 @@ use crate::{
 /// Each takes two of a transaction's 128 conditions.
 const MOST_KEYS: usize = 64;
 const LEAST_PERIOD: Duration = Duration::from_secs(1);
+/// From this share of its period, a call leaves with the next renewal.
+const EARLIEST_SHARE: f64 = 0.7;
 
 /// One life of a key under one lease.
 #[derive(Clone, Debug)]
@@ -120,8 +122,10 @@ impl Roll {
     pub async fn keep_calling(&self, client: &Client, ttl: Duration) -> Infallible {
         let (client, mut began) = (client.patient(), Moment::now());
         loop {
-            let period = ttl.max(LEAST_PERIOD).mul_f64(rand::random_range(0.75..1.0));
-            sleep_until(began.instant_after(period)).await;
+            let period = ttl.max(LEAST_PERIOD);
+            (client.router.beat)
+                .ride(began, period.mul_f64(EARLIEST_SHARE), period)
+                .await;
             began = Moment::now();
             let entries: Vec<_> = self.0.lock().unwrap().values().cloned().collect();
             call(&client, &entries).await;

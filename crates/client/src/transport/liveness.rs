@@ -2,6 +2,7 @@
 
 use std::{
     future::pending,
+    pin::pin,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -19,6 +20,8 @@ use tokio::{
 use tokio_util::io::InspectReader;
 
 use super::NewestGeneration;
+
+const GATHERING_TIME: Duration = Duration::from_millis(1);
 
 /// A host that loses power sends no reset, so a waiting client has to ask.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +57,7 @@ pub(super) struct Liveness {
     closed: AtomicBool,
     closing: Notify,
     aborted: Notify,
+    pub gathering: Notify,
 }
 
 /// Counts as an open call until dropped.
@@ -108,11 +112,15 @@ impl Liveness {
         let pings = keepalive.zip(connection.ping_pong());
         tokio::spawn(async move {
             // However this ends, dropping the connection reports it to each open call.
-            tokio::select! {
-                biased;
-                () = shared.aborted.notified() => {}
-                _ = &mut connection => {}
-                () = shared.peer_is_dead(pings) => {}
+            let mut is_dead = pin!(shared.peer_is_dead(pings));
+            loop {
+                tokio::select! {
+                    biased;
+                    () = shared.aborted.notified() => break,
+                    () = shared.gathering.notified() => sleep(GATHERING_TIME).await,
+                    _ = &mut connection => break,
+                    () = &mut is_dead => break,
+                }
             }
             shared.mark_closed();
         });

@@ -206,6 +206,11 @@ impl Connection {
         self.liveness.next_byte()
     }
 
+    /// Has what is sent within the next millisecond leave in one write.
+    pub(crate) fn gather(&self) {
+        self.liveness.gathering.notify_one();
+    }
+
     /// Drops the socket at once, failing every call in progress.
     pub fn abort(&self) {
         self.liveness.abort();

@@ -24,8 +24,9 @@ use crate::{
     },
 };
 
-/// Two confirmations in a row must be late before a view is stale.
-const CONFIRMATIONS_PER_LIMIT: u32 = 3;
+/// A confirmation leaves with the first renewal between these shares of the limit. Two in a row must
+/// be late before a view is stale.
+const CONFIRMATION_SHARES: [f64; 2] = [1.0 / 3.0, 0.42];
 /// etcd drops a request for progress that comes while a watch lags, so it is repeated.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 
@@ -41,6 +42,9 @@ pub struct Mirror {
     origin: u64,
     /// Every change committed before this has been passed on.
     confirmed: Moment,
+    /// What the last confirmation read, and whether that differed from the one before.
+    last_read: Revision,
+    is_store_busy: bool,
     errand: Errand,
 }
 
@@ -108,6 +112,8 @@ impl Mirror {
                 origin: watches.cluster(),
                 watches,
                 confirmed: began,
+                last_read: listings[0].revision,
+                is_store_busy: false,
                 errand: Errand::Resting,
             };
             let copies = listings.iter().map(|listing| index(&listing.entries));
@@ -162,14 +168,18 @@ impl Mirror {
             (*self, listed) = fresh?;
             return Ok(Update::Replace(listed));
         }
-        let pause = self.client.stale_after / CONFIRMATIONS_PER_LIMIT;
+        let [earliest, latest] =
+            CONFIRMATION_SHARES.map(|share| self.client.stale_after.mul_f64(share));
+        let beat = &self.client.router.beat;
         let errand_is_due = async {
             match errand {
                 Errand::AskingRevision(read) => return Some(read.output().await),
                 Errand::CatchingUp {
                     ask_for_progress, ..
                 } => sleep_until(*ask_for_progress).await,
-                Errand::Resting | Errand::Listing(_) => confirmed.sleep_for(pause).await,
+                Errand::Resting | Errand::Listing(_) => {
+                    beat.ride(*confirmed, earliest, latest).await
+                }
             }
             None
         };
@@ -182,7 +192,10 @@ impl Mirror {
             Ok(None) if self.watches.mute_for() >= self.client.stale_after => {
                 self.list_again(&"watches are accepted, but bring nothing", copies());
             }
-            Ok(None) => self.ask_for_progress(),
+            Ok(None) => {
+                self.is_store_busy = false;
+                self.ask_for_progress();
+            }
             Err(Error::Replaced) => self.list_again(&Error::Replaced, Vec::new()),
             Err(error) if error.needs_listing() => self.list_again(&error, copies()),
             Err(error) => return Err(error),
@@ -215,8 +228,10 @@ impl Mirror {
             }
             // A connection that is being wound down says nothing of the cluster behind the next.
             self.watches.leave_links_before(read.last_link);
+            let revision = revision_of(reply.header);
+            self.is_store_busy = std::mem::replace(&mut self.last_read, revision) != revision;
             self.errand = Errand::CatchingUp {
-                revision: revision_of(reply.header),
+                revision,
                 read,
                 ask_for_progress: Instant::now(),
             };
@@ -228,6 +243,11 @@ impl Mirror {
             };
             let read = async move { client.read_traced(Method::Range, &request).await };
             self.errand = Errand::AskingRevision(Task::spawn(read));
+            // Unless a write comes between the two answers, this saves asking after the read.
+            // An idle etcd would not answer.
+            if self.is_store_busy {
+                self.watches.ask_for_progress();
+            }
         }
         self.ask_for_progress();
         Ok(())
