@@ -16,13 +16,13 @@ use tidewater_dial::{knock, resolve_or_recall};
 use tidewater_wire::{Code, Status};
 use tokio::{
     sync::{mpsc, watch},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
     routing::{
         nodes::{Nodes, Origin},
-        patience::{Hurry, Patience},
+        patience::Patience,
         probe::{UNFIT, until_serving},
         search::{DialId, Order, Search},
     },
@@ -35,6 +35,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(120);
 /// A handshake that took longer than this is put down to load, and not to distance.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+const LEAST_STALL: Duration = Duration::from_millis(10);
+const LONGEST_STALL: Duration = Duration::from_millis(3200);
 
 pub(crate) struct Dialler {
     pub options: Options,
@@ -43,8 +45,8 @@ pub(crate) struct Dialler {
     pub cluster: AtomicU64,
     nodes: Mutex<Nodes>,
     patience: Mutex<Patience>,
-    /// How many sessions are in each kind of hurry.
-    hurries: watch::Sender<BTreeMap<Hurry, usize>>,
+    /// How many sessions of each TTL are late.
+    hurries: watch::Sender<BTreeMap<Duration, usize>>,
     search: Mutex<Search>,
     /// They outlast a wait for them, so that one wait can take over from another.
     dials: tokio::sync::Mutex<Dials>,
@@ -61,7 +63,7 @@ pub(crate) struct Found {
 }
 
 /// Counts a session as late until it is dropped.
-pub(crate) struct Hurried<'a>(&'a Dialler, Hurry);
+pub(crate) struct Hurried<'a>(&'a Dialler, Duration);
 
 struct Dials {
     running: HashMap<DialId, Running>,
@@ -159,17 +161,16 @@ impl Dialler {
         self.nodes().add(endpoints, origin);
     }
 
-    pub fn hurry(&self, hurry: Hurry) -> Hurried<'_> {
-        self.change_hurries(|all| *all.entry(hurry).or_default() += 1);
-        Hurried(self, hurry)
+    pub fn hurry(&self, ttl: Duration) -> Hurried<'_> {
+        self.change_hurries(|all| *all.entry(ttl).or_default() += 1);
+        Hurried(self, ttl)
     }
 
-    fn change_hurries(&self, change: impl FnOnce(&mut BTreeMap<Hurry, usize>)) {
+    fn change_hurries(&self, change: impl FnOnce(&mut BTreeMap<Duration, usize>)) {
         self.hurries.send_if_modified(|all| {
             change(all);
             all.retain(|_, count| *count > 0);
-            let first = all.keys().next().copied();
-            std::mem::replace(&mut self.patience().hurry, first) != first
+            self.patience().set_late(all.keys().next().copied())
         });
     }
 
@@ -183,7 +184,7 @@ impl Dialler {
                 return;
             }
             tokio::select! {
-                () = sleep_until(due) => {}
+                () = until(Some(due)) => {}
                 _ = hurries.changed() => {}
             }
         }
@@ -414,10 +415,15 @@ impl Dialler {
     }
 }
 
-/// A timer would put even a step that is due off until its next tick.
+/// A process that has overslept gets as long again to read what has come meanwhile. It would otherwise
+/// take its own stall for every node's silence.
 async fn until(due: Option<Instant>) {
+    // A timer would put even a step that is due off until its next tick.
     if let Some(due) = due.filter(|&due| due > Instant::now()) {
         sleep_until(due).await;
+        if due.elapsed() > LEAST_STALL {
+            sleep(due.elapsed().min(LONGEST_STALL)).await;
+        }
     }
 }
 

@@ -22,7 +22,7 @@ use tidewater_wire::{Code, Status, errors};
 use tokio::{
     runtime::Handle,
     sync::{Notify, watch},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{
@@ -340,14 +340,8 @@ impl Link {
         std::future::pending().await
     }
 
-    /// A late session on a slow path would leave each new node just before its first answer.
-    fn own(&self, mut patience: Patience) -> Patience {
-        patience.hurry.take_if(|_| !self.has_served.load(Relaxed));
-        patience
-    }
-
     fn probe_due(&self, patience: &Patience, asked: Instant) -> Instant {
-        self.own(*patience).probe_due(Traffic {
+        patience.probe_due(Traffic {
             asked,
             heard: self.connection.last_heard().unwrap_or(asked),
             proved_alive: *self.proved_alive.lock().unwrap(),
@@ -400,10 +394,13 @@ impl Link {
                 .wait(|patience| self.probe_due(patience, asked))
                 .await;
         }
-        let grace = self.own(*self.dialler.patience()).short(self.round_trip);
+        let grace = self.dialler.patience().short(self.round_trip);
         self.dialler.patience().spend();
         *reply = probe(&self.connection).ok();
-        sleep(grace).await;
+        let probed = Instant::now();
+        (self.dialler)
+            .wait(|patience| probed + grace.min(patience.short(self.round_trip)))
+            .await;
         self.health.send_replace(Health::Suspect);
         let _ = timeout(LONGEST_SILENCE, self.dialler.find_spare(None)).await;
     }

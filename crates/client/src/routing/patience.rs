@@ -20,7 +20,10 @@ const LONG_TIMES: u32 = 10;
 const REFILL_DIVISOR: u32 = 10;
 /// A move brings many answers at once, and must not pay for itself.
 const REFILL_GAP: Duration = Duration::from_secs(1);
-/// While a session is late, no short and no long wait exceeds these shares of its TTL.
+/// A session that becomes late cuts the span to this share of its TTL, once in so many refills.
+const LOAN_DIVISOR: u32 = 32;
+const REFILLS_PER_LOAN: u32 = 10;
+/// While it is late, waits that cost nodes little, and those that cost more, are at most these shares.
 const SHORT_DIVISOR: u32 = 16;
 const LONG_DIVISOR: u32 = 4;
 
@@ -30,22 +33,10 @@ pub(crate) struct Patience {
     /// From 1 to 1.25, so that clients that began to wait together do not act together.
     spread: f64,
     refilled: Option<Instant>,
-    pub hurry: Option<Hurry>,
-}
-
-/// A session that has gone half of its TTL without an answered renewal. The most pressing is the least.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Hurry {
-    /// Its lease may have ended. After an outage that is true of the whole fleet, which must not
-    /// keep moving before its late answers come.
-    pub is_overdue: bool,
-    pub ttl: Duration,
-}
-
-impl Hurry {
-    pub fn longest_pause(self) -> Duration {
-        self.ttl / SHORT_DIVISOR
-    }
+    /// The refills that are owed for the last loan.
+    debt: u32,
+    /// The least TTL among the sessions that have gone half of theirs without an answered renewal.
+    late_ttl: Option<Duration>,
 }
 
 impl Patience {
@@ -55,7 +46,8 @@ impl Patience {
             span: LEAST,
             spread: 1.0 + random / 4.0,
             refilled: None,
-            hurry: None,
+            debt: 0,
+            late_ttl: None,
         }
     }
 
@@ -67,13 +59,30 @@ impl Patience {
     pub fn refill(&mut self, now: Instant) {
         if self.refilled.is_none_or(|last| now >= last + REFILL_GAP) {
             self.span = LEAST.max(self.span - self.span / REFILL_DIVISOR);
-            self.refilled = Some(now);
+            (self.refilled, self.debt) = (Some(now), self.debt.saturating_sub(1));
         }
+    }
+
+    /// Cuts the span once as a session becomes late. Waits that stayed short until it was renewed would
+    /// feed the overload that made it late. Returns whether anything has changed.
+    pub fn set_late(&mut self, ttl: Option<Duration>) -> bool {
+        if let (None, Some(ttl)) = (self.late_ttl, ttl) {
+            let mut most = ttl / LONG_DIVISOR;
+            if self.debt == 0 {
+                (most, self.debt) = (ttl / LOAN_DIVISOR, REFILLS_PER_LOAN);
+            }
+            self.span = LEAST.max(self.span.min(most));
+        }
+        std::mem::replace(&mut self.late_ttl, ttl) != ttl
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.late_ttl.is_some()
     }
 
     /// For a sign of life from a node that has yet to give one.
     pub fn short(&self, round_trip: Duration) -> Duration {
-        self.hurried(self.span) + 2 * round_trip
+        self.span + 2 * round_trip
     }
 
     /// Between dials that reach nobody.
@@ -83,31 +92,31 @@ impl Patience {
 
     /// For a node that is alive.
     pub fn long(&self) -> Duration {
-        self.long_of(self.span * LONG_TIMES)
+        self.spread(self.span * LONG_TIMES)
     }
 
-    /// Makes any span a long wait.
-    pub fn long_of(&self, span: Duration) -> Duration {
-        let most = self.hurry.map_or(span, |hurry| hurry.ttl / LONG_DIVISOR);
-        self.spread(span.min(most))
+    /// For a long wait that may keep a late session from a node that would renew it.
+    pub fn hurried_long(&self, span: Duration) -> Duration {
+        self.spread(span.min(self.late_ttl.map_or(span, |ttl| ttl / LONG_DIVISOR)))
     }
 
     pub fn hurried(&self, span: Duration) -> Duration {
-        span.min(self.hurry.map_or(Duration::MAX, Hurry::longest_pause))
+        span.min(self.late_ttl.map_or(span, longest_pause))
     }
 
     pub fn spread(&self, span: Duration) -> Duration {
         span.mul_f64(self.spread)
     }
 
-    /// Whether the client may leave a node that is alive. An overdue session has a claim to haste
-    /// only if the node `is_leaderless`, since then a move leads to a node that serves or to none.
-    pub fn takes_advice(mut self, since_last_dial: Duration, is_leaderless: bool) -> bool {
-        self.hurry
-            .take_if(|hurry| hurry.is_overdue && !is_leaderless);
-        self.span <= EAGER
-            || self.span < MOST && self.hurry.is_some()
-            || since_last_dial >= self.long()
+    /// Whether the client may leave a node that is alive. A late session leaves one that `is_leaderless`
+    /// sooner, since a majority may be up elsewhere.
+    pub fn takes_advice(&self, since_last_dial: Duration, is_leaderless: bool) -> bool {
+        match is_leaderless && self.is_late() {
+            true => {
+                self.span < MOST || since_last_dial >= self.hurried_long(self.span * LONG_TIMES)
+            }
+            false => self.span <= EAGER || since_last_dial >= self.long(),
+        }
     }
 
     /// When to probe a node that owes an answer. What it owed when it last answered a probe is excused.
@@ -123,6 +132,11 @@ impl Patience {
             false => asked.max(heard) + self.short(round_trip),
         }
     }
+}
+
+/// Between a late session's attempts to renew.
+pub(crate) fn longest_pause(ttl: Duration) -> Duration {
+    ttl / SHORT_DIVISOR
 }
 
 /// What has passed on a connection, as one request sees it.
@@ -157,14 +171,20 @@ mod tests {
     }
 
     #[test]
-    fn a_session_that_is_overdue_keeps_leaving_only_nodes_without_a_leader() {
+    fn a_late_session_gets_one_loan_and_then_keeps_leaving_only_nodes_without_a_leader() {
         let (mut patience, ttl) = (Patience::new(0.0), Duration::from_secs(8));
-        (0..9).for_each(|_| patience.spend());
-        for is_overdue in [false, true] {
-            patience.hurry = Some(Hurry { is_overdue, ttl });
-            assert_eq!(patience.takes_advice(ttl / 3, false), !is_overdue);
-            assert!(patience.takes_advice(ttl / 3, true));
+        for millis in [250, 2000] {
+            (0..9).for_each(|_| patience.spend());
+            patience.set_late(None);
+            patience.set_late(Some(ttl));
+            assert_eq!(
+                patience.short(Duration::ZERO),
+                Duration::from_millis(millis)
+            );
         }
+        patience.spend();
+        assert!(!patience.takes_advice(ttl / 3, false));
+        assert!(patience.takes_advice(ttl / 3, true));
     }
 
     #[test]

@@ -137,12 +137,15 @@ impl Search {
                 (Stage::Accepted | Stage::Alive, _) if Some(older.since) > self.last_dial => {
                     steps.push((now, Step::Drop(1)));
                 }
-                (Stage::Alive, _) if patience.hurry.is_none() => {
+                (Stage::Alive, _) if !patience.is_late() => {
                     steps.push((short(younger), Step::EndLook));
                 }
                 // A late session gives a full node time to greet, since its own may never do so.
                 (Stage::Alive, Stage::Alive) => {
-                    steps.push((younger.since + patience.long_of(FIRST_LOOK), Step::EndLook));
+                    steps.push((
+                        younger.since + patience.hurried_long(FIRST_LOOK),
+                        Step::EndLook,
+                    ));
                 }
                 _ => {}
             }
@@ -158,8 +161,8 @@ impl Search {
                 Stage::Connecting => Some(patience.pace()),
                 Stage::Accepted => None,
                 Stage::Unfit => Some(Duration::ZERO),
-                Stage::Knocked(grace) => Some(grace),
-                Stage::Alive => Some(patience.long_of(FIRST_LOOK) * 2u32.pow(newest.looks)),
+                Stage::Knocked(grace) => Some(grace.min(patience.short(newest.round_trip))),
+                Stage::Alive => Some(patience.hurried_long(FIRST_LOOK) * 2u32.pow(newest.looks)),
             }
             .map(|wait| newest.since + wait),
         };
@@ -196,7 +199,7 @@ impl Search {
 
     /// A fleet must not keep shaking hands with nodes that cannot serve it, so this pause has no pace's cap.
     fn pay_for_handshake(&mut self, patience: &mut Patience) {
-        self.pause = patience.short(Duration::ZERO);
+        self.pause = patience.hurried_long(patience.short(Duration::ZERO));
         patience.spend();
     }
 
@@ -235,7 +238,6 @@ impl Search {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::routing::patience::Hurry;
 
     #[derive(Clone, Copy, PartialEq)]
     enum Node {
@@ -258,9 +260,9 @@ mod tests {
     }
 
     /// Dials the nodes in turn, for a minute or until one is free.
-    fn play(nodes: &[Node], hurry: Option<Hurry>) -> Story {
+    fn play(nodes: &[Node], late_ttl: Option<Duration>) -> Story {
         let (mut search, mut patience) = (Search::default(), Patience::new(0.0));
-        patience.hurry = hurry;
+        patience.set_late(late_ttl);
         let (began, mut story) = (Instant::now(), Story::default());
         let node = |id: DialId| nodes[(id.0 as usize - 1) % nodes.len()];
         let mut now = began;
@@ -292,13 +294,7 @@ mod tests {
         story
     }
 
-    fn late() -> Option<Hurry> {
-        let ttl = Duration::from_secs(8);
-        Some(Hurry {
-            is_overdue: false,
-            ttl,
-        })
-    }
+    const LATE: Option<Duration> = Some(Duration::from_secs(8));
 
     #[test]
     fn two_silent_nodes_are_passed_within_a_second() {
@@ -309,7 +305,7 @@ mod tests {
 
     #[test]
     fn a_client_keeps_its_place_among_full_nodes_and_looks_elsewhere_ever_less() {
-        for hurry in [None, late()] {
+        for hurry in [None, LATE] {
             let story = play(&[Full; 5], hurry);
             assert!(story.dials.len() <= 6 && story.knocks <= 6, "{story:?}");
             assert_eq!(story.open, [1]);
@@ -323,7 +319,7 @@ mod tests {
 
     #[test]
     fn a_late_session_keeps_dialling_one_silent_balancer() {
-        let story = play(&[Full], late());
+        let story = play(&[Full], LATE);
         assert!(
             story.dials.iter().filter(|&&at| at < 5000).count() >= 3,
             "{story:?}"

@@ -42,7 +42,7 @@ use crate::{
     error::{Error, Result},
     routing::{
         link::{Advice, LinkId},
-        patience::Hurry,
+        patience::longest_pause,
         retry::Backoff,
         route::Route,
     },
@@ -347,16 +347,7 @@ impl Lease {
         while let Some(last) = self.renewal() {
             let hurry = async {
                 self.until_late(last).await;
-                let at_stake = dialler.hurry(Hurry {
-                    is_overdue: false,
-                    ttl: last.ttl,
-                });
-                last.sent.sleep_for(last.lasts).await;
-                let _overdue = dialler.hurry(Hurry {
-                    is_overdue: true,
-                    ttl: last.ttl,
-                });
-                drop(at_stake);
+                let _hurried = dialler.hurry(last.ttl);
                 pending().await
             };
             tokio::select! {
@@ -377,11 +368,7 @@ impl Lease {
             return pending().await;
         };
         self.until_late(last).await;
-        let hurry = Hurry {
-            is_overdue: false,
-            ttl: last.ttl,
-        };
-        sleep(hurry.longest_pause().mul_f64(rand::random_range(0.5..1.0))).await;
+        sleep(longest_pause(last.ttl).mul_f64(rand::random_range(0.5..1.0))).await;
     }
 
     async fn renew_until_gone(&self) {
