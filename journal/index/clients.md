@@ -12,7 +12,9 @@ Written by `scripts/index-journal.py`.
 | [The Go module](../go-module.md) | `Join` takes three round trips on one connection, in place of 27 on five | current |
 | [The Java client](../java-client.md) | A library with one connection and one thread replaces the recipes | current |
 | [A Python package in place of the recipes](../python-package.md) | A typed package for blocking code and asyncio replaces the recipes | current |
+| [A quiet Rust client](../quiet-rust-client.md) | Routine reads share a renewal's write, which takes a running instance from 3.7 packets a second to 2.3 | current |
 | [Resuming a compacted view](../resuming-views.md) | One transaction reads the changed entries and the bare keys of the rest | current |
+| [The Rust client on one budget](../rust-client-on-one-budget.md) | Three small state machines replace its knocks on other nodes, parallel dials and probe intervals | current |
 | [`join` in the Rust client](../rust-join.md) | One call starts an instance, and all its watches share a stream | current |
 | [Shared names in Go, Java and Python, and their check under faults](../sharing-libraries.md) | Permits and partitions reuse each library's grants and fences | current |
 | [Clients that leave a silent node](../silent-nodes.md) | A client knocks on a silent node, and moves if only another answers. One budget has replaced its timings | superseded |

@@ -8,6 +8,7 @@ Written by `scripts/index-journal.py`.
 | [Health checks misjudged services or left processes, and a reload killed workers](checks-and-commands-misjudged.md) | Only an HTTP check's status counts, and SIGHUP goes to the first process | current |
 | [HAProxy, Envoy, unbound and templates got something else than was meant](consumers-got-something-else.md) | Ambiguous election prefixes are refused, among other fixes | current |
 | [A cut longer than `--hold` emptied a live service's list](cut-emptied-a-list.md) | Dates still say who vanished together | current |
+| [A resolver whose user was deleted kept its lists](deleted-user-kept-its-lists.md) | A login that shows the user's former token learns that the user is gone | current |
 | [What was left of the bugs in discovery and `fleet`](discovery-remainders.md) | Lists which of the remaining bugs were fixed, and why the others stay | current |
 | [One GET ended the resolver](duration-that-panicked.md) | All of them use `tidewater_host::parse_duration` | current |
 | [After a takeover, `fleet` said that all were back](fleet-after-a-takeover.md) | A growth of more than the time that has passed is no standstill, and is not counted | current |
@@ -22,4 +23,5 @@ Written by `scripts/index-journal.py`.
 | [`register` never stopped a script that had a trap](register-never-stopped-a-script.md) | Only SIGHUP goes to the first process alone | current |
 | [The resolver admitted an expired certificate again](resumed-session-outlived-its-certificate.md) | The resolver resumes no TLS session | current |
 | [A full or stalled log ended or froze the commands that run as services](services-waited-for-their-output.md) | `register`, `resolver`, `render --watch`, `fleet --http` and `backup --follow` hand both outputs to the node's log writer, which has a thread of its own and drops what it cannot write | current |
+| [Refusing a template's undeclared names on loading](undeclared-names-in-templates.md) | MiniJinja's analysis refuses sound templates and misses mistyped attributes, so 0.4/fix18-6 stays open | rejected |
 | [One xDS request held up every other client](xds-request-held-the-resolver.md) | A response ends after 8,192 filtered instances, and the next goes on from there | current |

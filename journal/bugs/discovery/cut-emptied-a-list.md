@@ -16,6 +16,6 @@
 
 ## Left, with no attempt
 
-A hold that began before the cut keeps its time, and ends as the store returns if that has run out. The list is then empty until the instances register again, in 0.4.0 too. `hold_ends_as_a_cut_heals.py` shows it, as the rest of 0.4/fix18-1. A fix would leave the cut out of the hold's time, but `render` does not know how long it was cut off.
+A hold that began before the cut keeps its time, and ends as the store returns if that has run out. The list is then empty until the instances register again, in 0.4.0 too. That was the rest of 0.4/fix18-1, and has [since been fixed](hold-ended-as-a-cut-healed.md). A fix would leave the cut out of the hold's time, but `render` does not know how long it was cut off.
 
 A check of this fix found one more cost (`0.4/fix20-2`). If the history back to the saved revision has been compacted, instances that stopped cleanly meanwhile are held, as in 0.4.0. That is `0.4/M11`, and no fix was tried. It also judged the replacement tests: they fit the promise, but do not time a hold's end.
