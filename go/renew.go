@@ -258,8 +258,8 @@ func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() 
 		// A node can be alive and still unable to renew. Leave it while there is time. But leaving a
 		// proxy would take the other sessions off the nodes that answer them.
 		case <-late.C:
-			if r := s.run.Load(); r.inDoubt() || !link.HasOvertaken(waitingSince) {
-				link.NoteLateRenewal(r.left(r.ttl) <= 0, done)
+			if s.run.Load().inDoubt() || !link.HasOvertaken(waitingSince) {
+				link.NoteLateRenewal(done)
 			}
 			waitingSince = clock.Now()
 		}

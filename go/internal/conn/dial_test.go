@@ -221,7 +221,7 @@ func TestABalancerThatPicksANodeWithoutALeaderIsDialledAgain(t *testing.T) {
 		link, err := r.Link(ctx)
 		require.NoError(t, err)
 		for ; link.Usable(); time.Sleep(time.Millisecond) {
-			wake.Offer(link.advice, advice{cause: rpctypes.ErrNoLeader})
+			wake.Offer(link.advice, advice{cause: rpctypes.ErrNoLeader, hasNoLeader: true})
 		}
 	}
 }
@@ -254,7 +254,7 @@ func TestANodeThatAnswersALateRenewalIsNotLeft(t *testing.T) {
 	r.nodes.learn(nil, []string{other.Addr().String()})
 
 	answered := make(chan struct{})
-	late.NoteLateRenewal(false, answered)
+	late.NoteLateRenewal(answered)
 	dial, err := other.Accept()
 	require.NoError(t, err)
 	defer dial.Close()

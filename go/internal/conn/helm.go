@@ -24,17 +24,15 @@ var (
 type advice struct {
 	cause error
 	// needsOther means that the same node would be no better on a new connection.
-	needsOther bool
-	// isUnhurried means that a move would probably save no session, so a late one buys no extra move.
-	isUnhurried bool
+	needsOther  bool
+	hasNoLeader bool
 	// withdrawn, if not nil, is closed once the node has served the client after all.
 	withdrawn <-chan struct{}
 }
 
 // NoteLateRenewal has the client move, if its budget allows and a node greets it before answered is closed.
-// Once the lease mayHaveEnded, renewals that are slow on every node must get the time to be answered.
-func (l *Link) NoteLateRenewal(mayHaveEnded bool, answered <-chan struct{}) {
-	wake.Offer(l.advice, advice{cause: errLateRenewal, isUnhurried: mayHaveEnded, withdrawn: answered})
+func (l *Link) NoteLateRenewal(answered <-chan struct{}) {
+	wake.Offer(l.advice, advice{cause: errLateRenewal, withdrawn: answered})
 }
 
 // helm is the router's goroutine. It tells the pilot what happens, and carries out its orders.
@@ -160,11 +158,7 @@ func (h *helm) consider(advice advice) {
 	if advice.needsOther && !h.inUse.hasSiblings && len(h.nodes.inOrder()) == 1 {
 		return
 	}
-	lateTTL := h.late.shortestTTL()
-	if advice.isUnhurried {
-		lateTTL = 0
-	}
-	if h.pilot.Advise(clock.Now(), lateTTL) {
+	if h.pilot.Advise(clock.Now(), advice.hasNoLeader) {
 		h.reason = advice
 	}
 }

@@ -124,7 +124,7 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 	case errors.Is(f.err, errRefused), errors.Is(f.err, errSuperseded):
 		link.leave(f.err)
 	case f.isCutOff, refusing >= pilot.Hurried(patienceWithNoLeader, link.router.late.shortestTTL()):
-		wake.Offer(link.advice, advice{cause: f.err})
+		wake.Offer(link.advice, advice{cause: f.err, hasNoLeader: true})
 	}
 }
 

@@ -19,19 +19,24 @@ const (
 	// at once, and must not pay for itself.
 	refillShare = 10
 	refillGap   = time.Second
-	// While a session is late, no short and no long wait exceeds these shares of its TTL.
+	// A session that becomes late cuts the patience to the first share of its TTL, if there have been
+	// so many refills since it last did, and otherwise only to longShare.
+	loanShare, refillsPerLoan = 32, 10
+	// While it is late, waits that cost nodes little and those that cost more are at most these shares.
 	shortShare = 16
 	longShare  = 4
 )
 
 // patience is the budget. Whatever the client does beyond its work doubles it, and only answers bring
-// it down again. So in any span the client takes at most five steps, one for each seven answers, and
-// one for each wait at the ceiling.
+// it down again. So the client takes five steps, then one for each seven answers, and otherwise one
+// for each wait at the ceiling. A late session's loan adds four, and answers must repay that too.
 type patience struct {
 	span time.Duration
 	// spread is from 1 to 1.25, so that clients that began to wait together do not act together.
 	spread   float64
 	refilled clock.Moment
+	// owed counts the refills until the next loan.
+	owed int
 	// lateTTL is that of a session that is late, or zero.
 	lateTTL time.Duration
 }
@@ -41,7 +46,18 @@ func (p *patience) spend() { p.span = min(2*p.span, mostPatience) }
 func (p *patience) refill(answered clock.Moment) {
 	if answered >= p.refilled+clock.Moment(refillGap) {
 		p.span, p.refilled = max(p.span-p.span/refillShare, leastPatience), answered
+		p.owed = max(p.owed-1, 0)
 	}
+}
+
+// lend is for a session that has just become late. Waits that stayed short until it was renewed would
+// feed the overload that made it late.
+func (p *patience) lend(ttl time.Duration) {
+	limit := ttl / longShare
+	if p.owed == 0 {
+		limit, p.owed = ttl/loanShare, refillsPerLoan
+	}
+	p.span = max(min(p.span, limit), leastPatience)
 }
 
 func (p *patience) isHurried() bool { return p.lateTTL > 0 }
@@ -53,10 +69,15 @@ func (p *patience) pace() time.Duration { return p.short(min(p.span, longestPace
 func (p *patience) long() time.Duration { return p.spreadOut(longTimes * p.span) }
 
 func (p *patience) spreadOut(span time.Duration) time.Duration {
+	return time.Duration(float64(span) * p.spread)
+}
+
+// hurriedLong is for a long wait that may keep a late session from a node that would renew it.
+func (p *patience) hurriedLong(span time.Duration) time.Duration {
 	if p.isHurried() {
 		span = min(span, p.lateTTL/longShare)
 	}
-	return time.Duration(float64(span) * p.spread)
+	return p.spreadOut(span)
 }
 
 // Hurried shortens a wait for the sake of a late session that has this TTL, which is zero if there is none.

@@ -23,6 +23,8 @@ const (
 	Never = time.Duration(math.MaxInt64)
 	// Soonest is the least time from a request to an order that it causes.
 	Soonest = leastPatience
+	// Timers are this late on a sound machine.
+	leastStall = 10 * time.Millisecond
 	// A search for a node that is merely better is given up after this long.
 	adviceLasts = 3 * time.Second
 	// A client that is greeted but not served looks elsewhere after this long, and whenever that has doubled.
@@ -78,6 +80,9 @@ type Pilot struct {
 	// link is nil while the client has none.
 	link *link
 
+	// due is when the last Step asked to be called again, or zero. No wait ends before caughtUp.
+	due, caughtUp clock.Moment
+
 	// These belong to the current Step.
 	now    clock.Moment
 	orders []Order
@@ -106,7 +111,11 @@ func New(random float64) *Pilot {
 // Step returns what is due, and the time after which to call it again. Also call it after any event.
 // The traffic is ignored while there is no link. lateTTL is that of a session that is late, or zero.
 func (p *Pilot) Step(now clock.Moment, traffic Traffic, lateTTL time.Duration) (_ []Order, wait time.Duration) {
+	if lateTTL > 0 && !p.isHurried() {
+		p.lend(lateTTL)
+	}
 	p.now, p.lateTTL, p.orders, p.wait = now, lateTTL, nil, Never
+	p.allowForStall()
 	if p.link != nil {
 		p.refill(traffic.Answered)
 		p.watch(p.link, traffic)
@@ -116,7 +125,18 @@ func (p *Pilot) Step(now clock.Moment, traffic Traffic, lateTTL time.Duration) (
 	} else {
 		p.hangUp(func(*Attempt) bool { return true })
 	}
+	if p.due = 0; p.wait != Never {
+		p.due = now + clock.Moment(p.wait)
+	}
 	return p.orders, p.wait
+}
+
+// allowForStall gives a client that has overslept as long again, once, to read what has come meanwhile.
+// A starved process would otherwise take its own stall for every node's silence, and add dials to it.
+func (p *Pilot) allowForStall() {
+	if p.due != 0 && p.now > p.due+clock.Moment(leastStall) && p.due != p.caughtUp {
+		p.caughtUp = p.now + min(p.now-p.due, clock.Moment(mostPatience))
+	}
 }
 
 // IsSearching reports whether the client wants another node.
@@ -126,7 +146,7 @@ func (p *Pilot) IsSearching() bool {
 
 // hasPassed also has Step called again when the span does pass.
 func (p *Pilot) hasPassed(since clock.Moment, span time.Duration) bool {
-	left := span - time.Duration(p.now-since)
+	left := max(span-time.Duration(p.now-since), time.Duration(p.caughtUp-p.now))
 	if left > 0 {
 		p.wait = min(p.wait, left)
 	}
@@ -154,22 +174,13 @@ func (p *Pilot) watch(l *link, traffic Traffic) {
 		p.spend()
 		p.order(Probe, nil)
 	}
-	if l.probed != 0 && l.suspected == 0 && p.hasPassed(l.probed, p.shortOn(traffic, l.grace)) {
+	if l.probed != 0 && l.suspected == 0 && p.hasPassed(l.probed, min(l.grace, p.span)+2*traffic.RoundTrip) {
 		l.suspected = p.now
 		p.order(Suspect, nil)
 	}
 	if l.suspected != 0 && p.hasPassed(l.suspected, longestSilence) {
 		p.order(Drop, nil)
 	}
-}
-
-// shortOn does not hurry a link that has yet to answer anything. Or a late session whose answers take
-// longer than a hurried wait would move for ever, each time just before its answer.
-func (p *Pilot) shortOn(traffic Traffic, span time.Duration) time.Duration {
-	if traffic.Answered != 0 {
-		span = p.short(span)
-	}
-	return span + 2*traffic.RoundTrip
 }
 
 // isLookDue is for a node that greeted the client late, and has kept it in line ever since. Only one with
@@ -180,7 +191,7 @@ func (p *Pilot) isLookDue(l *link, traffic Traffic) bool {
 }
 
 func (p *Pilot) isProbeDue(l *link, traffic Traffic) bool {
-	short := p.shortOn(traffic, p.span)
+	short := p.span + 2*traffic.RoundTrip
 	switch {
 	case traffic.Asked > traffic.Heard:
 		return p.hasPassed(traffic.Asked, short)
@@ -194,10 +205,14 @@ func (p *Pilot) isProbeDue(l *link, traffic Traffic) bool {
 
 // Advise is for a node that is alive, but does not serve the client or calls itself slow. It reports
 // whether a search begins. Advice that is not taken is forgotten, since a lasting cause repeats it.
-func (p *Pilot) Advise(now clock.Moment, lateTTL time.Duration) bool {
-	p.lateTTL = lateTTL
-	hasBudget := p.span <= eagerPatience || p.isHurried() && p.span < mostPatience
-	if p.IsSearching() || !hasBudget && time.Duration(now-p.lastDial) < p.long() {
+//
+// A late session leaves a node that has no leader sooner, since a majority may be up elsewhere.
+func (p *Pilot) Advise(now clock.Moment, hasNoLeader bool) bool {
+	hasBudget, rest := p.span <= eagerPatience, p.long()
+	if hasNoLeader && p.isHurried() {
+		hasBudget, rest = p.span < mostPatience, p.hurriedLong(longTimes*p.span)
+	}
+	if p.IsSearching() || !hasBudget && time.Duration(now-p.lastDial) < rest {
 		return false
 	}
 	p.link.advised, p.link.adviceLasts = now, adviceLasts

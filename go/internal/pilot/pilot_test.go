@@ -211,6 +211,15 @@ func TestARequest(t *testing.T) {
 	}
 }
 
+func TestAClientThatHasStalledFirstReadsWhatHasCome(t *testing.T) {
+	for answer, want := range map[time.Duration]string{1500 * ms: "100 probe", forever: "100 probe, 2200 suspect, 2200 dial, 2201 greeted"} {
+		w := connected(sound)
+		w.ask(answer)
+		w.run(150 * ms).clock += clock.Moment(1050 * ms)
+		require.Equal(t, want, w.run(time.Minute).told())
+	}
+}
+
 func TestOnlyAnswersRestoreThePatience(t *testing.T) {
 	w := connected(sound).spent().run(time.Hour)
 	require.Equal(t, mostPatience, w.span)
@@ -247,14 +256,27 @@ func TestALateSessionPassesTwoSilentNodesWithNoBudgetLeft(t *testing.T) {
 	w := connected(frozen, sound).spent()
 	w.ask(forever)
 	w.after(2*time.Second, func() { w.late = 8 * time.Second })
-	require.Equal(t, "2000 probe, 2500 suspect, 2500 dial, 3000 knock, 3500 dial, 3501 greeted, 3501 hang up", w.run(time.Minute).told())
+	require.Equal(t, "2000 probe, 2250 suspect, 2250 dial, 2750 knock, 3250 dial, 3251 greeted, 3251 hang up", w.run(time.Minute).told())
 }
 
-func TestALateSessionWaitsForTheSlowAnswerOfANewLink(t *testing.T) {
-	w := newWorld(sound).spent().run(time.Second)
+// Nodes that are too starved to answer a probe or a knock in time would get a dial a second from each client.
+func TestALateSessionsLoanRunsOut(t *testing.T) {
+	w := connected(frozen).spent()
+	w.ask(forever)
 	w.late = 8 * time.Second
-	w.ask(1300 * ms)
-	require.Equal(t, "0 dial, 1 greeted", w.run(time.Minute).told())
+	require.LessOrEqual(t, w.run(time.Minute).counts[Dial], 4+int(time.Minute/(2*mostPatience)))
+}
+
+func TestASessionThatIsLateAgainAndAgainGetsFewLoans(t *testing.T) {
+	const renewals = 100
+	w := connected(frozen).spent()
+	for range renewals {
+		w.ask(3500 * ms)
+		w.run(2 * time.Second).late = 8 * time.Second
+		w.run(1500 * ms).late = 0
+		w.run(ms)
+	}
+	require.LessOrEqual(t, w.counts[Dial], renewals/2)
 }
 
 func TestAClientThatIsGreetedButKeptInLineLooksForRoom(t *testing.T) {
@@ -287,7 +309,7 @@ func TestAdviceThatEveryNodeGivesIsSoonTakenOnlySeldom(t *testing.T) {
 	w := connected(sound)
 	var taken []time.Duration
 	for range 600 {
-		if w.Advise(w.clock, 0) {
+		if w.Advise(w.clock, false) {
 			taken = append(taken, time.Duration(w.clock-epoch))
 		}
 		w.run(100 * ms)
@@ -297,9 +319,9 @@ func TestAdviceThatEveryNodeGivesIsSoonTakenOnlySeldom(t *testing.T) {
 
 func TestASearchOnAdviceEndsByItselfOrWhenThatIsWithdrawn(t *testing.T) {
 	w := connected(full)
-	require.True(t, w.Advise(w.clock, 0))
+	require.True(t, w.Advise(w.clock, false))
 	require.Equal(t, "0 dial, 200 knock, 3000 hang up", w.run(time.Minute).told())
-	require.True(t, w.Advise(w.clock, 0))
+	require.True(t, w.Advise(w.clock, false))
 	w.run(ms).Withdraw()
 	require.Empty(t, w.run(0).open)
 }

@@ -100,7 +100,7 @@ func (p *Pilot) seek() {
 		}
 	}
 	for _, d := range p.dials {
-		if d.stage == accepted && p.hasPassed(d.since, p.short(p.span)+2*d.roundTrip) {
+		if d.stage == accepted && p.hasPassed(d.since, p.span+2*d.roundTrip) {
 			d.stage, d.since, d.grace = knocked, p.now, p.span
 			p.spend()
 			p.order(Knock, d)
@@ -142,7 +142,7 @@ func (p *Pilot) needlessOf(older, younger *Attempt) *Attempt {
 // isLookOver gives a late session time for a full node's greeting, since its own node may never send one.
 func (p *Pilot) isLookOver(look *Attempt) bool {
 	if p.isHurried() {
-		return look.stage == alive && p.hasPassed(look.since, p.spreadOut(firstLook))
+		return look.stage == alive && p.hasPassed(look.since, p.hurriedLong(firstLook))
 	}
 	return p.hasPassed(look.since, p.span+2*look.roundTrip)
 }
@@ -158,10 +158,10 @@ func (p *Pilot) isNextDue() bool {
 	case newest.stage == connecting:
 		return p.hasPassed(newest.since, p.pace())
 	case newest.stage == knocked:
-		return p.hasPassed(newest.since, p.short(newest.grace)+2*newest.roundTrip)
+		return p.hasPassed(newest.since, min(newest.grace, p.span)+2*newest.roundTrip)
 	// A client that only acts on advice has a node, and can do without looking further.
 	case newest.stage == alive && (p.link == nil || p.link.suspected != 0):
-		return p.hasPassed(newest.since, p.spreadOut(firstLook)<<newest.looks)
+		return p.hasPassed(newest.since, p.hurriedLong(firstLook)<<newest.looks)
 	}
 	return false
 }
