@@ -2,6 +2,7 @@ package feed
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,6 +21,20 @@ const (
 	// More bytes than this in that time may be a long reply on a narrow link.
 	mostIdleBytes = 16 << 10
 )
+
+// Rhythm has all of a client's streams confirm together, so that they share their packets.
+type Rhythm struct {
+	origin clock.Moment
+	period time.Duration
+}
+
+// NewRhythm picks a period a little under the limit, so that clients that start together drift apart.
+func NewRhythm(limit time.Duration) Rhythm { return Rhythm{clock.Now(), limit - rand.N(limit/8)} }
+
+// after yields at the first beat after a read.
+func (r Rhythm) after(read clock.Moment) <-chan time.Time {
+	return time.After(read.Left(r.period - time.Duration(read-r.origin)%r.period))
+}
 
 // confirmation finds out how current a stream is. A quiet watch looks the same whether nothing has
 // changed or its node has fallen behind. So one linearizable read gives the cluster's revision, and
@@ -53,7 +68,7 @@ type question struct {
 func (s *stream) enrol(g *Group) {
 	s.enrolled = append(s.enrolled, g)
 	if s.due == nil && !s.isReading {
-		s.due = time.After(g.From.Sent.Left(s.feed.confirmEvery))
+		s.due = s.feed.rhythm.after(g.From.Sent)
 	}
 }
 
@@ -101,7 +116,7 @@ func (s *stream) await(read Origin, groups ...*Group) {
 
 func (s *stream) askForProgress() {
 	// Each request that is merged with another costs every later watch a round trip.
-	pause := min(askAgain, s.feed.confirmEvery)
+	pause := min(askAgain, s.feed.rhythm.period)
 	if left := s.askedAt.Left(pause); s.askedAt != 0 && left > 0 {
 		s.due = time.After(left)
 		return
@@ -164,7 +179,7 @@ func (s *stream) settle() {
 	if len(s.waiting) > 0 {
 		return
 	}
-	s.due = time.After(s.read.Sent.Left(min(clock.Jitter(s.feed.confirmEvery), s.feed.confirmEvery)))
+	s.due = s.feed.rhythm.after(s.read.Sent)
 	for g := range s.feed.groups {
 		if g.Vouch != nil && g.From.Cluster == s.read.Cluster && s.hasCaughtUp(g) {
 			g.Vouch(s.read.Sent)
