@@ -187,6 +187,8 @@ func TestABadExportIsRefusedAndLeavesNothing(t *testing.T) {
 	require.Contains(t, string(output), "--overwrite")
 	s.refuses("etcd snapshot already", "--from", report.File)
 	s.run("backup", backup)
+	output, _ = s.command("export", "--etcd", backup, "--from", backup, "--overwrite").CombinedOutput()
+	require.Contains(t, string(output), "would replace the backup")
 	sound := must(os.ReadFile(backup))
 	for _, at := range []int{25, len(sound) / 2, len(sound) - 1} {
 		sound[at] ^= 1

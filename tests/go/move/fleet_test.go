@@ -1,8 +1,12 @@
 package move
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -79,6 +83,64 @@ func (w *writer) awaitMore(t *testing.T) {
 }
 
 func TestAFleetMovesToEtcdAndLosesNothing(t *testing.T) {
+	moveFleet(t, func(s *store, file string) func() {
+		s.prepareEtcd(file, s.Nodes()...)
+		return s.restart
+	})
+}
+
+// A large etcd takes longer to start than a session lasts, so it starts first, and is kept from electing a leader.
+func TestAFleetMovesToAnEtcdThatStartedAhead(t *testing.T) {
+	moveFleet(t, func(s *store, file string) func() {
+		etcd := must(cluster.New(cluster.Config{Size: 3, Dir: t.TempDir()}))
+		t.Cleanup(etcd.Close)
+		must(etcd.RequireCertificates())
+		for _, node := range etcd.Nodes() {
+			node.SetFlag("--trusted-ca-file", s.files.CA)
+			etcd.Isolate(node)
+		}
+		s.prepareEtcd(file, etcd.Nodes()...)
+		require.NoError(t, etcd.StartAll())
+		for _, node := range etcd.Nodes() {
+			eventually(t, "etcd has loaded its keys", func() bool {
+				return bytes.Contains(must(os.ReadFile(node.LogPath)), []byte("kvstore restored"))
+			})
+		}
+		// Its leases would have ended by now, if they aged without a leader.
+		time.Sleep((ttlSeconds + 2) * time.Second)
+		return func() {
+			cluster.Kill(s.Nodes()...)
+			etcd.Heal()
+			for index, node := range s.Nodes() {
+				forward(t, cluster.Address(node.ClientURL), cluster.Address(etcd.Endpoints()[index]))
+			}
+		}
+	})
+}
+
+// forward stands for a load balancer.
+func forward(t *testing.T, from, to string) {
+	listener := must(net.Listen("tcp", from))
+	t.Cleanup(func() { listener.Close() })
+	pass := func(sink, source net.Conn) {
+		defer sink.Close()
+		_, _ = io.Copy(sink, source) // Any error ends the connection.
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			server, err := net.Dial("tcp", to)
+			if err != nil {
+				client.Close()
+				continue
+			}
+			go pass(client, server)
+			go pass(server, client)
+		}
+	}()
+}
+
+// moveFleet calls prepare with the export, and then what that returns, which must put etcd in Tidewater's place.
+func moveFleet(t *testing.T, prepare func(s *store, file string) (cutOver func())) {
 	t.Parallel()
 	s := start(t, 3)
 	s.secure()
@@ -116,7 +178,7 @@ func TestAFleetMovesToEtcdAndLosesNothing(t *testing.T) {
 	report := s.export()
 	require.Equal(t, revision, report.Revision)
 	before, rules := readPast(t, root, report.OldestRevision, revision), readRules(ctx, root)
-	s.prepareEtcd(report.File, s.Nodes()...)
+	cutOver := prepare(s, report.File)
 	// Only renewals carry a session for longer than its TTL.
 	time.Sleep(time.Until(began.Add((ttlSeconds + 1) * time.Second)))
 	require.Equal(t, revision, must(root.Get(ctx, "any")).Header.Revision)
@@ -124,8 +186,9 @@ func TestAFleetMovesToEtcdAndLosesNothing(t *testing.T) {
 		require.Equal(t, 1.0, must(node.Metric("tidewater_read_only")))
 	}
 
-	s.restart()
-	began, root = time.Now(), s.dial(s.login)
+	cutOver()
+	root = s.dial(s.login)
+	began = time.Now()
 	require.Equal(t, rules, readRules(ctx, root))
 	require.Equal(t, before, readPast(t, root, report.OldestRevision, revision))
 	writes.awaitMore(t)

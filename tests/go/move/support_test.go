@@ -171,7 +171,6 @@ var memberFlags = []string{"--name", "--data-dir", "--initial-cluster", "--initi
 
 // restart stops every node before it starts any.
 func (s *store) restart() {
-	defer func(began time.Time) { s.t.Log("the restart took", time.Since(began)) }(time.Now())
 	cluster.Kill(s.Nodes()...)
 	require.NoError(s.t, s.StartAll())
 	for _, node := range s.Nodes() {

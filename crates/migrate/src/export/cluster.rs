@@ -10,7 +10,6 @@
 
 use std::{
     io::{self, Read},
-    mem,
     pin::pin,
     time::Duration,
 };
@@ -38,7 +37,7 @@ use crate::{
     progress::{Meter, Progress, Stage},
 };
 
-/// A backup that breaks off is begun again, on whichever node then answers.
+/// An export that breaks off is begun again, on whichever node then answers.
 const ATTEMPTS: usize = 3;
 /// A quiet watch is asked how far it has come, since the last revisions may have no change.
 const ASK_FOR_PROGRESS_AFTER: Duration = Duration::from_millis(100);
@@ -84,13 +83,12 @@ pub fn export_cluster(
     };
     let switches = cluster.require_read_only()?;
     let mut attempts = 1..ATTEMPTS;
-    let (mut export, state, mut unexplained) = loop {
-        match cluster.read_state(target) {
+    let (export, state, unexplained) = loop {
+        match cluster.read(target) {
             Err(Error::Cluster(ClientError::Unavailable(_))) if attempts.next().is_some() => {}
             outcome => break outcome?,
         }
     };
-    cluster.read_history(&state, &mut export.snapshot, &mut unexplained)?;
     if state.read_only_switches() == switches && unexplained.0 != 0 {
         return Err(Error::Unsafe(
             "the cluster's history does not lead to its keys: export from another node".into(),
@@ -132,7 +130,8 @@ impl Cluster<'_> {
         }
     }
 
-    fn read_state(&self, target: Target) -> Result<(Export, State, Unexplained), Error> {
+    /// The node sends the backup and the history from different threads, so both are taken at once.
+    fn read(&self, target: Target) -> Result<(Export, State, Unexplained), Error> {
         let (mut export, mut unexplained) = (Export::begin(target)?, Unexplained::default());
         let asking = (self.client).replies(Method::Snapshot, &pb::SnapshotRequest {});
         let (replies, patience) = (self.runtime.block_on(asking)?, self.patience);
@@ -142,28 +141,36 @@ impl Cluster<'_> {
             piece: Bytes::new(),
             received: 0,
         };
+        let mut history = None;
         let read = export.read(download, State::is_unclaimed, |snapshot, state, record| {
+            let history = match &mut history {
+                Some(history) => history,
+                None => history.insert(self.open_history(state)?),
+            };
+            if let Ok(changes) = history.try_recv() {
+                copy_changes(changes?, state, snapshot, &mut unexplained)?;
+            }
             if record.mod_revision() < state.compact_revision() {
                 return snapshot.put_record(record);
             }
             unexplained.add(record.key(), record.mod_revision());
             Ok(())
         });
-        match read {
-            Ok((_, state)) => Ok((export, state, unexplained)),
-            Err(Error::Backup(BackupError::Io(error))) => {
-                Err(error.downcast().unwrap_or_else(Error::Io))
-            }
-            Err(error) => Err(error),
+        let (_, state) = read.map_err(|error| match error {
+            Error::Backup(BackupError::Io(error)) => error.downcast().unwrap_or_else(Error::Io),
+            error => error,
+        })?;
+        let mut history = history.map_or_else(|| self.open_history(&state), Ok)?;
+        let total = changed_revisions(&state, state.oldest_start().max(Revision(1)).previous());
+        while let Some(changes) = history.blocking_recv().transpose()? {
+            let done = total.saturating_sub(changed_revisions(&state, changes.through));
+            Meter::new(self.progress, Stage::History, total).advance(done as usize)?;
+            copy_changes(changes, &state, &mut export.snapshot, &mut unexplained)?;
         }
+        Ok((export, state, unexplained))
     }
 
-    fn read_history(
-        &self,
-        state: &State,
-        snapshot: &mut Snapshot,
-        unexplained: &mut Unexplained,
-    ) -> Result<(), Error> {
+    fn open_history(&self, state: &State) -> Result<Arrivals<Changes>, Error> {
         let options = WatchOptions {
             from: Some(state.oldest_start()),
             previous_values: true,
@@ -171,18 +178,9 @@ impl Cluster<'_> {
         let opening = (self.client).watch_unlimited(KeyRange::From(Bytes::new()), options);
         let watch = self.runtime.block_on(opening)?;
         let (last, patience) = (state.revision(), self.patience);
-        let mut left = changed_revisions(state, watch.through());
-        let mut meter = Meter::new(self.progress, Stage::History, left);
-        let history = try_unfold(watch, move |watch| next_changes(watch, last, patience));
-        let mut arrivals = self.read_ahead(history);
-        while let Some(changes) = arrivals.blocking_recv().transpose()? {
-            for event in changes.events {
-                copy_event(event, state, snapshot, unexplained)?;
-            }
-            let before = mem::replace(&mut left, changed_revisions(state, changes.through));
-            meter.advance((before - left) as usize)?;
-        }
-        Ok(())
+        Ok(self.read_ahead(try_unfold(watch, move |it| {
+            next_changes(it, last, patience)
+        })))
     }
 
     /// The client's window holds about one reply, so the node would otherwise rest while this thread works.
@@ -240,6 +238,15 @@ fn changed_revisions(state: &State, after: Revision) -> u64 {
         - skipped
             .map(|(from, to)| since(to) - since(from))
             .sum::<u64>()
+}
+
+fn copy_changes(
+    changes: Changes,
+    state: &State,
+    snapshot: &mut Snapshot,
+    unexplained: &mut Unexplained,
+) -> Result<(), Error> {
+    (changes.events.into_iter()).try_for_each(|it| copy_event(it, state, snapshot, unexplained))
 }
 
 fn copy_event(

@@ -87,6 +87,9 @@ pub fn export_backup(
     if source.kind == Kind::Snapshot {
         return Err(Error::WrongKind("this is an etcd snapshot already"));
     }
+    if target.path.canonicalize().ok() == Some(path.canonicalize()?) {
+        return Err(Error::WrongKind("the snapshot would replace the backup"));
+    }
     let mut export = Export::begin(target)?;
     let input = source.reader(Stage::Reading, progress)?;
     let is_set_aside = |state: &State, record: &Record| match options.keep_sessions {
@@ -129,6 +132,11 @@ struct Written(NewFile, Exported);
 
 impl Export {
     fn begin(target: Target) -> Result<Self, Error> {
+        if target.path == Path::new("-") {
+            return Err(Error::WrongKind(
+                "a snapshot is not written in order, so it needs a file",
+            ));
+        }
         let file = NewFile::create(target.path, target.overwrite)?;
         Ok(Self {
             snapshot: Snapshot::new(&file.folder(), target.quota_bytes)?,
