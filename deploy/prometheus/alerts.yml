@@ -44,6 +44,13 @@ groups:
         annotations:
           runbook: docs/operations.md#a-full-disk
           summary: "{{ $labels.instance }} refuses writes until its disk has room."
+      - alert: TidewaterReadOnly
+        expr: tidewater_read_only == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          runbook: docs/migrating.md#read-only-mode
+          summary: "{{ $labels.instance }} is in read-only mode: it refuses writes, and no lease ends."
       - alert: TidewaterHistoryMissing
         expr: tidewater_history_backfilling == 1
         for: 15m

@@ -8,6 +8,7 @@ Written by `scripts/index-journal.py`.
 | [An independent check of pruning, and of the targets for sites](../check-of-sites.md) | Checks pruning, takeovers and the targets for sites on real processes | current |
 | [Which wrong clocks an archive survives](../clocks-of-an-archive.md) | Only clocks that are all wrong together can misplace a write | current |
 | [Continuous backup](../continuous-backup.md) | An uploader copies the log to an archive, from which any second can be restored | current |
+| [The way back to etcd](../export-to-etcd.md) | A read-only mode stops the lease clock, and the command sorts a backup and a watch into a bbolt file | current |
 | [Import and restore](../import-and-restore.md) | Every member builds its folder alone, from the file and an epoch | current |
 | [Uploaders under simulated faults](../simulated-uploaders.md) | The simulator runs the uploaders' election, position and pruning | current |
 | [Takeover](../takeover.md) | One command makes a new cluster from the survivors, with their history | current |

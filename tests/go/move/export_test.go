@@ -20,6 +20,9 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"tidewater/tests/internal/cluster"
 )
 
 // churn makes changes of every kind to a few keys. It returns its last revision, which is a deletion.
@@ -255,15 +258,19 @@ func TestReadOnlyModeShowsAndOutlastsRestartsAndEndsNoLeaseEarly(t *testing.T) {
 	s.run("read-only", "on")
 	s.restart()
 	require.Equal(t, 3, strings.Count(s.run("status"), "read-only"))
-	output, _ := s.command("put", "/refused", "x", "--timeout", "1s").CombinedOutput()
-	require.Contains(t, string(output), "read-only")
+	for _, endpoint := range s.Endpoints() {
+		bare := must(grpc.NewClient(cluster.Address(endpoint), grpc.WithTransportCredentials(insecure.NewCredentials())))
+		defer bare.Close()
+		_, err := etcdserverpb.NewKVClient(bare).Put(ctx, &etcdserverpb.PutRequest{Key: []byte("/refused")})
+		require.EqualError(t, err, "rpc error: code = Unavailable desc = there is no connection available")
+	}
 	time.Sleep(time.Until(began.Add(7 * time.Second)))
 
 	locked := make(chan error, 1)
 	go func() { locked <- concurrency.NewMutex(session, "/lock").Lock(ctx) }()
 	refusals := func() (sum float64) {
 		for _, node := range s.Nodes() {
-			sum += must(node.Metric("tidewater_refusals_total"))
+			sum += metric(t, node, "tidewater_refusals_total")
 		}
 		return sum
 	}

@@ -183,7 +183,7 @@ func moveFleet(t *testing.T, prepare func(s *store, file string) (cutOver func()
 	time.Sleep(time.Until(began.Add((ttlSeconds + 1) * time.Second)))
 	require.Equal(t, revision, must(root.Get(ctx, "any")).Header.Revision)
 	for _, node := range cluster.Except(s.Nodes(), leader) {
-		require.Equal(t, 1.0, must(node.Metric("tidewater_read_only")))
+		require.Equal(t, 1.0, metric(t, node, "tidewater_read_only"))
 	}
 
 	cutOver()

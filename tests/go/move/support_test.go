@@ -54,8 +54,8 @@ type store struct {
 	login string
 }
 
-func start(t *testing.T, size int, flags ...string) *store {
-	return &store{Cluster: cluster.StartT(t, cluster.Config{Size: size, Flags: flags}), t: t}
+func start(t *testing.T, size int) *store {
+	return &store{Cluster: cluster.StartT(t, cluster.Config{Size: size, Flags: []string{"--bcrypt-cost=4"}}), t: t}
 }
 
 // dial logs in by password, or by the certificate of the user "app" if login is empty.
@@ -252,6 +252,16 @@ func readRules(ctx context.Context, client *clientv3.Client) (rules []string) {
 	}
 	slices.Sort(rules)
 	return rules
+}
+
+// metric asks again if a busy node takes longer than a probe waits.
+func metric(t *testing.T, node *cluster.Node, name string) (value float64) {
+	eventually(t, "the node has "+name, func() bool {
+		var err error
+		value, err = node.Metric(name)
+		return err == nil
+	})
+	return value
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {
