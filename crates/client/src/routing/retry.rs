@@ -171,6 +171,37 @@ fn doubling(first: Duration, longest: Duration, failures: &mut u32) -> Duration 
 mod tests {
     use super::*;
 
+    /// Any answer shows a node to be alive.
+    async fn answer_everything(socket: tokio::net::TcpStream) -> Option<()> {
+        let mut connection = h2::server::handshake(socket).await.ok()?;
+        loop {
+            let (_, mut respond) = connection.accept().await?.ok()?;
+            let mut body = respond.send_response(http::Response::new(()), false).ok()?;
+            body.send_trailers(Status::OK.to_trailers()).ok()?;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_late_session_does_not_wait_out_an_election() {
+        let node = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = crate::Config::new([node.local_addr().unwrap().to_string()]).unwrap();
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = node.accept().await {
+                tokio::spawn(answer_everything(socket));
+            }
+        });
+        let client = crate::Client::new(config).unwrap();
+        let route = client.router.route().await.unwrap();
+        let _late = client.router.dialler.hurry(Duration::from_secs(8));
+        let mut backoff = Backoff {
+            turned_away_since: Some((route.id(), Instant::now() - PATIENCE / 4)),
+            ..Backoff::default()
+        };
+        (backoff.failed(client.caller(), Some(&route), &errors::NO_LEADER)).unwrap();
+        let left = tokio::time::timeout(Duration::from_secs(60), route.ended()).await;
+        assert_eq!(left, Ok(errors::NO_LEADER));
+    }
+
     #[test]
     fn pauses_grow_to_a_ceiling() {
         let mut backoff = Backoff::default();

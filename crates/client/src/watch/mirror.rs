@@ -33,7 +33,7 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 pub(crate) type Entries = BTreeMap<Bytes, KeyValue>;
 
 /// If it falls behind compaction, finds that the cluster has been replaced, or gets nothing from
-/// its watches, it lists all its ranges again, [without the values](super::resume) that it has.
+/// its watches, it lists all its ranges again, without the values that it has.
 pub struct Mirror {
     client: Client,
     ranges: Vec<KeyRange>,
