@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -36,8 +37,9 @@ type Client struct {
 	// patientFeed has the views whose changes may wait.
 	patientFeed *feed.Feed
 	staleAfter  time.Duration
-	rhythm      feed.Rhythm
-	log         *slog.Logger
+	// confirmEvery differs a little between clients, so that those which start together drift apart.
+	confirmEvery time.Duration
+	log          *slog.Logger
 	// longPolls has an element for each waiter whose answer the node may put off.
 	longPolls chan struct{}
 }
@@ -50,14 +52,14 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{staleAfter: cmp.Or(config.StaleAfter, defaultStaleAfter), log: options.Log, longPolls: make(chan struct{}, mostLongPolls)}
 	c.ctx, c.close = context.WithCancelCause(context.Background())
-	c.router, c.rhythm = conn.NewRouter(c.ctx, options), feed.NewRhythm(c.staleAfter/2)
+	c.router, c.confirmEvery = conn.NewRouter(c.ctx, options), c.staleAfter/2-rand.N(c.staleAfter/16)
 	c.feed, c.patientFeed = c.newFeed(c.ctx, conn.Vital), c.newFeed(patiently(c.ctx), conn.Vital)
 	c.KV = conn.KV(c.Conn())
 	return c, nil
 }
 
 func (c *Client) newFeed(ctx context.Context, rank conn.Rank) *feed.Feed {
-	return feed.New(ctx, c.router, rank, c.rhythm)
+	return feed.New(ctx, c.router, rank, c.confirmEvery)
 }
 
 // patiently marks the streams of a feed that has this context.

@@ -40,7 +40,7 @@ type Config struct {
 	Username, Password, PasswordFile string
 
 	// StaleAfter is the age at which a [View] is stale. The default is 10 s. A client confirms all
-	// its views together, twice in that time, with one small read.
+	// its views together, two or three times in that span, with one small read.
 	StaleAfter time.Duration
 	// Logger is [slog.Default] unless set. Trouble is a warning, and recovery is information.
 	Logger *slog.Logger

@@ -227,6 +227,7 @@ func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() 
 		}
 		return err
 	}
+	link.NoteRenewing()
 	send(stream)
 	late, waitingSince := time.NewTicker(s.told.ttl/lateDivisor), clock.Now()
 	defer late.Stop()

@@ -39,7 +39,7 @@ type Link struct {
 	renewed clock.Latest
 	repeats atomic.Int32
 	answers answers
-	socket  net.Conn
+	socket  *gatheringSocket
 	conn    *grpc.ClientConn
 	// ctx ends when the client leaves the node.
 	ctx    context.Context
@@ -51,13 +51,15 @@ type Link struct {
 	shortWrites    context.Context
 	endShortWrites context.CancelCauseFunc
 	login          login
+	// Renewing fires as a renewal is sent, so that work which is soon due can share its packet.
+	Renewing wake.Signal
 	// advice asks the router to look for a better node.
 	advice chan advice
 }
 
 func newLink(r *Router, address, host string, socket net.Conn) *Link {
 	l := &Link{liveness: newLiveness(), router: r, address: address, host: host, streams: newStreamLimit(), advice: make(chan advice, 1)}
-	l.socket = listeningSocket{socket, l.liveness}
+	l.socket = &gatheringSocket{Conn: listeningSocket{socket, l.liveness}}
 	l.ctx, l.leave = context.WithCancelCause(r.ctx)
 	l.shortWrites, l.endShortWrites = context.WithCancelCause(context.Background())
 	return l
@@ -65,6 +67,9 @@ func newLink(r *Router, address, host string, socket net.Conn) *Link {
 
 // Usable reports whether the client is still on this link.
 func (l *Link) Usable() bool { return l.ctx.Err() == nil }
+
+// Gather has the requests of the next moment share a packet.
+func (l *Link) Gather() { l.socket.Gather() }
 
 // Left is closed once it is not.
 func (l *Link) Left() <-chan struct{} { return l.ctx.Done() }

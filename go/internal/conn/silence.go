@@ -57,6 +57,14 @@ func (l *Link) noteReply(reply any) {
 // IsProxied reports whether the replies have shown an HTTP proxy.
 func (l *Link) IsProxied() bool { return l.isProxied.Load() }
 
+// NoteRenewing is for one that is about to be sent.
+func (l *Link) NoteRenewing() {
+	if l.Renewing.IsAwaited() {
+		l.Gather()
+		l.Renewing.Fire()
+	}
+}
+
 // NoteRenewal is for one that has been answered.
 func (l *Link) NoteRenewal(sent clock.Moment) { l.renewed.Raise(sent) }
 

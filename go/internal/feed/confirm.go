@@ -2,7 +2,6 @@ package feed
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,20 +21,6 @@ const (
 	mostIdleBytes = 16 << 10
 )
 
-// Rhythm has all of a client's streams confirm together, so that they share their packets.
-type Rhythm struct {
-	origin clock.Moment
-	period time.Duration
-}
-
-// NewRhythm picks a period a little under the limit, so that clients that start together drift apart.
-func NewRhythm(limit time.Duration) Rhythm { return Rhythm{clock.Now(), limit - rand.N(limit/8)} }
-
-// after yields at the first beat after a read.
-func (r Rhythm) after(read clock.Moment) <-chan time.Time {
-	return time.After(read.Left(r.period - time.Duration(read-r.origin)%r.period))
-}
-
 // confirmation finds out how current a stream is. A quiet watch looks the same whether nothing has
 // changed or its node has fallen behind. So one linearizable read gives the cluster's revision, and
 // a group that has reached it has every change that was committed before the read was sent.
@@ -44,6 +29,9 @@ type confirmation struct {
 	// due is nil during the read, and while no group is enrolled.
 	due       <-chan time.Time
 	isReading bool
+	// A read is made early if it can leave with a renewal: soonDue says when, and renewal waits for one.
+	soonDue <-chan time.Time
+	renewal <-chan struct{}
 	// waiting are the groups that have yet to reach the revision of read.
 	read    Origin
 	waiting []*Group
@@ -68,12 +56,16 @@ type question struct {
 func (s *stream) enrol(g *Group) {
 	s.enrolled = append(s.enrolled, g)
 	if s.due == nil && !s.isReading {
-		s.due = s.feed.rhythm.after(g.From.Sent)
+		s.confirmAfter(g.From.Sent)
 	}
 }
 
+func (s *stream) confirmAfter(read clock.Moment) {
+	s.due, s.soonDue = time.After(read.Left(s.feed.confirmEvery)), time.After(read.Left(s.feed.confirmEvery*3/4))
+}
+
 func (s *stream) continueConfirming() {
-	s.due = nil
+	s.due, s.soonDue, s.renewal = nil, nil, nil
 	if len(s.waiting) > 0 {
 		s.askForProgress()
 		return
@@ -116,7 +108,7 @@ func (s *stream) await(read Origin, groups ...*Group) {
 
 func (s *stream) askForProgress() {
 	// Each request that is merged with another costs every later watch a round trip.
-	pause := min(askAgain, s.feed.rhythm.period)
+	pause := min(askAgain, s.feed.confirmEvery)
 	if left := s.askedAt.Left(pause); s.askedAt != 0 && left > 0 {
 		s.due = time.After(left)
 		return
@@ -137,6 +129,8 @@ func (s *stream) askForProgress() {
 	// If no byte follows, the node is asked whether it is alive.
 	s.link.Expect()()
 	s.ExpectAnswer()
+	// The client's other stream asks at the same time.
+	s.link.Gather()
 	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 	s.due = time.After(pause)
 }
@@ -179,7 +173,7 @@ func (s *stream) settle() {
 	if len(s.waiting) > 0 {
 		return
 	}
-	s.due = s.feed.rhythm.after(s.read.Sent)
+	s.confirmAfter(s.read.Sent)
 	for g := range s.feed.groups {
 		if g.Vouch != nil && g.From.Cluster == s.read.Cluster && s.hasCaughtUp(g) {
 			g.Vouch(s.read.Sent)

@@ -91,11 +91,11 @@ type Group struct {
 
 // Feed opens its stream when it first has a watch.
 type Feed struct {
-	ctx    context.Context
-	router *conn.Router
-	rank   conn.Rank
-	rhythm Rhythm
-	start  func()
+	ctx          context.Context
+	router       *conn.Router
+	rank         conn.Rank
+	confirmEvery time.Duration
+	start        func()
 	// groups belongs to the feed's goroutine.
 	groups map[*Group]bool
 
@@ -106,8 +106,8 @@ type Feed struct {
 }
 
 // New returns a feed that lasts as long as ctx.
-func New(ctx context.Context, router *conn.Router, rank conn.Rank, rhythm Rhythm) *Feed {
-	f := &Feed{ctx: ctx, router: router, rank: rank, rhythm: rhythm, groups: map[*Group]bool{}, hasNews: make(chan struct{}, 1)}
+func New(ctx context.Context, router *conn.Router, rank conn.Rank, confirmEvery time.Duration) *Feed {
+	f := &Feed{ctx: ctx, router: router, rank: rank, confirmEvery: confirmEvery, groups: map[*Group]bool{}, hasNews: make(chan struct{}, 1)}
 	f.start = sync.OnceFunc(func() { go f.run() })
 	return f
 }

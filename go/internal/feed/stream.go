@@ -89,6 +89,10 @@ func (f *Feed) serve(link *conn.Link, retry *conn.Retry) error {
 			s.begin(begun)
 		case result := <-s.results:
 			result()
+		case <-s.soonDue:
+			s.renewal = link.Renewing.Next()
+		case <-s.renewal:
+			s.continueConfirming()
 		case <-s.due:
 			s.continueConfirming()
 		}

@@ -24,6 +24,13 @@ func (s *Signal) Next() <-chan struct{} {
 	return s.next
 }
 
+// IsAwaited reports whether Next has been called since the last Fire.
+func (s *Signal) IsAwaited() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.next != nil
+}
+
 // Fire wakes those who wait.
 func (s *Signal) Fire() {
 	s.mu.Lock()
