@@ -29,6 +29,18 @@ It is the benchmark's `crowd` at half size, judged after 55 s.
 - **Two silent voters** make the other three full, and all of the above follows.
 - **The dial options** opened no connections, but probed every node that owed an answer each 1.2 s. At full size (2,000 on eight replicas) they filled the links, with 14% dropped against etcd's 9%. 624 watch streams were moved, and 7,284 watches then found their history compacted. With the budget, 6.9% were dropped and 1,352 watches ended so, against etcd's 915. Starts went from 18 a second to 27, which is etcd's figure, and no session was lost.
 
+The same crowd on a server whose events ride on renewals:
+
+| The crowd | Up | Starts a second | Sessions lost | Watches that found their history gone |
+|---|---|---|---|---|
+| etcd's client | 820 | 15 | 20 | 261 |
+| The module | 1,000 | 32 | 0 | |
+| The dial options, hurrying watches as well as renewals | 827 | 15 | 12 | 2,531 |
+| **The dial options, hurrying only renewals** | 907 | 16 | 3 | 611 |
+
+The module's fleet had settled by 35 s, and then met a second bout of loss, in which it made 200 dials and knocks a second. The budget bounds such a bout, and does not prevent it.
+With three of eight links weak, earlier builds of both lost none of 1,200 leases, though etcd's client gave up 10 sessions under the dial options.
+
 ## Options
 
 | Option | Verdict |

@@ -87,8 +87,10 @@ func (n *node) check(ctx context.Context, suspicionDelay, patience time.Duration
 				p.patience.spend()
 			}
 			n.standing = silent
-			n.endCalls(false)
+			n.hedgeRenewals()
 		})
+		// Only renewals are worth the hurry. A watch that moves must be created again, and may find its history gone.
+		after(2*patience-verdictDelay, func() { n.endCalls(false) })
 		// A draining connection has had no probe, so its silence says too little to give up a write.
 		after(writeGrace, func() {
 			n.endCalls(!n.isRetired)
@@ -121,11 +123,17 @@ func (n *node) endUploads(uploads []*call) {
 	}
 }
 
-func (n *node) endCalls(evenShortWrites bool) {
+func (n *node) hedgeRenewals() {
 	for c := range n.calls {
 		if c.onSilence != nil {
 			c.onSilence()
-		} else if evenShortWrites && !c.isUpload() || !c.mayWrite {
+		}
+	}
+}
+
+func (n *node) endCalls(evenShortWrites bool) {
+	for c := range n.calls {
+		if c.onSilence == nil && (evenShortWrites && !c.isUpload() || !c.mayWrite) {
 			c.cancel(errSilent)
 		}
 	}

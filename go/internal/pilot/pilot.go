@@ -8,7 +8,7 @@
 //	       0                  0.1 s               0.2 s             0.4 s           0.6 s
 //
 // Every wait is made of one number, the patience, which each step doubles and only answers restore.
-// docs/client-failover.md has the rules.
+// docs/clients.md has the rules.
 package pilot
 
 import (
