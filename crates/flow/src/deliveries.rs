@@ -11,8 +11,7 @@
 //! ```text
 //!                                            brief hold     long hold
 //! nothing starts, and there is room          none           none
-//! a few clients are starting                 0 to 160 ms    the same
-//! a crowd is                                 160 ms         up to 3 s
+//! clients are starting                       0 to 160 ms    the same
 //! the shard is busy 75 to 100% of the time   none           0 to 3 s
 //! a queue of 3 to 6 ms stands on the link    0 to 0.5 s     0 to 3 s
 //! one of 6 to 20 ms                          up to 3 s      3 s
@@ -43,9 +42,7 @@ pub struct Deliveries<T> {
     lines: [Line<T>; Wait::ALL.len()],
     last_served: usize,
     brief_hold: Duration,
-    /// The long hold is the greater of these.
-    for_shortage: Duration,
-    for_crowd: Duration,
+    long_hold: Duration,
     /// Token buckets for monitors and for the rest, as the times up to which early deliveries have
     /// been spent.
     spent_until: [Instant; 2],
@@ -96,8 +93,7 @@ impl<T> Deliveries<T> {
             lines: Default::default(),
             last_served: 0,
             brief_hold: Duration::ZERO,
-            for_shortage: Duration::ZERO,
-            for_crowd: Duration::ZERO,
+            long_hold: Duration::ZERO,
             spent_until: [now; 2],
             riders: 0,
         }
@@ -147,7 +143,7 @@ impl<T> Deliveries<T> {
     pub(crate) fn hold(&self, wait: Wait) -> Duration {
         match wait {
             Wait::Monitor | Wait::Brief => self.brief_hold,
-            Wait::Long => self.for_shortage.max(self.for_crowd),
+            Wait::Long => self.long_hold,
             Wait::Patient => self.tuning.longest_hold,
         }
     }
@@ -163,14 +159,7 @@ impl<T> Deliveries<T> {
     }
 
     /// The shard has been `busy` for that part of its time, and has just admitted so many `starts`.
-    /// It `has_starting` if some of those have yet to finish.
-    pub(crate) fn tick(
-        &mut self,
-        passed: Duration,
-        link: Duration,
-        busy: f64,
-        (starts, has_starting): (f64, bool),
-    ) {
+    pub(crate) fn tick(&mut self, passed: Duration, link: Duration, busy: f64, starts: f64) {
         let tuning = &self.tuning;
         let part_of = |hold: Duration, part: f64| hold.mul_f64(part.clamp(0.0, 1.0));
         let excess = link.saturating_sub(tuning.tolerated);
@@ -179,33 +168,28 @@ impl<T> Deliveries<T> {
         let slight_queue = excess.div_duration_f64(tuning.tolerated);
         let shortage = 1.0 - 100.0 * (1.0 - busy) / f64::from(tuning.spare_percent);
         // Their registrations are about to go to everyone.
-        let (few, many) = (tuning.least_window as f64, tuning.usual_window as f64);
-        let for_starts = part_of(tuning.usual_hold, starts.floor() / few) * has_starting.into();
+        let for_starts = part_of(
+            tuning.usual_hold,
+            starts.floor() / tuning.least_window as f64,
+        );
         for (hold, pressure) in [
             (&mut self.brief_hold, queue),
-            (&mut self.for_shortage, slight_queue.max(shortage)),
+            (&mut self.long_hold, slight_queue.max(shortage)),
         ] {
             // A hold that grows as fast as time passes has already stopped every delivery.
             *hold = part_of(tuning.longest_hold, pressure)
                 .clamp(hold.saturating_sub(passed / FALL), *hold + passed)
                 .max(for_starts);
         }
-        // A hold does not change the size of the crowd, so this part need not fall slowly.
-        self.for_crowd = part_of(tuning.longest_hold, (starts - few) / many);
     }
 
     /// A few, and in a long pass enough for the slowest pace, toward which riders count. The length
     /// of the line has no say: more turns would only make each pass longer.
     pub(crate) fn turns(&mut self, last_pass: Duration) -> usize {
         let tuning = &self.tuning;
-        // Under a long hold, each carries seconds' worth of events.
-        let least = match self.hold(Wait::Long) > tuning.usual_hold {
-            true => 1,
-            false => tuning.usual_turns,
-        };
         let owed = last_pass.div_duration_f64(tuning.slowest_delivery).ceil() as usize;
         let riders = std::mem::take(&mut self.riders);
-        (owed.min(tuning.most_turns).saturating_sub(riders)).max(least)
+        (owed.min(tuning.most_turns).saturating_sub(riders)).max(tuning.usual_turns)
     }
 
     /// When [`Deliveries::next`] will have one.

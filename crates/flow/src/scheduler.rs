@@ -123,7 +123,10 @@ impl<C: Clone, D> Scheduler<C, D> {
         let busy = busy.div_duration_f64(passed).min(1.0);
         self.starts.lend_places(busy.max(self.busy) < IDLE_BELOW);
         self.busy = self.busy * fading + busy * (1.0 - fading);
-        let starts = (self.starts.recent(), self.starts.starting() > 0);
+        let starts = match self.starts.starting() {
+            0 => 0.0,
+            _ => self.starts.recent(),
+        };
         self.deliveries.tick(passed, link, self.busy, starts);
     }
 

@@ -102,7 +102,7 @@ pub const QUIET_BLIP: Scenario = scenario(
     |it| {
         starts_within(it, 25 * MS)
             && it.cpu <= seconds(100)
-            && it.oldest_global_key <= 500 * MS
+            && it.oldest_event <= 500 * MS
             && it.oldest_event_at_end <= 250 * MS
     },
 );

@@ -7,8 +7,7 @@ const MS: Duration = Duration::from_millis(1);
 fn hold_after(deliveries: &mut Deliveries<usize>, ticks: u32, load: [u32; 3]) -> u128 {
     let [link, busy, starts] = load;
     let busy = f64::from(busy) / 100.0;
-    (0..ticks)
-        .for_each(|_| deliveries.tick(TUNING.tick, link * MS, busy, (starts.into(), starts > 0)));
+    (0..ticks).for_each(|_| deliveries.tick(TUNING.tick, link * MS, busy, starts.into()));
     deliveries.hold(Wait::Long).as_millis()
 }
 
@@ -21,8 +20,7 @@ fn the_hold_follows_the_queue_up_quickly_and_down_slowly() {
     let deliveries = &mut Deliveries::new(TUNING, Instant::now());
     assert_eq!(hold_after(deliveries, 100, [3, 75, 0]), 0);
     assert_eq!(hold_after(deliveries, 1, [5000, 0, 0]), 20);
-    assert_eq!(hold_after(deliveries, 1, [0, 0, 8]), 160);
-    assert_eq!(hold_after(deliveries, 1, [0, 0, 50]), 3000, "a crowd");
+    assert_eq!(hold_after(deliveries, 1, [0, 0, 50]), 160);
     let slight = hold_after(deliveries, 10_000, [4, 0, 0]);
     assert!((990..=1000).contains(&slight), "a slight queue: {slight}");
     assert!(deliveries.hold(Wait::Brief) < 200 * MS);
@@ -98,7 +96,7 @@ const FLEET: Audience = Audience {
 
 #[test]
 fn under_any_pressure_only_events_that_can_ride_wait_for_a_renewal() {
-    for (load, brief) in [([0, 100, 0], 0), ([0, 0, 50], 160), ([50, 0, 0], 3000)] {
+    for (load, brief) in [([0, 100, 0], 0), ([0, 100, 50], 160), ([50, 0, 0], 3000)] {
         let now = Instant::now();
         let deliveries = &mut Deliveries::new(TUNING, now);
         assert_eq!(hold_after(deliveries, 200, load), 3000);
