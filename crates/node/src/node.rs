@@ -1,7 +1,6 @@
 //! The handle through which the server uses a running node.
 
 use std::{
-    ops::Deref,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
@@ -108,7 +107,7 @@ impl Node {
     }
 
     /// The state's access rules, without its lock.
-    pub fn auth(&self) -> impl Deref<Target = Arc<Auth>> + use<> {
+    pub fn auth(&self) -> arc_swap::Guard<Arc<Auth>> {
         self.shared.store.apply.auth.load()
     }
 

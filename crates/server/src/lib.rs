@@ -14,11 +14,13 @@
 //! | `front` | Shards and connections: admission, scheduling, and rounds with the node |
 //! | `server`, `resources`, `summary` | What all shards share |
 //! | `audit`, `auth`, `tenants` | The audit stream, who is calling, and limits on their rates and watches |
+//! | [`backend`] | What all of the above need of the node |
 //! | `listener`, `tls`, [`config`] | Client ports, certificates and flags |
 
 mod api;
 mod audit;
 mod auth;
+pub mod backend;
 mod call;
 pub mod config;
 mod counted;

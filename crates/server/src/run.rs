@@ -130,7 +130,7 @@ async fn run(config: Config, mut stop: StopSignals, deadline: StopDeadline) -> a
         node = ports.keep_until(starting) => node??,
         () = stop.next() => return Ok(()),
     };
-    let server = Arc::new(Server::new(node.clone(), config)?);
+    let server = Arc::new(Server::new(Arc::new(node.clone()), config)?);
     let _last_records = server.audit.closing();
     let front = Front::start(&server, ports.clients)?;
     for (listener, tls) in ports.monitoring {
@@ -141,10 +141,10 @@ async fn run(config: Config, mut stop: StopSignals, deadline: StopDeadline) -> a
         ));
     }
     if let Some(guard) = guard {
-        tokio::spawn(guard.supervise(Arc::clone(&server)));
+        tokio::spawn(guard.supervise(Arc::clone(&server), node.clone()));
     }
     tokio::spawn(Arc::clone(&server).extend_used_tokens());
-    tokio::spawn(memory_limit::follow(Arc::clone(&server)));
+    tokio::spawn(memory_limit::follow(Arc::clone(&server), node.clone()));
     tokio::spawn(metrics::measure_expiry_lag(Arc::clone(&server)));
 
     let outcome = tokio::select! {
@@ -196,7 +196,7 @@ async fn reopen_logs(mut hangups: Signal) {
 /// Whether authentication is on is known only once the node has caught up.
 async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
     if server
-        .node
+        .backend
         .health()
         .wait_for(|health| health.serving)
         .await
@@ -209,11 +209,11 @@ async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
         .auth
         .exposed_url
         .as_ref()
-        .filter(|_| !server.node.auth().enabled())
+        .filter(|_| !server.backend.auth().enabled())
     {
         return Err(ConfigError::OpenClientPort(url.clone()));
     }
-    let (id, cluster) = (server.node.id(), server.node.cluster_id());
+    let (id, cluster) = (server.backend.id(), server.backend.cluster_id());
     info!(%id, %cluster, urls = config.node.advertise_client_urls.join(","), "ready to serve client requests");
     let held = server.summary().await.grants_held;
     if !held.is_zero() {
@@ -223,7 +223,11 @@ async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
         );
     }
     // Whoever waits for this may go on to take the next member away.
-    let _ = (server.node.health().wait_for(|health| !health.recovering)).await;
+    let _ = (server
+        .backend
+        .health()
+        .wait_for(|health| !health.recovering))
+    .await;
     notify_systemd("READY=1\n");
     Ok(())
 }

@@ -7,14 +7,13 @@ use tidewater_flow::{
     long_work::{self, Congestion, Lane},
     memory::{Budget, Stock, Tuning},
 };
-use tidewater_node::Node;
 use tidewater_state::{Laggards, ListCache};
-use tidewater_wire::Generation;
 use tokio::sync::watch;
 
 use crate::{
     audit::Audit,
     auth::{Passwords, TokenUses},
+    backend::Backend,
     config::{self, Config},
     generation::OwnGeneration,
     resources::{
@@ -35,7 +34,7 @@ const MAX_SHARDS: usize = 16;
 const LIST_CACHE_BYTES: usize = 96 << 20;
 
 pub(crate) struct Server {
-    pub node: Node,
+    pub backend: Arc<dyn Backend>,
     pub config: Config,
     pub generation: OwnGeneration,
     pub audit: Arc<Audit>,
@@ -66,21 +65,21 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn new(node: Node, config: Config) -> io::Result<Self> {
+    pub fn new(backend: Arc<dyn Backend>, config: Config) -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let shards = cores.min(MAX_SHARDS);
-        let mut metrics = Metrics::new(&node);
+        let mut metrics = Metrics::new(&*backend);
         let available = config::memory::available();
         let memory = Arc::new(Budget::new(Tuning::DEFAULT));
         let workers = Arc::new(Workers::start(shards)?);
-        let long_revisions = LongRevisions::new(&memory, node.history(), &workers);
+        let long_revisions = LongRevisions::new(&memory, backend.history(), &workers);
         Ok(Self {
             audit: Audit::start(&config.audit, &config.node.name, &mut metrics.registry)?,
             metrics,
             laggards: Mutex::default(),
             verifier: tls::client_verifier(&config).map_err(io::Error::other)?,
-            generation: OwnGeneration::new(Generation::of(node.cluster_id(), node.ancestry())),
-            node,
+            generation: OwnGeneration::new(backend.generation()),
+            backend,
             config,
             passwords: Passwords::start()?,
             token_uses: TokenUses::default(),
@@ -111,20 +110,24 @@ impl Server {
 
     pub async fn extend_used_tokens(self: Arc<Self>) {
         self.token_uses
-            .keep_extending(&self.node, &self.config.auth)
+            .keep_extending(&*self.backend, &self.config.auth)
             .await;
     }
 
     pub async fn rebalance_sessions(self: Arc<Self>) {
-        self.sessions.keep_balanced(&self.node, &self.load).await;
+        self.sessions
+            .keep_balanced(&*self.backend, &self.load)
+            .await;
     }
 
     pub async fn track_replicas(self: Arc<Self>) {
         let folder = self.config.node.data_dir.clone();
-        self.seen_replicas.keep_looking(&self.node, folder).await;
+        self.seen_replicas
+            .keep_looking(&*self.backend, folder)
+            .await;
     }
 
     pub async fn summary(&self) -> Summary {
-        self.last_summary.refresh(&self.node).await
+        self.last_summary.refresh(&*self.backend).await
     }
 }

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
+use crate::backend::Backend;
 use parking_lot::Mutex;
-use tidewater_node::Node;
 use tidewater_state::State;
 use tidewater_wire::{operatorpb::LimitUse, pb};
 
@@ -48,9 +48,9 @@ impl Summary {
 pub(crate) struct LastSummary(Mutex<Summary>);
 
 impl LastSummary {
-    pub async fn refresh(&self, node: &Node) -> Summary {
+    pub async fn refresh(&self, backend: &dyn Backend) -> Summary {
         for _ in 0..TRIES {
-            if let Some(state) = node.try_state() {
+            if let Some(state) = backend.try_state() {
                 // Stored under the state's lock, so that an older one cannot replace a newer.
                 *self.0.lock() = Summary::of(&state);
                 break;
@@ -108,7 +108,7 @@ mod tests {
         ];
         let config = Config::load(&ServeArgs::parse(flags).unwrap()).unwrap();
         let node = Node::start(config.node.clone()).unwrap();
-        let server = Arc::new(Server::new(node.clone(), config).unwrap());
+        let server = Arc::new(Server::new(Arc::new(node.clone()), config).unwrap());
         let address = SocketAddr::from((host, 12379));
         let _front = Front::start(&server, vec![Listener::bind(address, None).unwrap()]).unwrap();
         drop(node.health().wait_for(|health| health.serving).await);

@@ -12,11 +12,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::backend::Backend;
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidewater_flow::rate::Bucket;
-use tidewater_node::Node;
 use tidewater_state::{Caller, Op, TenantLimits};
 use tidewater_wire::{
     KeyRange, Status, errors,
@@ -58,12 +58,12 @@ impl Tenants {
     /// If it would be longer than `patience`, it is refused and not charged.
     pub fn pace(
         &self,
-        node: &Node,
+        backend: &dyn Backend,
         caller: &Caller,
         op: &Op,
         patience: Duration,
     ) -> Result<Duration, Status> {
-        let meters = self.meters(node);
+        let meters = self.meters(backend);
         let charges = charges(&meters.limits, caller, op);
         if charges.is_empty() {
             return Ok(Duration::ZERO);
@@ -97,11 +97,11 @@ impl Tenants {
     /// Counts a watch against its user, and against each prefix under which its range starts.
     pub fn admit_watch(
         &self,
-        node: &Node,
+        backend: &dyn Backend,
         caller: &Caller,
         range: &KeyRange,
     ) -> Result<Option<WatchPermit>, Status> {
-        let meters = self.meters(node);
+        let meters = self.meters(backend);
         let (limits, mut permit) = (&meters.limits, WatchPermit(SmallVec::new()));
         let of_prefixes = limits.of_prefixes(range.start(), Resource::Watches);
         for at in of_prefixes.chain(limits.of_user(caller, Resource::Watches)) {
@@ -115,16 +115,16 @@ impl Tenants {
     }
 
     /// Counts a write that apply refused, if it was for a limit.
-    pub fn note_refusal(&self, node: &Node, status: &Status) {
-        let meters = self.meters(node);
+    pub fn note_refusal(&self, backend: &dyn Backend, status: &Status) {
+        let meters = self.meters(backend);
         if let Some(&at) = meters.by_refusal.get(&*status.message) {
             meters.hit(at, ());
         }
     }
 
     /// Adds what this node counts to what the state does.
-    pub fn complete(&self, node: &Node, mut uses: Vec<LimitUse>) -> Vec<LimitUse> {
-        let meters = self.meters(node);
+    pub fn complete(&self, backend: &dyn Backend, mut uses: Vec<LimitUse>) -> Vec<LimitUse> {
+        let meters = self.meters(backend);
         for LimitUse { limit, used, hits } in &mut uses {
             let Some(at) = limit.as_ref().and_then(|it| meters.limits.position(it)) else {
                 continue;
@@ -141,13 +141,13 @@ impl Tenants {
     }
 
     /// Those of the limits that are now in force.
-    fn meters(&self, node: &Node) -> Guard<Arc<Meters>> {
+    fn meters(&self, backend: &dyn Backend) -> Guard<Arc<Meters>> {
         let meters = self.meters.load();
-        if Arc::ptr_eq(&meters.limits, node.auth().limits()) {
+        if Arc::ptr_eq(&meters.limits, backend.auth().limits()) {
             return meters;
         }
         let _replacing = self.replacing.lock();
-        let (old, limits) = (self.meters.load(), Arc::clone(node.auth().limits()));
+        let (old, limits) = (self.meters.load(), Arc::clone(backend.auth().limits()));
         if !Arc::ptr_eq(&old.limits, &limits) {
             self.meters.store(Arc::new(old.carried_over(limits)));
         }

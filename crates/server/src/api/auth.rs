@@ -71,7 +71,7 @@ async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<A
     call.connection.credentials.require_certificate()?;
     call.shard().confirm().await?;
     let (auth, revision) = {
-        let state = call.node().state();
+        let state = call.backend().state();
         (state.auth().clone(), state.revision())
     };
     if !auth.enabled() {
@@ -94,7 +94,7 @@ async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<A
         return Err(errors::AUTH_FAILED);
     }
     let life = server.config.auth.token_life();
-    let expires = Expiry::after(life, cluster_time(&server.node));
+    let expires = Expiry::after(life, cluster_time(call.backend()));
     // The revision is the one at which the hash was read, so a password that changed during the
     // check earns a token that is already dead.
     let claims = Claims {
@@ -141,7 +141,7 @@ async fn new_password(
     let locked = request.password.is_empty() && request.hashed_password.is_empty();
     let password = (!locked).then_some((request.password, request.hashed_password));
     let password_hash = hash(call, password).await?;
-    let auth = call.node().auth();
+    let auth = call.backend().auth();
     if !locked && auth.has_user(&request.name) && auth.password_hash(&request.name).is_none() {
         return Err(TAKES_NO_PASSWORD);
     }

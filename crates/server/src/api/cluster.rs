@@ -5,11 +5,14 @@ use tidewater_node::Listing;
 use tidewater_wire::{NodeId, Status, errors, pb};
 
 use crate::{
-    call::{Answer, Call},
+    call::{Answer, Call, FullCall},
     config::Url,
 };
 
-pub(super) async fn list(call: &Call, request: pb::NodeListRequest) -> Result<Answer, Status> {
+pub(super) async fn list(
+    call: &FullCall<'_>,
+    request: pb::NodeListRequest,
+) -> Result<Answer, Status> {
     call.read(!request.linearizable, |state, caller| {
         state.auth().require_user(caller)
     })
@@ -42,7 +45,10 @@ fn replicas(topology: &[Listing], most: u32) -> impl Iterator<Item = pb::Member>
         })
 }
 
-pub(super) async fn add(call: &Call, request: pb::MemberAddRequest) -> Result<Answer, Status> {
+pub(super) async fn add(
+    call: &FullCall<'_>,
+    request: pb::MemberAddRequest,
+) -> Result<Answer, Status> {
     admit_change(call).await?;
     let urls = peer_urls(call, &request.peer_ur_ls)?;
     let added = call.node().add_member(urls, request.is_learner);
@@ -58,7 +64,7 @@ pub(super) async fn add(call: &Call, request: pb::MemberAddRequest) -> Result<An
 }
 
 pub(super) async fn remove(
-    call: &Call,
+    call: &FullCall<'_>,
     request: pb::MemberRemoveRequest,
 ) -> Result<Answer, Status> {
     admit_change(call).await?;
@@ -69,7 +75,7 @@ pub(super) async fn remove(
 }
 
 pub(super) async fn update(
-    call: &Call,
+    call: &FullCall<'_>,
     request: pb::MemberUpdateRequest,
 ) -> Result<Answer, Status> {
     admit_change(call).await?;
@@ -81,7 +87,7 @@ pub(super) async fn update(
 }
 
 pub(super) async fn promote(
-    call: &Call,
+    call: &FullCall<'_>,
     request: pb::MemberPromoteRequest,
 ) -> Result<Answer, Status> {
     admit_change(call).await?;
@@ -96,7 +102,7 @@ async fn admit_change(call: &Call) -> Result<(), Status> {
     call.require_timely().map(drop)
 }
 
-fn current(call: &Call) -> (Option<pb::ResponseHeader>, Vec<pb::Member>) {
+fn current(call: &FullCall<'_>) -> (Option<pb::ResponseHeader>, Vec<pb::Member>) {
     (call.current_header(), call.node().members())
 }
 

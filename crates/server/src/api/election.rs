@@ -10,7 +10,7 @@ use tidewater_wire::{
 
 use super::queue;
 use crate::{
-    call::{Answer, Call, Outbound},
+    call::{Answer, Call, FullCall, Outbound},
     front::scheduling::event_outbox::Purpose,
     watches::subscription::Subscription,
 };
@@ -19,7 +19,7 @@ use crate::{
 const KV: u32 = 2;
 
 pub(super) async fn campaign(
-    call: &Call,
+    call: &FullCall<'_>,
     request: electionpb::CampaignRequest,
     outbound: &Outbound,
 ) -> Result<(), Status> {
@@ -88,7 +88,7 @@ pub(super) async fn leader(
 }
 
 async fn loaded(call: &Call, record: Record) -> Result<Record, Status> {
-    call.node().load(vec![record.clone()]).await?;
+    call.backend().load(vec![record.clone()]).await?;
     Ok(record)
 }
 
@@ -103,7 +103,7 @@ pub(super) async fn observe(
     // One transaction may write several candidates' keys, so a revision alone names no value.
     let mut announced = None;
     loop {
-        let (revision, holder) = holder(&call.node().state(), &caller, &prefix)?;
+        let (revision, holder) = holder(&call.backend().state(), &caller, &prefix)?;
         let (revision, kv) = match holder {
             Some(holder) => (revision, loaded(call, holder).await?),
             // The first key to be put leads, and may be gone by the time that the state is read.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use futures_util::future::OptionFuture;
 use tidewater_flow::{long_work::reply_weight, starts::shedding::Trouble};
 use tidewater_state::{
-    Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
+    Body, Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
 use tidewater_wire::{
-    Code, Method, Status, errors,
+    Code, Method, Revision, Status, errors,
     pb::{
         self,
         range_request::{SortOrder, SortTarget},
@@ -17,6 +17,7 @@ use tidewater_wire::{
 
 use super::lapsed::require_no_candidate;
 use crate::{
+    backend::Read,
     call::{Answer, Call, Outbound},
     front::{connection::refusal, shard::Service},
 };
@@ -46,9 +47,9 @@ pub(super) fn may_be_serializable(method: Method) -> bool {
 /// On a node that is not current, or was paused, refuses the call or marks its replies as stale.
 fn allow_for_staleness(call: &Call, outbound: &Outbound, serializable: bool) -> Result<(), Status> {
     if call.shard().service() == Service::NotCurrent {
-        let age = call.node().staleness().filter(|_| serializable);
+        let age = call.backend().staleness().filter(|_| serializable);
         outbound.mark_stale(age.ok_or(errors::REFUSED)?);
-    } else if serializable && let Some(age) = call.node().excess_staleness() {
+    } else if serializable && let Some(age) = call.backend().excess_staleness() {
         outbound.mark_stale(age);
     } else if !serializable && call.connection.trouble() == Some(Trouble::CutOff) {
         return Err(errors::REFUSED);
@@ -63,18 +64,25 @@ pub(super) async fn range(
 ) -> Result<Answer, Status> {
     allow_for_staleness(call, outbound, request.serializable)?;
     validate_range(&request)?;
+    if let Some(found) = call.read_elsewhere(Read::Range(&request)) {
+        return Ok(answer(call, found.await?));
+    }
     let mut lapsed_token = None;
     let found = call.read_reply(request.serializable, |state, caller| {
         let reply = state.range_through(&call.server().lists, caller, &request)?;
         lapsed_token = state.lapsed_token(&request)?;
         Ok(reply)
     });
-    let (revision, body) = found.await?;
+    let found = found.await?;
     if let Some(token) = lapsed_token {
         let prefix = State::queue_of_read(&request);
         Box::pin(require_no_candidate(call, &prefix, token)).await?;
     }
-    Ok(Answer::with_header(call.shard().header(revision), body))
+    Ok(answer(call, found))
+}
+
+fn answer(call: &Call, (revision, body): (Revision, Body)) -> Answer {
+    Answer::with_header(call.shard().header(revision), body)
 }
 
 pub(super) async fn range_stream(
@@ -98,7 +106,10 @@ pub(super) async fn range_stream(
         return Err(UNSTREAMABLE_FILTER);
     }
     let read = |state: &State, caller: &Caller| state.range(caller, &request);
-    let (revision, mut body) = call.read_reply(request.serializable, read).await?;
+    let (revision, mut body) = match call.read_elsewhere(Read::Range(&request)) {
+        Some(found) => found.await?,
+        None => call.read_reply(request.serializable, read).await?,
+    };
     let header = call.shard().header(revision);
     let _memory = refusal::reply_permit(&call.connection, body.len(), body.held_bytes())?;
     let mut review = call.reviewer();
@@ -141,11 +152,18 @@ pub(super) async fn txn(
         return call.commit(Op::Txn(request)).await;
     }
     validate_txn(&request, &call.server().config.limits.requests)?;
-    if call.node().is_loading() {
-        Box::pin(call.node().prefetch(|state| state.cold_for_txn(&request))).await?;
+    if let Some(found) = call.read_elsewhere(Read::Txn(&request)) {
+        return Ok(answer(call, found.await?));
+    }
+    if call.backend().is_loading() {
+        Box::pin(
+            call.backend()
+                .prefetch(|state| state.cold_for_txn(&request)),
+        )
+        .await?;
     }
     let slow = call.keys_compared(&request) > QUICK_COMPARISON_KEYS;
-    let (revision, body) = if slow {
+    let found = if slow {
         let server = Arc::clone(call.server());
         let read =
             move |state: &State, caller: &Caller| state.read_txn(&server.lists, caller, &request);
@@ -157,7 +175,7 @@ pub(super) async fn txn(
         })
         .await?
     };
-    Ok(Answer::with_header(call.shard().header(revision), body))
+    Ok(answer(call, found))
 }
 
 pub(super) async fn compact(call: &Call, request: pb::CompactionRequest) -> Result<Answer, Status> {

@@ -19,7 +19,7 @@ pub(super) async fn require_no_candidate(
         Ok(page) if page.through >= token => {
             let has_candidate =
                 |state: &State| (page.changes.iter()).any(|it| state.creates_candidate(it, prefix));
-            return match call.node().read(has_candidate).await {
+            return match call.backend().read(has_candidate).await {
                 true => Err(errors::SESSION_EXPIRED),
                 false => Ok(()),
             };
@@ -28,7 +28,11 @@ pub(super) async fn require_no_candidate(
         // Candidates often wait for longer than history is kept, so a lost revision must not pass.
         Err(error) => error.into(),
     };
-    match call.node().read(|state| state.may_be_queue(prefix)).await {
+    match call
+        .backend()
+        .read(|state| state.may_be_queue(prefix))
+        .await
+    {
         true => Err(doubt),
         false => Ok(()),
     }
@@ -48,7 +52,7 @@ async fn changes_at(
         max_bytes: usize::MAX,
         want_prev: false,
     };
-    let history = Arc::clone(call.node().history());
+    let history = Arc::clone(call.backend().history());
     let oldest = history.oldest();
     if revision < oldest {
         return Ok(Err(HistoryError::Compacted { oldest }));

@@ -13,14 +13,13 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
 use tidewater_flow::memory::Use;
-use tidewater_state::{Caller, GRANT_LAPSED, Op, Reply, Rules, State};
+use tidewater_state::{Caller, GRANT_LAPSED, Op, Reply, State};
 use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
 
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
     counted::Counted,
-    front::rounds::Fresh,
-    resources::rebalancing::MOVED,
+    front::{connection::placement::Placement, rounds::Fresh},
 };
 
 /// What a renewal in progress takes.
@@ -67,11 +66,11 @@ pub(super) async fn grant(
 /// A grant of an id that the client chose must not land after the client has given up, asked
 /// elsewhere, and seen that lease end.
 async fn commit_grant(call: &Call, request: pb::LeaseGrantRequest) -> Result<Fresh<Reply>, Status> {
-    if request.id == 0 || call.node().rules() < Rules::Format3 {
+    if request.id == 0 {
         return call.write(Op::LeaseGrant(request)).await;
     }
     loop {
-        let grant = call.node().read(|state| state.chosen_grant(request)).await;
+        let grant = call.backend().chosen_grant(request).await?;
         match call.write(grant).await {
             Err(status) if status.is(&GRANT_LAPSED) && !call.is_overdue() => {}
             outcome => return outcome,
@@ -110,7 +109,7 @@ pub(super) async fn keep_alive(
     let mut unanswered = VecDeque::new();
     // One for each of those leases.
     let mut pending = FuturesOrdered::new();
-    let (seat, mut least_ttl) = (call.server().sessions.seat(), i64::MAX);
+    let mut placement = Placement::new(&call.connection);
     let (mut reading, mut is_repeat) = (true, false);
     let memory = &call.connection.memory;
     let mut held = memory.hold(Use::Renewals, 0);
@@ -147,28 +146,17 @@ pub(super) async fn keep_alive(
                     let lease = unanswered.pop_front().expect("it was pending");
                     is_repeat = false;
                     acknowledge(call, lease, ttl.value, revision, &mut answers);
-                    (answered, least_ttl) = (Some(lease), least_ttl.min(ttl.value));
+                    answered = Some(lease);
+                    placement.note_answer(ttl.value);
                     room -= 1;
                     next = (room > 0).then(|| pending.next().now_or_never()?).flatten();
                 }
                 call.connection.release_events();
                 outbound.send_framed(answers, Bytes::new());
                 answered_at = Instant::now();
-                // Just after an answer, a client has a whole TTL in which to move. One that knows
-                // no other node comes back, and is answered again. One that repeats a renewal while it
-                // waits would never have none pending.
-                let is_answered = unanswered.iter().all(|&lease| Some(lease) == answered);
-                if reading && is_answered && call.shard().health().badly_linked && seat.may_evacuate() {
-                    answered.into_iter().for_each(|lease| call.server().sessions.evacuated.add(lease));
-                    return Err(errors::BADLY_LINKED);
-                }
-                let is_rebalanced = || call.connection.is_quiet() && seat.must_move(least_ttl);
-                let changes_lines = || call.connection.start.should_change_lines() && seat.may_change_lines(least_ttl);
-                let can_move = call.connection.moves_unnoticed() && answered.is_some();
-                if reading && is_answered && can_move && (is_rebalanced() || changes_lines()) {
-                    call.connection.usage.client.was_moved.set(true);
-                    call.connection.send_elsewhere();
-                    return Err(MOVED);
+                // A client that repeats a renewal while it waits would never have none pending.
+                if let Some(lease) = answered && reading && unanswered.iter().all(|&it| it == lease) {
+                    placement.decide(lease)?;
                 }
             }
             message = inbound.next(), if reading && !full => match message? {
@@ -180,7 +168,7 @@ pub(super) async fn keep_alive(
                     let previous = std::mem::replace(&mut read_at, Instant::now());
                     call.connection.expect_next_renewal(read_at, read_at - previous);
                     call.connection.usage.count(|it| it.calls += 1);
-                    call.connection.take_back(LeaseId(request.id));
+                    placement.note_renewal(LeaseId(request.id));
                     unanswered.push_back(LeaseId(request.id));
                     pending.push_back(renew(call, LeaseId(request.id)));
                 }
@@ -200,9 +188,9 @@ fn renew<'a>(
     async move {
         call.confirm_rules().await?;
         let caller = call.caller_anew()?;
-        if call.node().auth().enabled() {
-            call.node()
-                .read(|state| state.may_renew(&caller, lease))
+        if call.backend().auth().enabled() {
+            call.backend()
+                .may_renew(&caller, lease)
                 .await
                 .inspect_err(|_| {
                     let request = pb::LeaseKeepAliveRequest { id: lease.0 };
@@ -210,7 +198,7 @@ fn renew<'a>(
                 })?;
         }
         let ttl = call.shard().rounds.renew(lease).await?;
-        Ok((ttl, call.node().revision(), counted))
+        Ok((ttl, call.backend().revision(), counted))
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use crate::{
     API_VERSION,
     auth::{NO_READS_WHILE_CUT_OFF, backup_role::may_back_up, stale_read_age},
-    call::{Answer, Call, Outbound, audit_trail},
+    call::{Answer, Call, FullCall, Outbound, audit_trail},
     resources::{memory_limit, read_workers::Length},
 };
 
@@ -35,7 +35,7 @@ const BACKUP_OUTGROWN: Status = Status::constant(
     "tidewater: this node has no memory to keep the values that were replaced during the backup; take it again, or from another node",
 );
 
-pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
+pub(super) async fn status(call: &FullCall<'_>) -> Result<Answer, Status> {
     let (node, server) = (call.node(), call.server());
     let status = node.status();
     let gap = node.history().gaps().pop();
@@ -197,9 +197,9 @@ pub(super) async fn hash_kv(call: &Call, request: pb::HashKvRequest) -> Result<A
 
 async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, Status> {
     call.require_root(false).await?;
-    let state = State::clone(&call.node().state());
+    let state = State::clone(&call.backend().state());
     let (revision, compacted) = (state.revision(), state.compact_revision());
-    let history = Arc::clone(call.node().history());
+    let history = Arc::clone(call.backend().history());
     let hash = call
         .server()
         .workers
@@ -214,7 +214,7 @@ async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, S
 }
 
 /// Streams a backup that holds every write acknowledged before the call.
-pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Status> {
+pub(super) async fn snapshot(call: &FullCall<'_>, outbound: &Outbound) -> Result<(), Status> {
     check_right_to_back_up(call, false).await?;
     audit_trail::note_backup_start(call);
     let place = LINE.try_acquire();
@@ -238,7 +238,7 @@ pub(super) async fn check_right_to_back_up(call: &Call, serializable: bool) -> R
     call.read(serializable, check).await
 }
 
-async fn send_backup(call: &Call, outbound: &Outbound) -> Result<(), Status> {
+async fn send_backup(call: &FullCall<'_>, outbound: &Outbound) -> Result<(), Status> {
     let (backup, workers) = (call.node().backup().await?, &call.server().workers);
     let measured = workers.run(Length::Long, move || (backup.size(), backup));
     let (mut remaining_bytes, mut backup) = measured.await?;
@@ -266,7 +266,7 @@ async fn send_backup(call: &Call, outbound: &Outbound) -> Result<(), Status> {
 }
 
 pub(super) async fn move_leader(
-    call: &Call,
+    call: &FullCall<'_>,
     request: pb::MoveLeaderRequest,
 ) -> Result<Answer, Status> {
     call.require_root(false).await?;

@@ -5,6 +5,7 @@ mod cluster;
 mod decoding;
 mod election;
 mod events;
+mod full_node;
 mod health;
 mod kv;
 mod lapsed;
@@ -229,7 +230,7 @@ async fn admit(call: &Call) -> Result<(), Status> {
 
 /// Whether the node is cut off, and the call may turn out to be a serializable read.
 fn may_read_stale(call: &Call) -> bool {
-    kv::may_be_serializable(call.method) && stale_read_age(call.node()).is_some()
+    kv::may_be_serializable(call.method) && stale_read_age(call.backend()).is_some()
 }
 
 async fn wait_for_admission(call: &Call) -> Result<(), Status> {
@@ -251,7 +252,7 @@ async fn wait_for_admission(call: &Call) -> Result<(), Status> {
 fn lacks_required_leader(call: &Call) -> bool {
     call.require_leader
         && call.shard().health().leader.is_none()
-        && call.node().health().borrow().leader.is_none()
+        && call.backend().health().borrow().leader.is_none()
 }
 
 async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
@@ -334,33 +335,20 @@ async fn answer_rarer(call: &Call, request: Bytes, outbound: &Outbound) -> Resul
         Method::Compact => kv::compact(call, Message::decode(request)?).await,
         Method::LeaseGrant => lease::grant(call, Message::decode(request)?, outbound).await,
         Method::LeaseRevoke => lease::revoke(call, Message::decode(request)?).await,
-        Method::LeaseTimeToLive => lease::time_to_live(call, Message::decode(request)?).await,
-        Method::LeaseLeases => lease::list(call, Message::decode(request)?).await,
-        Method::Unlock => queue::unlock(call, Message::decode(request)?).await,
         Method::Proclaim => election::proclaim(call, Message::decode(request)?).await,
-        Method::Leader => election::leader(call, Message::decode(request)?).await,
-        Method::Resign => election::resign(call, Message::decode(request)?).await,
-        _ => Box::pin(answer_operator(call, request)).await,
+        Method::HealthCheck => health::check(call, &Message::decode(request)?),
+        _ => Box::pin(answer_rarest(call, request)).await,
     }
 }
 
-async fn answer_operator(call: &Call, request: Bytes) -> Result<Answer, Status> {
+async fn answer_rarest(call: &Call, request: Bytes) -> Result<Answer, Status> {
     match call.method {
-        Method::MemberList => cluster::list(call, Message::decode(request)?).await,
-        Method::MemberAdd => cluster::add(call, Message::decode(request)?).await,
-        Method::MemberRemove => cluster::remove(call, Message::decode(request)?).await,
-        Method::MemberUpdate => cluster::update(call, Message::decode(request)?).await,
-        Method::MemberPromote => cluster::promote(call, Message::decode(request)?).await,
-        Method::Status => maintenance::status(call).await,
         Method::Alarm => maintenance::alarm(call, Message::decode(request)?).await,
-        Method::Defragment => maintenance::defragment(call).await,
-        Method::Hash => maintenance::hash(call).await,
-        Method::HashKV => maintenance::hash_kv(call, Message::decode(request)?).await,
-        Method::MoveLeader => maintenance::move_leader(call, Message::decode(request)?).await,
-        Method::Downgrade => maintenance::downgrade(call, Message::decode(request)?).await,
-        Method::HealthCheck => health::check(call, &Message::decode(request)?),
-        own if own.service() == Method::Space.service() => operator::answer(call, request).await,
-        _ => auth::answer(call, request).await,
+        own if operator::is_for_front_end(own) => operator::answer(call, request).await,
+        login if login.service() == Method::Authenticate.service() => {
+            auth::answer(call, request).await
+        }
+        _ => full_node::answer(call, request).await,
     }
 }
 
@@ -425,13 +413,7 @@ async fn lasting_on_one_request(
 async fn answer_at_length(call: &Call, request: Bytes, outbound: &Outbound) -> Result<(), Status> {
     match call.method {
         Method::RangeStream => kv::range_stream(call, Message::decode(request)?, outbound).await,
-        Method::Lock => queue::lock(call, Message::decode(request)?, outbound).await,
-        Method::Campaign => election::campaign(call, Message::decode(request)?, outbound).await,
-        Method::Observe => election::observe(call, Message::decode(request)?, outbound).await,
-        Method::Turn => sharing::turn(call, Message::decode(request)?, outbound).await,
-        Method::Assign => sharing::assign(call, Message::decode(request)?, outbound).await,
-        Method::Snapshot => maintenance::snapshot(call, outbound).await,
         Method::HealthWatch => health::watch(call, Message::decode(request)?, outbound).await,
-        other => Err(Status::new(Code::Unimplemented, other.path())),
+        _ => full_node::answer_at_length(call, request, outbound).await,
     }
 }

@@ -19,11 +19,20 @@ use tidewater_wire::{
     operatorpb::{LocksRequest, LocksResponse, SpaceRequest, SpaceResponse},
 };
 
-use crate::call::{Answer, Call};
+use crate::call::{Answer, Call, FullCall};
 
 const MAX_PARTS: u32 = 10_000;
 const MAX_QUEUES: u32 = 10_000;
 const MAX_WAITERS: u32 = 1000;
+
+/// Whether [`answer`] has the call, which then needs no full node.
+pub(super) fn is_for_front_end(method: Method) -> bool {
+    use Method::*;
+    matches!(
+        method,
+        Clients | LeaseHolders | Sessions | Kick | LimitSet | LimitRemove
+    )
+}
 
 pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
     match call.method {
@@ -31,11 +40,20 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         Method::LeaseHolders => clients::holders(call, Message::decode(request)?).await,
         Method::Sessions => sessions::list(call).await,
         Method::Kick => clients::kick(call, Message::decode(request)?).await,
-        Method::Locks => locks(call, Message::decode(request)?).await,
-        Method::Space => space(call, Message::decode(request)?).await,
         Method::LimitSet | Method::LimitRemove => {
             limits::change(call, Message::decode(request)?).await
         }
+        other => Err(Status::new(Code::Unimplemented, other.path())),
+    }
+}
+
+pub(super) async fn answer_from_node(
+    call: &FullCall<'_>,
+    request: Bytes,
+) -> Result<Answer, Status> {
+    match call.method {
+        Method::Locks => locks(call, Message::decode(request)?).await,
+        Method::Space => space(call, Message::decode(request)?).await,
         Method::LimitList => limits::list(call).await,
         Method::FindTime => chronicle::find_time(call, Message::decode(request)?).await,
         Method::DateRevisions => chronicle::date_revisions(call, Message::decode(request)?).await,

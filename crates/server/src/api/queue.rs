@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use tidewater_flow::credit;
 use tidewater_host::uptime;
+use tidewater_node::Node;
 use tidewater_state::{
     CallId, Caller, Command, Join, Op, Place, Record, Release, State, Withdrawal, still_there,
 };
@@ -22,7 +23,7 @@ use super::{
     events::{await_events, deletions_after},
 };
 use crate::{
-    call::{Answer, Call, Outbound, audit_trail::AuditedWrite},
+    call::{Answer, Call, FullCall, Outbound, audit_trail::AuditedWrite},
     front::{connection::Connection, shard::Service},
 };
 
@@ -44,7 +45,7 @@ pub(super) struct Grant {
 }
 
 pub(super) async fn lock(
-    call: &Call,
+    call: &FullCall<'_>,
     request: lockpb::LockRequest,
     outbound: &Outbound,
 ) -> Result<(), Status> {
@@ -65,11 +66,12 @@ pub(super) async fn unlock(call: &Call, request: lockpb::UnlockRequest) -> Resul
 
 /// Deletes the key, and returns a revision at which it is gone.
 pub(super) async fn release(call: &Call, mut release: Release) -> Result<Revision, Status> {
-    let (node, began) = (call.node(), uptime());
+    let (backend, began) = (call.backend(), uptime());
     loop {
-        let op = node.read(|state| release.attempt(state)).await;
+        let op = backend.read(|state| release.attempt(state)).await;
         let reply = call.write(op).await?.value;
-        if release.has_deleted(&reply) || node.read(|state| release.is_done(&reply, state)).await {
+        if release.has_deleted(&reply) || backend.read(|state| release.is_done(&reply, state)).await
+        {
             return Ok(reply.revision);
         }
         if !is_prompt(began) {
@@ -89,7 +91,7 @@ fn is_prompt(began: Duration) -> bool {
 ///
 /// A key that is already there keeps its value unless `value` gives one.
 pub(super) async fn acquire(
-    call: &Call,
+    call: &FullCall<'_>,
     name: &[u8],
     lease: LeaseId,
     value: Option<Bytes>,
@@ -142,7 +144,7 @@ async fn reach_head(
     let grant_bytes = GRANT_BYTES + place.prefix.len() + place.key.len();
     loop {
         let (caller, currency) = (call.caller()?, rounds.currency());
-        let position = call.node().read(|state| place.position(state, &caller));
+        let position = call.backend().read(|state| place.position(state, &caller));
         let Some(position) = position.await? else {
             return Ok(None);
         };
@@ -244,12 +246,12 @@ impl Attendants {
     /// ahead of it. Without one, the client may have given up, won by another call, and released.
     async fn join(
         &mut self,
-        call: &Call,
+        call: &FullCall<'_>,
         request: &Join,
         value: Option<&Bytes>,
         withdrawn: Option<Revision>,
     ) -> Result<(Place, bool), Status> {
-        let node = call.node();
+        let (node, backend) = (call.node(), call.backend());
         let (began, mut may_replace) = (uptime(), value.is_some() && withdrawn.is_none());
         loop {
             let mut join = Box::new(request.clone());
@@ -259,12 +261,12 @@ impl Attendants {
             };
             if may_replace {
                 let seen = |state: &State| request.existing(state).map(Record::mod_revision);
-                join.seen = node.read(seen).await.unwrap_or_default().0;
+                join.seen = backend.read(seen).await.unwrap_or_default().0;
             }
             if let Some(token) = withdrawn {
                 let ahead =
                     |state: &State| state.newest_before(&request.prefix, token).map(still_there);
-                join.condition = Some(node.read(ahead).await.ok_or(Place::LOST)?);
+                join.condition = Some(backend.read(ahead).await.ok_or(Place::LOST)?);
             }
             // Limits, rights and pacing are those of the transaction that the command stands for.
             let txn = Op::Txn(join.txn(join.lease_key()));
@@ -280,7 +282,7 @@ impl Attendants {
             let op = join.op(rules);
             spawn_local(attend(
                 join,
-                Rc::clone(&call.connection),
+                (Rc::clone(&call.connection), node.clone()),
                 (Command { caller, op }, weight, since),
                 audited,
                 joined,
@@ -297,7 +299,7 @@ impl Attendants {
                 let has_another = |state: &State| {
                     (request.existing(state)).is_some_and(|own| own.key() != place.key)
                 };
-                if node.read(has_another).await {
+                if backend.read(has_another).await {
                     self.undo_last();
                     continue;
                 }
@@ -337,13 +339,13 @@ struct Joined {
 /// own because the call may be cancelled while the put is on its way.
 async fn attend(
     join: Box<Join>,
-    connection: Rc<Connection>,
+    (connection, node): (Rc<Connection>, Node),
     (command, weight, since): (Command, u64, Duration),
     mut audited: Option<Box<AuditedWrite>>,
     joined: oneshot::Sender<Result<Joined, Status>>,
     granted: oneshot::Receiver<()>,
 ) {
-    let (shard, node) = (&connection.shard, connection.shard.node());
+    let shard = &connection.shard;
     let _delays_stop = shard.server.stopping.subscribe();
     let (late, applied_late) = oneshot::channel();
     let reply = shard
@@ -379,7 +381,7 @@ async fn attend(
         }
     };
     if let Some(place) = abandoned {
-        Box::pin(withdraw(&connection, place.into_withdrawal())).await;
+        Box::pin(withdraw(&connection, &node, place.into_withdrawal())).await;
     }
 }
 
@@ -397,19 +399,19 @@ async fn find_place(connection: &Connection, join: &Join) -> Option<Place> {
         () = catch_up => {}
         _ = stopping.wait_for(|is_stopping| *is_stopping) => {}
     }
-    shard.node().read(|state| join.place_in(state)).await
+    shard.backend().read(|state| join.place_in(state)).await
 }
 
 /// Tries for as long as the key is there: the overload or outage that made the client give up
 /// is likely to fail a withdrawal too. The delete is guarded, and so safe to repeat.
-async fn withdraw(connection: &Connection, withdrawal: Withdrawal) {
-    let (shard, node) = (&connection.shard, connection.shard.node());
+async fn withdraw(connection: &Connection, node: &Node, withdrawal: Withdrawal) {
+    let shard = &connection.shard;
     node.note_withdrawal(&withdrawal, true);
     loop {
         shard
             .service_becomes(|service| service != Service::NotCurrent)
             .await;
-        let Some(op) = node.read(|state| withdrawal.op(state)).await else {
+        let Some(op) = shard.backend().read(|state| withdrawal.op(state)).await else {
             return node.note_withdrawal(&withdrawal, false);
         };
         if let Err(error) = write_as_server(connection, op).await {
@@ -433,7 +435,7 @@ async fn write_as_server(connection: &Connection, op: Op) -> Result<(), Status> 
         &connection.writes,
         command,
         weight,
-        shard.node().write_clock(),
+        shard.backend().write_clock(),
         None,
     );
     written.await.map(drop)

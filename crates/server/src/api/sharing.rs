@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::events::{await_events, changes_after, deletions_after};
 use crate::{
-    call::{Answer, Call, Outbound},
+    call::{Answer, Call, FullCall, Outbound},
     front::connection::refusal::reply_permit,
 };
 
@@ -87,7 +87,7 @@ async fn give_up(call: &Call, claim: &Claim) -> Result<Option<Revision>, Status>
 }
 
 pub(super) async fn assign(
-    call: &Call,
+    call: &FullCall<'_>,
     request: AssignRequest,
     outbound: &Outbound,
 ) -> Result<(), Status> {
@@ -168,7 +168,7 @@ pub(super) async fn assign(
 
 /// The claim whose idleness should change next: the caller's own, or that of a worker who is overdue.
 fn next_toggle(
-    call: &Call,
+    call: &FullCall<'_>,
     claim: &Claim,
     found: &Assignment,
     lease_clock: Duration,
@@ -190,7 +190,10 @@ async fn look<S: Send + 'static, T: Send + 'static>(
     subject: S,
     decide: fn(&S, &State, &Caller) -> Result<T, Status>,
 ) -> Result<Look<T>, Status> {
-    let keys = call.node().read(|state| state.count(&claim.queue())).await;
+    let keys = call
+        .backend()
+        .read(|state| state.count(&claim.queue()))
+        .await;
     let read = move |state: &State, caller: &Caller| {
         let (found, revision) = (decide(&subject, state, caller)?, state.revision());
         Ok(Look {

@@ -92,7 +92,7 @@ pub(super) async fn watch(
         }
         let handled = requests.len();
         for request in requests {
-            stream.handle(request, &mut out).await;
+            stream.handle(request, &mut out).await?;
         }
         stream.subscription.fill(&mut out);
         if notice_due {
@@ -165,11 +165,11 @@ async fn send_chunks(call: &Call, mut out: Output, outbound: &Outbound) {
 }
 
 impl Stream<'_> {
-    async fn handle(&mut self, request: pb::WatchRequest, out: &mut Output) {
+    async fn handle(&mut self, request: pb::WatchRequest, out: &mut Output) -> Result<(), Status> {
         match request.request_union {
             Some(RequestUnion::CreateRequest(create)) => {
                 let spec = WatchSpec::from(&create).for_client(self.call.client.resumption);
-                self.create(&spec, out).await;
+                self.create(&spec, out).await?;
             }
             Some(RequestUnion::CancelRequest(cancel)) => {
                 self.subscription.cancel(cancel.watch_id, out)
@@ -178,14 +178,19 @@ impl Stream<'_> {
             // A request from a newer client. etcd ignores it too.
             None => {}
         }
+        Ok(())
     }
 
-    async fn create(&mut self, spec: &WatchSpec, out: &mut Output) {
+    async fn create(&mut self, spec: &WatchSpec, out: &mut Output) -> Result<(), Status> {
         // Running watches outlive their token, but a new one needs it to be good.
         match self.call.caller_anew() {
             Ok(caller) => self.subscription.identify(caller),
-            Err(status) => return self.subscription.refuse_stranger(spec, status, out),
+            Err(status) => {
+                self.subscription.refuse_stranger(spec, status, out);
+                return Ok(());
+            }
         }
+        let following = self.subscription.follow(spec).await?;
         let head = self.subscription.catch_up();
         if spec.start.is_some_and(|start| start.previous() > head) {
             // The client may have come from a node that is further on. If the reply named this
@@ -194,10 +199,11 @@ impl Stream<'_> {
             let _ = Box::pin(self.call.shard().confirm()).await;
             self.subscription.catch_up();
         }
-        self.subscription.create(spec, out);
+        self.subscription.create(spec, following, out);
         if spec.wants_progress() && self.progress_timer.is_none() {
             self.start_progress_timer();
         }
+        Ok(())
     }
 
     fn start_progress_timer(&mut self) {

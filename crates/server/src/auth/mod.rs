@@ -17,7 +17,6 @@ use std::{
 
 use bytes::Bytes;
 use rustls::pki_types::CertificateDer;
-use tidewater_node::Node;
 use tidewater_state::{Auth, Caller};
 use tidewater_wire::{Code, KeyRange, Status, errors};
 
@@ -25,6 +24,7 @@ pub(crate) use passwords::Passwords;
 pub(crate) use token::{Claims, ClusterTime, Expiry};
 pub(crate) use uses::TokenUses;
 
+use crate::backend::Backend;
 use crate::{config::AuthConfig, tls};
 
 const EXPOSED: Status = Status::constant(
@@ -86,15 +86,15 @@ pub(crate) struct Shown<'a> {
 
 /// How stale a cut-off node's serializable reads are. With authentication on it answers none, since
 /// it cannot know which rights have been withdrawn.
-pub(crate) fn stale_read_age(node: &Node) -> Option<Duration> {
-    node.staleness().filter(|_| !node.auth().enabled())
+pub(crate) fn stale_read_age(backend: &dyn Backend) -> Option<Duration> {
+    backend.staleness().filter(|_| !backend.auth().enabled())
 }
 
 /// Takes the state's lock.
-pub(crate) fn cluster_time(node: &Node) -> ClusterTime {
+pub(crate) fn cluster_time(backend: &dyn Backend) -> ClusterTime {
     ClusterTime {
-        cluster: node.cluster_id(),
-        lease_clock: node.state().lease_clock(),
+        cluster: backend.cluster_id(),
+        lease_clock: backend.state().lease_clock(),
     }
 }
 

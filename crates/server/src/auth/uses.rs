@@ -6,11 +6,11 @@
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidewater_node::Node;
 use tidewater_state::{AuthOp, Caller, Op, Proposal};
 use tokio::{sync::Notify, time::sleep};
 
 use super::Claims;
+use crate::backend::Backend;
 use crate::config::AuthConfig;
 
 pub(super) const REPORTS_PER_TTL: u32 = 6;
@@ -36,16 +36,18 @@ impl TokenUses {
     }
 
     /// Writes the reports to the log as they come. Never returns.
-    pub async fn keep_extending(&self, node: &Node, config: &AuthConfig) {
+    pub async fn keep_extending(&self, backend: &dyn Backend, config: &AuthConfig) {
         loop {
             self.any.notified().await;
             let tokens = mem::take(&mut *self.reported.lock());
             if !tokens.is_empty() {
-                let now = node.read(|state| state.lease_clock()).await;
+                let now = backend.read(|state| state.lease_clock()).await;
                 let life = config.token_life();
                 let op = Op::auth(AuthOp::extend_tokens(tokens, now, life));
                 // If it fails, the tokens are reported five more times before they end.
-                _ = node.write(Proposal::of(Caller::Server, [op])).await;
+                _ = backend
+                    .propose(Proposal::of(Caller::Server, [op]), None)
+                    .await;
             }
             sleep(MAX_PAUSE.min(config.token_ttl / REPORTS_PER_TTL)).await;
         }

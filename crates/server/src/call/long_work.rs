@@ -180,7 +180,10 @@ impl Call {
     async fn enter_lane(&self, lane: Lane, weight: usize, time_left: Duration) -> Place {
         let (server, connection) = (self.server(), &self.connection);
         let is_open = || {
-            let (reply, link) = ((path_of(connection), weight), server.node.network_queue());
+            let (reply, link) = (
+                (path_of(connection), weight),
+                server.backend.network_queue(),
+            );
             (server.congestion.lock()).opens(lane, reply, link, Instant::now())
         };
         let (gate, approach) = (
@@ -254,7 +257,7 @@ async fn keep(
     while tenure == Tenure::Kept {
         sleep(LOOK_EVERY).await;
         let (link, waiting) = (
-            server.node.network_queue(),
+            server.backend.network_queue(),
             server.long_replies(Lane::Usual).waiting(),
         );
         let (is_over, age, now) = (needs_no_link(), began.elapsed(), Instant::now());

@@ -1,6 +1,7 @@
 //! One call, as a handler sees it, whether it came by gRPC or through the JSON gateway.
 
 pub(crate) mod audit_trail;
+mod full;
 mod inbound;
 mod long_work;
 mod metadata;
@@ -21,11 +22,11 @@ use std::{
 use bytes::Bytes;
 use http::{HeaderMap, header::AUTHORIZATION};
 use tidewater_flow::credit;
-use tidewater_node::Node;
 use tidewater_state::{Auth, Body, Caller, Command, Op, Reply, State};
 use tidewater_wire::{Code, Method, MethodKind, Revision, Status, errors, pb};
 use tokio::time::Instant;
 
+pub(crate) use full::FullCall;
 pub(crate) use inbound::{Inbound, Received};
 pub(crate) use metadata::MetadataNames;
 pub(crate) use outbound::{Answer, Outbound, finish};
@@ -35,6 +36,7 @@ pub(crate) use unencoded::{InHand, Piped, Unencoded};
 use self::audit_trail::{AuditedWrite, Trail};
 use crate::{
     auth::{Shown, backup_role, cluster_time},
+    backend::{Backend, Pending, Read},
     front::{
         client_profile::ClientProfile,
         connection::{Connection, request_body::SHORT_REQUEST},
@@ -57,7 +59,7 @@ pub(crate) struct Call {
     pub require_leader: bool,
     /// When the client stops waiting. One that is paused or cut off cannot say so itself.
     pub deadline: Option<Instant>,
-    /// By [`Node::write_clock`].
+    /// By [`Backend::write_clock`].
     came_at: Duration,
     pub client: ClientProfile,
     /// A Watch call whose events may wait for a renewal's answer.
@@ -130,9 +132,9 @@ impl Call {
     }
 
     /// Refuses a write whose client has probably given up, and may have written again elsewhere.
-    /// Otherwise returns the time of the check, by [`Node::write_clock`].
+    /// Otherwise returns the time of the check, by [`Backend::write_clock`].
     pub fn require_timely(&self) -> Result<Duration, Status> {
-        let now = self.node().write_clock();
+        let now = self.backend().write_clock();
         match self.shard().pauses.may_have_delayed(self.came_at, now) {
             true => Err(errors::REFUSED),
             false if self.is_overdue() => Err(OVERDUE),
@@ -148,8 +150,8 @@ impl Call {
         &self.shard().server
     }
 
-    pub fn node(&self) -> &Node {
-        self.shard().node()
+    pub fn backend(&self) -> &dyn Backend {
+        self.shard().backend()
     }
 
     pub fn header(&self, revision: Revision) -> Option<pb::ResponseHeader> {
@@ -161,14 +163,14 @@ impl Call {
         let Some(known) = self.caller.get() else {
             return self.caller_anew();
         };
-        (self.connection.credentials).require_protection(&self.node().auth())?;
+        (self.connection.credentials).require_protection(&self.backend().auth())?;
         Ok(known.clone())
     }
 
     /// As [`Call::caller`], but the token must still be good, and this counts as a use of it. For
     /// each request of a stream that asks for something new.
     pub fn caller_anew(&self) -> Result<Caller, Status> {
-        let auth = self.node().auth();
+        let auth = self.backend().auth();
         let found = self.identify_by(&auth)?;
         self.connection.usage.note_caller(&found);
         backup_role::confine(&auth, &found, self.method)?;
@@ -178,7 +180,7 @@ impl Call {
 
     /// Returns once this node knows every right that was granted or withdrawn before now.
     pub async fn confirm_rules(&self) -> Result<(), Status> {
-        if self.node().auth().enabled() {
+        if self.backend().auth().enabled() {
             Box::pin(self.shard().confirm()).await?;
         }
         Ok(())
@@ -188,7 +190,7 @@ impl Call {
     pub fn identify(&self) -> Result<Caller, Status> {
         match self.caller.get() {
             Some(known) => Ok(known.clone()),
-            None => self.identify_by(&self.node().auth()),
+            None => self.identify_by(&self.backend().auth()),
         }
     }
 
@@ -200,7 +202,7 @@ impl Call {
         let found = self
             .connection
             .credentials
-            .identify(shown, auth, || cluster_time(self.node()))?;
+            .identify(shown, auth, || cluster_time(self.backend()))?;
         if let Some(claims) = self.connection.credentials.take_token_to_report() {
             self.server().token_uses.report(claims);
         }
@@ -210,7 +212,7 @@ impl Call {
     /// A token may come from a node that is further on, or have ended while this one was paused.
     /// Catches up before such a one is judged.
     pub async fn catch_up_with_token(&self) -> Result<(), Status> {
-        let may_have_ended = self.token.is_some() && self.node().excess_staleness().is_some();
+        let may_have_ended = self.token.is_some() && self.backend().excess_staleness().is_some();
         if may_have_ended || !self.knows_token() {
             Box::pin(self.shard().confirm()).await?;
         }
@@ -219,9 +221,9 @@ impl Call {
 
     /// Whether the call has no token, or one that this node can accept as it stands.
     fn knows_token(&self) -> bool {
-        let (credentials, node) = (&self.connection.credentials, self.node());
+        let (credentials, backend) = (&self.connection.credentials, self.backend());
         (self.token.as_ref()).is_none_or(|token| {
-            credentials.recognises(token, &node.auth(), || cluster_time(self.node()))
+            credentials.recognises(token, &backend.auth(), || cluster_time(self.backend()))
         })
     }
 
@@ -235,7 +237,7 @@ impl Call {
     }
 
     pub fn current_header(&self) -> Option<pb::ResponseHeader> {
-        self.header(self.node().revision())
+        self.header(self.backend().revision())
     }
 
     /// Runs `read` on this node's state. Unless it is `serializable` and authentication is off, the
@@ -247,6 +249,11 @@ impl Call {
     ) -> Result<T, Status> {
         self.catch_up(serializable).await?;
         self.read_now(read).await
+    }
+
+    /// The answer to a `read` that this backend's state cannot give.
+    pub fn read_elsewhere<'a>(&'a self, read: Read<'a>) -> Option<Pending<'a, (Revision, Body)>> {
+        self.backend().read_elsewhere(read, &|| self.caller())
     }
 
     async fn catch_up(&self, serializable: bool) -> Result<(), Status> {
@@ -261,7 +268,7 @@ impl Call {
         read: impl FnOnce(&State, &Caller) -> Result<T, Status>,
     ) -> Result<T, Status> {
         let caller = self.caller()?;
-        self.node().read(|state| read(state, &caller)).await
+        self.backend().read(|state| read(state, &caller)).await
     }
 
     /// As [`Call::read`], on a worker and a snapshot, so that neither the shard nor apply waits.
@@ -282,7 +289,7 @@ impl Call {
         if ranges.is_empty() {
             return 0;
         }
-        let state = self.node().state();
+        let state = self.backend().state();
         let keys: usize = ranges.iter().map(|range| state.count(range)).sum();
         // Apply stops there. Counting on would make one request weigh more than any can.
         keys.min(state.max_reach())
@@ -294,7 +301,7 @@ impl Call {
             Op::Txn(txn) => self.keys_compared(txn),
             _ => 0,
         };
-        let kept = op.kept_bytes(|| self.node().state());
+        let kept = op.kept_bytes(|| self.backend().state());
         credit::weight(
             op.encoded_len() + kept.min(credit::MOST_KEPT_BYTES),
             compared,
@@ -308,7 +315,7 @@ impl Call {
         // Apply checks again. This keeps what it would deny out of the log and off the network.
         let caller = match self.authorize(op) {
             Ok(caller) => caller,
-            Err(status) if !self.node().auth().enabled() => return Err(status),
+            Err(status) if !self.backend().auth().enabled() => return Err(status),
             // This node may not yet know of a right that has been granted.
             Err(_) => {
                 self.confirm_rules().await?;
@@ -324,9 +331,9 @@ impl Call {
     /// Checks, commits and applies `op` on the caller's behalf.
     pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
         let caller = self.admit_write(&op).await?;
-        if self.node().is_loading() {
+        if self.backend().is_loading() {
             // Here a value that is still on disk delays this call. In apply it delays all.
-            Box::pin(self.node().prefetch(|state| state.cold_for([&op]))).await?;
+            Box::pin(self.backend().prefetch(|state| state.cold_for([&op]))).await?;
         }
         let weight = self.weigh(&op);
         let since = self.require_timely()?;
@@ -341,15 +348,19 @@ impl Call {
     }
 
     fn authorize(&self, op: &Op) -> Result<Caller, Status> {
-        let (node, caller) = (self.node(), self.caller()?);
-        (node.auth()).authorize(&caller, op, &|lease| node.state().may_renew(&caller, lease))?;
+        let (backend, caller) = (self.backend(), self.caller()?);
+        // A backend without leases leaves that to apply.
+        let may_renew = |lease| {
+            (backend.full_node()).map_or(Ok(()), |node| node.state().may_renew(&caller, lease))
+        };
+        (backend.auth()).authorize(&caller, op, &may_renew)?;
         Ok(caller)
     }
 
     /// Does what work a reply has left, on a worker if that may take long.
     pub async fn body(&self, reply: Reply) -> Result<Body, Status> {
         let body = if reply.is_cheap() {
-            reply.into_body(&**self.node().history())?
+            reply.into_body(&**self.backend().history())?
         } else {
             // Its snapshot has been taken, so it does not stand in line with those that have none.
             Box::pin(async {
@@ -364,7 +375,7 @@ impl Call {
     async fn loaded(&self, body: Body) -> Result<Body, Status> {
         let cold = body.cold();
         if !cold.is_empty() {
-            Box::pin(self.node().load(cold)).await?;
+            self.backend().load(cold).await?;
         }
         Ok(body)
     }

@@ -66,6 +66,12 @@ impl Answer {
         Self { head, block, body }
     }
 
+    /// A whole message, with its header.
+    pub fn encoded(block: Bytes) -> Self {
+        let (head, body) = Default::default();
+        Self { head, block, body }
+    }
+
     /// This message as field `field` of another.
     pub fn nested_in(self, field: u32) -> Self {
         let mut head = Vec::new();

@@ -20,7 +20,7 @@ impl Call {
         caller: &Caller,
         op: &Op,
     ) -> Result<Option<LocalBoxFuture<'_, ()>>, Status> {
-        if self.node().auth().limits().is_empty() {
+        if self.backend().auth().limits().is_empty() {
             return Ok(None);
         }
         // An upload that waited would keep its grant of memory from other clients.
@@ -28,7 +28,7 @@ impl Call {
             true => Duration::ZERO,
             false => LONGEST_WAIT,
         };
-        let wait = (self.server().tenants).pace(self.node(), caller, op, patience)?;
+        let wait = (self.server().tenants).pace(self.backend(), caller, op, patience)?;
         let turn = async move {
             // Nor may a client that is held back keep its place among those that are starting.
             let is_counted = !self.method.waits_in_line();
@@ -41,7 +41,7 @@ impl Call {
     /// Counts a write that apply refused, if that was for a limit.
     pub fn note_refusal(&self, status: &Status) {
         if status.is_over_a_limit() {
-            self.server().tenants.note_refusal(self.node(), status);
+            self.server().tenants.note_refusal(self.backend(), status);
         }
     }
 }

@@ -70,7 +70,7 @@ impl Past for Claiming {
 impl Call {
     pub(super) async fn finish_on_worker(&self, reply: Reply) -> Result<Body, Status> {
         let past = Claiming {
-            history: Arc::clone(self.node().history()),
+            history: Arc::clone(self.backend().history()),
             claim: RefCell::new(self.take_claim()),
             beside: self.connection.memory.owed(Use::Replies),
             was_refused: Cell::new(false),
@@ -103,7 +103,7 @@ impl Call {
             if reviewed.get_or_insert_with(Instant::now).elapsed() < REVIEW_INTERVAL {
                 return Ok(());
             }
-            let Some(state) = self.node().try_state() else {
+            let Some(state) = self.backend().try_state() else {
                 return Ok(());
             };
             let bytes = bodies.iter().map(|body| body.unshared_bytes(&state)).sum();

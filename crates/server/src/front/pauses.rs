@@ -6,10 +6,10 @@
 
 use std::{cell::Cell, time::Duration};
 
-use tidewater_node::Node;
 use tokio::time::sleep;
 
 use super::scheduling::work_line::WorkLine;
+use crate::backend::Backend;
 
 /// Shorter than the time-outs that clients commonly have.
 const LONG_PAUSE: Duration = Duration::from_secs(3);
@@ -123,7 +123,7 @@ impl Pauses {
     }
 
     /// Runs for ever. `reads` is the line of the shard's readable sockets.
-    pub async fn watch(&self, node: &Node, reads: &WorkLine) {
+    pub async fn watch(&self, backend: &dyn Backend, reads: &WorkLine) {
         loop {
             sleep(TICK).await;
             let is_draining = self.drained_at.get() == Duration::MAX;
@@ -131,7 +131,7 @@ impl Pauses {
                 // An overloaded shard always has a backlog, and must not go on refusing writes.
                 let _ = tokio::time::timeout(LONG_PAUSE / 2, reads.backlog()).await;
             }
-            let now = node.write_clock();
+            let now = backend.write_clock();
             if self.has_just_woken(now) {
                 self.drained_at.set(Duration::MAX);
             } else if is_draining {

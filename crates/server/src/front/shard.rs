@@ -8,7 +8,7 @@ use std::{
 };
 
 use tidewater_flow::memory::Purse;
-use tidewater_node::{Health, Node};
+use tidewater_node::Health;
 use tidewater_watch::{Hub, Output};
 use tidewater_wire::{Revision, Status, pb};
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ use super::{
     rounds::Rounds,
     scheduling::{Scheduling, event_outbox::Reader, memory_grants::Line, work_line::WorkLine},
 };
-use crate::{resources::load::ShardLoad, server::Server};
+use crate::{backend::Backend, resources::load::ShardLoad, server::Server};
 
 /// For the whole node, though its shards keep mostly the same records. All the changes that are
 /// watched in a restart of 40,000 instances count as 49 MB.
@@ -59,8 +59,8 @@ pub(crate) enum Service {
 
 impl Shard {
     pub fn new(server: Arc<Server>, index: usize) -> Self {
-        let (node, credit, shared) = (
-            server.node.clone(),
+        let (backend, credit, shared) = (
+            Arc::clone(&server.backend),
             Arc::clone(&server.credit),
             Arc::clone(&server),
         );
@@ -71,12 +71,12 @@ impl Shard {
         };
         let kept_bytes =
             (KEPT_CHANGES_BYTES / server.load.shards.len()).min(KEPT_CHANGES_BYTES / 4);
-        let hub = Hub::keeping(server.node.history().head(), kept_bytes);
+        let hub = Hub::keeping(server.backend.history().head(), kept_bytes);
         let change_waker = Arc::new(ChangeWaker::new(hub.watched_ranges()));
-        node.add_change_listener(change_waker.clone());
+        backend.add_change_listener(change_waker.clone());
         Self {
-            pauses: Pauses::new(node.write_clock()),
-            rounds: Rounds::start(node, credit, index, note_round),
+            pauses: Pauses::new(backend.write_clock()),
+            rounds: Rounds::start(backend, credit, index, note_round),
             purse: Purse::new(Arc::clone(&server.memory)),
             lines: Rc::default(),
             hub: RefCell::new(hub),
@@ -103,11 +103,12 @@ impl Shard {
     /// The spans `(after, through]` that an import or a restore passed over. Ask only once the node serves:
     /// they never change from then on, so watches need not wait for the state's lock.
     pub fn skipped(&self) -> &[(Revision, Revision)] {
-        self.skipped.get_or_init(|| self.node().state().skipped())
+        self.skipped
+            .get_or_init(|| self.backend().state().skipped())
     }
 
-    pub fn node(&self) -> &Node {
-        &self.server.node
+    pub fn backend(&self) -> &dyn Backend {
+        &*self.server.backend
     }
 
     pub fn load(&self) -> &ShardLoad {
@@ -115,14 +116,7 @@ impl Shard {
     }
 
     pub fn header(&self, revision: Revision) -> pb::ResponseHeader {
-        let node = self.node();
-        pb::ResponseHeader {
-            cluster_id: node.cluster_id().0,
-            member_id: node.id().0,
-            revision: revision.0,
-            // Clients such as Patroni refuse a lower term than they have seen.
-            raft_term: node.led_term().0,
-        }
+        self.backend().header(revision)
     }
 
     /// The node's health as this thread last saw it, which takes no lock.
@@ -148,7 +142,7 @@ impl Shard {
     /// can ask it what is wrong.
     pub fn is_recovering(&self) -> bool {
         self.service() == Service::NotCurrent
-            && (self.is_starting() || self.node().health().borrow().leader.is_some())
+            && (self.is_starting() || self.backend().health().borrow().leader.is_some())
     }
 
     /// The node has served, and has stopped although it knows of a leader.
@@ -161,7 +155,7 @@ impl Shard {
     pub(super) fn should_leave_rotation(&self) -> bool {
         self.is_recovering()
             && self.service_age() > BRIEF_CATCH_UP
-            && self.node().health().borrow().leader != Some(self.node().id())
+            && self.backend().health().borrow().leader != Some(self.backend().id())
     }
 
     pub async fn service_becomes(&self, wanted: impl Fn(Service) -> bool) -> Service {
@@ -173,7 +167,7 @@ impl Shard {
     /// Copies the node's health to this thread, so that calls can ask without sharing a lock.
     /// Returns when the node stops.
     pub async fn follow_health(&self) {
-        let mut health = self.node().health();
+        let mut health = self.backend().health();
         let mut stopping = self.server.stopping.subscribe();
         loop {
             self.health.set(*health.borrow_and_update());

@@ -17,7 +17,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use tidewater_flow::{Gauges, long_work::Lane};
-use tidewater_node::Role;
+use tidewater_node::{Node, Role};
 
 use crate::{
     gauge::Gauge,
@@ -61,12 +61,14 @@ pub(crate) async fn measure_expiry_lag(server: Arc<Server>) {
 /// Prometheus's text format. Counting open files takes milliseconds, so keep this off a shard.
 pub(crate) fn render(server: &Server, summary: &Summary, names_tenants: bool) -> String {
     let mut readings = Readings(Registry::default());
-    readings.of_node(server, summary);
+    if let Some(node) = server.backend.full_node() {
+        readings.of_node(node, server, summary);
+    }
     readings.of_front_end(server);
     readings.of_scheduling(server);
     let uses = server
         .tenants
-        .complete(&server.node, summary.limits.clone());
+        .complete(&*server.backend, summary.limits.clone());
     readings.0.register_collector(Box::new(limits::Limits {
         uses,
         names_tenants,
@@ -84,8 +86,8 @@ struct Readings(Registry);
 
 #[rustfmt::skip]
 impl Readings {
-    fn of_node(&mut self, server: &Server, summary: &Summary) {
-        let status = server.node.status();
+    fn of_node(&mut self, node: &Node, server: &Server, summary: &Summary) {
+        let status = node.status();
         let role = status.health.role;
         self.flag("etcd_server_has_leader", "Whether this node knows of a leader", status.health.has_leader);
         self.flag("etcd_server_is_leader", "Whether this node leads", role == Role::Leader);
@@ -111,7 +113,7 @@ impl Readings {
         let Summary { live_bytes, keys, leases, .. } = *summary;
         self.gauge("etcd_mvcc_db_total_size_in_bytes", "Live data, which counts against the quota", live_bytes);
         self.gauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Live data", live_bytes);
-        self.gauge("tidewater_revision", "The latest revision applied here", server.node.revision().0 as u64);
+        self.gauge("tidewater_revision", "The latest revision applied here", server.backend.revision().0 as u64);
         self.gauge("tidewater_keys", "Live keys", keys);
         self.gauge("tidewater_leases", "Live leases", leases);
     }
@@ -139,7 +141,7 @@ impl Readings {
         self.gauge("tidewater_long_replies_waiting", "Connections in line to be sent a long reply", server.long_replies(Lane::Usual).waiting() as u64);
         self.millis("tidewater_renewal_delay_seconds", "How long the latest round of renewals took", load.max(|shard| &shard.renewal_delay_ms));
         self.counter("tidewater_renewals_looked_up", "Repeated renewals that were answered without being logged", sum(|shard| &shard.renewals_looked_up));
-        self.0.register("tidewater_network_queue_seconds", "How much longer than usual round trips to peers take", ConstGauge::new(server.node.network_queue().as_secs_f64()));
+        self.0.register("tidewater_network_queue_seconds", "How much longer than usual round trips to peers take", ConstGauge::new(server.backend.network_queue().as_secs_f64()));
         self.millis("tidewater_front_end_lag_seconds", "How far behind the slowest client thread is", load.lag().as_millis() as u64);
     }
 

@@ -11,20 +11,20 @@ const READ_EVERY: Duration = Duration::from_secs(2);
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
 /// Keeps the default quota, and the limits on connections and watches, within the node's memory.
-pub(crate) async fn follow(server: Arc<Server>) {
-    tokio::join!(follow_limit(&server), bound_old_values(&server.node));
+pub(crate) async fn follow(server: Arc<Server>, node: Node) {
+    tokio::join!(follow_limit(&server, &node), bound_old_values(&node));
 }
 
-async fn follow_limit(server: &Server) {
+async fn follow_limit(server: &Server, node: &Node) {
     let mut last = None;
     loop {
         // Reading a control group's files can wait for a lock in the kernel.
         if let Ok(bytes) = spawn_blocking(memory::available).await {
-            server.node.set_data_memory(memory::for_data(bytes));
+            node.set_data_memory(memory::for_data(bytes));
             server.stock.resize(memory::for_watches(bytes));
             server.connection_limit.resize(memory::connections(bytes));
             if let Some(old_bytes) = last.replace(bytes).filter(|&old| old != bytes) {
-                let quota_bytes = server.node.status().quota_bytes;
+                let quota_bytes = node.status().quota_bytes;
                 tracing::info!(
                     old_bytes,
                     bytes,

@@ -6,9 +6,9 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge as SharedGauge},
     registry::Registry,
 };
-use tidewater_node::{FORMAT, Node};
+use tidewater_node::FORMAT;
 
-use crate::{gauge::Gauge, tls};
+use crate::{backend::Backend, gauge::Gauge, tls};
 
 pub(crate) struct Metrics {
     pub registry: Registry,
@@ -23,9 +23,11 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(backend: &dyn Backend) -> Self {
         let mut registry = Registry::default();
-        node.register_metrics(&mut registry);
+        if let Some(node) = backend.full_node() {
+            node.register_metrics(&mut registry);
+        }
         tls::register_metrics(&mut registry);
         let build = Family::<[(&str, String); 2], SharedGauge>::default();
         let labels = [

@@ -11,10 +11,10 @@ use std::{
 };
 
 use tidewater_flow::rebalance::{Rebalancer, Room};
-use tidewater_node::Node;
 use tidewater_wire::{Code, LeaseId, Status};
 
 use super::{load::Load, recent::Recent};
+use crate::backend::{Backend, Report};
 
 pub(crate) const MOVED: Status = Status::constant(
     Code::Unavailable,
@@ -62,7 +62,7 @@ impl Sessions {
     }
 
     /// Decides each second how many sessions may be moved. Never returns.
-    pub async fn keep_balanced(&self, node: &Node, load: &Load) {
+    pub async fn keep_balanced(&self, backend: &dyn Backend, load: &Load) {
         let (mut rebalancer, mut allowed) = (Rebalancer::default(), 0);
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -70,18 +70,21 @@ impl Sessions {
             if moved > 0 {
                 tracing::info!(moved, "sent sessions to less busy nodes");
             }
-            node.report_sessions(self.streams.load(Relaxed), load.waiting());
+            backend.report(Report::Sessions {
+                streams: self.streams.load(Relaxed),
+                waiting: load.waiting(),
+            });
             // This node's count is taken from the topology too, or it would be newer than the rest.
-            let topology = node.topology();
+            let topology = backend.topology();
             let own =
-                (topology.iter()).find(|it| it.is_serving && it.profile.member == node.id().0);
+                (topology.iter()).find(|it| it.is_serving && it.profile.member == backend.id().0);
             let room = own.and_then(|own| own.room_elsewhere(&topology));
             (self.to_evacuate).store(room.map_or(u32::MAX, Room::moves_per_second), Relaxed);
             let are_shorter = own.is_some_and(|own| own.others_have_shorter_lines(&topology));
             self.others_have_shorter_lines.store(are_shorter, Relaxed);
             let standing = own.and_then(|own| own.standing(&topology));
             // A move would wait in line behind a fleet that is starting, or for an election.
-            let is_calm = !load.is_crowded() && node.health().borrow().leader.is_some();
+            let is_calm = !load.is_crowded() && backend.health().borrow().leader.is_some();
             allowed = match standing.filter(|_| is_calm) {
                 Some(standing) => rebalancer.step(Instant::now(), standing, moved),
                 None => 0,

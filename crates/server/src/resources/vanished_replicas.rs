@@ -11,9 +11,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::backend::Backend;
 use parking_lot::Mutex;
 use prost::Message;
-use tidewater_node::{Listing, Node};
+use tidewater_node::Listing;
 use tidewater_storage::{RealDisk, StorageError, read_small_file, write_small_file};
 use tokio::time::sleep;
 
@@ -57,7 +58,7 @@ fn keep_saved(folder: &Path, mut saved: Saved, lists: &mpsc::Receiver<Saved>) {
 
 impl SeenReplicas {
     /// Follows the topology, and keeps the list saved in `folder`. Never returns.
-    pub async fn keep_looking(&self, node: &Node, folder: PathBuf) {
+    pub async fn keep_looking(&self, backend: &dyn Backend, folder: PathBuf) {
         let saved = load(&folder).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read which replicas were known");
             Saved::default()
@@ -67,7 +68,7 @@ impl SeenReplicas {
         let (lists, to_save) = mpsc::sync_channel(1);
         std::thread::spawn(move || keep_saved(&folder, saved, &to_save));
         loop {
-            self.note(&node.topology(), Instant::now());
+            self.note(&backend.topology(), Instant::now());
             let _ = lists.try_send(self.to_save());
             sleep(LOOK_EVERY).await;
         }

@@ -42,7 +42,7 @@ pub(super) async fn withhold(
     };
     let its_turn = async {
         if let Some(until) = shard.server.shunned_hosts.until(host) {
-            let mut health = shard.node().health();
+            let mut health = shard.backend().health();
             let rejoined = health.wait_for(|health| trouble_of(health) != Some(Trouble::CutOff));
             let _ = timeout_at(until.into(), rejoined).await;
         }

@@ -102,7 +102,7 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.unwrap_or_default());
                 (shard.server.verifier.iter()).for_each(|it| credentials.note_arrival(it));
-                let auth = shard.node().auth();
+                let auth = shard.backend().auth();
                 let logs_in = |name: &Arc<str>| !auth.enabled() || auth.has_user(name);
                 if let user @ Some(_) = credentials.latest_user().filter(logs_in) {
                     (shard.server.audit).note_connection(HANDSHAKE, user, address, Outcome::Ok);
@@ -150,7 +150,7 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
         start,
         credentials,
         Usage::new(address, &clients.leases),
-        Arrival::new(shard.node().write_clock(), waited.unwrap_or_default()),
+        Arrival::new(shard.backend().write_clock(), waited.unwrap_or_default()),
         is_tls,
         http2,
     ));

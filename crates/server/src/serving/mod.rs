@@ -16,7 +16,9 @@ use std::{io, sync::Arc, time::Duration};
 
 use tokio::task::JoinSet;
 
-use crate::{front::clients::Questions, listener::Listener, resources::load, server::Server};
+use crate::{
+    backend::Report, front::clients::Questions, listener::Listener, resources::load, server::Server,
+};
 
 /// How long a stopping node waits for its clients to finish their calls and hang up.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,6 +63,11 @@ impl Front {
             self.server.connection_limit.all_free().await;
             self.server.stopping.closed().await;
         };
+        let leave_withdrawals = async || {
+            if let Some(node) = self.server.backend.full_node() {
+                node.leave_withdrawals().await;
+            }
+        };
         let mut drained = std::pin::pin!(drained);
         // A key can be withdrawn by another node only until it reaches the head of its line.
         if tokio::time::timeout(WITHDRAWAL_PATIENCE, &mut drained)
@@ -69,9 +76,9 @@ impl Front {
         {
             // Clients that are still there after this lose their connections with the process.
             let rest = tokio::time::timeout(DRAIN_TIMEOUT - WITHDRAWAL_PATIENCE, drained);
-            let _ = tokio::join!(rest, self.server.node.leave_withdrawals());
+            let _ = tokio::join!(rest, leave_withdrawals());
         }
-        self.server.node.leave_withdrawals().await;
+        leave_withdrawals().await;
     }
 }
 
@@ -81,10 +88,11 @@ async fn report_load(server: Arc<Server>) {
     loop {
         tokio::time::sleep(load::BEAT).await;
         let sent = server.load.sum(|shard| &shard.bytes_sent);
-        (server.node).report_sent(sent - std::mem::replace(&mut reported, sent));
-        let has_clients = server.connection_limit.taken() > 0 || server.load.expects_holders();
-        let lag = (server.load.lag()).max(server.passwords.lag(std::time::Instant::now()));
-        server.node.report_front_end(lag, has_clients);
-        server.node.report_crowd(server.load.is_crowded());
+        server.backend.report(Report::Load {
+            lag: (server.load.lag()).max(server.passwords.lag(std::time::Instant::now())),
+            has_clients: server.connection_limit.taken() > 0 || server.load.expects_holders(),
+            is_crowded: server.load.is_crowded(),
+            sent_bytes: sent - std::mem::replace(&mut reported, sent),
+        });
     }
 }

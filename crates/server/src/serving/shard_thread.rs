@@ -86,11 +86,11 @@ async fn send(shard: Rc<Shard>) {
 }
 
 async fn schedule(shard: Rc<Shard>) {
-    shard.scheduling.run(shard.node()).await;
+    shard.scheduling.run(shard.backend()).await;
 }
 
 async fn watch_pauses(shard: Rc<Shard>) {
-    (shard.pauses.watch(shard.node(), &shard.scheduling.reads)).await;
+    (shard.pauses.watch(shard.backend(), &shard.scheduling.reads)).await;
 }
 
 async fn beat(shard: Rc<Shard>) {

@@ -32,7 +32,7 @@ pub(super) fn trouble_of(health: &Health) -> Option<Trouble> {
 }
 
 pub(super) async fn run(shard: Rc<Shard>, clients: Rc<Clients>) {
-    let mut health = shard.node().health();
+    let mut health = shard.backend().health();
     loop {
         let (trouble, began) = (trouble_of(&health.borrow_and_update()), Instant::now());
         shard.scheduling.set_trouble(trouble, began);

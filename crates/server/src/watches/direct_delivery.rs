@@ -95,13 +95,13 @@ impl Fill for Outlet {
 
     fn try_fill(&self) -> bool {
         let shard = &self.connection.shard;
-        let rules = rules_version(&shard.node().auth());
+        let rules = rules_version(&shard.backend().auth());
         if self.open_under.get() != Some(rules) || !self.outbound.has_room() {
             return false;
         }
         let (mut hub, mut out) = (shard.hub.borrow_mut(), self.output());
-        let more =
-            hub.fill(self.stream, shard.node().history(), &mut out) || hub.is_behind(self.stream);
+        let more = hub.fill(self.stream, shard.backend().history(), &mut out)
+            || hub.is_behind(self.stream);
         let Some(unsent) = self.send(out) else {
             return !more;
         };

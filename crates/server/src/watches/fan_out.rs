@@ -23,14 +23,14 @@ impl Shard {
     /// Has the hub follow any changes that the shard was not woken for. Call it after
     /// adding a watch, which may match a change that has just been passed over.
     pub(super) fn check_for_changes(&self) {
-        if self.hub.borrow().head() < self.node().history().head() {
+        if self.hub.borrow().head() < self.backend().history().head() {
             self.change_waker.notify.notify_one();
         }
     }
 
     /// Brings the hub nearer to history's head, and says whether it has further to go.
     pub(super) fn follow(&self) -> bool {
-        let more = self.hub.borrow_mut().follow(self.node().history());
+        let more = self.hub.borrow_mut().follow(self.backend().history());
         self.wake_due();
         more
     }
@@ -85,7 +85,7 @@ pub(crate) async fn follow_changes(shard: Rc<Shard>) {
             }
         }
         // A woken stream checks its permissions again.
-        let current = Some(rules_version(&shard.node().auth()));
+        let current = Some(rules_version(&shard.backend().auth()));
         if std::mem::replace(&mut rules, current) != current {
             shard.hub.borrow().owners().for_each(Reader::wake);
         }

@@ -208,7 +208,7 @@ async fn on_worker<T: Send + 'static>(
 ) -> Result<T, Failure> {
     let (read, started) = (Arc::new(read), Instant::now());
     loop {
-        let (history, read) = (Arc::clone(shard.node().history()), Arc::clone(&read));
+        let (history, read) = (Arc::clone(shard.backend().history()), Arc::clone(&read));
         let job = shard.server.workers.run(length, move || read(&history));
         match job.await.map_err(Failure::Other)? {
             Ok(answer) => return Ok(answer),

@@ -5,7 +5,7 @@
 //! that has missed nothing. A node that is killed cannot send a last word, so the client is told
 //! beforehand: once its place has used up half of the retention.
 
-use std::{rc::Rc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use crate::{front::shard::Shard, resources::read_workers::Length};
 
@@ -21,10 +21,10 @@ pub(crate) async fn run(shard: Rc<Shard>) {
     });
     loop {
         tokio::time::sleep(pause).await;
-        let node = shard.node().clone();
+        let backend = Arc::clone(&shard.server.backend);
         let workers = &shard.server.workers;
         if let Ok(Some(horizon)) = workers
-            .run(Length::Short, move || node.half_retention())
+            .run(Length::Short, move || backend.half_retention())
             .await
         {
             shard.hub.borrow_mut().remind_before(horizon);

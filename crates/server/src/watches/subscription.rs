@@ -15,6 +15,7 @@ use super::{
     history_reads::{self, Fetched, Pacer},
 };
 use crate::{
+    backend::Following,
     call::{Outbound, audit_trail::note_denied_watch},
     front::{
         connection::Connection,
@@ -75,7 +76,7 @@ impl Subscription {
                 purpose,
             }),
             caller,
-            checked_rules: rules_version(&shard.node().auth()),
+            checked_rules: rules_version(&shard.backend().auth()),
             withdrawal: None,
             due,
             more: false,
@@ -130,15 +131,34 @@ impl Subscription {
     /// showed before the call.
     pub fn catch_up(&self) -> Revision {
         let shard = self.shard();
-        let wanted = shard.node().history().head();
+        let wanted = shard.backend().history().head();
         while shard.follow() && shard.hub.borrow().head() < wanted {}
         shard.hub.borrow().head()
     }
 
+    /// Has the backend follow the range, if it does not already and the caller may read it. Give the
+    /// result to [`Subscription::create`].
+    pub async fn follow(&self, spec: &WatchSpec) -> Result<Option<Following>, Status> {
+        let backend = self.shard().backend();
+        let Some(following) = backend.follow(&spec.range, spec.start) else {
+            return Ok(None);
+        };
+        let credentials = &self.connection.credentials;
+        let may_read = |caller| {
+            credentials
+                .may_read(caller, &spec.range, &backend.auth())
+                .is_ok()
+        };
+        match self.caller.as_ref().is_ok_and(may_read) {
+            true => following.await.map(Some),
+            false => Ok(None),
+        }
+    }
+
     /// Answers a request for a watch. Call [`Subscription::catch_up`] first, or "from now" may
     /// mean a little earlier.
-    pub fn create(&mut self, spec: &WatchSpec, out: &mut Output) {
-        if let Err(status) = self.start(spec, true, out) {
+    pub fn create(&mut self, spec: &WatchSpec, following: Option<Following>, out: &mut Output) {
+        if let Err(status) = self.start(spec, true, following, out) {
             self.refuse(spec, &status, out);
         }
     }
@@ -146,22 +166,23 @@ impl Subscription {
     /// As [`Subscription::create`], but a watch that the caller may not have is an error. It is
     /// for a candidate's or an observer's own use, and does not count against a tenant's limit.
     pub fn try_create(&mut self, spec: &WatchSpec, out: &mut Output) -> Result<(), Status> {
-        self.start(spec, false, out)
+        self.start(spec, false, None, out)
     }
 
     fn start(
         &mut self,
         spec: &WatchSpec,
         is_limited: bool,
+        following: Option<Following>,
         out: &mut Output,
     ) -> Result<(), Status> {
         let caller = self.caller.as_ref().map_err(Status::clone)?;
-        let node = self.shard().node();
-        let auth = node.auth();
+        let backend = self.shard().backend();
+        let auth = backend.auth();
         (self.connection.credentials).may_read(caller, &spec.range, &auth)?;
         let is_exempt = spec.is_unlimited && auth.require_root(caller).is_ok();
         let permit = match is_limited && !is_exempt && !auth.limits().is_empty() {
-            true => (self.shard().server.tenants).admit_watch(node, caller, &spec.range),
+            true => (self.shard().server.tenants).admit_watch(backend, caller, &spec.range),
             false => Ok(None),
         };
         // A tenant may still read its past, by one watch on a stream, which the limit then ends.
@@ -169,7 +190,7 @@ impl Subscription {
             Err(refusal) if spec.is_unlimited && self.watch_count() == 0 => (None, Some(refusal)),
             permit => (permit?, None),
         };
-        let mut oldest = node.history().oldest();
+        let mut oldest = backend.history().oldest();
         if let Some(start) = spec.start
             && let Some(&(_, resumed)) = (self.shard().skipped().iter())
                 .find(|(after, through)| after.next() < start && start < *through)
@@ -186,7 +207,8 @@ impl Subscription {
         }
         let mut hub = self.shard().hub.borrow_mut();
         let head = hub.head();
-        let guard = permit.map(|permit| Box::new(permit) as _);
+        let guard =
+            (permit.is_some() || following.is_some()).then(|| Box::new((permit, following)) as _);
         hub.create_guarded(self.id, spec, oldest, guard, out);
         if let Some(refusal) = refusal {
             hub.end_at_head(self.id, reason(&refusal));
@@ -196,7 +218,9 @@ impl Subscription {
             let is_old = spec
                 .start
                 .is_some_and(|start| head.0 - start.0 > RECENT_REVISIONS);
-            let state = node.try_state().or_else(|| is_old.then(|| node.state()))?;
+            let state = backend
+                .try_state()
+                .or_else(|| is_old.then(|| backend.state()))?;
             Some((state.get(key)?.mod_revision(), state.revision()))
         });
         drop(hub);
@@ -272,7 +296,7 @@ impl Subscription {
             Some(Err(oldest)) => hub.fetched(self.id, Err(oldest), out),
             None => {}
         }
-        self.more = hub.fill(self.id, shard.node().history(), out);
+        self.more = hub.fill(self.id, shard.backend().history(), out);
         if let Some(fetch) = hub.next_fetch(self.id) {
             self.fetching = Some(Box::pin(history_reads::read(
                 Rc::clone(&self.connection),
@@ -298,7 +322,7 @@ impl Subscription {
     /// Comes before every write, so that no event follows the loss of a permission.
     fn end_forbidden_watches(&mut self, out: &mut Output) {
         let shard = &self.connection.shard;
-        let auth = shard.node().auth();
+        let auth = shard.backend().auth();
         let rules = rules_version(&auth);
         let unchanged = std::mem::replace(&mut self.checked_rules, rules) == rules;
         let (false, Ok(caller)) = (unchanged, &self.caller) else {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use http::{Method, Response, StatusCode, Uri};
 use serde_json::json;
-use tidewater_node::Role;
+use tidewater_node::{Node, Role};
 use tidewater_wire::pb::AlarmType;
 
 use super::{JSON, TEXT, page};
@@ -65,7 +65,7 @@ pub(super) async fn respond(
         }
         ["metrics"] => {
             let (shared, summary) = (Arc::clone(server), server.summary().await);
-            let is_open = !server.node.auth().enabled() && !server.config.auth.needs_certificate;
+            let is_open = !server.backend.auth().enabled() && !server.config.auth.needs_certificate;
             let names_tenants = is_open || port == Port::Monitoring;
             match server
                 .workers
@@ -140,7 +140,7 @@ async fn health(server: &Server, query: Query<'_>) -> Response<String> {
             .unwrap_or_default();
         let text = json!({ "health": "true", "reason": reason }).to_string();
         return page(StatusCode::OK, JSON, text);
-    } else if server.node.health().borrow().leader.is_none() {
+    } else if server.backend.health().borrow().leader.is_none() {
         "RAFT NO LEADER".into()
     } else {
         confirm(server)
@@ -201,11 +201,17 @@ async fn run(server: &Server, check: &str, is_alone: bool) -> Result<Option<Stri
         "data_corruption" if raised(server).await.contains(&AlarmType::Corrupt) => {
             Err("alarm activated: CORRUPT".into())
         }
-        "non_learner" if server.node.health().borrow().role == Role::Learner => {
+        "non_learner" if server.backend.health().borrow().role == Role::Learner => {
             Err("not supported for learner".into())
         }
         // An empty node has heard of no alarm, and has no vote.
-        _ if !server.node.has_caught_up() => Err(NOT_CAUGHT_UP.into()),
+        _ if server
+            .backend
+            .full_node()
+            .is_some_and(|node| !node.has_caught_up()) =>
+        {
+            Err(NOT_CAUGHT_UP.into())
+        }
         _ => Ok(None),
     }
 }
@@ -214,7 +220,9 @@ async fn run(server: &Server, check: &str, is_alone: bool) -> Result<Option<Stri
 /// balancers, which must not lose a node over history that may never come.
 fn history(server: &Server, is_alone: bool) -> Result<Option<String>, String> {
     const INCOMPLETE: &str = "this node does not have its vote and all of the history yet";
-    let node = &server.node;
+    let Some(node) = server.backend.full_node() else {
+        return Ok(None);
+    };
     // No member fetches history from a replica.
     if node.has_been_complete() || node.health().borrow().role == Role::Replica {
         Ok(None)
@@ -230,10 +238,10 @@ fn history(server: &Server, is_alone: bool) -> Result<Option<String>, String> {
 }
 
 fn serializable_read(server: &Server) -> Result<Option<String>, String> {
-    let health = *server.node.health().borrow();
-    match server.node.staleness() {
+    let health = *server.backend.health().borrow();
+    match server.backend.staleness() {
         _ if *server.stopping.borrow() => Err("this node is stopping".into()),
-        Some(_) if server.node.auth().enabled() => {
+        Some(_) if server.backend.auth().enabled() => {
             Err(format!("this node {NO_READS_WHILE_CUT_OFF}"))
         }
         Some(age) => Ok(Some(format!(
@@ -249,23 +257,24 @@ async fn confirm(server: &Server) -> Result<(), String> {
     if *server.stopping.borrow() {
         return Err("this node is stopping".into());
     }
-    if let Some(wait) = server.node.survey_wait() {
+    if let Some(wait) = server.backend.full_node().and_then(Node::survey_wait) {
         return Err(format!("this node {wait}"));
     }
-    if !server.node.health().borrow().serving {
+    if !server.backend.health().borrow().serving {
         return Err("this node is catching up or cut off".into());
     }
-    if server.node.health().borrow().recovering {
+    if server.backend.health().borrow().recovering {
         return Err("this node does not count towards a majority yet".into());
     }
-    match tokio::time::timeout(CONFIRM_TIMEOUT, server.node.confirm()).await {
+    match tokio::time::timeout(CONFIRM_TIMEOUT, server.backend.confirm(1)).await {
         Ok(confirmed) => confirmed.map_err(|status| status.message.into_owned()),
         Err(_) => Err("no majority answered in time".into()),
     }
 }
 
 async fn raised(server: &Server) -> Vec<AlarmType> {
-    let disk_full = server.node.status().disk_full.then_some(AlarmType::Nospace);
+    let disk_full = (server.backend.full_node())
+        .and_then(|node| node.status().disk_full.then_some(AlarmType::Nospace));
     let alarms = server.summary().await.alarms;
     alarms
         .iter()

@@ -10,7 +10,7 @@ use tidewater_wire::{
     },
 };
 
-use crate::call::{Answer, Call};
+use crate::call::{Answer, Call, FullCall};
 
 const MAX_REVISIONS: usize = 4096;
 const TOO_MANY: Status = Status::constant(
@@ -20,7 +20,10 @@ const TOO_MANY: Status = Status::constant(
 /// An empty store is at revision 1.
 const FIRST_CHANGE: Revision = Revision(2);
 
-pub(super) async fn find_time(call: &Call, request: FindTimeRequest) -> Result<Answer, Status> {
+pub(super) async fn find_time(
+    call: &FullCall<'_>,
+    request: FindTimeRequest,
+) -> Result<Answer, Status> {
     // Before the read is confirmed, which may wait for an election.
     let now = call.node().date().as_secs();
     let time = match request.is_age {

@@ -55,10 +55,10 @@ pub(super) async fn holders(call: &Call, request: LeaseHoldersRequest) -> Result
 }
 
 async fn answer(call: &Call, shards: Vec<Census>) -> Result<Answer, Status> {
-    let (header, node) = (call.current_header(), call.node().clone());
+    let (header, backend) = (call.current_header(), Arc::clone(&call.server().backend));
     let reply = move || {
         let (mut clients, is_partial) = Census::total(shards);
-        let state = node.state().clone();
+        let state = backend.state().clone();
         for client in &mut clients {
             let owed = client.oldest_owed_revision;
             client.lag_seconds = owed.and_then(|owed| age_seconds(&state, Revision(owed)));

@@ -28,7 +28,7 @@ pub(super) async fn list(call: &Call) -> Result<Answer, Status> {
     let (revision, uses) = listed.await?;
     Ok(LimitListResponse {
         header: call.header(revision),
-        limits: call.server().tenants.complete(call.node(), uses),
+        limits: call.server().tenants.complete(call.backend(), uses),
     }
     .into())
 }

@@ -10,7 +10,7 @@ use tidewater_wire::{
 
 use crate::{
     api::maintenance::check_right_to_back_up,
-    call::{Answer, Call},
+    call::{Answer, FullCall},
     resources::read_workers::Length,
 };
 
@@ -19,7 +19,7 @@ const REPLY_BYTES: usize = 4 << 20;
 const DISK_PAUSES: usize = 100;
 const DISK_PAUSE: Duration = Duration::from_millis(10);
 
-pub(super) async fn read(call: &Call, request: ReadLogRequest) -> Result<Answer, Status> {
+pub(super) async fn read(call: &FullCall<'_>, request: ReadLogRequest) -> Result<Answer, Status> {
     let now_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     // The check is linearizable, so it brings in every write acknowledged before this time.
     let began_seconds = now_seconds();

@@ -6,20 +6,23 @@ use tidewater_wire::{
     operatorpb::{ReadOnlyResponse, ReadOnlySetRequest},
 };
 
-use crate::call::{Answer, Call};
+use crate::call::{Answer, Call, FullCall};
 
 const NOT_UPGRADED: Status = Status::constant(
     Code::FailedPrecondition,
     "tidewater: read-only mode needs format 7: upgrade every member and replica first",
 );
 
-pub(super) async fn set(call: &Call, request: ReadOnlySetRequest) -> Result<Answer, Status> {
+pub(super) async fn set(
+    call: &FullCall<'_>,
+    request: ReadOnlySetRequest,
+) -> Result<Answer, Status> {
     call.require_root(false).await?;
     loop {
         let due = |state: &State| {
             (state.is_read_only() != request.read_only).then(|| state.switch_read_only())
         };
-        match call.node().read(due).await {
+        match call.backend().read(due).await {
             None => return get(call).await,
             Some(_) if call.node().rules() < Rules::Format7 => return Err(NOT_UPGRADED),
             Some(switch) => drop(call.write(switch).await?),

@@ -1,5 +1,7 @@
 //! The call that says which sessions this node has heard from, for `tidewater fleet`.
 
+use std::sync::Arc;
+
 use tidewater_state::{Auth, Caller};
 use tidewater_wire::{
     LeaseId, Status,
@@ -22,14 +24,14 @@ pub(super) async fn list(call: &Call) -> Result<Answer, Status> {
     call.read(true, |state, caller| may_monitor(state.auth(), caller))
         .await?;
     let _turn = LISTINGS.acquire().await;
-    let node = call.node().clone();
+    let backend = Arc::clone(&call.server().backend);
     let shards = ask_all(move |clients| {
-        let node = node.clone();
+        let backend = Arc::clone(&backend);
         async move {
             let mut sessions = Vec::new();
             let visit = |lease, ttl, holder: &Holder| sessions.push(session(lease, ttl, holder));
-            clients.leases.sweep(&node, visit).await;
-            (sessions, clients.leases.is_full())
+            let is_whole = clients.leases.sweep(&*backend, visit).await.is_ok();
+            (sessions, !is_whole || clients.leases.is_full())
         }
     });
     let mut response = SessionsResponse {

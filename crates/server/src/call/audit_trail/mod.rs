@@ -122,13 +122,13 @@ fn user_of(call: &Call, request: Option<&Bytes>) -> Option<Arc<str>> {
     if call.method != Method::Authenticate {
         let caller = call.identify().ok()?;
         // A call that was allowed may itself have ended its token.
-        let is_valid =
-            call.trail.has_begun.get() || call.node().auth().require_valid_token(&caller).is_ok();
+        let is_valid = call.trail.has_begun.get()
+            || call.backend().auth().require_valid_token(&caller).is_ok();
         return name_of(&caller).filter(|_| is_valid);
     }
     let name = pb::AuthenticateRequest::decode(request?.clone()).ok()?.name;
     // A name that is no user's may be a password in the wrong field.
-    call.node().auth().has_user(&name).then(|| name.into())
+    call.backend().auth().has_user(&name).then(|| name.into())
 }
 
 fn name_of(caller: &Caller) -> Option<Arc<str>> {

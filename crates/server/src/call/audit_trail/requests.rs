@@ -57,7 +57,7 @@ pub(super) fn describe(call: &Call, request: Bytes, line: &mut Line) -> Result<(
                 Message::decode(request)?,
                 call.identify().unwrap_or_default(),
             );
-            match first_forbidden(&txn, &caller, &call.node().auth()).map(KeyRange::into_wire) {
+            match first_forbidden(&txn, &caller, &call.backend().auth()).map(KeyRange::into_wire) {
                 Some((key, range_end)) => line.range(&key, &range_end),
                 None => line,
             }

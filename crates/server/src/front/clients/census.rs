@@ -82,7 +82,8 @@ impl Clients {
         measurement.finished.set(usize::MAX);
         let visit =
             |lease, _, holder: &Holder| measurement.add(&holder.client, holding(lease, holder));
-        self.leases.sweep(self.shard.node(), visit).await;
+        // Leases that cannot be looked up are left out.
+        _ = self.leases.sweep(self.shard.backend(), visit).await;
         let mut census = measurement.census.replace(Census::new(by_connection));
         census.is_partial |= self.leases.is_full();
         census

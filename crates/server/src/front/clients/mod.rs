@@ -116,7 +116,7 @@ impl Clients {
             leases: Rc::default(),
             measurements: RefCell::default(),
         });
-        spawn_local(Rc::clone(&clients.leases).forget_ended(shard.node().clone()));
+        spawn_local(Rc::clone(&clients.leases).forget_ended(Arc::clone(&shard.server.backend)));
         let asked = Rc::clone(&clients);
         spawn_local(async move {
             loop {

@@ -8,14 +8,15 @@ use std::{
     collections::BTreeMap,
     ops::Bound,
     rc::Rc,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use tidewater_node::Node;
-use tidewater_wire::LeaseId;
+use tidewater_wire::{LeaseId, Status};
 use tokio::{task::yield_now, time::sleep};
 
 use super::client_identity::Client;
+use crate::backend::Backend;
 
 /// Connections or leases looked at between two passes over the shard's other work.
 pub(crate) const SLICE: usize = 128;
@@ -51,7 +52,11 @@ impl LeaseHolders {
     }
 
     /// Visits the leases that live, each with its TTL in seconds, and forgets the others.
-    pub async fn sweep(&self, node: &Node, mut visit: impl FnMut(LeaseId, i64, &Holder)) {
+    pub async fn sweep(
+        &self,
+        backend: &dyn Backend,
+        mut visit: impl FnMut(LeaseId, i64, &Holder),
+    ) -> Result<(), Status> {
         let mut from = Bound::Unbounded;
         loop {
             let slice: Vec<LeaseId> = (self.0.borrow().range((from, Bound::Unbounded)))
@@ -59,16 +64,14 @@ impl LeaseHolders {
                 .map(|(&lease, _)| lease)
                 .collect();
             let Some(&last) = slice.last() else {
-                return;
+                return Ok(());
             };
             from = Bound::Excluded(last);
-            let ttls: Vec<_> = node
-                .read(|state| slice.iter().map(|&id| state.lease_ttl(id)).collect())
-                .await;
-            for (lease, ttl) in slice.into_iter().zip(ttls) {
+            let terms = backend.lease_terms(&slice).await?;
+            for (&lease, term) in slice.iter().zip(terms) {
                 let mut holders = self.0.borrow_mut();
-                match ttl.zip(holders.get(&lease)) {
-                    Some((ttl, holder)) => visit(lease, ttl, holder),
+                match term.zip(holders.get(&lease)) {
+                    Some((term, holder)) => visit(lease, term.ttl, holder),
                     None => drop(holders.remove(&lease)),
                 }
             }
@@ -76,10 +79,11 @@ impl LeaseHolders {
         }
     }
 
-    pub async fn forget_ended(self: Rc<Self>, node: Node) {
+    pub async fn forget_ended(self: Rc<Self>, backend: Arc<dyn Backend>) {
         loop {
             sleep(SWEEP_EVERY).await;
-            self.sweep(&node, |_, _, _| {}).await;
+            // What one sweep misses, the next finds.
+            _ = self.sweep(&*backend, |_, _, _| {}).await;
         }
     }
 }

@@ -15,6 +15,7 @@ pub(crate) mod client_identity;
 pub(crate) mod http2_session;
 pub(crate) mod lease_holders;
 mod parting;
+pub(crate) mod placement;
 pub(crate) mod read_backpressure;
 pub(crate) mod refusal;
 pub(crate) mod request_body;
@@ -317,7 +318,7 @@ impl Connection {
         } else if server.verifier.as_deref().is_some_and(is_revoked) {
             self.dismiss("the certificate is no longer accepted");
             self.give(Order::Close);
-        } else if self.credentials.is_user_deleted(&server.node.auth()) {
+        } else if self.credentials.is_user_deleted(&server.backend.auth()) {
             self.dismiss("the user has been deleted");
             self.wind_down();
         } else if server.verifier.as_deref().is_some_and(has_expired) {

@@ -13,7 +13,6 @@ use tidewater_flow::{
     Tuning,
     starts::shedding::{Newcomer, Told, Trouble},
 };
-use tidewater_wire::LeaseId;
 use tokio::sync::Notify;
 
 use super::Connection;
@@ -98,19 +97,6 @@ impl Connection {
         if shedder.allows_departure(Instant::now()) {
             (self.shard.server.shunned_hosts).add(self.credentials.address.ip());
             self.wind_down();
-        }
-    }
-
-    /// Admits a new connection at once if it renews a session that this node has just sent away. Its
-    /// client has found no other node, and its grants are in doubt until it has read their keys again.
-    /// The line of a slow node moves too slowly for that, and the node has carried this client before.
-    pub fn take_back(&self, lease: LeaseId) {
-        if !self.start.is_admitted()
-            && self.shard.health().badly_linked
-            && let Some(left) = self.shard.server.sessions.evacuated.added_at(&lease)
-            && !self.start.has_queued_before(left)
-        {
-            self.start.admit_out_of_turn();
         }
     }
 

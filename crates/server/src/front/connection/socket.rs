@@ -314,7 +314,7 @@ impl Socket {
         let is_readable = self.io.tcp().poll_read_ready(cx).is_ready();
         if is_readable {
             let Connection { arrival, shard, .. } = &*self.connection;
-            arrival.note_input(|| shard.node().write_clock());
+            arrival.note_input(|| shard.backend().write_clock());
         }
         ready!(self.connection.intake.poll_open(cx, || self.io.unread()));
         if read_in_turn == 0 && is_readable {

@@ -21,7 +21,6 @@ use tidewater_flow::{
     repeats::Repeats,
 };
 use tidewater_host::uptime;
-use tidewater_node::Node;
 use tidewater_state::{Command, Proposal, Reply};
 use tidewater_wire::{LeaseId, Status, errors};
 use tokio::{sync::oneshot, task::spawn_local};
@@ -33,7 +32,10 @@ use self::{
     renewals::Renewed,
     write_queue::WriteQueue,
 };
-use crate::resources::write_credit::SharedCredit;
+use crate::{
+    backend::{Backend, Patience},
+    resources::write_credit::SharedCredit,
+};
 
 const RENEWALS: Limits = Limits {
     // Each round is a sync on every voter, and nobody waits for a periodic renewal.
@@ -44,7 +46,7 @@ const RENEWALS: Limits = Limits {
 const NO_LEASE: LeaseId = LeaseId(0);
 
 pub(crate) struct Rounds {
-    node: Node,
+    backend: Arc<dyn Backend>,
     writes: WriteQueue<Write, Fresh<Reply>>,
     renewals: Batcher<LeaseId, Renewed>,
     pub coalescer: RenewalCoalescer,
@@ -73,7 +75,7 @@ pub(crate) struct Fresh<T> {
 impl Rounds {
     /// `note_round` is told how long each round of renewals took, and how many it answered unlogged.
     pub fn start(
-        node: Node,
+        backend: Arc<dyn Backend>,
         credit: Arc<SharedCredit>,
         shard: usize,
         note_round: impl Fn(Duration, usize) + Clone + 'static,
@@ -81,7 +83,7 @@ impl Rounds {
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
         let next_round = Instant::now() + rest_of_period(date, RENEWALS.spacing);
         let rounds = Rc::new(Self {
-            node,
+            backend,
             writes: WriteQueue::new(credit, shard),
             renewals: Batcher::new(RENEWALS),
             coalescer: RenewalCoalescer::new(next_round, RENEWALS.spacing),
@@ -94,14 +96,14 @@ impl Rounds {
             [(); 4].map(|()| Rc::clone(&rounds));
         spawn_local(async move {
             let round = |commands| Rc::clone(&for_writes).write_round(commands);
-            for_writes.writes.run(&for_writes.node, round).await;
+            for_writes.writes.run(&*for_writes.backend, round).await;
         });
         spawn_local(async move {
             let round = |leases| Rc::clone(&for_renewals).renewal_round(leases, note_round.clone());
             for_renewals.renewals.run(round).await;
         });
         spawn_local(async move {
-            let round = |reads| for_reads.node.confirm_for(reads);
+            let round = |reads| for_reads.backend.confirm(reads);
             for_reads.reads.run(round).await;
         });
         spawn_local(async move { for_sweeps.coalescer.run().await });
@@ -110,7 +112,7 @@ impl Rounds {
 
     /// Commits and applies a command of the given [`weight`](tidewater_flow::credit::weight). A
     /// caller who must undo a write that lands too late gives `late`. `since` is when the command was
-    /// last known to be wanted, by [`Node::write_clock`].
+    /// last known to be wanted, by [`Backend::write_clock`].
     pub async fn write(
         &self,
         flow: &Flow,
@@ -169,7 +171,7 @@ impl Rounds {
     fn begin_round(&self) -> AckDeadline {
         let (mut slack, now) = (self.slack.borrow_mut(), uptime());
         // On a quiet shard the last slow round is forgotten, and each renewal would take two.
-        slack.expect(self.node.round_trip(), now);
+        slack.expect(self.backend.delays().round_trip, now);
         slack.begin_round(now)
     }
 
@@ -203,7 +205,9 @@ impl Rounds {
             ..Proposal::default()
         };
         let (overdue, timed_out) = oneshot::channel();
-        let mut applied = Box::pin(self.node.write_patiently(proposal, since, overdue));
+        let mut applied = self
+            .backend
+            .propose(proposal, Some(Patience { since, overdue }));
         async move {
             let replies = tokio::select! {
                 applied = &mut applied => applied?.replies.into_iter(),

@@ -7,10 +7,11 @@ use tidewater_flow::{
     repeats::{Handling, doubled},
 };
 use tidewater_host::uptime;
-use tidewater_state::{Proposal, State};
+use tidewater_state::Proposal;
 use tidewater_wire::{LeaseId, Status};
 
 use super::{Fresh, NO_LEASE, Rounds};
+use crate::backend::LeaseTerm;
 
 /// How often a round that is still out looks for the reason.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -51,11 +52,9 @@ impl Rounds {
         let logged = outcomes.len();
         if !looked_up.is_empty() {
             let clock = clock.max(longer_clock);
-            let look_up_all = |state: &State| {
-                let look_up = |lease| (lease, self.look_up(state, lease, window, clock));
-                outcomes.extend(looked_up.into_iter().map(look_up));
-            };
-            self.node.read(look_up_all).await;
+            let terms = self.backend.lease_terms(&looked_up).await?;
+            let look_up = |(lease, term)| (lease, self.look_up(lease, term, window, clock));
+            outcomes.extend(looked_up.into_iter().zip(terms).map(look_up));
         }
         let answered = outcomes[logged..].iter().filter(|(_, it)| it.is_some());
         note_round(uptime() - window.proposed, answered.count());
@@ -77,11 +76,14 @@ impl Rounds {
             return Ok((Vec::new(), Duration::ZERO));
         }
         let propose = |window: AckDeadline| {
-            self.node.write(Proposal {
-                renewals: leases.clone(),
-                slack: window.slack,
-                ..Proposal::default()
-            })
+            self.backend.propose(
+                Proposal {
+                    renewals: leases.clone(),
+                    slack: window.slack,
+                    ..Proposal::default()
+                },
+                None,
+            )
         };
         let (applied, window) = match self.watch_over(propose(window), window).await {
             Ok(applied) => (applied?, window),
@@ -105,13 +107,13 @@ impl Rounds {
             let outcome = tokio::time::timeout(LOOK_EVERY, &mut write).await;
             let now = uptime();
             let was_paused = now >= std::mem::replace(&mut looked_at, now) + PAUSE;
-            if was_paused || (outcome.is_err() && self.node.health().borrow().leader.is_none()) {
+            if was_paused || (outcome.is_err() && self.backend.health().borrow().leader.is_none()) {
                 self.slack.borrow_mut().note_outage(now);
             }
             if let Ok(outcome) = outcome {
                 return Ok(outcome);
             }
-            if let Some(repeat) = window.repeat_for_slow_sync(self.node.sync_delay(), now) {
+            if let Some(repeat) = window.repeat_for_slow_sync(self.backend.delays().sync, now) {
                 return Err(repeat);
             }
         }
@@ -121,12 +123,15 @@ impl Rounds {
     /// `clock` is the lease clock at the round's entry.
     fn look_up(
         &self,
-        state: &State,
         lease: LeaseId,
+        term: Option<LeaseTerm>,
         window: AckDeadline,
         clock: Duration,
     ) -> Renewed {
-        let Some((value, deadline)) = state.lease_ttl(lease).zip(state.lease_deadline(lease))
+        let Some(LeaseTerm {
+            ttl: value,
+            deadline,
+        }) = term
         else {
             return Some(Fresh { value: 0, window });
         };

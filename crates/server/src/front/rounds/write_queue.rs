@@ -3,11 +3,11 @@
 use std::{cell::RefCell, sync::Arc, time::Instant};
 
 use tidewater_flow::fair_queue::{self, FairQueue, Flow};
-use tidewater_node::Node;
 use tidewater_wire::{Status, errors};
 use tokio::sync::{Notify, oneshot};
 
 use super::batcher::{Reply, launch};
+use crate::backend::Backend;
 use crate::resources::write_credit::SharedCredit;
 
 pub(super) struct WriteQueue<I, O> {
@@ -38,7 +38,7 @@ impl<I, O: 'static> WriteQueue<I, O> {
     }
 
     /// Sends rounds for ever. `round` answers with one result for each item, in order.
-    pub async fn run<F, R>(&self, node: &Node, round: impl Fn(Vec<I>) -> F)
+    pub async fn run<F, R>(&self, backend: &dyn Backend, round: impl Fn(Vec<I>) -> F)
     where
         F: Future<Output = Result<R, Status>> + 'static,
         R: IntoIterator<Item = Result<O, Status>>,
@@ -46,7 +46,7 @@ impl<I, O: 'static> WriteQueue<I, O> {
         loop {
             // From before the credit is looked at, so that no change is missed.
             let changed = self.credit.changed.notified();
-            match self.send_what_may_leave(node, &round) {
+            match self.send_what_may_leave(backend, &round) {
                 None => self.filled.notified().await,
                 Some(retry_at) => tokio::select! {
                     () = self.filled.notified() => {}
@@ -58,14 +58,18 @@ impl<I, O: 'static> WriteQueue<I, O> {
     }
 
     /// Returns when to try again at the latest, if any writes are left.
-    fn send_what_may_leave<F, R>(&self, node: &Node, round: impl Fn(Vec<I>) -> F) -> Option<Instant>
+    fn send_what_may_leave<F, R>(
+        &self,
+        backend: &dyn Backend,
+        round: impl Fn(Vec<I>) -> F,
+    ) -> Option<Instant>
     where
         F: Future<Output = Result<R, Status>> + 'static,
         R: IntoIterator<Item = Result<O, Status>>,
     {
         let queue = &mut *self.queue.borrow_mut();
         loop {
-            let (now, grant) = (Instant::now(), node.grant());
+            let (now, grant) = (Instant::now(), backend.credit());
             while let Some((_, reply)) = queue.pop_refused(now) {
                 drop(reply.send(Err(errors::REFUSED)));
             }

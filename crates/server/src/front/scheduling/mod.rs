@@ -18,7 +18,6 @@ use tidewater_flow::{
     deliveries::Wait,
     starts::{Packets, shedding::Trouble},
 };
-use tidewater_node::Node;
 use tidewater_state::prefetch::prefetch;
 use tokio::{
     runtime::Handle,
@@ -29,6 +28,7 @@ use tokio::{
 
 use self::work_line::WorkLine;
 use super::connection::Connection;
+use crate::backend::Backend;
 
 /// Held deliveries come due one by one, and waking for each would cost as much as writing it.
 const WAKE_UPS_PER_HOLD: u32 = 40;
@@ -185,15 +185,15 @@ impl Scheduling {
         self.flow().gauges(Instant::now())
     }
 
-    pub async fn run(&self, node: &Node) {
+    pub async fn run(&self, backend: &dyn Backend) {
         let (mut turns, mut rest) = (Vec::new(), pin!(sleep(Duration::ZERO)));
         let (runtime, mut was_busy) = (Handle::current().metrics(), Duration::ZERO);
         loop {
             self.reads.backlog().await;
             let now = Instant::now();
             if now >= self.flow().tick_due() {
-                let (link, apply_lag) = (node.network_queue(), node.apply_lag());
-                self.flow().starts.is_badly_linked = node.health().borrow().badly_linked;
+                let (link, apply_lag) = (backend.network_queue(), backend.delays().apply);
+                self.flow().starts.is_badly_linked = backend.health().borrow().badly_linked;
                 let busy = runtime.worker_total_busy_duration(0);
                 let busy = busy - std::mem::replace(&mut was_busy, busy);
                 (self.flow().starts)

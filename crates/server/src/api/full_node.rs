@@ -1,0 +1,83 @@
+//! The calls that need every key or lease, the log or the members. A backend that lacks those relays
+//! them whole, so the handlers that are named here may use the node itself.
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use prost::Message;
+use tidewater_wire::{Code, Method, Status, errors};
+
+use super::{cluster, election, lease, maintenance, operator, queue, sharing};
+use crate::{
+    backend::{Relay, Whole},
+    call::{Answer, Call, FullCall, Outbound},
+};
+
+pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
+    let call = &match call.backend().whole() {
+        Whole::Here(node) => FullCall::new(call, node),
+        Whole::Elsewhere(relay) => {
+            let mut replies = relay.relay(call.method, call.caller()?, request);
+            let reply = async { replies.next().await.unwrap_or(Err(errors::TIMED_OUT)) };
+            return call.proposing(reply).await.map(Answer::encoded);
+        }
+    };
+    match call.method {
+        Method::LeaseTimeToLive => lease::time_to_live(call, Message::decode(request)?).await,
+        Method::LeaseLeases => lease::list(call, Message::decode(request)?).await,
+        Method::Unlock => queue::unlock(call, Message::decode(request)?).await,
+        Method::Leader => election::leader(call, Message::decode(request)?).await,
+        Method::Resign => election::resign(call, Message::decode(request)?).await,
+        _ => Box::pin(answer_operator(call, request)).await,
+    }
+}
+
+async fn answer_operator(call: &FullCall<'_>, request: Bytes) -> Result<Answer, Status> {
+    match call.method {
+        Method::MemberList => cluster::list(call, Message::decode(request)?).await,
+        Method::MemberAdd => cluster::add(call, Message::decode(request)?).await,
+        Method::MemberRemove => cluster::remove(call, Message::decode(request)?).await,
+        Method::MemberUpdate => cluster::update(call, Message::decode(request)?).await,
+        Method::MemberPromote => cluster::promote(call, Message::decode(request)?).await,
+        Method::Status => maintenance::status(call).await,
+        Method::Defragment => maintenance::defragment(call).await,
+        Method::Hash => maintenance::hash(call).await,
+        Method::HashKV => maintenance::hash_kv(call, Message::decode(request)?).await,
+        Method::MoveLeader => maintenance::move_leader(call, Message::decode(request)?).await,
+        Method::Downgrade => maintenance::downgrade(call, Message::decode(request)?).await,
+        _ => operator::answer_from_node(call, request).await,
+    }
+}
+
+/// The same for calls that may last.
+pub(super) async fn answer_at_length(
+    call: &Call,
+    request: Bytes,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let call = &match call.backend().whole() {
+        Whole::Here(node) => FullCall::new(call, node),
+        Whole::Elsewhere(relay) => return relay_at_length(call, relay, request, outbound).await,
+    };
+    match call.method {
+        Method::Lock => queue::lock(call, Message::decode(request)?, outbound).await,
+        Method::Campaign => election::campaign(call, Message::decode(request)?, outbound).await,
+        Method::Observe => election::observe(call, Message::decode(request)?, outbound).await,
+        Method::Turn => sharing::turn(call, Message::decode(request)?, outbound).await,
+        Method::Assign => sharing::assign(call, Message::decode(request)?, outbound).await,
+        Method::Snapshot => maintenance::snapshot(call, outbound).await,
+        other => Err(Status::new(Code::Unimplemented, other.path())),
+    }
+}
+
+async fn relay_at_length(
+    call: &Call,
+    relay: &dyn Relay,
+    request: Bytes,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let mut replies = relay.relay(call.method, call.caller()?, request);
+    while let Some(reply) = replies.next().await {
+        outbound.send(Answer::encoded(reply?)).await?;
+    }
+    Ok(())
+}
