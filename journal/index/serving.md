@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [One interface between the handlers and the node](../backend-interface.md) | The data path uses `Backend`, which assumes neither a whole state nor leases, and calls that need a full node pass one dispatch | current |
 | [What a call allocates](../calls.md) | Traces and cuts the 460 to 570 allocations of an instance's start | current |
 | [The JSON gateway](../gateway.md) | A POST becomes a call inside the node, with no proxy to the gRPC port | current |
 | [An HPACK decoder of our own](../hpack.md) | The server decodes headers itself, without h2's private decoder | current |

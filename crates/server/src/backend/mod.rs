@@ -223,3 +223,6 @@ impl dyn Backend + '_ {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
