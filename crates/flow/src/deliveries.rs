@@ -19,9 +19,9 @@
 //!
 //! Past that, a full shard's lines just grow, and each write carries more.
 //!
-//! A few deliveries in each hold need not wait for it. That costs a fleet nothing, since they are
-//! its oldest, and it keeps a small audience current. Connections with few watches have a line of
-//! their own under the same rule, so a monitor is such an audience even beside a fleet.
+//! A few deliveries in each hold need not wait for it, which keeps a small audience current.
+//! Connections with few watches have a line of their own under the same rule, so a monitor is such an
+//! audience even beside a fleet.
 
 use std::time::{Duration, Instant};
 
@@ -199,10 +199,14 @@ impl<T> Deliveries<T> {
     }
 
     fn due_of(&self, wait: Wait) -> Option<Instant> {
-        let hold = self.hold(wait);
-        let held_until = line::first(&self.lines[wait as usize])?.at_age(hold);
-        let early = |bucket: usize| self.spent_until[bucket] + hold / self.tuning.early_deliveries;
-        Some((wait.bucket()).map_or(held_until, |bucket| held_until.min(early(bucket))))
+        let (line, hold) = (&self.lines[wait as usize], self.hold(wait));
+        let held_until = line::first(line)?.at_age(hold);
+        let most = self.tuning.early_deliveries;
+        // A large audience gains nothing from a few, and each is a write that would have been saved.
+        let is_worth_it = wait != Wait::Long || line.len() <= most as usize;
+        let bucket = wait.bucket().filter(|_| is_worth_it);
+        let early = bucket.map(|bucket| self.spent_until[bucket] + hold / most);
+        Some(early.map_or(held_until, |early| early.min(held_until)))
     }
 
     pub(crate) fn next(&mut self, now: Instant) -> Option<T> {

@@ -92,7 +92,7 @@ impl Tuning {
         usual_turns: 3,
         most_turns: 64,
         slowest_delivery: Duration::from_millis(1),
-        handshake_turns: 8,
+        handshake_turns: 6,
         retry_spacing: Duration::from_millis(20),
         longest_retry: Duration::from_secs(20),
         teardown_spacing: Duration::from_micros(400),
