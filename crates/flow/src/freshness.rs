@@ -57,6 +57,13 @@ pub struct AckDeadline {
     pub slack: Duration,
 }
 
+/// An outcome, with the time for which a lease that it granted or renewed may be acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct Fresh<T> {
+    pub value: T,
+    pub window: AckDeadline,
+}
+
 impl Slack {
     /// Call it before the round is proposed.
     pub fn begin_round(&self, now: Duration) -> AckDeadline {

@@ -36,6 +36,7 @@ pub mod long_work;
 pub mod memory;
 pub mod rate;
 pub mod rebalance;
+pub mod renewals;
 pub mod repeats;
 mod scheduler;
 pub mod sealing;

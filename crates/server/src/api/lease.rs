@@ -4,22 +4,18 @@
 //! held up, by an election or by a client that was not reading, is earned again first, unless no slack
 //! would be enough.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes, BytesMut};
-use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
-use tidewater_flow::memory::Use;
+use tidewater_flow::{freshness::Fresh, memory::Use};
 use tidewater_state::{Caller, GRANT_LAPSED, Op, Reply, State};
 use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
 
+use super::renewing::Renewing;
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
-    counted::Counted,
-    front::{connection::placement::Placement, rounds::Fresh},
+    front::connection::placement::Placement,
 };
 
 /// What a renewal in progress takes.
@@ -30,9 +26,6 @@ const MAX_PENDING: usize = 16_384;
 const ACKNOWLEDGEMENT_BYTES: usize = 22;
 /// A renewal that comes later than this after the last answer was sent by a timer.
 const PERIODIC_AFTER: Duration = Duration::from_millis(100);
-
-/// A lease's TTL, and the revision to acknowledge it under.
-type Renewed<'a> = (Fresh<i64>, Revision, Counted<'a>);
 
 /// Returns when the answer is fresh and `outbound` is clear, so send it without waiting.
 pub(super) async fn grant(
@@ -106,56 +99,55 @@ pub(super) async fn keep_alive(
     outbound: &Outbound,
 ) -> Result<(), Status> {
     call.identify()?;
-    let mut unanswered = VecDeque::new();
-    // One for each of those leases.
-    let mut pending = FuturesOrdered::new();
+    let mut pending = Renewing::new(call);
     let mut placement = Placement::new(&call.connection);
     let (mut reading, mut is_repeat) = (true, false);
     let memory = &call.connection.memory;
     let mut held = memory.hold(Use::Renewals, 0);
     let mut answered_at = Instant::now();
     let mut read_at = answered_at;
-    while reading || !pending.is_empty() {
-        let waiting = !pending.is_empty();
+    while reading || pending.len() > 0 {
+        let waiting = pending.len() > 0;
         held.resize(pending.len() * PENDING_BYTES);
         let full = waiting
             && (call.connection.renewals.get() >= MAX_PENDING
                 || !memory.has_room(Use::Renewals, 0));
-        let next_outcome = async {
+        let first_answer = async {
             outbound.clear(ACKNOWLEDGEMENT_BYTES).await;
-            pending.next().await
+            pending.advance().await;
         };
         // Reading comes last, so that a flood of renewals cannot keep their answers waiting.
         tokio::select! {
             biased;
-            next = next_outcome, if waiting => {
-                let mut next: Option<Result<Renewed, Status>> = next;
+            () = first_answer, if waiting => {
                 let (mut answers, mut answered) = (BytesMut::new(), None);
                 let mut room = outbound.clear_for(ACKNOWLEDGEMENT_BYTES);
-                while let Some(outcome) = next {
-                    let (ttl, revision, _counted) = outcome?;
+                while let Some(outcome) = pending.first_answer() {
+                    let (ttl, revision) = outcome?;
                     if room == 0 || !call.shard().rounds.is_fresh(ttl.window) {
                         if std::mem::replace(&mut is_repeat, true) && !ttl.window.may_repeat() {
                             outbound.send_framed(answers, Bytes::new());
                             return Err(errors::TIMED_OUT);
                         }
                         // Those behind it would go stale as they waited, and each need a round more.
-                        pending = unanswered.iter().map(|&lease| renew(call, lease)).collect();
+                        pending.start_over();
                         break;
                     }
-                    let lease = unanswered.pop_front().expect("it was pending");
+                    let lease = pending.pop();
                     is_repeat = false;
                     acknowledge(call, lease, ttl.value, revision, &mut answers);
                     answered = Some(lease);
                     placement.note_answer(ttl.value);
                     room -= 1;
-                    next = (room > 0).then(|| pending.next().now_or_never()?).flatten();
+                    if room == 0 {
+                        break;
+                    }
                 }
                 call.connection.release_events();
                 outbound.send_framed(answers, Bytes::new());
                 answered_at = Instant::now();
                 // A client that repeats a renewal while it waits would never have none pending.
-                if let Some(lease) = answered && reading && unanswered.iter().all(|&it| it == lease) {
+                if let Some(lease) = answered && reading && pending.are_all(lease) {
                     placement.decide(lease)?;
                 }
             }
@@ -169,37 +161,13 @@ pub(super) async fn keep_alive(
                     call.connection.expect_next_renewal(read_at, read_at - previous);
                     call.connection.usage.count(|it| it.calls += 1);
                     placement.note_renewal(LeaseId(request.id));
-                    unanswered.push_back(LeaseId(request.id));
-                    pending.push_back(renew(call, LeaseId(request.id)));
+                    pending.push(LeaseId(request.id));
                 }
                 None => reading = false,
             },
         }
     }
     Ok(())
-}
-
-/// Counts against the connection from now, whether or not it is ever polled.
-fn renew<'a>(
-    call: &'a Call,
-    lease: LeaseId,
-) -> impl Future<Output = Result<Renewed<'a>, Status>> + 'a {
-    let counted = Counted::among(&call.connection.renewals);
-    async move {
-        call.confirm_rules().await?;
-        let caller = call.caller_anew()?;
-        if call.backend().auth().enabled() {
-            call.backend()
-                .may_renew(&caller, lease)
-                .await
-                .inspect_err(|_| {
-                    let request = pb::LeaseKeepAliveRequest { id: lease.0 };
-                    call.trail.note_request(&request.encode_to_vec().into());
-                })?;
-        }
-        let ttl = call.shard().rounds.renew(lease).await?;
-        Ok((ttl, call.backend().revision(), counted))
-    }
 }
 
 fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &mut BytesMut) {

@@ -13,6 +13,7 @@ mod lease;
 mod maintenance;
 mod operator;
 mod queue;
+mod renewing;
 mod sharing;
 mod watch;
 

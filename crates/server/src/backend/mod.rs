@@ -24,7 +24,7 @@ use arc_swap::Guard;
 use bytes::Bytes;
 use futures_util::{future::BoxFuture, stream::BoxStream};
 use parking_lot::RwLockReadGuard;
-use tidewater_flow::credit::Grant;
+use tidewater_flow::{credit::Grant, renewals::LeaseTerm};
 use tidewater_node::{Applied, ChangeListener, Health, Node, Topology};
 use tidewater_state::{Auth, Body, Caller, Op, Proposal, Record, State};
 use tidewater_storage::History;
@@ -152,14 +152,6 @@ pub struct Patience {
     /// Is told in place of the time-out. The proposal then resolves once its outcome is known, or
     /// never can be.
     pub overdue: oneshot::Sender<()>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct LeaseTerm {
-    /// In seconds, as it was granted.
-    pub ttl: i64,
-    /// By the lease clock.
-    pub deadline: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]

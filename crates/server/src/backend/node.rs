@@ -4,14 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use arc_swap::Guard;
 use parking_lot::RwLockReadGuard;
-use tidewater_flow::credit::Grant;
+use tidewater_flow::{credit::Grant, renewals::LeaseTerm};
 use tidewater_node::{Applied, ChangeListener, Health, Node, Topology};
 use tidewater_state::{Auth, Body, Caller, Op, Proposal, Record, Rules, State};
 use tidewater_storage::History;
 use tidewater_wire::{ClusterId, Generation, KeyRange, LeaseId, NodeId, Revision, Status, pb};
 use tokio::sync::watch;
 
-use super::{Backend, Delays, Following, LeaseTerm, Patience, Pending, Read, Report, Whole};
+use super::{Backend, Delays, Following, Patience, Pending, Read, Report, Whole};
 
 impl Backend for Node {
     fn id(&self) -> NodeId {

@@ -21,7 +21,7 @@ use std::{
 
 use bytes::Bytes;
 use http::{HeaderMap, header::AUTHORIZATION};
-use tidewater_flow::credit;
+use tidewater_flow::{credit, freshness::Fresh};
 use tidewater_state::{Auth, Body, Caller, Command, Op, Reply, State};
 use tidewater_wire::{Code, Method, MethodKind, Revision, Status, errors, pb};
 use tokio::time::Instant;
@@ -40,7 +40,6 @@ use crate::{
     front::{
         client_profile::ClientProfile,
         connection::{Connection, request_body::SHORT_REQUEST},
-        rounds::Fresh,
         shard::Shard,
     },
     server::Server,

@@ -43,7 +43,7 @@ impl World {
             .replies
             .iter()
             .all(|reply| reply.as_ref().is_ok_and(|reply| reply.succeeded()));
-        if !matches!(intent, Intent::Renew(..) | Intent::LookUp(..)) {
+        if !matches!(intent, Intent::Renew(_)) {
             assert!(
                 at >= seen,
                 "P4: a write was ordered at {at}, before {seen}, which preceded it"
@@ -97,17 +97,7 @@ impl World {
                     ..Session::default()
                 };
             }
-            Intent::Renew(session, lease) if applied.ttls[0] > 0 => {
-                if self.oracle.state().is_read_only() {
-                    self.count("client: renewed in read-only mode");
-                }
-                self.acknowledge(machine, session, lease, round);
-                self.clients.sessions[session].renewing = false;
-            }
-            Intent::Renew(session, lease) => self.lose_session(session, lease),
-            Intent::LookUp(session, lease) => {
-                self.look_up(machine, session, lease, round, applied.lease_clock)
-            }
+            Intent::Renew(renewal) => self.end_renewal(machine, *renewal, &applied),
             Intent::Fenced(token) if succeeded => {
                 self.count("client: fenced write accepted");
                 let holder = self.holder_at(at).map(|record| record.create_revision());

@@ -72,9 +72,7 @@ enum Intent {
     /// Puts this key and value, if the key's last change is still the given one.
     Put(pb::PutRequest, Option<Revision>),
     Grant(usize, LeaseId),
-    Renew(usize, LeaseId),
-    /// A renewal that is answered from the state, after an entry that changes nothing.
-    LookUp(usize, LeaseId),
+    Renew(Box<renewals::Renewal>),
     Fenced(Revision),
     /// Finds out whether a node has room for a write.
     Probe,

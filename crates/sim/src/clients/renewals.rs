@@ -4,35 +4,48 @@ use std::time::Duration;
 
 use tidewater_flow::{
     freshness::AckDeadline,
-    repeats::{Handling, doubled},
+    renewals::{Entry, LeaseTerm, Round},
+    repeats::Handling,
 };
+use tidewater_node::Applied;
 use tidewater_state::Proposal;
 use tidewater_wire::LeaseId;
 
 use super::{Intent, Session, TTL};
 use crate::world::World;
 
+/// A round of one lease, whose entry is on its way.
+pub(super) struct Renewal {
+    session: usize,
+    lease: LeaseId,
+    round: Round<LeaseId>,
+    entry: Entry<LeaseId>,
+}
+
 impl World {
     pub(super) fn renew(&mut self, machine: usize, session: usize, lease: LeaseId) {
-        let round = self.begin_round(machine);
+        let window = self.begin_round(machine);
         // A wrong prediction must be safe, so some renewals are looked up against the plan.
         let is_mispredicted = self.dice.one_in(8);
         let process = self.process(machine);
-        let round_time = process.slack.slowest(round.proposed);
-        let handling = match is_mispredicted {
+        let round_time = process.slack.slowest(window.proposed);
+        let round = Round::begin(vec![lease], window, |lease| match is_mispredicted {
             true => Handling::LookUp,
-            false => process.repeats.plan(lease, round, round_time),
-        };
-        let (logged, round, intent) = match handling {
-            Handling::Log => (lease, round, Intent::Renew(session, lease)),
-            Handling::LogWithDoubleSlack => (lease, doubled(round), Intent::Renew(session, lease)),
-            Handling::LookUp => (LeaseId(0), round, Intent::LookUp(session, lease)),
-        };
+            false => process.repeats.plan(lease, window, round_time),
+        });
+        let entry = round.entries(LeaseId(0)).remove(0);
         let proposal = Proposal {
-            renewals: vec![logged],
+            renewals: entry.leases.clone(),
             ..Proposal::default()
         };
-        self.write_in_round(machine, proposal, intent, round);
+        let window = entry.window;
+        let renewal = Box::new(Renewal {
+            session,
+            lease,
+            round,
+            entry,
+        });
+        self.write_in_round(machine, proposal, Intent::Renew(renewal), window);
     }
 
     /// Grants a lease that no session keeps alive.
@@ -53,29 +66,28 @@ impl World {
         round.slack
     }
 
-    /// Answers a renewal that was left out of `round`, which the node has applied. `clock` is the
-    /// lease clock at the round's entry.
-    pub(super) fn look_up(
-        &mut self,
-        machine: usize,
-        session: usize,
-        lease: LeaseId,
-        round: AckDeadline,
-        clock: Duration,
-    ) {
-        let process = self.process(machine);
-        let Some(ends_at) = process.store.state().lease_deadline(lease) else {
-            return self.lose_session(session, lease);
-        };
-        match process
-            .repeats
-            .look_up(&lease, round, TTL, ends_at.saturating_sub(clock))
-        {
-            Some(deadline) => {
-                self.count("client: a repeated renewal was not logged");
-                self.acknowledge(machine, session, lease, deadline);
+    pub(super) fn end_renewal(&mut self, machine: usize, renewal: Renewal, applied: &Applied) {
+        let (session, lease, mut round) = (renewal.session, renewal.lease, renewal.round);
+        round.note_applied(&renewal.entry, &applied.ttls, applied.lease_clock);
+        let is_logged = round.to_look_up().is_empty();
+        if !is_logged {
+            let process = self.process(machine);
+            let state = process.store.state();
+            let term = (state.lease_ttl(lease).zip(state.lease_deadline(lease)))
+                .map(|(ttl, deadline)| LeaseTerm { ttl, deadline });
+            round.look_up(&mut process.repeats, lease, term);
+        }
+        match round.answer(lease) {
+            Some(answer) if answer.value > 0 => {
+                if !is_logged {
+                    self.count("client: a repeated renewal was not logged");
+                } else if self.oracle.state().is_read_only() {
+                    self.count("client: renewed in read-only mode");
+                }
+                self.acknowledge(machine, session, lease, answer.window);
                 self.clients.sessions[session].renewing = false;
             }
+            Some(_) => self.lose_session(session, lease),
             None if self.clients.stopped => {}
             None => self.renew(machine, session, lease),
         }

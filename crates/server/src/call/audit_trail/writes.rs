@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_flow::freshness::Fresh;
 use tidewater_state::{Caller, Op, Place, Reply};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status,
@@ -13,7 +14,6 @@ use super::name_of;
 use crate::{
     audit::{Audit, Event, Kind, Line, Outcome},
     call::Call,
-    front::rounds::Fresh,
 };
 
 /// Nesting lets one transaction write 100,000 keys, whose records would hold up its shard. The

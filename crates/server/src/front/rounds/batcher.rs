@@ -2,12 +2,13 @@
 //!
 //! A request that finds the batcher idle leaves at once. Those that arrive while its rounds are out
 //! wait and all leave in the next, so batches grow with the load and nobody needs a fair share.
+//! A round has one outcome, in which each request finds its own. So none needs a task or a channel.
 
-use std::{cell::RefCell, sync::Arc, time::Duration};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use tidewater_wire::{Status, errors};
 use tokio::{
-    sync::{Notify, Semaphore, oneshot},
+    sync::{Notify, Semaphore, SetOnce},
     time::{Instant, timeout},
 };
 
@@ -23,20 +24,58 @@ pub(super) struct Limits {
     pub waiting: usize,
 }
 
-pub(super) type Reply<O> = oneshot::Sender<Result<O, Status>>;
-
 pub(super) struct Batcher<I, O> {
     limits: Limits,
-    waiting: RefCell<Vec<(I, Reply<O>)>>,
+    next: RefCell<Rc<Round<I, O>>>,
     filled: Notify,
     hurried: Notify,
 }
 
-impl<I, O: 'static> Batcher<I, O> {
+struct Round<I, O> {
+    /// Until the round starts. One that is no longer wanted leaves a gap.
+    items: RefCell<Vec<Option<I>>>,
+    outcome: SetOnce<O>,
+}
+
+/// An item's place in a round. If it is dropped before the round starts, the item is never sent.
+pub(super) struct Place<I, O> {
+    round: Rc<Round<I, O>>,
+    index: usize,
+}
+
+impl<I, O> Default for Round<I, O> {
+    fn default() -> Self {
+        Self {
+            items: RefCell::default(),
+            outcome: SetOnce::new(),
+        }
+    }
+}
+
+impl<I, O> Place<I, O> {
+    /// That of the whole round, once it has ended.
+    pub fn outcome(&self) -> Option<&O> {
+        self.round.outcome.get()
+    }
+
+    pub async fn ended(&self) {
+        self.round.outcome.wait().await;
+    }
+}
+
+impl<I, O> Drop for Place<I, O> {
+    fn drop(&mut self) {
+        if let Some(item) = self.round.items.borrow_mut().get_mut(self.index) {
+            *item = None;
+        }
+    }
+}
+
+impl<I: 'static, O: 'static> Batcher<I, O> {
     pub fn new(limits: Limits) -> Self {
         Self {
             limits,
-            waiting: RefCell::default(),
+            next: RefCell::default(),
             filled: Notify::new(),
             hurried: Notify::new(),
         }
@@ -47,24 +86,21 @@ impl<I, O: 'static> Batcher<I, O> {
         self.hurried.notify_one();
     }
 
-    /// An item whose future is dropped before its round starts is never sent.
-    pub async fn submit(&self, item: I) -> Result<O, Status> {
-        match self.waiting.borrow().len() {
+    /// Joins a round that has not started.
+    pub fn join(&self, item: I) -> Result<Place<I, O>, Status> {
+        let round = Rc::clone(&self.next.borrow());
+        let index = round.items.borrow().len();
+        match index {
             0 => self.filled.notify_one(),
             waiting if waiting >= self.limits.waiting => return Err(errors::REFUSED),
             _ => {}
         }
-        let (reply, answer) = oneshot::channel();
-        self.waiting.borrow_mut().push((item, reply));
-        answer.await.unwrap_or(Err(errors::TIMED_OUT))
+        round.items.borrow_mut().push(Some(item));
+        Ok(Place { round, index })
     }
 
-    /// Sends rounds for ever. `round` answers with one result for each item, in order.
-    pub async fn run<F, R>(&self, round: impl Fn(Vec<I>) -> F)
-    where
-        F: Future<Output = Result<R, Status>> + 'static,
-        R: IntoIterator<Item = Result<O, Status>>,
-    {
+    /// Sends rounds for ever.
+    pub async fn run<F: Future<Output = O> + 'static>(&self, send: impl Fn(Vec<I>) -> F) {
         let slots = Arc::new(Semaphore::new(ROUNDS_OUT));
         let (started, date) = (
             Instant::now(),
@@ -76,7 +112,17 @@ impl<I, O: 'static> Batcher<I, O> {
             // two slow trips, so rounds then only leave further apart. Each ends by its own time limit.
             let slow_spacing = self.limits.spacing * ROUNDS_OUT as u32;
             let slot = timeout(slow_spacing, Arc::clone(&slots).acquire_owned()).await;
-            launch(self.waiting.take(), &round, || drop(slot));
+            let round = self.next.take();
+            let items = Vec::from_iter(round.items.take().into_iter().flatten());
+            if let Some(outcome) = (!items.is_empty()).then(|| send(items)) {
+                tokio::task::spawn_local(async move {
+                    let was_first = round.outcome.set(outcome.await).is_ok();
+                    assert!(was_first, "a round has one outcome");
+                    drop(slot);
+                });
+            } else {
+                drop(slot);
+            }
             let rest = rest_of_period(date + started.elapsed(), self.limits.spacing);
             if timeout(rest, self.hurried.notified()).await.is_err() {
                 // Sockets that have just become readable are read first, so their requests join this round.
@@ -92,38 +138,8 @@ pub(super) fn rest_of_period(now: Duration, period: Duration) -> Duration {
     period - Duration::from_nanos(passed.unwrap_or(0) as u64)
 }
 
-/// Starts a round of the requests whose callers still wait, answers them, and then calls `ended`.
-pub(super) fn launch<I, O: 'static, F, R>(
-    mut requests: Vec<(I, Reply<O>)>,
-    round: impl FnOnce(Vec<I>) -> F,
-    ended: impl FnOnce() + 'static,
-) where
-    F: Future<Output = Result<R, Status>> + 'static,
-    R: IntoIterator<Item = Result<O, Status>>,
-{
-    requests.retain(|(_, reply)| !reply.is_closed());
-    if requests.is_empty() {
-        return ended();
-    }
-    let (items, replies): (_, Vec<_>) = requests.into_iter().unzip();
-    let outcome = round(items);
-    tokio::task::spawn_local(async move {
-        // A send fails only if that caller has gone.
-        match outcome.await {
-            Ok(results) => std::iter::zip(replies, results)
-                .for_each(|(reply, result)| drop(reply.send(result))),
-            Err(status) => {
-                (replies.into_iter()).for_each(|reply| drop(reply.send(Err(status.clone()))))
-            }
-        }
-        ended();
-    });
-}
-
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
-
     use super::*;
 
     #[test]
@@ -140,17 +156,17 @@ mod tests {
             spacing: Duration::ZERO,
             waiting: 3,
         });
-        assert_eq!(batcher.submit('a').now_or_never(), None);
-        let submitted = futures_util::future::join_all("bcd".chars().map(|c| batcher.submit(c)));
-        let running = batcher
-            .run(|items| std::future::ready(Ok(std::iter::repeat(Ok(String::from_iter(items))))));
+        drop(batcher.join('a'));
+        let places = ['b', 'c'].map(|item| batcher.join(item).unwrap());
+        assert_eq!(batcher.join('d').err(), Some(errors::REFUSED));
         tokio::select! {
-            biased;
-            answers = submitted => {
-                assert_eq!(answers, [Ok("bc".into()), Ok("bc".into()), Err(errors::REFUSED)]);
+            () = places[0].ended() => {}
+            () = batcher.run(|items| std::future::ready(String::from_iter(items))) => {
+                unreachable!("it runs for ever")
             }
-            () = running => unreachable!("it runs for ever"),
         }
+        assert!(places.iter().all(|it| it.outcome().unwrap() == "bc"));
+        assert_eq!(batcher.join('e').unwrap().outcome(), None);
     }
 
     #[tokio::test(flavor = "local", start_paused = true)]
@@ -161,14 +177,14 @@ mod tests {
             waiting: 1000,
         });
         let rounds = std::cell::Cell::new(0);
-        let running = batcher.run(|items: Vec<()>| {
+        let running = batcher.run(|_: Vec<()>| {
             rounds.update(|count| count + 1);
-            tokio::time::sleep(trip).map(move |()| Ok(items.into_iter().map(Ok)))
+            tokio::time::sleep(trip)
         });
         let request = async |number: u32| {
             tokio::time::sleep(spacing * number).await;
             let sent = tokio::time::Instant::now();
-            batcher.submit(()).await.unwrap();
+            batcher.join(()).unwrap().ended().await;
             sent.elapsed()
         };
         let waits = tokio::select! {

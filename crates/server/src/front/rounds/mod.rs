@@ -17,7 +17,7 @@ use std::{
 
 use tidewater_flow::{
     fair_queue::Flow,
-    freshness::{AckDeadline, Currency, Slack},
+    freshness::{AckDeadline, Currency, Fresh, Slack},
     repeats::Repeats,
 };
 use tidewater_host::uptime;
@@ -25,11 +25,12 @@ use tidewater_state::{Command, Proposal, Reply};
 use tidewater_wire::{LeaseId, Status, errors};
 use tokio::{sync::oneshot, task::spawn_local};
 
+pub(crate) use self::renewals::Renewal;
 use self::{
     batcher::{Batcher, Limits, rest_of_period},
     read_index::Confirmations,
     renewal_coalescing::RenewalCoalescer,
-    renewals::Renewed,
+    renewals::Outcome,
     write_queue::WriteQueue,
 };
 use crate::{
@@ -48,7 +49,7 @@ const NO_LEASE: LeaseId = LeaseId(0);
 pub(crate) struct Rounds {
     backend: Arc<dyn Backend>,
     writes: WriteQueue<Write, Fresh<Reply>>,
-    renewals: Batcher<LeaseId, Renewed>,
+    renewals: Batcher<LeaseId, Outcome>,
     pub coalescer: RenewalCoalescer,
     repeats: RefCell<Repeats<LeaseId>>,
     reads: Confirmations,
@@ -64,13 +65,6 @@ struct Write {
 
 /// Gets the reply to a write that timed out, if this node applies it after all.
 pub(crate) type LateReply = oneshot::Sender<Reply>;
-
-/// An outcome, with the time for which a lease that it granted or renewed may be acknowledged.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Fresh<T> {
-    pub value: T,
-    pub window: AckDeadline,
-}
 
 impl Rounds {
     /// `note_round` is told how long each round of renewals took, and how many it answered unlogged.
@@ -129,15 +123,6 @@ impl Rounds {
         let reply = self.writes.submit(flow, write, weight).await?;
         self.currency.borrow_mut().note_applied(reply.window);
         Ok(reply)
-    }
-
-    /// Renews a lease. The value is its TTL, or zero if it is gone.
-    pub async fn renew(&self, lease: LeaseId) -> Result<Fresh<i64>, Status> {
-        loop {
-            if let Some(renewed) = self.renewals.submit(lease).await? {
-                return Ok(renewed);
-            }
-        }
     }
 
     /// Returns once this node's state holds everything that was committed before the call.

@@ -1,99 +1,130 @@
-//! One round of renewals. `tidewater_flow::repeats` decides which of them go into the log.
+//! Does the I/O of a round of renewals. [`tidewater_flow::renewals`] has the decisions.
 
 use std::{pin::pin, rc::Rc, time::Duration};
 
+use futures_util::future::try_join_all;
 use tidewater_flow::{
-    freshness::AckDeadline,
-    repeats::{Handling, doubled},
+    freshness::{AckDeadline, Fresh},
+    renewals::{Entry, Round},
 };
 use tidewater_host::uptime;
+use tidewater_node::Applied;
 use tidewater_state::Proposal;
-use tidewater_wire::{LeaseId, Status};
+use tidewater_wire::{LeaseId, Revision, Status};
 
-use super::{Fresh, NO_LEASE, Rounds};
-use crate::backend::LeaseTerm;
+use super::{NO_LEASE, Rounds, batcher::Place};
 
 /// How often a round that is still out looks for the reason.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A longer gap between two looks is a pause of the process.
 const PAUSE: Duration = Duration::from_millis(700);
 
-/// A lease's TTL, or zero if it is gone. `None` means that the renewal must be made again.
-pub(super) type Renewed = Option<Fresh<i64>>;
+/// A round that has ended, and the revision to acknowledge its leases under.
+pub(super) type Outcome = Result<(Round<LeaseId>, Revision), Status>;
+
+/// A lease in a round. If this is dropped before the round starts, the lease is left out.
+pub(crate) struct Renewal {
+    lease: LeaseId,
+    place: Result<Place<LeaseId, Outcome>, Status>,
+}
+
+impl Renewal {
+    /// One that has failed before it joined a round.
+    pub fn failed(lease: LeaseId, status: Status) -> Self {
+        let place = Err(status);
+        Self { lease, place }
+    }
+
+    /// The lease's TTL, or zero if it is gone, and the revision to acknowledge it under. `None` while
+    /// its round is out, or if that [left it unanswered](Renewal::rejoin_if_unanswered).
+    pub fn answer(&self) -> Option<Result<(Fresh<i64>, Revision), Status>> {
+        let outcome = match &self.place {
+            Ok(place) => place.outcome()?.as_ref(),
+            Err(status) => Err(status),
+        };
+        match outcome {
+            Ok((round, revision)) => Some(Ok((round.answer(self.lease)?, *revision))),
+            Err(status) => Some(Err(status.clone())),
+        }
+    }
+
+    pub async fn round_ended(&self) {
+        if let Ok(place) = &self.place {
+            place.ended().await;
+        }
+    }
+
+    pub fn rejoin_if_unanswered(&mut self, rounds: &Rounds) {
+        let has_ended = self.place.as_ref().is_ok_and(|it| it.outcome().is_some());
+        if has_ended && self.answer().is_none() {
+            *self = rounds.join_renewals(self.lease);
+        }
+    }
+}
 
 impl Rounds {
+    pub fn join_renewals(&self, lease: LeaseId) -> Renewal {
+        let place = self.renewals.join(lease);
+        Renewal { lease, place }
+    }
+
+    /// Renews a lease. The value is its TTL, or zero if it is gone.
+    pub async fn renew(&self, lease: LeaseId) -> Result<Fresh<i64>, Status> {
+        loop {
+            let renewal = self.join_renewals(lease);
+            renewal.round_ended().await;
+            if let Some(answer) = renewal.answer() {
+                return answer.map(|(ttl, _)| ttl);
+            }
+        }
+    }
+
     pub(super) async fn renewal_round(
         self: Rc<Self>,
         leases: Vec<LeaseId>,
         note_round: impl Fn(Duration, usize),
-    ) -> Result<impl Iterator<Item = Result<Renewed, Status>>, Status> {
-        let mut distinct = leases.clone();
-        distinct.sort_unstable();
-        distinct.dedup();
+    ) -> Outcome {
         let window = self.begin_round();
         let round_time = self.slack.borrow().slowest(window.proposed);
-        let (mut logged, mut logged_longer, mut looked_up) = (Vec::new(), Vec::new(), Vec::new());
-        for lease in distinct {
-            match self.repeats.borrow_mut().plan(lease, window, round_time) {
-                Handling::Log => logged.push(lease),
-                Handling::LogWithDoubleSlack => logged_longer.push(lease),
-                Handling::LookUp => looked_up.push(lease),
+        let plan = |lease| self.repeats.borrow_mut().plan(lease, window, round_time);
+        let mut round = Round::begin(leases, window, plan);
+        let entries = round.entries(NO_LEASE).into_iter();
+        for (entry, applied) in try_join_all(entries.map(|entry| self.log(entry))).await? {
+            round.note_applied(&entry, &applied.ttls, applied.lease_clock);
+        }
+        let looked_up = round.to_look_up();
+        if !looked_up.is_empty() {
+            let terms = self.backend.lease_terms(&looked_up).await?;
+            for (&lease, term) in looked_up.iter().zip(terms) {
+                round.look_up(&mut self.repeats.borrow_mut(), lease, term);
             }
         }
-        // A look-up proves nothing unless an entry of this round has been applied first.
-        if logged.is_empty() && logged_longer.is_empty() {
-            logged.push(NO_LEASE);
-        }
-        let ((mut outcomes, clock), (longer, longer_clock)) = tokio::try_join!(
-            self.log_renewals(logged, window),
-            self.log_renewals(logged_longer, doubled(window)),
-        )?;
-        outcomes.extend(longer);
-        let logged = outcomes.len();
-        if !looked_up.is_empty() {
-            let clock = clock.max(longer_clock);
-            let terms = self.backend.lease_terms(&looked_up).await?;
-            let look_up = |(lease, term)| (lease, self.look_up(lease, term, window, clock));
-            outcomes.extend(looked_up.into_iter().zip(terms).map(look_up));
-        }
-        let answered = outcomes[logged..].iter().filter(|(_, it)| it.is_some());
+        let answered = looked_up.iter().filter_map(|&lease| round.answer(lease));
         note_round(uptime() - window.proposed, answered.count());
-        outcomes.sort_by_key(|(lease, _)| *lease);
         self.currency.borrow_mut().note_applied(window);
+        let revision = self.backend.revision();
         self.end_round(window);
-        Ok(leases.into_iter().map(move |lease| {
-            Ok(outcomes[outcomes.partition_point(|(other, _)| *other < lease)].1)
-        }))
+        Ok((round, revision))
     }
 
-    /// Also returns the lease clock at their entry, or zero if there are none.
-    async fn log_renewals(
-        &self,
-        leases: Vec<LeaseId>,
-        window: AckDeadline,
-    ) -> Result<(Vec<(LeaseId, Renewed)>, Duration), Status> {
-        if leases.is_empty() {
-            return Ok((Vec::new(), Duration::ZERO));
-        }
-        let propose = |window: AckDeadline| {
-            self.backend.propose(
-                Proposal {
-                    renewals: leases.clone(),
-                    slack: window.slack,
-                    ..Proposal::default()
-                },
-                None,
-            )
+    /// Returns the entry with the window of the proposal that was applied.
+    async fn log(&self, mut entry: Entry<LeaseId>) -> Result<(Entry<LeaseId>, Applied), Status> {
+        let propose = |entry: &Entry<LeaseId>| {
+            let proposal = Proposal {
+                renewals: entry.leases.clone(),
+                slack: entry.window.slack,
+                ..Proposal::default()
+            };
+            self.backend.propose(proposal, None)
         };
-        let (applied, window) = match self.watch_over(propose(window), window).await {
-            Ok(applied) => (applied?, window),
-            Err(repeat) => (propose(repeat).await?, repeat),
+        let applied = match self.watch_over(propose(&entry), entry.window).await {
+            Ok(applied) => applied,
+            Err(repeat) => {
+                entry.window = repeat;
+                propose(&entry).await
+            }
         };
-        let outcomes = (applied.ttls.into_iter()).map(|value| Some(Fresh { value, window }));
-        Ok((
-            leases.into_iter().zip(outcomes).collect(),
-            applied.lease_clock,
-        ))
+        Ok((entry, applied?))
     }
 
     /// Awaits the `write` of `window`, and notes any outage meanwhile. The error is a round to make instead.
@@ -117,27 +148,5 @@ impl Rounds {
                 return Err(repeat);
             }
         }
-    }
-
-    /// Answers a renewal that the round of `window` left out, from a state that has that round.
-    /// `clock` is the lease clock at the round's entry.
-    fn look_up(
-        &self,
-        lease: LeaseId,
-        term: Option<LeaseTerm>,
-        window: AckDeadline,
-        clock: Duration,
-    ) -> Renewed {
-        let Some(LeaseTerm {
-            ttl: value,
-            deadline,
-        }) = term
-        else {
-            return Some(Fresh { value: 0, window });
-        };
-        let left = deadline.saturating_sub(clock);
-        let ttl = Duration::from_secs(value.unsigned_abs());
-        let window = (self.repeats.borrow_mut()).look_up(&lease, window, ttl, left)?;
-        Some(Fresh { value, window })
     }
 }

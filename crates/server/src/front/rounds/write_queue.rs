@@ -6,9 +6,10 @@ use tidewater_flow::fair_queue::{self, FairQueue, Flow};
 use tidewater_wire::{Status, errors};
 use tokio::sync::{Notify, oneshot};
 
-use super::batcher::{Reply, launch};
 use crate::backend::Backend;
 use crate::resources::write_credit::SharedCredit;
+
+type Reply<O> = oneshot::Sender<Result<O, Status>>;
 
 pub(super) struct WriteQueue<I, O> {
     queue: RefCell<FairQueue<(I, Reply<O>)>>,
@@ -90,4 +91,32 @@ impl<I, O: 'static> WriteQueue<I, O> {
             });
         }
     }
+}
+
+/// Starts a round of the requests whose callers still wait, answers them, and then calls `ended`.
+fn launch<I, O: 'static, F, R>(
+    mut requests: Vec<(I, Reply<O>)>,
+    round: impl FnOnce(Vec<I>) -> F,
+    ended: impl FnOnce() + 'static,
+) where
+    F: Future<Output = Result<R, Status>> + 'static,
+    R: IntoIterator<Item = Result<O, Status>>,
+{
+    requests.retain(|(_, reply)| !reply.is_closed());
+    if requests.is_empty() {
+        return ended();
+    }
+    let (items, replies): (_, Vec<_>) = requests.into_iter().unzip();
+    let outcome = round(items);
+    tokio::task::spawn_local(async move {
+        // A send fails only if that caller has gone.
+        match outcome.await {
+            Ok(results) => std::iter::zip(replies, results)
+                .for_each(|(reply, result)| drop(reply.send(result))),
+            Err(status) => {
+                (replies.into_iter()).for_each(|reply| drop(reply.send(Err(status.clone()))))
+            }
+        }
+        ended();
+    });
 }
