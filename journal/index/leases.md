@@ -13,6 +13,7 @@ Written by `scripts/index-journal.py`.
 | [One record of which call owns a lock's key (core-1, check-2, K24, core-11)](../key-owners.md) | The state records which call put each lock key | current |
 | [Leases that seemed to expire past the bound had the most slack](../late-expiries-were-slack.md) | Six leases that seemed late had asked for the most slack | current |
 | [The lease clock under load](../lease-clock-under-load.md) | The lease clock slows while nodes lag, so that load alone ends no session | current |
+| [The round of renewals, written once](../renewal-round.md) | `flow::renewals` has the round without I/O, and a renewal needs no channel or future of its own | current |
 | [Renewals: in the leader's memory, or in the log](../renewals.md) | Renewals and the lease clock are in the log, so an election restarts no TTL | current |
 | [Ending the collapse at 400,000 (K26)](../repeated-renewals.md) | A repeated renewal is looked up, and not logged again | current |
 | [Semaphores, read-write locks and partitions](../sharing.md) | The server decides who holds, and each grant is one leased key | current |

@@ -5,8 +5,8 @@
 //! carries all that have come by then. If the connection is written to sooner, as for the answer to a
 //! renewal, the events ride on that write and cost no packet at all.
 //!
-//! There are two holds. The long one outlasts the time between two renewals, and so is for those
-//! who have one coming. [`Deliveries::wait_for`] says who waits for which.
+//! There are two holds. The long one outlasts the time between two renewals, and is for those who
+//! have one coming, or are one of a fleet. [`Deliveries::wait_for`] says who waits for which.
 //!
 //! ```text
 //!                                            brief hold     long hold
@@ -101,11 +101,14 @@ impl<T> Deliveries<T> {
 
     /// An event `is_urgent` if it may hand over a lock, or is on the key that everyone watches.
     pub fn wait_for(&self, audience: Audience, is_urgent: bool) -> Wait {
+        // etcd's Go client often renews on another node than the one that has its watches.
+        let waiting = [Wait::Brief, Wait::Long].map(|wait| self.lines[wait as usize].len());
+        let is_in_fleet = waiting.iter().sum::<usize>() > self.tuning.early_deliveries as usize;
         if audience.is_patient && !is_urgent {
             Wait::Patient
         } else if audience.watches <= self.tuning.few_watches {
             Wait::Monitor
-        } else if audience.renews && !is_urgent {
+        } else if (audience.renews || is_in_fleet) && !is_urgent {
             Wait::Long
         } else {
             Wait::Brief

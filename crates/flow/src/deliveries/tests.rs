@@ -95,7 +95,7 @@ const FLEET: Audience = Audience {
 };
 
 #[test]
-fn under_any_pressure_only_events_that_can_ride_wait_for_a_renewal() {
+fn under_any_pressure_a_fleet_waits_long_but_not_for_urgent_events() {
     for (load, brief) in [([0, 100, 0], 0), ([0, 100, 50], 160), ([50, 0, 0], 3000)] {
         let now = Instant::now();
         let deliveries = &mut Deliveries::new(TUNING, now);
@@ -110,6 +110,7 @@ fn under_any_pressure_only_events_that_can_ride_wait_for_a_renewal() {
         let fleet: Vec<_> = (0..2000)
             .map(|i| deliveries.join(i, Wait::Long, now))
             .collect();
+        assert_eq!(deliveries.wait_for(without_session, false), Wait::Long);
         (fleet[1000..].iter()).for_each(|&ticket| deliveries.hurry(ticket, Wait::Brief));
         let prompt = released(deliveries, now + brief * MS);
         assert!((1000..2000).all(|i| prompt.contains(&i)));

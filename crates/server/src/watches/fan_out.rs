@@ -59,7 +59,7 @@ fn prefetch_due(hub: &Hub<Reader>, lane: Lane) {
 }
 
 pub(crate) async fn follow_changes(shard: Rc<Shard>) {
-    let mut rules = None;
+    let mut rules = rules_version(&shard.backend().auth());
     let waker = &shard.change_waker;
     let mut was_woken = true;
     loop {
@@ -85,7 +85,7 @@ pub(crate) async fn follow_changes(shard: Rc<Shard>) {
             }
         }
         // A woken stream checks its permissions again.
-        let current = Some(rules_version(&shard.backend().auth()));
+        let current = rules_version(&shard.backend().auth());
         if std::mem::replace(&mut rules, current) != current {
             shard.hub.borrow().owners().for_each(Reader::wake);
         }
