@@ -20,14 +20,13 @@ const SLOW_COMMIT: Duration = Duration::from_millis(65);
 pub struct NodeLife {
     /// When it answered, in order.
     pub answers: Vec<Moment>,
+    pub last_led: Option<Moment>,
     /// Whether its process had another start time after the workload than before, if both are known.
     pub restarted: Option<bool>,
 }
 
 pub struct Sightings<'a> {
     pub nodes: &'a [NodeLife],
-    /// Which of them led when the workload began.
-    pub leader: Option<usize>,
     pub elections: &'a [Election],
     /// From due to acknowledged.
     pub puts: &'a [Range<Moment>],
@@ -38,7 +37,8 @@ pub struct Sightings<'a> {
 impl Sightings<'_> {
     /// Says what is missing of the fault that the workload is named for.
     pub fn missing_fault(&self, workload: Workload) -> Option<String> {
-        let others = || (0..self.nodes.len()).filter(|&node| Some(node) != self.leader);
+        let has_led = |&node: &usize| self.nodes[node].last_led >= Some(self.during.start);
+        let others = || (0..self.nodes.len()).filter(|node| !has_led(node));
         let spare = (self.nodes.len().saturating_sub(1) / 2).clamp(1, 2);
         let too_few = |count: usize, state: &str| {
             (count < spare).then(|| format!("{count} of the nodes were {state}, not {spare}"))
@@ -49,10 +49,8 @@ impl Sightings<'_> {
                 let has_failed = |node: usize| {
                     self.nodes[node].restarted == Some(true) || self.was_silent_alone(node)
                 };
-                let unharmed = match self.leader {
-                    None => Some("the leader was not among the endpoints".into()),
-                    Some(node) => (!has_failed(node)).then(|| "the leader never stopped".into()),
-                };
+                let unharmed = (!(0..self.nodes.len()).filter(has_led).any(has_failed))
+                    .then(|| "no leader among the endpoints stopped".into());
                 self.missing_election().or(unharmed)
             }
             Some(Fault::DelayLeader | Fault::StutterLeader | Fault::CutTrafficToLeader) => {
@@ -155,6 +153,7 @@ mod tests {
         let answers = (0..100).filter(|tenth| !silent.contains(tenth));
         NodeLife {
             answers: answers.map(at).collect(),
+            last_led: None,
             restarted,
         }
     }
@@ -173,9 +172,10 @@ mod tests {
             let took = Duration::from_millis(if tenth < 20 { 40 } else { put_ms });
             at(tenth)..at(tenth) + took
         };
+        let mut nodes = nodes.to_vec();
+        nodes[0].last_led = Some(at(29));
         let sightings = Sightings {
-            nodes,
-            leader: Some(0),
+            nodes: &nodes,
             elections: &election[..usize::from(elected)],
             puts: &Vec::from_iter((0..100).map(put)),
             during: at(20)..at(100),
@@ -205,8 +205,8 @@ mod tests {
             ""
         );
         assert!(failover(&[stopped(), well(), well()], false).contains("no new term"));
-        assert!(failover(&[well(), stopped(), well()], true).contains("never stopped"));
-        assert!(failover(&[stopped(), stopped(), stopped()], true).contains("never stopped"));
+        assert!(failover(&[well(), stopped(), well()], true).contains("no leader"));
+        assert!(failover(&[stopped(), stopped(), stopped()], true).contains("no leader"));
     }
 
     #[test]

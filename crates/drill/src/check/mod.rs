@@ -67,6 +67,15 @@ impl Check {
         }
     }
 
+    /// For failures that only slow nodes explain. What starves the drill starves no other machine.
+    pub fn of_node_speed(self, shares_machine: bool) -> Self {
+        if shares_machine {
+            self.of_speed()
+        } else {
+            self
+        }
+    }
+
     pub fn passed(&self) -> bool {
         self.failed == 0
     }
@@ -85,6 +94,8 @@ pub struct Case<'a> {
     pub services: u32,
     /// How far two processes' clocks may differ.
     pub clock_error: Duration,
+    /// Whether the nodes run on the drill's machine.
+    pub shares_machine: bool,
 }
 
 impl Case<'_> {
@@ -94,7 +105,7 @@ impl Case<'_> {
             self.leaderships().of_speed(),
             self.live_sessions().of_speed(),
             self.early_expiry(),
-            self.dead_sessions(),
+            self.dead_sessions().of_node_speed(self.shares_machine),
             self.single_holders(),
             self.lists(),
             self.fresh_reads(),

@@ -127,6 +127,7 @@ impl Story {
             final_revision: record.revision,
             services: 1,
             clock_error: Duration::from_millis(2),
+            shares_machine: true,
         };
         case.checks()
     }
@@ -195,6 +196,17 @@ fn a_view_that_is_behind_is_merely_late_only_while_it_has_no_watch() {
         let failed = story.checks().into_iter().find(|check| !check.passed());
         assert_eq!(failed.unwrap().late, late);
     }
+}
+
+#[test]
+fn a_dead_session_that_outlives_a_starved_machine_is_late() {
+    let mut story = Story::new();
+    story.history.truncate(4);
+    let mut checks = story.checks().into_iter();
+    let expired = checks
+        .find(|check| check.name == "dead sessions expired")
+        .unwrap();
+    assert_eq!((expired.failed, expired.late), (1, 1));
 }
 
 #[test]

@@ -9,7 +9,6 @@ use crate::workload::Fault;
 
 /// The cluster as it was before the workload.
 pub struct OutsideFault {
-    leader: Option<usize>,
     start_times: Vec<Option<String>>,
 }
 
@@ -17,7 +16,6 @@ impl OutsideFault {
     pub async fn expect(run: &Run<'_>) -> Self {
         Self {
             start_times: read_start_times(run).await,
-            leader: run.pool.leader(),
         }
     }
 
@@ -32,13 +30,12 @@ impl OutsideFault {
             .start_times
             .into_iter()
             .zip(read_start_times(run).await);
-        let life = |(answers, (before, after)): (_, (Option<_>, Option<_>))| NodeLife {
-            answers,
+        let life = |(life, (before, after)): (_, (Option<_>, Option<_>))| NodeLife {
             restarted: before.zip(after).map(|(before, after)| before != after),
+            ..life
         };
         let sightings = Sightings {
-            nodes: &Vec::from_iter(run.pool.answers().into_iter().zip(times).map(life)),
-            leader: self.leader,
+            nodes: &Vec::from_iter(run.pool.lives().into_iter().zip(times).map(life)),
             elections: &run.pool.elections(),
             puts,
             during,

@@ -14,8 +14,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::access::{self, Backoff, Dialer, Link};
-use crate::check::Election;
-use crate::clock::{Clock, Moment};
+use crate::check::{Election, NodeLife};
+use crate::clock::Clock;
 use crate::evidence::Failures;
 use crate::requests;
 
@@ -35,8 +35,7 @@ pub struct Pool {
 
 struct State {
     nodes: Vec<Node>,
-    /// When each node has answered.
-    answers: Vec<Vec<Moment>>,
+    lives: Vec<NodeLife>,
     term: u64,
     elections: Vec<Election>,
     failures: Failures,
@@ -57,7 +56,7 @@ impl Pool {
         let nodes = dialer.endpoints.len();
         let state = State {
             nodes: vec![Node::default(); nodes],
-            answers: vec![Vec::new(); nodes],
+            lives: vec![NodeLife::default(); nodes],
             term: 0,
             elections: Vec::new(),
             failures: Failures::default(),
@@ -106,7 +105,7 @@ impl Pool {
             let (status, alive) = tokio::join!(status, probes.probe(patience));
             self.state.lock().nodes[node].is_healthy = alive?;
             if !probes.is_closed() {
-                self.state.lock().answers[node].push(self.clock.now());
+                self.state.lock().lives[node].answers.push(self.clock.now());
             }
             match status {
                 Ok(Ok(status)) => self.observe(node, &status),
@@ -127,6 +126,9 @@ impl Pool {
                 .is_some_and(|header| header.member_id == status.leader);
         state.nodes[node].has_leader = has_leader;
         state.nodes[node].leads_term = leads.then_some(term);
+        if leads {
+            state.lives[node].last_led = Some(self.clock.now());
+        }
         if has_leader && term > state.term {
             state.term = term;
             state.elections.push(Election {
@@ -249,8 +251,8 @@ impl Pool {
         state.failures = Failures::default();
     }
 
-    pub fn answers(&self) -> Vec<Vec<Moment>> {
-        self.state.lock().answers.clone()
+    pub fn lives(&self) -> Vec<NodeLife> {
+        self.state.lock().lives.clone()
     }
 
     pub fn elections(&self) -> Vec<Election> {

@@ -166,14 +166,10 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener) -> anyhow::Result<Report
         final_revision,
         services: shape.services,
         clock_error: clock_error + CLOCK_DRIFT,
+        shares_machine: run.site.is_own(),
     };
     let mut checks = case.checks();
-    // A starved generator cannot unseat a leader, but a starved machine that the nodes share can.
-    let elections = match run.site.is_own() {
-        true => elections.of_speed(),
-        false => elections,
-    };
-    checks.extend([store, elections]);
+    checks.extend([store, elections.of_node_speed(run.site.is_own())]);
     let (generator_cpu, mut measures) = Evidence::merge(evidence);
     measures.failures.merge(run.pool.failures());
     findings.doubts.starvation = starvation(&measures.pace, &[&warm_up_meters, &meters], shape.ttl);

@@ -21,7 +21,7 @@ pub struct Host {
 pub struct Disturbance {
     pub steal_percent: f64,
     pub all_cpu_s: f64,
-    /// Idle, or used at a low priority.
+    /// Time at a low priority is not idle: a program of another session or group yields none of it.
     pub idle_cpu_s: f64,
     /// By every program, the nodes included.
     pub disk_written_mib: f64,
@@ -53,7 +53,7 @@ impl Host {
         Self {
             ticks: times.iter().sum(),
             stolen_ticks: times[7],
-            idle_ticks: times[1] + times[3] + times[4],
+            idle_ticks: times[3] + times[4],
             written_bytes: written_kib << 10,
         }
     }
