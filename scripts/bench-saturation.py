@@ -10,7 +10,8 @@ a share of a core. A case takes about a minute on 4 to 8 cores. saturation/cases
 
 It exits with 0 if the last build met every target, with 1 if not, and with 2 if a case could not
 be played. It needs root, version 1 of control groups, tun and loop devices, cc, ip and openssl. It
-has its own network, mounts and process ids, so nothing outlives it.
+has its own network, mounts and process ids, so nothing outlives it. It takes its cores ahead of
+other programs, so choose them with taskset.
 """
 
 import argparse

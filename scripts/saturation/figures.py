@@ -28,7 +28,7 @@ MEANINGS = {
     "most_open": "connections at the nodes at one time, for each instance",
     "longest_line": "connections and handshakes that waited at one node",
     "line_after": "the most that waited at all nodes, after the shortage had ended",
-    "full_pace_s": "from its end until starts ran at 4/5 of the ramp's pace, or all had settled",
+    "full_pace_s": "from its end until starts kept 4/5 of the ramp's pace, or all had settled",
     "settled_s": "from its end until nobody waited or dialled again, but for 1% of the fleet",
     "refusals": "calls refused for each instance",
     "packets": "to and from each instance",
@@ -92,24 +92,31 @@ def recovery_figures(outcome: Outcome, ended: int) -> Figures:
     case, samples, ready = outcome.case, outcome.samples, ready_times(outcome)
     pace, slack = case.instances / case.ramp_s, case.instances / 100
 
+    def behind(second: int) -> float:
+        return min(case.instances, pace * second) - bisect.bisect(ready, second)
+
     def is_calm(second: int) -> bool:
         # While the ramp lasts, a second's arrivals may be under way.
         arriving = pace * (second <= case.ramp_s + 1)
-        behind = min(case.instances, pace * second) - bisect.bisect(ready, second)
         waiting = sum(node.line for node in samples[second].nodes)
         dials = (samples[second].dials - samples[second - 1].dials) / case.endpoints_each
-        return max(behind, waiting, dials) <= slack + arriving
+        return max(behind(second), waiting, dials) <= slack + arriving
 
     def is_at_full_pace(second: int) -> bool:
         started = bisect.bisect(ready, second + PACE_WINDOW_S) - bisect.bisect(ready, second)
         return started >= FULL_PACE_SHARE * pace * PACE_WINDOW_S
+
+    def keeps_full_pace(first: int) -> bool:
+        later = range(first, case.seconds - PACE_WINDOW_S + 1)
+        with_work = (at for at in later if behind(at) >= pace * PACE_WINDOW_S)
+        return is_at_full_pace(first) and all(map(is_at_full_pace, with_work))
 
     after = range(ended, case.seconds + 1)
     calm = list(itertools.takewhile(is_calm, reversed(after)))
     settled = calm[-1] if len(calm) >= CALM_FOR_S else math.inf
     figures = {
         "line_after": max(sum(node.line for node in samples[at].nodes) for at in after),
-        "full_pace_s": min(settled, next(filter(is_at_full_pace, after), math.inf)) - ended,
+        "full_pace_s": min(settled, next(filter(keeps_full_pace, after), math.inf)) - ended,
         "settled_s": settled - ended,
     }
     if case.client == "module":
