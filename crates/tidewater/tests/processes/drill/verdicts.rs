@@ -24,7 +24,7 @@ async fn run_until(options: String, cue: &'static str) -> Child {
         .unwrap();
         let mut progress = BufReader::new(child.stderr.take().unwrap()).lines();
         assert!(progress.any(|line| line.unwrap().contains(cue)), "{cue}");
-        std::thread::spawn(|| progress.for_each(drop));
+        std::thread::spawn(|| progress.for_each(|line| eprintln!("{}", line.unwrap())));
         child
     };
     spawn_blocking(run).await.unwrap()
