@@ -30,3 +30,14 @@ So a drill that is starved for the whole 15 s in which views settle can still fa
 ## The size of the default fleet
 
 The drill spins on all of its cores for a second, and scales the fleet by the square of the share that it got. The load average was no use: it covers the whole machine, not the cores that the drill may use, and leaves out steal.
+
+On two cores with three busy loops each, and builds beside them:
+
+| Drill | Fleet | Verdict |
+|---|---|---|
+| 0.5.0 | 2,500 | Passed, after three minutes. So these loops did not repeat the failure |
+| The first fix | 50 | **Failed** for an election, and named no starvation |
+| The second | 150 | Passed |
+
+The first fix counted time at a low priority as idle. That is my explanation of its failure, not a measurement: a niced build in another session takes a full share.
+Under far worse starvation the first fix also failed for dead sessions that lingered, which is now lateness where the nodes share the machine.
