@@ -36,6 +36,7 @@ class Lease:
         self._doubt_at = granted.sent + ttl * SAFE_SHARE
         self._round_trip = 0.0
         self._changed = Signal()
+        self.tasks.repeat("renew the session", self._hurry_when_late)
         self.tasks.repeat("renew the session", self._renew)
         self.tasks.repeat("renew the session", self._rescue)
 
@@ -103,6 +104,7 @@ class Lease:
 
     def _stop(self) -> None:
         self.has_ended = True
+        self.store.patience.end_hurry(self)
         self.tasks.cancel()
         self._changed.notify()
 
@@ -117,6 +119,16 @@ class Lease:
         self.tidying.cancel()
         self._revoked.set()
 
+    async def _hurry_when_late(self) -> None:
+        if (wait := self._renewed_at + self._told / 2 - now()) > 0:
+            return await self._changed.wait(wait)
+        self.store.patience.begin_hurry(self, self._told)
+        await self._changed.wait()
+        self.store.patience.end_hurry(self)
+
+    def _is_overdue(self, waited: float) -> bool:
+        return waited >= self._told / 3 and self.store.patience.allows_move(now())
+
     def _due_at(self) -> float:
         return self._renewed_at + self._told / (3 if self._told > self.ttl else 4)
 
@@ -124,9 +136,15 @@ class Lease:
         while (wait := self._due_at() - now()) > 0:
             # The event loop's clock does not count a suspend.
             await asyncio.sleep(min(wait, 1))
-        # The short timeout leaves time for two silent nodes, unless the link is slow.
+        # Behind a proxy, the short timeout leaves time for two silent nodes, unless the link is slow.
         timeout = min(max(self.ttl / 8, self._round_trip * 1.5), self.ttl * 0.4)
-        call = Call(timeout, self.ttl, is_urgent=True, hear_out=self._hear_out)
+        call = Call(
+            timeout,
+            self._told,
+            is_urgent=True,
+            hear_out=self._hear_out,
+            is_overdue=self._is_overdue,
+        )
         answer = await self.store.call("lease/keepalive", {"ID": self.id}, call)
         self._round_trip = now() - answer[1].sent
 
@@ -142,11 +160,12 @@ class Lease:
     async def _rescue(self) -> None:
         """Renews beside an attempt that is late, ever sooner as the work is about to stop.
 
-        That one may have lost its packets, or a proxy may have sent it to a paused node.
+        A proxy may have sent that one to a paused node.
         """
         left, threshold = self.time_left(), self.ttl * 0.3
         if 0 < left <= threshold:
-            self.tasks.start(self._renew_once())
+            if await self.store.may_hide_silence():
+                self.tasks.start(self._renew_once())
             await asyncio.sleep(max(left * 0.4, 0.1))
         else:
             await asyncio.sleep(left - threshold if left > threshold else self.ttl / 10)

@@ -11,13 +11,12 @@ from urllib.parse import urlsplit
 
 from ._errands import Errands
 from ._http import Connection
+from ._patience import LEAST, Patience
 from ._tls import Tls
 from ._waiting import Interruptible, Tasks, log, now
 
-# Seconds that a node may owe an answer before the client knocks on it, and then on others.
-SUSPECT_AFTER, KNOCK_WAIT = 0.2, 0.05
-# Seconds for which a search for another node counts. One begins only while at most one counts.
-SEARCH_COUNTS = 10
+# Seconds for which a knock is waited for, on the longest path.
+LONGEST_KNOCK = 5
 # Seconds for which an idle connection is used again. A proxy may close an older one under a write.
 LONGEST_IDLE = 20
 # Seconds after which a dial also begins a new look-up.
@@ -64,6 +63,12 @@ class Node:
     room: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MOST_CALLS), compare=False
     )
+    # When it last sent anything, when it answered a knock, and when no stand-in was found for it.
+    heard_at: float = field(default=0, compare=False)
+    proved_at: float = field(default=0, compare=False)
+    doubted_at: float = field(default=0, compare=False)
+    # Its replies have a proxy's headers.
+    is_proxy: bool = field(default=False, compare=False)
     # The cluster that it showed before a look-up gave its address again, and that look-up.
     confirmed: str | None = field(default=None, compare=False)
     confirming: asyncio.Task[None] | None = field(default=None, compare=False)
@@ -98,7 +103,7 @@ class Node:
     async def answers_knock(self) -> bool:
         """A running server closes a half-closed connection at once. A kernel alone does not."""
         with suppress(OSError):
-            async with asyncio.timeout(1):
+            async with asyncio.timeout(LONGEST_KNOCK):
                 reader, writer = await asyncio.open_connection(self.address, self.endpoint.port)
                 try:
                     writer.write_eof()
@@ -143,7 +148,8 @@ class Nodes:
         # The first is in use, and the last is the one that was left most recently.
         self._order: list[Node] = []
         self._tasks = Tasks()
-        self._resolved_at = self._searches_count_until = 0.0
+        self.patience = Patience(random.random())
+        self._resolved_at = 0.0
         self._search: asyncio.Task[None] | None = None
 
     def start_threads(self) -> None:
@@ -202,22 +208,46 @@ class Nodes:
         else:
             connection.close()
 
-    def leave(self, node: Node) -> None:
+    def is_current(self, node: Node) -> bool:
+        return node is self._order[0]
+
+    def has_others(self) -> bool:
+        return len(self._order) > 1
+
+    def may_hide_silence(self, node: Node) -> bool:
+        """Tells whether a late call may have gone to a silent node behind this address.
+
+        A lone one may be a TCP proxy's, which shows no header.
+        """
+        return node.is_proxy or not self.has_others()
+
+    def leave(self, node: Node, is_free: bool = False) -> None:
         """Calls that fail on the same node move on by one between them."""
         node.close_idle()
         if node is self._order[0]:
+            if not is_free:
+                self.patience.spend()
+                self.patience.note_move(now())
             self._order.append(self._order.pop(0))
             if len(self._order) > 1:
                 node.until_left.interrupt()
             if now() > self._resolved_at + 1:
                 self._begin_look_ups()
 
-    def suspect(self, node: Node) -> None:
-        """Finds out whether a node that owes an answer is silent or only busy."""
+    def advise(self, node: Node, has_no_leader: bool = False) -> None:
+        """Leaves a live node that does not serve, if the budget covers that."""
+        if self.patience.allows_move(now(), has_no_leader):
+            self.leave(node)
+
+    def suspect(self, node: Node, owed_since: float) -> None:
+        """Finds out, when that is due, whether a node that owes an answer is silent or only busy."""
+        if node.proved_at > owed_since:
+            due = node.heard_at + self.patience.long()
+        else:
+            due = max(owed_since, node.heard_at) + self.patience.span
+        is_due = now() >= max(due, node.doubted_at + self.patience.span)
         is_searching = self._search and not self._search.done()
-        may_search = not is_searching and self._searches_count_until <= now() + SEARCH_COUNTS
-        if may_search and node is self._order[0] and len(self._order) > 1:
-            self._searches_count_until = max(self._searches_count_until, now()) + SEARCH_COUNTS
+        if is_due and not is_searching and node is self._order[0] and self.has_others():
             self._search = self._tasks.start(self._leave_if_silent(node))
 
     def close(self) -> None:
@@ -229,32 +259,48 @@ class Nodes:
             node.until_silent.interrupt()
 
     async def _leave_if_silent(self, node: Node) -> None:
-        knock = self._tasks.start(node.answers_knock())
-        answered: list[Node] = []
+        """Knocks on the node, and while it is silent on one other after another."""
+        began, knocks = now(), Tasks()
+        answered: asyncio.Queue[tuple[Node, float]] = asyncio.Queue()
 
-        async def answers_within(seconds: float) -> bool:
-            await asyncio.wait([knock], timeout=seconds)
-            return knock.done() and knock.result()
+        async def knock(on: Node) -> None:
+            sent = now()
+            if await on.answers_knock():
+                on.heard_at = on.proved_at = now()
+                answered.put_nowait((on, now() - sent))
 
-        async def offer(other: Node) -> None:
-            began = now()
-            if not await other.answers_knock():
+        async def first_answer(within: float, least: float) -> tuple[Node, float] | None:
+            """A late session's loan of patience shortens the wait."""
+            since = now()
+            while (
+                now() < since + max(min(within, self.patience.span), least) or not answered.empty()
+            ):
+                with suppress(TimeoutError):
+                    return await asyncio.wait_for(answered.get(), LEAST / 2)
+            return None
+
+        try:
+            found, order = None, list(self._order)
+            while order and not found and node.heard_at < began and node is self._order[0]:
+                knocks.start(knock(order.pop(0)))
+                wait = self.patience.span
+                self.patience.spend()
+                found = await first_answer(wait, least=0 if order else 1)
+            if found and node.heard_at < began:
+                # The path may be long, or the client itself have stalled.
+                await asyncio.sleep(2 * found[1])
+            if node.heard_at >= began or node is not self._order[0]:
                 return
-            answered.append(other)
-            is_silent = not await answers_within(KNOCK_WAIT + 2 * (now() - began))
-            if is_silent and node is self._order[0]:
-                log.warning("%s is silent, so the client moves to %s", node, other)
-                self.leave(node)
-                self._order.sort(key=lambda each: each is not other)
-                node.until_silent.interrupt()
-
-        # The next nodes may have gone silent with this one, so each wave is twice the last.
-        others, wave, wait = self._order[1:], 2, KNOCK_WAIT
-        offers: list[asyncio.Task[None]] = []
-        while others and not await answers_within(wait) and not answered:
-            offers += [self._tasks.start(offer(other)) for other in others[:wave]]
-            others, wave, wait = others[wave:], 2 * wave, SUSPECT_AFTER
-        await asyncio.gather(*offers)
+            if not found:
+                node.doubted_at = now()
+                return
+            other = found[0]
+            log.warning("%s is silent, so the client moves to %s", node, other)
+            self.leave(node, is_free=True)
+            self._order.sort(key=lambda each: each is not other)
+            node.until_silent.interrupt()
+        finally:
+            knocks.cancel()
 
     async def _resolve(self) -> None:
         self._resolved_at = now()

@@ -11,8 +11,9 @@ from functools import partial
 from ._failures import EXPIRED_LOGINS, Failure, parse_reply
 from ._http import BROKEN, Connection
 from ._lineage import GENERATION, UNKNOWN, Lineage
-from ._nodes import SUSPECT_AFTER, Node, Nodes
-from ._waiting import Tasks, log, now, pause
+from ._nodes import Node, Nodes
+from ._patience import LEAST
+from ._waiting import Tasks, log, now
 from ._wire import Json, Origin
 from .errors import Closed, OutcomeUnknown, Rejected, TimedOut
 
@@ -36,6 +37,7 @@ MOST_LONG_POLLS = 64
 class Call:
     """How one request is sent, and what has become of its attempts."""
 
+    # These are for a proxy, which may have lost the call. A live node gets at least the usual time.
     timeout: float = USUAL_TIMEOUT
     longest_timeout: float = LONGEST_TIMEOUT
     is_repeatable: bool = True
@@ -43,6 +45,8 @@ class Call:
     is_urgent: bool = False
     # If set, this runs each attempt as a task, which outlives its turn by up to `longest_timeout`.
     hear_out: Callable[[Exchange], asyncio.Task[Answer]] | None = None
+    # For a renewal: given for how long it has waited, tells whether that is a reason to move.
+    is_overdue: Callable[[float], bool] | None = None
     # Seconds for which the node may put off its answer, before its silence counts.
     wait: float = 0
     # The caller sets this to have the attempt in flight heard out, and no other made.
@@ -51,6 +55,8 @@ class Call:
     unanswered: int = 0
     # The node that has kept the attempt in flight waiting for long, if any.
     late_node: Node | None = None
+    # The node on which its last attempt failed, and since when all have failed there.
+    failing: tuple[Node, float] | None = None
 
 
 class WatchCancelled(Failure):
@@ -69,6 +75,7 @@ class Store:
         self._is_closed = self._has_logged_in = False
         # These are cancelled when the client closes.
         self.tasks = Tasks()
+        self.patience = nodes.patience
         self.long_polls = asyncio.Semaphore(MOST_LONG_POLLS)
 
     def close(self) -> None:
@@ -84,30 +91,37 @@ class Store:
                 yield
         except TimeoutError:
             if call and call.late_node:
-                self._nodes.leave(call.late_node)
+                self._nodes.advise(call.late_node)
             cause = self._last_problem and f"; the last failure was {self._last_problem}"
             raise TimedOut(f"gave up after {timeout} s{cause}") from None
 
     async def call(self, path: str, request: Json, call: Call | None = None) -> Answer:
         """Repeats a call until it is answered or rejected."""
         call = call or Call()
-        began, patience, longest_pause = now(), call.timeout, 0.025
+        timeout, longest_pause = call.timeout, 0.025
         while True:
             tried = now()
             try:
-                return await self.attempt(path, request, call, patience, tried < began + 1)
+                return await self.attempt(path, request, call, timeout)
             except Failure as failure:
                 if call.unanswered and not call.is_repeatable:
                     raise OutcomeUnknown(f"the write may be applied: {failure}") from None
-                hint = failure.hint
+                has_moved = call.failing and not self._nodes.is_current(call.failing[0])
+                # A hint binds only the node that gave it.
+                wait = 0 if has_moved else failure.hint - random.random()
+                if failure.is_advice_after is None and not failure.is_everywhere:
+                    wait = max(wait, tried + self.patience.pace() - now())
             # The link may be slow, so each timeout in a row makes the next longer.
-            longer = min(patience * 1.5, call.longest_timeout) if now() >= tried + patience else 0
-            patience = max(call.timeout, longer)
-            await asyncio.sleep(hint - random.random())
-            await pause(longest_pause)
-            # A call with a short timeout is in a hurry, for a while.
-            is_hurried = now() < began + 5 * call.timeout
-            longest_pause = min(2 * longest_pause, 0.5, call.timeout / 4 if is_hurried else 0.5)
+            longer = min(timeout * 1.5, call.longest_timeout) if now() >= tried + timeout else 0
+            timeout = max(call.timeout, longer)
+            wait = max(wait, random.uniform(longest_pause / 5, longest_pause))
+            await self._rest(wait, is_renewal=bool(call.hear_out))
+            longest_pause = min(2 * longest_pause, 0.5)
+
+    async def _rest(self, wait: float, is_renewal: bool) -> None:
+        began = now()
+        while (left := began + (self.patience.hurried(wait) if is_renewal else wait) - now()) > 0:
+            await asyncio.sleep(min(left, LEAST) if is_renewal else left)
 
     async def transact(self, operations: list[Json], call: Call | None = None) -> list[Answer]:
         """Answers each operation, in as few transactions as will hold them."""
@@ -118,9 +132,10 @@ class Store:
             answers += [(response, origin) for response in reply["responses"]]
         return answers
 
-    async def attempt(
-        self, path: str, request: Json, call: Call, timeout: float, stays_if_busy: bool = True
-    ) -> Answer:
+    async def may_hide_silence(self) -> bool:
+        return self._nodes.may_hide_silence(await self._node())
+
+    async def attempt(self, path: str, request: Json, call: Call, timeout: float) -> Answer:
         """Sends a request once, and leaves the node if it is at fault."""
         place = nullcontext(await self._node()) if call.is_urgent else self._nodes.with_room()
         async with place as node:
@@ -132,8 +147,9 @@ class Store:
                     answer = await self._take_turn(node, path, request, token, call, timeout)
             except Failure as failure:
                 self._note(path, node, failure)
-                if not (failure.is_everywhere or failure.hint and stays_if_busy):
-                    self._nodes.leave(node)
+                if not call.failing or call.failing[0] is not node:
+                    call.failing = node, now()
+                self._heed(node, failure, now() - call.failing[1])
                 raise
         self._last_problem = ""
         return answer
@@ -173,12 +189,32 @@ class Store:
             raise WatchCancelled(error.message) from None
         except (Failure, *BROKEN) as error:
             self._note("watch", node, error)
-            if isinstance(error, Failure) and not error.is_everywhere:
-                self._nodes.leave(node)
+            if isinstance(error, Failure):
+                self._heed(node, error, 0)
             raise Failure(str(error)) from None
         finally:
             if connection:
                 connection.close()
+
+    def _heed(self, node: Node, failure: Failure, failing_for: float) -> None:
+        if failure.is_everywhere:
+            return
+        if failure.is_advice_after is None:
+            self._nodes.leave(node, is_free=isinstance(failure.__cause__, ConnectionRefusedError))
+            return
+        is_advice = failing_for + failure.hint >= self.patience.hurried(failure.is_advice_after)
+        # A lone address is dialled again, unless that would only add to its load.
+        if is_advice and (self._nodes.has_others() or not failure.hint):
+            self._nodes.advise(node, str(failure).endswith("no leader"))
+
+    def _is_lost(self, node: Node, call: Call, silent_for: float, timeout: float) -> bool:
+        """Tells whether to give up an attempt at a node that is not known to be silent."""
+        if self._nodes.may_hide_silence(node) or not self._nodes.is_current(node):
+            return silent_for >= timeout
+        if call.is_overdue:
+            return call.is_overdue(silent_for)
+        # A TCP proxy answers knocks for a silent node, and no probe can overtake the call.
+        return silent_for >= max(timeout, USUAL_TIMEOUT, self.patience.long())
 
     def _check_open(self) -> None:
         if self._is_closed:
@@ -252,31 +288,38 @@ class Store:
         exchange = partial(self._exchange, node, path, request, token, call)
         if not call.hear_out:
             return await exchange(timeout)
-        task = call.hear_out(partial(exchange, call.longest_timeout))
-        await asyncio.wait([task], timeout=timeout)
-        if not task.done():
-            raise Failure("no answer")
+        task, began = call.hear_out(partial(exchange, call.longest_timeout)), now()
+        while not task.done():
+            if self._is_lost(node, call, now() - began, timeout):
+                raise Failure("no answer")
+            await asyncio.wait([task], timeout=LEAST)
         return task.result()
 
     async def _exchange(
         self, node: Node, path: str, request: Json, token: str, call: Call, timeout: float
     ) -> Answer:
-        connection, is_sent = None, False
+        connection, is_sent, owed_since = None, False, now() + call.wait
+        timer: asyncio.TimerHandle
 
-        def suspect() -> None:
-            call.late_node = node
-            self._nodes.suspect(node)
+        def note_data() -> None:
+            nonlocal owed_since
+            node.heard_at = owed_since = now()
 
-        def allow_more_time() -> None:
-            if not deadline.expired():
-                deadline.reschedule(loop.time() + call.wait + timeout)
+        def look() -> None:
+            nonlocal timer
+            call.late_node, silent_for = node, now() - owed_since
+            if silent_for >= timeout and self._is_lost(node, call, silent_for, timeout):
+                deadline.reschedule(0)
+            else:
+                self._nodes.suspect(node, owed_since)
+                timer = loop.call_later(LEAST / 2, look)
 
         call.late_node, loop = None, asyncio.get_running_loop()
-        suspicion = loop.call_later(call.wait + SUSPECT_AFTER, suspect)
+        timer = loop.call_later(call.wait + LEAST, look)
         try:
-            async with asyncio.timeout(call.wait + timeout) as deadline:
+            async with asyncio.timeout(None) as deadline:
                 connection = await node.connect()
-                ask = partial(self._ask, node, connection, token, allow_more_time)
+                ask = partial(self._ask, node, connection, token, note_data)
                 if not connection.is_vetted and self._lineage.doubts(node) and path not in HARMLESS:
                     try:
                         async with node.until_silent.block():
@@ -292,16 +335,17 @@ class Store:
                 async with node.until_silent.block() if call.is_repeatable else nullcontext():
                     reply = await ask(path, request)
         except BROKEN as error:
-            raise Failure(str(error) or "no answer") from None
+            raise Failure(str(error) or "no answer") from error
         except (Failure, Rejected) as error:
             if is_sent and (isinstance(error, Rejected) or error.is_refusal):
                 call.unanswered -= 1
             raise
         finally:
-            suspicion.cancel()
+            timer.cancel()
             if connection:
                 self._nodes.give_back(node, connection)
         call.unanswered -= 1
+        self.patience.refill(now())
         header = reply["header"]
         return reply, Origin(header.get("cluster_id", ""), int(header.get("revision", 0)), sent)
 
@@ -351,4 +395,6 @@ class Store:
             GENERATION: self._lineage.generation,
         }
         given = {name: value for name, value in fields.items() if value}
-        return await connection.post(f"/v3/{path}", given, body.encode())
+        status, headers = await connection.post(f"/v3/{path}", given, body.encode())
+        node.is_proxy |= "server" in headers or "via" in headers
+        return status, headers

@@ -20,8 +20,6 @@ log = logging.getLogger("tidewater")
 
 # All ranges are listed in one transaction, which may have this many operations.
 MOST_VIEWS = 128
-# The least `stale_after` that leaves room for a patient stream's changes to come 3 s late.
-PATIENT_STALE_AFTER = 10
 
 
 @dataclass(frozen=True)
@@ -145,8 +143,6 @@ class Views:
             check_name(name)
         if len(self._views) > MOST_VIEWS:
             raise ValueError(f"at most {MOST_VIEWS} names can be followed together")
-        if is_patient and stale_after < PATIENT_STALE_AFTER:
-            raise ValueError(f"patient views need a stale_after of {PATIENT_STALE_AFTER} s or more")
         self._is_patient = is_patient
         self._period = stale_after / 3
         # The latest read of the store's revision. Views that reach it were current when it was sent.

@@ -57,11 +57,11 @@ func (c client) site(t *testing.T, flags ...string) *memberSite {
 	return &memberSite{rig: r, admin: r.dial(r.Endpoints()...), front: r.gate(0), client: c}
 }
 
-// knownProxySite is for scenarios in which one stream of a connection is silent. The Rust and Go
+// knownProxySite is for scenarios in which one stream of a connection is silent. The
 // clients are quick to give such a stream up only behind a proxy that shows itself.
 func (c client) knownProxySite(t *testing.T) *memberSite {
 	s := c.site(t)
-	s.front.showsItself.Store(c == "rust" || c == "go")
+	s.front.showsItself.Store(true)
 	return s
 }
 

@@ -17,11 +17,7 @@ import (
 )
 
 // These clients do not keep to a budget yet.
-var withoutBudgets = []client{
-	"java",
-
-	"python",
-}
+var withoutBudgets = []client{}
 
 // shortage is how long each scenario's overload lasts.
 const shortage = 10 * time.Second

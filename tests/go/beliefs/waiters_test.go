@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,26 @@ func isLongPoll(call *http.Request) bool {
 
 func TestRuleOfWaiters(t *testing.T) {
 	t.Parallel()
+	scenario(t, "crowd of waiters leaves room for renewals", func(t *testing.T, member client) {
+		if member == "rust" || member == "go" {
+			t.Skip("it keeps a stream for its renewals")
+		}
+		const names, usualStreams = 150, 100
+		s := member.site(t)
+		var reads []string
+		for n := range names {
+			reads = append(reads, fmt.Sprint("r/", n))
+		}
+		var asking atomic.Int64
+		s.front.set("turn", func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+			asking.Add(1)
+			unanswered(w, r, forward)
+		})
+		s.join("KEY=instance", "READS="+strings.Join(reads, " "))
+		s.until("it asks for turns", func() bool { return asking.Load() > 0 })
+		s.untilMore("keepalive", 2)
+		require.Less(t, asking.Load(), int64(usualStreams))
+	})
 	scenario(t, "readers of many names", func(t *testing.T, member client) {
 		// A client that moves may repeat each of its 64 polls once.
 		const names, mostPolls = 150, 128

@@ -46,9 +46,6 @@ public final class Client implements Keys, AutoCloseable {
    */
   public Instance join(Plan plan) throws InterruptedException {
     plan.check();
-    if (!plan.patient.isEmpty()) {
-      checkRoomForPatience();
-    }
     return Loop.await(loop.start((scope, joined) -> new Instance(this, scope, plan).join(joined)));
   }
 
@@ -69,7 +66,6 @@ public final class Client implements Keys, AutoCloseable {
 
   /** As {@link #view}, but changes may come up to 3 s late, together with a renewal's answer. */
   public View viewPatiently(Range range) throws InterruptedException {
-    checkRoomForPatience();
     return Loop.await(openView(range, true));
   }
 
@@ -125,12 +121,6 @@ public final class Client implements Keys, AutoCloseable {
       postponements.remove(postponement);
       closeIfDue();
     };
-  }
-
-  private void checkRoomForPatience() {
-    if (staleAfterNanos < Duration.ofSeconds(10).toNanos()) {
-      throw new IllegalArgumentException("a patient view needs a staleAfter of 10 s or more");
-    }
   }
 
   private void closeIfDue() {

@@ -7,6 +7,7 @@ final class Backoff {
   private static final long PATIENCE_WITH_LOAD = Time.SECOND;
   /** This outlasts an election, in which all nodes are alike. */
   private static final long PATIENCE_WITH_NO_LEADER = 2 * Time.SECOND;
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final Router router;
   private int failures;
@@ -25,19 +26,23 @@ final class Backoff {
     }
     switch (failure.meaning()) {
       case LOGIN_EXPIRED -> link.login.forget(token);
-      case NODE_FAILED -> router.leave(link, failure.toString());
-      case NO_LEADER -> complainAfter(PATIENCE_WITH_NO_LEADER, failure, work);
-      case OVERLOADED -> complainAfter(PATIENCE_WITH_LOAD, failure, work);
+      case STOPPING -> router.leave(link, failure.toString());
+      case NODE_FAILED -> adviseAfter(0, failure, work);
+      case NO_LEADER ->
+        adviseAfter(router.patience.hurried(PATIENCE_WITH_NO_LEADER), failure, work);
+      case SLOW -> adviseAfter(router.nodes.size() > 1 ? 0 : NEVER, failure, work);
+      case OVERLOADED ->
+        adviseAfter(router.nodes.size() > 1 ? PATIENCE_WITH_LOAD : NEVER, failure, work);
       case LOGIN_REFUSED, TENANT_LIMITED, FINAL -> router.note(link, failure.toString());
     }
     long pause = Time.jitter(Time.doubled(FIRST_PAUSE, failures++, LONGEST_PAUSE));
     return Math.max(pause, failure.hint());
   }
 
-  private void complainAfter(long patience, Failure failure, Scope work) {
+  private void adviseAfter(long patience, Failure failure, Scope work) {
     router.note(refusedOn, failure.toString());
     if (Time.since(refusedSince) + failure.hint() >= patience) {
-      router.seekOther(refusedOn, failure.toString(), () -> !work.hasEnded());
+      router.advise(refusedOn, failure.toString(), work, failure.hasNoLeader());
     }
   }
 }

@@ -8,11 +8,15 @@ import tidewater.TidewaterException;
 /**
  * A request that is sent until it is answered, it is rejected, or its scope ends.
  *
- * <p>An attempt that is late is not repeated on its own link, since that would multiply the load.
- * The client moves, repeats it there, and takes the first answer from either. One whose long
- * reply is arriving is not late.
+ * <p>An attempt that is late at a live node stays there, since a repeat would multiply the load. It
+ * is repeated when the client moves, and the first answer from either counts. Only a proxy, which
+ * may have lost it, soon gets a repeat on the same link. One whose long reply is arriving is not
+ * late.
  */
 public final class Call<Q, R> {
+  /** A proxy need not show itself. */
+  private static final long PATIENCE_WITHOUT_PROXY = 30 * Time.SECOND;
+
   /** A reply, and when and where its request was sent. */
   public record Answer<R>(R reply, long sentAt, Link link) {}
 
@@ -21,10 +25,12 @@ public final class Call<Q, R> {
   private final MethodDescriptor<Q, R> method;
   private final Q request;
   private final Backoff backoff;
+  private Attempt newest;
   private int lateAttempts;
   private LongSupplier patience =
       () -> Time.doubled(5 * Time.SECOND, lateAttempts, 600 * Time.SECOND);
   private boolean mayRepeat = true;
+  private Places places;
   private long owedAfter;
   /** The attempts that were sent, and neither answered nor refused. */
   private int unanswered;
@@ -39,7 +45,7 @@ public final class Call<Q, R> {
     backoff = new Backoff(router);
   }
 
-  /** Sets how long an attempt may take on a node that still answers probes. */
+  /** Sets how long an attempt may take behind a proxy. */
   public Call<Q, R> patience(LongSupplier patience) {
     this.patience = patience;
     return this;
@@ -48,6 +54,12 @@ public final class Call<Q, R> {
   /** Lets the node put off its answer for so long, before its silence counts. */
   Call<Q, R> longPoll(long wait) {
     owedAfter = wait;
+    return this;
+  }
+
+  /** Has it wait for one of these places, and keep that until it ends. */
+  Call<Q, R> within(Places places) {
+    this.places = places;
     return this;
   }
 
@@ -62,20 +74,33 @@ public final class Call<Q, R> {
     return unanswered > 0;
   }
 
+  /** The link on which the newest attempt waits, or null. */
+  Link waitsOn() {
+    return newest == null || newest.turn.hasEnded() ? null : newest.link;
+  }
+
   public void start(Consumer<Answer<R>> onAnswer, Consumer<TidewaterException> onFailure) {
     this.onAnswer = onAnswer;
     this.onFailure = onFailure;
-    attempt();
+    if (places != null) {
+      places.take(scope, this::attempt);
+    } else {
+      attempt();
+    }
   }
 
   private void attempt() {
-    router.withLink(scope, link -> new Attempt(link).begin());
+    router.withLink(scope, link -> {
+      newest = new Attempt(link);
+      newest.begin();
+    });
   }
 
   private final class Attempt {
     private final Link link;
     /** Lasts while this is the newest attempt. */
     private final Scope turn = scope.child();
+    private final Scope flight = scope.child();
     private final Download download = new Download();
     private String token = "";
     private boolean isInFlight;
@@ -91,16 +116,24 @@ public final class Call<Q, R> {
           scope.after(0, Call.this::attempt);
         }
       }));
-      turn.after(owedAfter + patience.getAsLong(), () -> download.whenIdle(turn, () -> {
-        lateAttempts++;
-        router.seekOther(link, "a call is unanswered", () -> !turn.hasEnded());
-      }));
+      if (mayRepeat) {
+        long wait = Math.max(patience.getAsLong(), link.isProxied ? 0 : PATIENCE_WITHOUT_PROXY);
+        turn.after(owedAfter + wait, () -> download.whenIdle(turn, this::repeat));
+      }
       // A renewal harms no other cluster, and must not wait behind a question that may be refused.
       if (method == Methods.RENEW || method == Methods.CLUSTER) {
         logIn();
       } else {
         link.entrance.whenOpen(turn, this::logIn);
       }
+    }
+
+    private void repeat() {
+      lateAttempts++;
+      turn.end();
+      // Lost attempts must not use up the link's streams.
+      flight.after(Link.LINGER, () -> download.whenIdle(flight, flight::end));
+      attempt();
     }
 
     private void logIn() {
@@ -120,7 +153,7 @@ public final class Call<Q, R> {
           link.entrance.whenOpen(scope, () -> accept(answer));
         }
       };
-      link.send(scope, method, request, token, owedAfter, download, answered, this::failed);
+      link.send(flight, method, request, token, owedAfter, download, answered, this::failed);
     }
 
     private void accept(Answer<R> answer) {
@@ -135,6 +168,7 @@ public final class Call<Q, R> {
     }
 
     private void failed(Failure failure) {
+      flight.end();
       if (isInFlight && !failure.mayBeApplied()) {
         unanswered--;
       }
@@ -143,7 +177,10 @@ public final class Call<Q, R> {
         onFailure.accept(failure.toException());
       } else if (!turn.hasEnded()) {
         turn.end();
-        var pause = scope.after(backoff.after(failure, link, token, scope), Call.this::attempt);
+        long wait = backoff.after(failure, link, token, scope);
+        var pause = method == Methods.RENEW
+            ? router.afterPatience(scope, () -> router.patience.hurried(wait), Call.this::attempt)
+            : scope.after(wait, Call.this::attempt);
         if (failure.meaning() == Failure.Meaning.OVERLOADED) {
           // A hint binds only the node that gave it.
           router.moved.once(pause, () -> router.withLink(pause, next -> {

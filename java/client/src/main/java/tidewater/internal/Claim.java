@@ -251,7 +251,8 @@ public final class Claim {
       var request = TurnRequest.newBuilder().setClaim(onWire()).setWaitMs(Time.millis(wait));
       request.setGivesUp(givesUp);
       var before = lease.run();
-      lease.call(asking, Methods.TURN, request.build()).longPoll(wait).start(answer -> {
+      var call = lease.call(asking, Methods.TURN, request.build());
+      (wait > 0 ? call.longPoll(wait) : call.within(lease.askingForTurns())).start(answer -> {
         switch (answer.reply().getStanding()) {
           case HOLDING -> {
             asking.end();

@@ -20,11 +20,14 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
     NO_LEADER,
     OVERLOADED,
     TENANT_LIMITED,
+    STOPPING,
+    SLOW,
     NODE_FAILED
   }
 
   private static final Metadata.Key<String> HINT = Headers.key("grpc-retry-pushback-ms");
   private static final Metadata.Key<String> LIMITED = Headers.key("tidewater-limited");
+  private static final String NO_LEADER = "etcdserver: no leader";
   private static final Set<String> REFUSALS = Set.of("there is no connection available",
       "tidewater: this cluster is superseded by a restored one that the client has used",
       "etcdserver: rpc not supported for learner");
@@ -38,7 +41,7 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
     var text = Objects.toString(status.getDescription(), "");
     long hint = hintIn(trailers);
     boolean isBusy = text.equals("etcdserver: too many requests");
-    if (text.equals("etcdserver: no leader")) {
+    if (text.equals(NO_LEADER)) {
       // A node that knows itself to be cut off says so with a hint, which is not about its load.
       var meaning = trailers.containsKey(HINT) ? Meaning.NODE_FAILED : Meaning.NO_LEADER;
       return new Failure(meaning, status, 0, false);
@@ -47,7 +50,7 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
       if (trailers.containsKey(LIMITED)) {
         return new Failure(Meaning.TENANT_LIMITED, status, hint, false);
       }
-      var meaning = isBusy || hint > 0 ? Meaning.OVERLOADED : Meaning.NODE_FAILED;
+      var meaning = isBusy || hint > 0 ? Meaning.OVERLOADED : Meaning.STOPPING;
       return new Failure(meaning, status, hint, false);
     }
     if (canLogIn && EXPIRED_LOGINS.contains(text)) {
@@ -55,7 +58,8 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
     }
     // gRPC gives some of HTTP/2's resets the code of a rejection.
     if (BREAKS.contains(status.getCode()) || text.contains("HTTP/2 error code: ")) {
-      return new Failure(Meaning.NODE_FAILED, status, 0, true);
+      boolean isSlow = text.startsWith("tidewater: this node or its network is slow");
+      return new Failure(isSlow ? Meaning.SLOW : Meaning.NODE_FAILED, status, 0, true);
     }
     boolean wasApplied = text.startsWith("tidewater: the request was applied");
     return new Failure(Meaning.FINAL, status, 0, wasApplied);
@@ -66,7 +70,7 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
     var text = reason.replaceFirst("^rpc error: code = \\w+ desc = ", "");
     var failure = of(Status.FAILED_PRECONDITION.withDescription(text), new Metadata(), canLogIn);
     // It has no room for a hint, so a refusal does not show that the node is stopping.
-    boolean isRefusal = failure.meaning == Meaning.NODE_FAILED;
+    boolean isRefusal = failure.meaning == Meaning.STOPPING;
     return isRefusal ? new Failure(Meaning.OVERLOADED, failure.status, 0, false) : failure;
   }
 
@@ -74,6 +78,10 @@ record Failure(Meaning meaning, Status status, long hint, boolean mayBeApplied) 
     var millis = trailers.get(HINT);
     boolean isNumber = millis != null && millis.matches("[0-9]{1,9}");
     return isNumber ? Math.min(Long.parseLong(millis) * Time.MILLISECOND, 60 * Time.SECOND) : 0;
+  }
+
+  boolean hasNoLeader() {
+    return NO_LEADER.equals(status.getDescription());
   }
 
   /** The failure of a login, as that of a call which waited for it. */

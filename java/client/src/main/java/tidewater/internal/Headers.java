@@ -15,7 +15,9 @@ final class Headers {
   private static final Metadata.Key<String> ABILITIES = key("tidewater-client");
   private static final Metadata.Key<String> GENERATION = key("tidewater-generation");
   private static final Metadata.Key<String> REQUIRE_LEADER = key("hasleader");
+  private static final Metadata.Key<String> SERVER = key("server");
   private static final Metadata.Key<String> TOKEN = key("token");
+  private static final Metadata.Key<String> VIA = key("via");
 
   private String generation = "";
 
@@ -36,6 +38,10 @@ final class Headers {
       headers.put(TOKEN, token);
     }
     return headers;
+  }
+
+  static boolean showProxy(Metadata reply) {
+    return reply.containsKey(SERVER) || reply.containsKey(VIA);
   }
 
   /** It is empty unless the cluster was restored. */

@@ -54,6 +54,8 @@ public final class Lease {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Map<ByteString, RequestOp> unconfirmed = new ConcurrentHashMap<>();
   private Scope renewing;
+  /** Lasts until the next renewal is answered. */
+  private Scope round;
   private volatile Run run;
   /** When the last answered renewal was sent, and the TTL in its answer, which strain lengthens. */
   private long renewedAt;
@@ -163,6 +165,10 @@ public final class Lease {
     return true;
   }
 
+  Places askingForTurns() {
+    return router.askingForTurns;
+  }
+
   <Q, R> Call<Q, R> call(Scope scope, MethodDescriptor<Q, R> method, Q request) {
     return new Call<>(router, scope, method, request);
   }
@@ -237,11 +243,18 @@ public final class Lease {
   private void restart() {
     renewing.end();
     renewing = life.child();
+    beginRound();
     renew();
     roll.restart();
   }
 
+  private void beginRound() {
+    var begun = round = renewing.child();
+    begun.after(told / 2 - Time.since(renewedAt), () -> router.hurry(begun, told));
+  }
+
   private void awaitRenewal() {
+    beginRound();
     var rest = renewing.after(
         Time.jitter(told / (told > ttl ? 3 : 4)) - Time.since(renewedAt), this::renew);
     rest.onOutliving(run.link.use, () -> {
@@ -251,14 +264,34 @@ public final class Lease {
   }
 
   private void renew() {
-    // Not even a rejection shows that the lease is gone. It recovers if the cause is put right.
-    new Call<>(
-        router, renewing, Methods.RENEW, LeaseKeepAliveRequest.newBuilder().setID(id).build())
-        .patience(this::patience)
-        .start(this::count, cause -> renewing.retry("renew the session", cause, this::renew));
+    var asking = renewing.child();
+    var request = LeaseKeepAliveRequest.newBuilder().setID(id).build();
+    var call = new Call<>(router, asking, Methods.RENEW, request).patience(this::patience);
+    adviseWhenLate(call, asking);
+    call.start(
+        answer
+        -> {
+          asking.end();
+          count(answer);
+        },
+        cause -> {
+          asking.end();
+          // Not even a rejection shows that the lease is gone. It recovers if the cause is put
+          // right.
+          renewing.retry("renew the session", cause, this::renew);
+        });
   }
 
-  /** Shrinks as doubt comes near, unless the path is slow. */
+  private void adviseWhenLate(Call<?, ?> call, Scope asking) {
+    asking.after(told / 3, () -> {
+      if (call.waitsOn() != null) {
+        router.advise(call.waitsOn(), "a renewal is unanswered", asking, false);
+      }
+      adviseWhenLate(call, asking);
+    });
+  }
+
+  /** Behind a proxy. It shrinks as doubt comes near, unless the path is slow. */
   private long patience() {
     long left = run.untilDoubt();
     long wanted = left > 0 ? Math.max(left / 3, roundTrip * 3 / 2) : ttl;
@@ -270,6 +303,7 @@ public final class Lease {
       lose();
       return;
     }
+    round.end();
     renewedAt = answer.sentAt();
     told = TimeUnit.SECONDS.toNanos(answer.reply().getTTL());
     roundTrip = Time.since(renewedAt);

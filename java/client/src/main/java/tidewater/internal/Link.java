@@ -11,12 +11,15 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** One connection to one node. It is never dialled again. */
 public final class Link {
   /** How long a link that has been left stays open for late answers. */
-  private static final long LINGER = 30 * Time.SECOND;
+  static final long LINGER = 30 * Time.SECOND;
+
+  private static final long LOOK_LASTS = 800 * Time.MILLISECOND;
 
   /** It grows to fit the path. With more in flight, renewals would wait behind a long reply. */
   private static final int FIRST_WINDOW = 64 << 10;
@@ -34,7 +37,12 @@ public final class Link {
   /** Counts all streams. */
   private final Download traffic = new Download();
   private int owedAnswers;
+  private boolean hasServed;
   private Scope suspicion;
+  /** The node has answered a probe since the latest request, so what it owes may take long. */
+  private boolean isExcused;
+  /** A proxy may have sent a late call to a silent node, and would send a repeat elsewhere. */
+  boolean isProxied;
 
   /** Hears the parts of a long reply, so that a slow path is not taken for a silent one. */
   private final class Ear extends ClientStreamTracer {
@@ -113,14 +121,26 @@ public final class Link {
     }
   }
 
+  /** A full node may greet after a while, and keep the calls in its line. */
+  void lookForRoomAfter(long waited) {
+    use.after(router.patience.spreadOut(waited), () -> {
+      if (!hasServed && owedAnswers > 0) {
+        router.lookFor(LOOK_LASTS, this, "the node has no room", () -> !hasServed);
+        lookForRoomAfter(2 * waited);
+      }
+    });
+  }
+
   /** Starts a stream that ends with the scope. A stream that the node ends counts as failed. */
   <Q, R> ClientCall<Q, R> open(Scope scope, MethodDescriptor<Q, R> method, Metadata sent,
       Download download, Consumer<R> onReply, Consumer<Failure> onEnd) {
     var call = channel.newCall(method, new Ear(download).options());
     var stream = scope.child();
+    var isClosed = new AtomicBoolean();
     call.start(new ClientCall.Listener<>() {
       @Override
       public void onHeaders(Metadata headers) {
+        isProxied |= Headers.showProxy(headers);
         entrance.hearGeneration(Headers.generationIn(headers));
       }
 
@@ -135,6 +155,7 @@ public final class Link {
 
       @Override
       public void onClose(Status status, Metadata trailers) {
+        isClosed.set(true);
         entrance.hearGeneration(Headers.generationIn(trailers));
         if (!stream.hasEnded()) {
           stream.end();
@@ -145,7 +166,12 @@ public final class Link {
       }
     }, sent);
     call.request(1);
-    stream.onEnd(() -> call.cancel("no longer needed", null));
+    stream.onEnd(() -> {
+      // gRPC would reset even a stream that has ended, in a packet of its own.
+      if (!isClosed.get()) {
+        call.cancel("no longer needed", null);
+      }
+    });
     return call;
   }
 
@@ -161,6 +187,7 @@ public final class Link {
     } else if (method != Methods.PROBE) {
       expectAnswer(attempt);
     }
+    long sentAt = Time.now();
     // The reply is held until the stream has ended, since acting on it would reset the stream.
     var replies = new ArrayList<R>(1);
     var call =
@@ -169,6 +196,11 @@ public final class Link {
           if (replies.isEmpty()) {
             onFailure.accept(failure);
           } else {
+            if (method != Methods.PROBE && owedAfter == 0) {
+              hasServed = true;
+              router.patience.refill(Time.now());
+              router.patience.noteRoundTrip(Time.since(sentAt));
+            }
             onReply.accept(replies.get(0));
           }
         });
@@ -180,9 +212,8 @@ public final class Link {
    * Until the scope ends, a node that sends nothing is probed, and left if another greets first.
    */
   private void expectAnswer(Scope owed) {
-    if (owedAnswers++ == 0) {
-      suspicion = use.child();
-      suspect(suspicion, Time.now());
+    if (owedAnswers++ == 0 || isExcused) {
+      listen(false);
     }
     owed.onEnd(() -> {
       if (--owedAnswers == 0) {
@@ -191,18 +222,37 @@ public final class Link {
     });
   }
 
-  private void suspect(Scope scope, long since) {
-    scope.after(router.patienceWithSilence(), () -> {
+  private void listen(boolean excuses) {
+    if (suspicion != null) {
+      suspicion.end();
+    }
+    suspicion = use.child();
+    isExcused = excuses;
+    long since = Time.now();
+    var patience = router.patience;
+    router.afterPatience(suspicion, excuses ? patience::longWait : patience::shortWait, () -> {
       if (heardAt - since > 0) {
-        suspect(scope, Time.now());
-        return;
+        listen(excuses);
+      } else {
+        suspect(suspicion, since);
       }
-      var silence = scope.after(router.patienceWithSilence(),
-          () -> router.seekOther(this, "the node is silent", () -> heardAt - since <= 0));
-      probe(scope, outcome -> {
-        silence.end();
-        suspect(scope, Time.now());
-      });
+    });
+  }
+
+  private void suspect(Scope scope, long since) {
+    long grace = router.patience.span();
+    router.patience.spend();
+    isExcused = false;
+    router.afterPatience(scope, () -> router.patience.shortWait(grace), () -> {
+      if (heardAt - since > 0) {
+        listen(true);
+      } else {
+        router.seekOther(this, "the node is silent", () -> heardAt - since <= 0);
+      }
+    });
+    probe(scope, outcome -> {
+      listen(true);
+      router.endSearchUnlessNeeded();
     });
   }
 

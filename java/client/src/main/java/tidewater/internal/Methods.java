@@ -56,8 +56,9 @@ public final class Methods {
   static final MethodDescriptor<Empty, StatusResponse> STATUS =
       unary("etcdserverpb.Maintenance/Status", Empty.getDefaultInstance(),
           StatusResponse.getDefaultInstance());
+  /** Any reply will do. 0.5.0 would take a Check for an offer to be sent away. */
   static final MethodDescriptor<Empty, Empty> PROBE =
-      unary("grpc.health.v1.Health/Check", Empty.getDefaultInstance(), Empty.getDefaultInstance());
+      unary("grpc.health.v1.Health/List", Empty.getDefaultInstance(), Empty.getDefaultInstance());
   static final MethodDescriptor<WatchRequest, WatchResponse> WATCH =
       method(MethodType.BIDI_STREAMING, "etcdserverpb.Watch/Watch",
           WatchRequest.getDefaultInstance(), WatchResponse.getDefaultInstance());

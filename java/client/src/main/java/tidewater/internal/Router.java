@@ -4,15 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Keeps a client connected to one node, and moves it when that node fails. */
 public final class Router {
-  private static final long SILENCE = 200 * Time.MILLISECOND;
-  private static final long GREETING = 400 * Time.MILLISECOND;
-  private static final long LONGEST_PATIENCE = 2 * Time.SECOND;
-  private static final long LONGEST_DIAL = 20 * Time.SECOND;
-  private static final long BETWEEN_REFUSED_DIALS = 180 * Time.MILLISECOND;
-  private static final long SEARCH_COUNTS_FOR = 30 * Time.SECOND;
+  /** A search for a node that is merely better is given up after so long. */
+  private static final long ADVICE_LASTS = 3 * Time.SECOND;
+  private static final long LEAST_STALL = 10 * Time.MILLISECOND;
+  private static final long LONGEST_STALL = 3 * Time.SECOND;
 
   /** A reason to move, which may pass before another node has greeted. */
   private record Complaint(String cause, BooleanSupplier stands) {}
@@ -24,18 +23,23 @@ public final class Router {
   final Settings settings;
   final Headers headers = new Headers();
   final Nodes nodes;
+  final Patience patience = new Patience(Math.random(), Time.now());
+  long dialledAt = Time.now() - 60 * Time.SECOND;
   /** The id of the cluster that last answered a call. */
   long cluster = Entrance.UNKNOWN;
   boolean hasLoggedIn;
   boolean hasRestarted;
   /** The waiters whose answers the node is putting off. Each takes a stream. */
   int longPolls;
+  /** For their other questions. With those and the watches, they stay under 75 of 100 streams. */
+  final Places askingForTurns = new Places(8);
 
   private final List<Complaint> complaints = new ArrayList<>();
   private Link current;
-  private Search search;
+  private final Signal hurried = new Signal();
+  /** Null unless a search is on. */
+  private Scope searching;
   private boolean hasSearched;
-  private int recentSearches;
   private String lastTrouble = "none";
   private long warnedAt = Time.now() - Time.SECOND;
 
@@ -58,36 +62,74 @@ public final class Router {
       onLink.accept(current);
     } else {
       moved.once(scope, () -> withLink(scope, onLink));
-      beginSearch();
+      beginSearch(untilPace());
     }
   }
 
+  /** For a link that is of no more use. */
   void leave(Link link, String cause) {
     if (link == current && !loop.root.hasEnded()) {
-      note(link, cause);
-      current = null;
-      link.use.end();
-      nodes.putLast(link.node);
+      if (searching == null) {
+        patience.spend();
+      }
+      drop(cause);
     }
   }
 
   /** Moves if another node greets while the complaint stands. A lone address is dialled again. */
   void seekOther(Link link, String cause, BooleanSupplier stands) {
-    if (link != current) {
-      return;
-    }
-    complaints.add(new Complaint(cause, stands));
-    if (search == null) {
-      recentSearches++;
-      loop.root.after(SEARCH_COUNTS_FOR, () -> recentSearches--);
-      nodes.putLast(link.node);
-      beginSearch();
+    if (link == current) {
+      complaints.add(new Complaint(cause, stands));
+      if (searching == null) {
+        nodes.putLast(link.node);
+        beginSearch(0);
+      }
     }
   }
 
-  /** Grows with each recent search, so a cluster that is slow all over gets few handshakes. */
-  long patienceWithSilence() {
-    return Time.doubled(SILENCE, recentSearches, LONGEST_PATIENCE);
+  /** For a live node that does not serve. Advice that the budget does not cover is forgotten. */
+  void advise(Link link, String cause, Scope work, boolean hasNoLeader) {
+    if (link == current && searching == null
+        && patience.allowsMove(Time.since(dialledAt), hasNoLeader)) {
+      patience.spend();
+      lookFor(ADVICE_LASTS, link, cause, () -> !work.hasEnded());
+    }
+  }
+
+  /** As {@link #seekOther}, for a time. */
+  void lookFor(long time, Link link, String cause, BooleanSupplier stands) {
+    var lasting = loop.root.after(time, this::endSearchUnlessNeeded);
+    seekOther(link, cause, () -> !lasting.hasEnded() && stands.getAsBoolean());
+  }
+
+  /** Shortens the waits for a late session, until the scope ends. */
+  void hurry(Scope late, long ttl) {
+    patience.beginHurry(ttl);
+    late.onEnd(() -> patience.endHurry(ttl));
+    hurried.fire();
+  }
+
+  /** As {@link Scope#after}, for a wait that is made of the patience, and so shrinks in a hurry. */
+  Scope afterPatience(Scope scope, LongSupplier wait, Runnable step) {
+    var waiting = scope.child();
+    keepWaiting(waiting, Time.now(), wait, step);
+    return waiting;
+  }
+
+  long untilPace() {
+    return patience.pace() - Time.since(dialledAt);
+  }
+
+  void closeUnlessCurrent(Link link) {
+    if (link != current) {
+      link.use.end();
+    }
+  }
+
+  void endSearchUnlessNeeded() {
+    if (searching != null && !needsOther()) {
+      searching.end();
+    }
   }
 
   /** Logs at most one trouble a second. */
@@ -103,92 +145,78 @@ public final class Router {
     return lastTrouble;
   }
 
+  private void keepWaiting(Scope waiting, long since, LongSupplier wait, Runnable step) {
+    long left = Math.max(wait.getAsLong() - Time.since(since), 0);
+    long due = Time.now() + left;
+    Runnable finish = () -> {
+      waiting.end();
+      step.run();
+    };
+    var timer = waiting.after(left, () -> {
+      // A client that has overslept must not take its own stall for the node's silence.
+      long stall = Math.min(Time.since(due), LONGEST_STALL);
+      waiting.after(stall > LEAST_STALL ? stall : 0, finish);
+    });
+    hurried.once(timer, () -> {
+      timer.end();
+      keepWaiting(waiting, since, wait, step);
+    });
+  }
+
+  private void drop(String cause) {
+    var link = current;
+    note(link, cause);
+    current = null;
+    link.use.end();
+    nodes.putLast(link.node);
+  }
+
   /** The connection may have lost replies, or its thread. */
   private void restart() {
     hasRestarted = true;
-    if (search != null) {
-      search.finish();
+    if (searching != null) {
+      searching.end();
+      searching = null;
     }
     if (current != null) {
-      leave(current, "a step of the client failed");
+      drop("a step of the client failed");
     }
     nodes.forgetLookUps();
-    beginSearch();
+    beginSearch(0);
   }
 
-  private void beginSearch() {
+  private void beginSearch(long delay) {
     if (!hasSearched) {
       loop.root.afterFailures(this::restart);
       hasSearched = true;
     }
-    if (search == null) {
-      search = new Search();
-      search.dialNext();
+    if (searching == null && !loop.root.hasEnded()) {
+      searching = loop.root.child();
+      searching.onEnd(() -> {
+        searching = null;
+        complaints.clear();
+      });
+      new Search(this, searching, this::needsOther, this::takeUp).dialAfter(delay);
     }
   }
 
-  /** Dials one node after another, without giving up the slow ones, until one greets. */
-  private final class Search {
-    private final Scope scope = loop.root.child();
-    private Scope pause = scope.child();
-    private int slowDials;
-    private int failedDials;
+  private boolean needsOther() {
+    complaints.removeIf(complaint -> !complaint.stands.getAsBoolean());
+    return current == null || !complaints.isEmpty();
+  }
 
-    void dialNext() {
-      if (!isNeeded()) {
-        finish();
-        return;
-      }
-      var node = nodes.next();
-      if (node == null) {
-        dialAfter(20 * Time.MILLISECOND);
-        return;
-      }
-      var link = new Link(Router.this, node);
-      var dial = scope.child();
-      dial.onEnd(() -> {
-        if (link != current) {
-          link.use.end();
-        }
-      });
-      dial.after(LONGEST_DIAL, dial::end);
-      dialAfter(Time.doubled(GREETING, slowDials++, LONGEST_PATIENCE));
-      link.dial(() -> greeted(link), cause -> {
-        dial.end();
-        note(link, cause);
-        slowDials--;
-        dialAfter(++failedDials < nodes.size() ? 0 : Time.jitter(BETWEEN_REFUSED_DIALS));
-      });
+  private void takeUp(Link link) {
+    if (!needsOther()) {
+      searching.end();
+      return;
     }
-
-    private void dialAfter(long delay) {
-      pause.end();
-      pause = scope.after(delay, this::dialNext);
+    if (current != null) {
+      drop(complaints.get(0).cause);
     }
-
-    private void greeted(Link link) {
-      if (!isNeeded()) {
-        finish();
-        return;
-      }
-      if (current != null) {
-        leave(current, complaints.get(0).cause);
-      }
-      current = link;
-      finish();
-      link.entrance.begin();
-      moved.fire();
-    }
-
-    private boolean isNeeded() {
-      complaints.removeIf(complaint -> !complaint.stands.getAsBoolean());
-      return current == null || !complaints.isEmpty();
-    }
-
-    private void finish() {
-      search = null;
-      complaints.clear();
-      scope.end();
-    }
+    current = link;
+    searching.end();
+    patience.forgetRoundTrip();
+    link.entrance.begin();
+    moved.fire();
   }
 }
