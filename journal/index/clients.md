@@ -10,6 +10,7 @@ Written by `scripts/index-journal.py`.
 | [The client: when to retry, when to move, and who holds a lock](../client.md) | A write whose outcome is unknown is never repeated | current |
 | [Dialling through a slow resolver and past dead addresses](../dialling.md) | A look-up takes as long as it needs, and a name's addresses are tried side by side | current |
 | [The Go module](../go-module.md) | `Join` takes three round trips on one connection, in place of 27 on five | current |
+| [Java and Python on one budget](../java-and-python-on-one-budget.md) | Both keep the shared rules of patience, but neither is as quiet as 2 packets a second | current |
 | [The Java client](../java-client.md) | A library with one connection and one thread replaces the recipes | current |
 | [A Python package in place of the recipes](../python-package.md) | A typed package for blocking code and asyncio replaces the recipes | current |
 | [A quiet Rust client](../quiet-rust-client.md) | Routine reads share a renewal's write, which takes a running instance from 3.7 packets a second to 2.3 | current |
