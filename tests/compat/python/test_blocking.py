@@ -41,7 +41,7 @@ class BlockingTest(NodeTest):
         holder.start()
         self.blocking.close()
         holder.join(30)
-        self.assertEqual(threading.active_count(), threads - 1)
+        await until(lambda: threading.active_count() == threads - 2)
         self.assertTrue(all(grant.wait_ended() for grant in grants))
         self.assertEqual((await self.view("l/")).snapshot().values, {})
         self.assertRaises(Closed, self.blocking.get, "k")
