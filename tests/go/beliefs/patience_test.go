@@ -145,10 +145,12 @@ func TestRuleOfPatience(t *testing.T) {
 		s.state()
 		lease, before := s.leaseOf("instance"), int32(s.front.count("health"))+counts.knocks.Load()
 		s.front.set("keepalive", answeredAfter(500*time.Millisecond))
+		began := time.Now()
 		s.untilMore("keepalive", 12)
 		probes := int32(s.front.count("health")) + counts.knocks.Load() - before
 		s.t.Logf("%d dials, %d probes", counts.dials.Load(), probes)
-		require.LessOrEqual(s.t, probes, int32(7))
+		// A full budget pays for five, and an answer a second for one more in 6.6 s.
+		require.LessOrEqual(s.t, probes, 5+int32(time.Since(began)/(6600*time.Millisecond)))
 		require.Equal(s.t, lease, s.leaseOf("instance"))
 	})
 	budgeted("calls that break everywhere bring few dials", func(s *memberSite) {
