@@ -7,7 +7,7 @@ import threading
 from queue import Queue
 from unittest.mock import Mock, patch
 
-from rig import LONG_TTL, PATIENCE, NodeTest
+from rig import LONG_TTL, PATIENCE, NodeTest, until
 from tidewater import Client, Closed, Grant, Snapshot, Stopped
 
 
