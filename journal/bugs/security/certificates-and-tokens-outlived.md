@@ -19,6 +19,8 @@ that is reset to just after it always did. **Left:** a node with a reset clock c
 
 ## A connection outlived its certificate
 
+[A later fix](connections-end-with-their-certificates.md) has replaced this one.
+
 **Cause.** Dates were checked only at the handshake.
 
 **Fix.** A client's connection is wound down once its certificate has expired. Closing them all at once would stop a fleet whose

@@ -110,8 +110,9 @@ impl Credentials {
             address,
             chain: chain.into(),
             chain_checked_at: Cell::new(Instant::now().checked_sub(HANDSHAKE_MARGIN)),
-            chain_expires: tls::first_expiry(chain)
-                .map(|date| tls::Expiry::new(date, SystemTime::now(), Instant::now())),
+            chain_expires: tls::first_expiry(chain).map(|date| {
+                tls::Expiry::new(date, rand::random(), SystemTime::now(), Instant::now())
+            }),
             certificate_user: (chain.first())
                 .filter(|_| config.trusts_common_name)
                 .and_then(tls::common_name)
@@ -198,21 +199,9 @@ impl Credentials {
         false
     }
 
-    /// Whether the certificate has expired, and it is this connection's turn to be closed for that.
-    pub fn must_leave_as_expired(&self, verifier: &tls::Verifier) -> bool {
-        self.chain_expires.is_some_and(|expiry| {
-            let name = || self.common_name();
-            (verifier.outlived).must_close(expiry, name, SystemTime::now(), Instant::now())
-        })
-    }
-
-    /// Call it after the handshake.
-    pub fn note_arrival(&self, verifier: &tls::Verifier) {
-        (verifier.outlived).note_arrival(|| self.common_name(), Instant::now());
-    }
-
-    fn common_name(&self) -> Option<String> {
-        self.chain.first().and_then(tls::common_name)
+    /// Whether the certificate has expired, or is about to and it is this connection's turn to leave.
+    pub fn must_leave_as_expired(&self) -> bool {
+        (self.chain_expires.as_ref()).is_some_and(|it| it.is_due(SystemTime::now(), Instant::now()))
     }
 
     /// The user of the latest token, or else of the certificate.

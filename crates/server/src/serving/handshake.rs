@@ -101,7 +101,6 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
                     .inspect_err(|error| note_failed_handshake(&shard, address, error))?;
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.unwrap_or_default());
-                (shard.server.verifier.iter()).for_each(|it| credentials.note_arrival(it));
                 let auth = shard.backend().auth();
                 let logs_in = |name: &Arc<str>| !auth.enabled() || auth.has_user(name);
                 if let user @ Some(_) = credentials.latest_user().filter(logs_in) {

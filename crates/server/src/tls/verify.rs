@@ -18,7 +18,6 @@ use tidewater_x509::{Certificate, Outline, Side, signature_checks};
 use super::{
     TlsError,
     clock::OwnDates,
-    outlived::Outlived,
     reloading::Reloading,
     trust::{Authorities, Revocations, Trust},
 };
@@ -32,7 +31,6 @@ pub struct Verifier {
     /// Read apart from the authorities, so that a mistake in those does not hold up a revocation.
     revocations: Arc<Reloading<Revocations>>,
     own_dates: Arc<Reloading<Option<OwnDates>>>,
-    pub(crate) outlived: Outlived,
     allowed_common_names: Vec<String>,
     allowed_hostnames: Vec<String>,
 }
@@ -54,7 +52,6 @@ impl Verifier {
             own_dates: Reloading::new(Vec::from_iter(own.clone()), move || {
                 Ok(Arc::new(own.as_deref().and_then(OwnDates::read)))
             })?,
-            outlived: Outlived::default(),
             allowed_common_names: config.allowed_common_names.clone(),
             allowed_hostnames: config.allowed_hostnames.clone(),
         }))

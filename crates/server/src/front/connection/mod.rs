@@ -312,7 +312,6 @@ impl Connection {
     fn check_standing(&self) {
         let server = &self.shard.server;
         let is_revoked = |verifier: &_| self.credentials.is_revoked(verifier);
-        let has_expired = |verifier: &_| self.credentials.must_leave_as_expired(verifier);
         if self.is_dismissed.get() {
             self.give(Order::Close);
         } else if server.verifier.as_deref().is_some_and(is_revoked) {
@@ -321,8 +320,8 @@ impl Connection {
         } else if self.credentials.is_user_deleted(&server.backend.auth()) {
             self.dismiss("the user has been deleted");
             self.wind_down();
-        } else if server.verifier.as_deref().is_some_and(has_expired) {
-            self.dismiss("the certificate has expired");
+        } else if self.credentials.must_leave_as_expired() {
+            self.dismiss("the certificate has expired, or is about to");
             self.wind_down();
         }
     }

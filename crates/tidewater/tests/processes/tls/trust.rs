@@ -85,23 +85,31 @@ async fn a_file_that_is_dated_an_hour_ahead_admits_no_certificate_of_a_later_yea
 }
 
 #[tokio::test]
-async fn a_connection_ends_with_its_certificate() {
+async fn all_connections_end_with_their_certificate() {
     let (cluster, authority) = mutual_tls().await;
     let root = connect(&cluster, "ca", Some("root")).await.unwrap();
     // On a busy machine a short life may be over before the handshake.
     let mut life = Duration::from_secs(2);
-    let (owner, ends) = loop {
+    let (owners, ends) = loop {
         let (mut params, ends) = (named("owner", &[]), SystemTime::now() + life);
         params.not_after = ends.into();
         authority.sign("owner", &params);
-        match connect(&cluster, "ca", Some("owner")).await {
-            Some(owner) => break (owner, ends),
-            None => assert!(SystemTime::now() >= ends, "a valid certificate was refused"),
+        let mut owners = Vec::new();
+        while let Some(owner) = connect(&cluster, "ca", Some("owner")).await {
+            owners.push(owner);
+            if owners.len() == 20 {
+                break;
+            }
+        }
+        match owners.len() {
+            20 => break (owners, ends),
+            _ => assert!(SystemTime::now() >= ends, "a valid certificate was refused"),
         }
         life *= 2;
     };
-    eventually(async || owner.connection.is_closed()).await;
+    eventually(async || owners.iter().any(|it| it.connection.is_closed())).await;
     assert!(SystemTime::now() >= ends);
+    eventually(async || owners.iter().all(|it| it.connection.is_closed())).await;
     root.ok(Method::Range, under("any")).await;
 }
 
