@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use tidewater_node::{
-    Node, Retention,
+    Node, NodeConfig, Retention,
     machine::{
         Backfiller, Call, HistoryCheck, Peers, Point, Progress, RetentionPoller, Tuning,
-        compaction_due,
+        WriteAdmission, compaction_due,
     },
 };
 use tidewater_state::Op;
@@ -224,6 +224,32 @@ async fn values_that_puts_keep_leave_a_way_out_of_a_full_disk() {
         delete_and_compact(cluster.node(0)).await;
         assert_all_have_room(&cluster).await;
     }
+}
+
+#[tokio::test]
+async fn room_that_a_checkpoint_has_just_taken_is_not_promised_to_kept_values() {
+    let filled = Manual::filled(1).await;
+    let disk = filled.disk.image();
+    let tuning = Tuning {
+        reserve_bytes: 4096,
+        ..filled.store.tuning.clone()
+    };
+    let mut node = Manual::open(disk.clone(), tuning);
+    node.store.load_all().unwrap();
+    let admission = WriteAdmission::new(node.store.clone(), NodeConfig::default());
+    let admits = |keys| {
+        let mut proposal = proposal((0..keys).map(keep_value));
+        drop(admission.admit(&mut proposal));
+        proposal.commands.len() == keys
+    };
+    node.apply((0..2000).map(|number| put_value(number, 1)));
+    admission.measure_disks().unwrap();
+    assert!(node.checkpoint().unwrap() > 0);
+    // The checkpoint has left too little for a second copy of the values, and nothing has measured that.
+    let live_bytes = node.store.state().live_bytes();
+    disk.set_capacity(Some(disk.used_bytes() + live_bytes / 2));
+    assert!(admits(1));
+    assert!(!admits(2000));
 }
 
 #[tokio::test]

@@ -28,8 +28,6 @@ pub(super) struct Usage {
     /// The room, in bytes, that the last checkpoint lacked. Zero if it was written.
     pub cramped_below: u64,
     pub is_log_waiting: bool,
-    /// On the data folder's disk, once that has been measured.
-    pub free_bytes: Option<u64>,
     pub missing_ballast_bytes: u64,
     /// While the checkpointer writes, how much of a checkpoint's room it is known to have taken.
     pub draft_bytes: Option<u64>,

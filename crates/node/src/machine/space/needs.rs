@@ -73,8 +73,9 @@ impl KeptRoom {
         };
         let members = store.view.with_membership(|it| it.members.len().max(1));
         let needed = store.needs().left_by_puts() + held * members as u64;
-        let free = store.space.usage.lock().free_bytes;
-        free.is_none_or(|free| needed <= free).then_some(room)
+        // Read last, and afresh: a checkpoint that has just ended is no longer among the needs.
+        let free = store.disks.data.available_bytes().ok()?;
+        (needed <= free).then_some(room)
     }
 }
 

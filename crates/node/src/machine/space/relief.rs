@@ -22,7 +22,6 @@ impl Store {
         let for_data = self.disks.data.available_bytes()?;
         let for_log = self.disks.log.available_bytes()?;
         let free = for_data.min(for_log);
-        self.space.usage.lock().free_bytes = Some(for_data);
         let claimed = self.claim_room()?;
         let short = for_data < claimed || free < self.tuning.reserve_bytes;
         let least = self.needs().left_by_log() + self.tuning.reserve_bytes / 4;
