@@ -10,6 +10,7 @@ Written by `scripts/index-journal.py`.
 | [Certificates and tokens that passed outside their dates](certificates-and-tokens-outlived.md) | A certificate's dates are waived only as far as the clock is shown to be wrong | current |
 | [Voters with certificates replicated in the clear](certificates-beside-plain-urls.md) | A node with peer certificates dials every peer by TLS. Security has the steps for the switch | current |
 | [Company certificates worked with etcd and not here](company-certificates.md) | Tidewater validates certificate paths itself, by Go's rules | current |
+| [Connections outlived their certificates by up to a day](connections-end-with-their-certificates.md) | Each connection leaves at a random moment of its certificate's last 10 minutes, and the pacing after expiry is gone | current |
 | [One user could end or keep out another's sessions](leases-of-other-users.md) | From format 3 on, with authentication on, it notes each lease's user | current |
 | [The client port's metrics named tenants without a login](metrics-named-tenants.md) | The client port numbers tenants in place of naming them | current |
 | [A removed member's certificate attached a replica, and read everything](removed-member-read-everything.md) | From format 6 on, each member logs the SHA-256 of the certificate that it dials with | current |
