@@ -19,7 +19,7 @@ The choice of a source no longer moves the role out of `Core` and back. During t
 
 **Evidence that nothing changed.** Seeds 7,300,000 to 7,300,399 gave the same count of every event before and after.
 
-**What is left.** The leader's work, the survey and the log fetch are still methods of `Core`, since they step Raft or change the role. `config.replica` is still asked in 20 places, because a replica shares the log, delivery and reads with members. The code grew by a few hundred lines, in signatures and imports, where a saving of 200 had been guessed.
+**What is left.** The leader's work, the survey and the log fetch are still methods of `Core`, since they step Raft or change the role. `config.replica` is still asked in 20 places, because a replica shares the log, delivery and reads with members. The code grew by 1,000 lines, mostly signatures, imports and accessors, where a saving of 200 had been guessed.
 
 ## A schema for the messages
 

@@ -13,5 +13,6 @@ Written by `scripts/index-journal.py`.
 | [One large event and many watchers](../large-events.md) | Streams share one encoded copy of a large event | current |
 | [Sharing encoded lists](../lists.md) | A node keeps encoded lists, and encodes only what has changed | current |
 | [Events that ride on renewals](../patient-streams.md) | An event waits for a renewal's answer if its client asks, or while CPU or link is short. That halves an instance's writes and packets in a blip | current |
+| [A quiet watch resumes without a notice](../quiet-spans.md) | Nodes log how far each stock client's watch has been quiet, so it resumes behind compaction with no empty response, but for one case | current |
 | [Times and causes of changes](../times-and-causes.md) | The leader dates each entry, and the state records why each key went | current |
 | [What a watch tells its client about its place](../watch-positions.md) | Reply headers are chosen so that each stock client resumes without a gap | current |

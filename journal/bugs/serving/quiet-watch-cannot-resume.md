@@ -32,5 +32,5 @@ on etcd by default. It then gets a notice only when half of the disk's budget ha
 A build sent the notice only to watches that ask for it. `tests/known-bugs/notice_that_nobody_asked_for.py` then passed, and `TestQuietWatchAndWaiterOutliveRetentionAndTheirNode` failed: at its node's restart
 the quiet watch got "required revision has been compacted". That is worse than the bug, so it was undone.
 
-One way is left, and was not built. Each node would log, for every quiet range that it watches, how far that range has been quiet, and every node would keep those records in its checkpoints. That needs a new format, and a
+The way that was left is [now built](../../quiet-spans.md). Each node would log, for every quiet range that it watches, how far that range has been quiet, and every node would keep those records in its checkpoints. That needs a new format, and a
 bound on the records.

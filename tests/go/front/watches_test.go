@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -88,6 +89,47 @@ func TestQuietWatchAndWaiterOutliveRetentionAndTheirNode(t *testing.T) {
 	})
 	followers[0].Kill()
 	r.release(w, other)
+}
+
+// A program may take Events[0] of every response, as it can on etcd.
+func TestQuietWatchGetsNoEmptyResponseAndResumesOnARestartedCluster(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3, Flags: []string{"--auto-compaction-retention=4s"}})
+	leader, followers := r.roles()
+	client, other := r.client(followers[0]), r.client(leader)
+	r.put(other, "quiet/gone", "")
+	deletion, err := other.Delete(r.ctx, "quiet/gone")
+	r.must(err)
+	start := r.put(client, "busy", "")
+	fromNow := client.Watch(r.ctx, "quiet/", clientv3.WithPrefix())
+	fromStart := client.Watch(r.ctx, "quiet/key", clientv3.WithRev(start))
+	r.put(client, "touched", "")
+	justAfterAChange := client.Watch(r.ctx, "touched")
+	client.SetEndpoints(r.Endpoints()...)
+	// The second round outlasts what was logged in the first.
+	for range 2 {
+		passed := r.put(other, "busy", "")
+		r.await("compaction", func() bool {
+			r.put(other, "busy", "")
+			_, err := other.Get(r.ctx, "busy", clientv3.WithRev(passed))
+			return err == rpctypes.ErrCompacted
+		})
+	}
+	cluster.Kill(r.Nodes()...)
+	r.must(errors.Join(leader.Start(), followers[1].Start(), leader.WaitReady(r.ctx)))
+	revision := r.put(r.client(leader), "quiet/key", "")
+	for _, watch := range []clientv3.WatchChan{fromNow, fromStart} {
+		reply := <-watch
+		r.must(reply.Err())
+		require.Len(t, reply.Events, 1)
+		require.Equal(t, revision, reply.Events[0].Kv.ModRevision)
+	}
+	// This one would resume at the change, so it needs one notice.
+	notice := <-justAfterAChange
+	require.True(t, notice.IsProgressNotify())
+	r.put(r.client(leader), "touched", "")
+	require.Len(t, (<-justAfterAChange).Events, 1)
+	late := <-client.Watch(r.ctx, "quiet/", clientv3.WithPrefix(), clientv3.WithRev(deletion.Header.Revision))
+	require.Equal(t, rpctypes.ErrCompacted, late.Err())
 }
 
 func TestWatchAndWaiterThatRequireALeaderOutliveALaggingNode(t *testing.T) {

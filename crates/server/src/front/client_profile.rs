@@ -86,8 +86,8 @@ impl Library {
     /// The journal's `watch-positions.md` has the evidence for the second column.
     const fn profile(self, is_etcds_go: bool) -> ClientProfile {
         let (moves, resumption) = match self {
-            Self::Go => (true, Resumption::Unprompted),
-            Self::Java => (false, Resumption::Unprompted),
+            Self::Go => (true, Resumption::Exposed),
+            Self::Java => (false, Resumption::Exposed),
             Self::Cpp => (false, Resumption::Never),
             Self::OtherGrpc => (false, Resumption::Unknown),
             Self::Unnamed => (true, Resumption::Unknown),
@@ -121,8 +121,8 @@ mod tests {
     fn stock_clients_and_released_ones_are_known_by_their_libraries() {
         assert_eq!(profile(&[]), (true, Resumption::Unknown, false));
         for (agent, moves, resumption) in [
-            ("grpc-go/1.83.2", true, Resumption::Unprompted),
-            ("grpc-java-netty/1.76.0", false, Resumption::Unprompted),
+            ("grpc-go/1.83.2", true, Resumption::Exposed),
+            ("grpc-java-netty/1.76.0", false, Resumption::Exposed),
             ("grpc-c++/1.51.1 grpc-c/29.0.0", false, Resumption::Never),
             ("grpc-python/1.86 grpc-c/56.0", false, Resumption::Unknown),
             ("tonic/0.14", false, Resumption::Unknown),
@@ -142,8 +142,8 @@ mod tests {
                 ("tidewater-client", list),
             ])
         };
-        assert_eq!(declared(b""), (false, Resumption::Unprompted, true));
-        assert_eq!(declared(b"moves,ttl"), (true, Resumption::Unprompted, true));
+        assert_eq!(declared(b""), (false, Resumption::Exposed, true));
+        assert_eq!(declared(b"moves,ttl"), (true, Resumption::Exposed, true));
         let odd = b"\xff,, removes ,\tresumes ";
         assert_eq!(declared(odd), (false, Resumption::Unprompted, true));
         let two = profile(&[

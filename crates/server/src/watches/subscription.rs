@@ -205,6 +205,8 @@ impl Subscription {
         if is_limited && !self.connection.may_keep_more() {
             return Err(NODE_IS_FULL);
         }
+        let resumed = spec.past_quiet_span(oldest, || backend.state().quiet_spans().clone());
+        let spec = resumed.as_ref().unwrap_or(spec);
         let mut hub = self.shard().hub.borrow_mut();
         let head = hub.head();
         let guard =
