@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use prost::Message;
-use tidewater_state::{Assignment, Caller, Claim, Progress, Rules, State, Turn, Worker};
+use tidewater_state::{Assignment, Caller, Claim, Progress, State, Turn, Worker};
 use tidewater_wire::{
     Revision, Status,
     sharingpb::{AssignRequest, AssignResponse, Standing, TurnRequest, TurnResponse},
@@ -175,9 +175,7 @@ fn next_toggle(
 ) -> Option<Progress> {
     let mut laggards = call.server().laggards.lock();
     let mut overdue = laggards.overdue(claim, found, lease_clock);
-    // An older node would never end the idleness of a worker that asks it.
-    let may_pass_over = call.node().rules() >= Rules::Format6;
-    (found.comeback.clone()).or(overdue.pop().filter(|_| may_pass_over))
+    (found.comeback.clone()).or(overdue.pop())
 }
 
 fn answer_by(wait_ms: u32) -> Instant {
