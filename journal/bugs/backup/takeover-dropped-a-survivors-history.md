@@ -30,6 +30,6 @@ A first version lent one revision too few in 4 runs of 33, and so all history wa
 
 **Cost.** Such a takeover waits while the lenders load their checkpoints. It waits the whole 30 s for one that dies after its pledge, or that bars the founder's certificate, unless another fills the gaps.
 
-**Left.** A lender keeps back entries that it cannot tell to be committed, as a running one does. If the founder lacks those changes, all history up to them is dropped. `tests/known-bugs/takeover/last_change_is_not_lent.py` shows that, and the test below logs one more entry to avoid it. No fix for it has been tried. Crashes and full disks during this step have no test of their own.
+**Left.** A lender keeps back entries that it cannot tell to be committed, as a running one does. If the founder lacks those changes, all history up to them is dropped. A script showed that, and the test below logs one more entry to avoid it. No fix for it has been tried. Crashes and full disks during this step have no test of their own.
 
 **Tests.** `TestFounderFetchesHistoryWhenSurvivorsHaveNotStarted` has the three cases, and each fails without the fix. `a_pledged_survivor_lends_history_but_not_to_a_removed_members_certificate` fails without the bar.

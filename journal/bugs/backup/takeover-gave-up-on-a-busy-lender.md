@@ -6,12 +6,12 @@
 
 | Id | How it showed | Cause |
 |---|---|---|
-| `0.4/takeover-15` | At a load average of 130, its script lost all history in 3 runs of the first 4 on 0.5.0 | A node sends history to one caller at a time. The founder's own background fetch held that turn, so the takeover's three tries were refused within 0.3 s. No part had arrived whole by then, so it concluded that there was nothing to fetch |
+| `0.4/takeover-15` | At a load average of 130, its script lost all history in 5 runs of 6 on 0.5.0 | A node sends history to one caller at a time. The founder's own background fetch held that turn, so the takeover's three tries were refused within 0.3 s. No part had arrived whole by then, so it concluded that there was nothing to fetch |
 | `0.4/fix12-8` | The last change was not lent, and so all history was dropped | A running survivor lends only what it has applied. After a restart its log may not say that its last entry is committed |
 
 The first guess for `takeover-15` was the limit of 30 s. The founder's debug log showed the refusals instead.
 
-The script also has a race of its own. It kills the only voters that have the last put, and counts on the founder having fetched that change first. If it has not, no survivor has it, and "compacted" is the right answer.
+The script also has a race of its own. It kills the only voters that have the last put, and counts on the founder having fetched that change first. If it has not, no survivor has it, and "compacted" is the right answer. With a lease grant in place of that put, 0.5.0 lost history in 2 runs of 5, and the fix in none of 5 beside them.
 
 | Option | Outcome |
 |---|---|

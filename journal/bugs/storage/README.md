@@ -21,6 +21,7 @@ Written by `scripts/index-journal.py`.
 | [Faults in the first fixes for full disks (operator-42, operator-43, operator-44, operator-46)](full-disk-regressions.md) | Mends four regressions, one of which stopped the node | current |
 | [A full disk went unnoticed on a file system that reports no size](full-disk-without-a-size.md) | When a write finds no room there, what the node's files then take counts as the disk's size, for a minute (`disk/learned_size.rs`) | current |
 | [History was given up although it could have been kept (K7, X6)](history-that-could-be-kept.md) | Members join what is left of a broken revision before it is given up | current |
+| [Kept values were promised room that a checkpoint had just taken](kept-values-and-an-old-measurement.md) | A put that keeps its value is admitted by the free space of that moment. A stall on a full disk was real, and this is its likely cause | current |
 | [The log took the room of a checkpoint that would have fitted (full-7)](log-took-the-checkpoints-room.md) | A failure records how much room the checkpoint needs | current |
 | [A log that was moved off a full disk left no trace](move-off-a-full-disk-left-no-trace.md) | If the log has moved, the start spends the ballast on the file, and fails if there is still no room | current |
 | [The next checkpoint lost its room, and then nothing committed](next-checkpoint-has-no-room.md) | Apply counts what each entry adds to the next run and index, outside the state and its hash | current |
