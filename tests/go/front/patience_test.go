@@ -36,7 +36,7 @@ func (r *rig) speak(client *clientv3.Client) time.Time {
 	return began
 }
 
-func TestPatientEventsLeaveTogetherWithARenewalsAnswerOrAfterTheHold(t *testing.T) {
+func TestPatientEventsLeaveWithARenewalsAnswerOrAfterTheHold(t *testing.T) {
 	r := newRig(t, cluster.Config{Size: 1})
 	client, writer := r.client(r.first), r.client(r.first)
 	lease := r.grant(writer)
@@ -56,8 +56,15 @@ func TestPatientEventsLeaveTogetherWithARenewalsAnswerOrAfterTheHold(t *testing.
 	for n := range 5 {
 		r.put(writer, fmt.Sprint("list/", n), "")
 	}
-	r.must(renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease}))
-	require.Len(t, (<-watch).Events, 5)
+	// An answer can overtake the shard's look at the latest changes, which then take the next.
+	for seen := 0; seen < 5; {
+		r.must(renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease}))
+		select {
+		case reply := <-watch:
+			seen += len(reply.Events)
+		case <-time.After(poll):
+		}
+	}
 	require.Less(t, time.Since(began), patientHold)
 }
 
