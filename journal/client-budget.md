@@ -40,6 +40,7 @@ The same crowd on a server whose events ride on renewals:
 
 The module's fleet had settled by 35 s, and then met a second bout of loss, in which it made 200 dials and knocks a second. The budget bounds such a bout, and does not prevent it.
 With three of eight links weak, earlier builds of both lost none of 1,200 leases, though etcd's client gave up 10 sessions under the dial options.
+The final module lost one there, where 0.5.0 had lost none in another run. With all eight weak for 20 s it lost 409, which only longer leases can cure.
 
 ## Options
 
