@@ -55,5 +55,5 @@ such dials against 38.
 - An urgent delivery carries everything that was held. With 4,000 watchers on a full shard, the model's global key takes 1.9 s.
 - **Far past saturation it saved nothing, and may be worse.** Three nodes and 1,500 of etcd's Go clients, with two endpoints each, shared two
   cores of a very busy machine. Both builds sent 1.2 to 1.3 million segments, apart from 1.5 in the worst run. 0.5.0 lost no session in three runs. This
-  build lost 483 and 16 in two of four, and in the first the checker saw 11 instances lead after another had begun. The cause was not found. The
+  build lost 483 and 16 in two of four. The cause was not found. The
   build also had the [new round of renewals](renewal-round.md).
