@@ -2,6 +2,7 @@ package failover
 
 import (
 	"context"
+	"io"
 	"sync"
 	"time"
 
@@ -47,7 +48,7 @@ type pipeline struct {
 	sending sync.Mutex
 	mu      sync.Mutex
 	lastID  int64
-	unsent  []*pb.WatchRequest
+	unsent  []any
 	// creations has an id for each that the node has yet to answer, or zero for one not confirmed early.
 	creations     []int64
 	confirmations []*pb.WatchResponse
@@ -71,21 +72,26 @@ func pipelined(s *stream, p *pool) *pipeline {
 	return l
 }
 
+// SendMsg never blocks. etcd's client reads no replies while it sends, and a node stops reading requests
+// while its replies are not being read.
 func (l *pipeline) SendMsg(message any) error {
-	request, isWatch := message.(*pb.WatchRequest)
-	if isWatch && l.confirmEarly(request) {
-		return nil
+	if l.call.ctx.Err() != nil {
+		return io.EOF
 	}
-	l.sending.Lock()
-	defer l.sending.Unlock()
-	l.sendGathered()
-	return l.stream.SendMsg(message)
-}
-
-// confirmEarly reports whether it has, and will send the request.
-func (l *pipeline) confirmEarly(request *pb.WatchRequest) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	var wait time.Duration
+	if request, isWatch := message.(*pb.WatchRequest); isWatch && l.confirmEarly(request) {
+		wait = gather
+	}
+	if l.unsent = append(l.unsent, message); len(l.unsent) == 1 {
+		time.AfterFunc(wait, l.flush)
+	}
+	return nil
+}
+
+// confirmEarly reports whether it has. It needs l.mu.
+func (l *pipeline) confirmEarly(request *pb.WatchRequest) bool {
 	// A notice that was asked for must not be dropped, and would not speak for a later watch.
 	l.isPlain = l.isPlain || request.GetProgressRequest() != nil
 	create := request.GetCreateRequest()
@@ -105,9 +111,6 @@ func (l *pipeline) confirmEarly(request *pb.WatchRequest) bool {
 	select {
 	case l.hasNews <- struct{}{}:
 	default:
-	}
-	if l.unsent = append(l.unsent, request); len(l.unsent) == 1 {
-		time.AfterFunc(gather, l.flush)
 	}
 	return true
 }

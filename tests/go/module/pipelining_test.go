@@ -1,8 +1,11 @@
 package module
 
 import (
+	"context"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +36,30 @@ func TestDialOptionsAskForWatchesWithoutWaitingForEach(t *testing.T) {
 	}
 	for i, watch := range watches {
 		require.Equal(t, revisions[i], receive(s, watch).Events[0].Kv.ModRevision)
+	}
+}
+
+// The node stops reading requests while the client does not read the events that they bring.
+func TestDialOptionsCancelWatchesWhileThousandsAreBeingCreated(t *testing.T) {
+	s := start(t, 1)
+	client, first := s.etcdClient(s.Endpoints()...), s.put("other", "")+1
+	var puts []clientv3.Op
+	for i := range 4000 {
+		puts = append(puts, clientv3.OpPut(fmt.Sprintf("%01000d", i), strings.Repeat("v", 3000)))
+	}
+	for batch := range slices.Chunk(puts, 20) {
+		s.insist(clientv3.OpTxn(nil, batch, nil))
+	}
+	replies := make(chan clientv3.WatchResponse, len(puts))
+	for _, put := range puts {
+		go func() {
+			ctx, cancel := context.WithCancel(s.ctx)
+			defer cancel()
+			replies <- <-client.Watch(ctx, string(put.KeyBytes()), clientv3.WithRev(first))
+		}()
+	}
+	for range puts {
+		require.Len(t, receive(s, replies).Events, 1)
 	}
 }
 
