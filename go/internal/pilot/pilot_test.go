@@ -259,6 +259,39 @@ func TestALateSessionPassesTwoSilentNodesWithNoBudgetLeft(t *testing.T) {
 	require.Equal(t, "2000 probe, 2250 suspect, 2250 dial, 2750 knock, 3250 dial, 3251 greeted, 3251 hang up", w.run(time.Minute).told())
 }
 
+// The lease may expire 6 s after this renewal.
+func TestALateSessionPassesTwoSilentNodesWithItsLoanSpentToo(t *testing.T) {
+	w := connected(frozen, sound).spent()
+	w.owed = refillsPerLoan
+	w.ask(forever)
+	w.after(2*time.Second, func() { w.late = 8 * time.Second })
+	require.Equal(t, "2000 probe, 4000 suspect, 4000 dial, 4500 knock, 5000 dial, 5001 greeted, 5001 hang up", w.run(time.Minute).told())
+}
+
+func TestFrozenNodesDoNotKeepALateSessionFromThoseThatHaveRestarted(t *testing.T) {
+	for _, nodes := range [][]node{{frozen, frozen, closed, closed, closed}, {closed, frozen, closed, frozen, closed}} {
+		for outage := 30 * time.Second; outage < 45*time.Second; outage += 100 * ms {
+			w := newWorld(slices.Clone(nodes)...)
+			w.late = 8 * time.Second
+			w.run(outage)
+			for i, n := range nodes {
+				if n == closed {
+					w.nodes[i] = sound
+				}
+			}
+			require.False(t, w.run(2*time.Second+closedPortPause+ms).IsSearching(), outage)
+		}
+	}
+}
+
+// The loss of one node is what most often starves the others.
+func TestAClosedPortPaysForOnlyOneQuickDial(t *testing.T) {
+	const rounds = 10
+	w := newWorld(closed, frozen, frozen, frozen, frozen).spent()
+	w.late = 8 * time.Second
+	require.LessOrEqual(t, w.run(rounds * 3 * 2 * mostPatience).counts[Dial], 5*(rounds+1))
+}
+
 // Nodes that are too starved to answer a probe or a knock in time would get a dial a second from each client.
 func TestALateSessionsLoanRunsOut(t *testing.T) {
 	w := connected(frozen).spent()

@@ -13,6 +13,8 @@ const (
 	// A client in a live node's line first looks elsewhere after this long, and then whenever its time
 	// there has doubled. A serving node of 0.5.0 greets within 1.8 s of its handshake, however full it is.
 	firstLook = 2 * time.Second
+	// A search begins with one quick dial, and each closed port adds one, up to as many as nodes may be frozen.
+	firstQuickDials, mostQuickDials = 1, 2
 )
 
 // Attempt is one dial, until its node greets.
@@ -24,6 +26,8 @@ type Attempt struct {
 	roundTrip time.Duration
 	// looks counts the dials beside this one that have found no room.
 	looks int
+	// isQuick means that a late session waits only briefly for a sign of life, whatever the patience.
+	isQuick bool
 }
 
 type stage int
@@ -45,11 +49,16 @@ type search struct {
 	pause    time.Duration
 	// closedPorts counts the refused dials since the last greeting.
 	closedPorts int
+	// quickDials is how many more may be quick. If all were, starved nodes would be dialled without rest.
+	quickDials int
 }
 
 // Accepted is for a dial whose TCP connection is open.
 func (p *Pilot) Accepted(now clock.Moment, d *Attempt, roundTrip time.Duration) {
 	d.stage, d.since, d.roundTrip = accepted, now, roundTrip
+	if d.isQuick = p.quickDials > 0; d.isQuick {
+		p.quickDials--
+	}
 }
 
 // Alive is for a dial whose knock has been answered.
@@ -67,6 +76,7 @@ func (p *Pilot) Greeted(now clock.Moment, d *Attempt) {
 // Refused is for a dial that found the port closed, by a client that knows so many nodes.
 func (p *Pilot) Refused(d *Attempt, nodes int) {
 	p.forget(d)
+	p.quickDials = min(p.quickDials+1, mostQuickDials)
 	if p.closedPorts++; p.closedPorts >= nodes {
 		p.pause = p.short(p.spreadOut(closedPortPause))
 	}
@@ -100,7 +110,7 @@ func (p *Pilot) seek() {
 		}
 	}
 	for _, d := range p.dials {
-		if d.stage == accepted && p.hasPassed(d.since, p.span+2*d.roundTrip) {
+		if d.stage == accepted && p.hasBeenSilent(d, p.span) {
 			d.stage, d.since, d.grace = knocked, p.now, p.span
 			p.spend()
 			p.order(Knock, d)
@@ -120,6 +130,13 @@ func (p *Pilot) seek() {
 	p.dials, p.lastDial, p.pause = append(p.dials, next), p.now, 0
 	p.order(Dial, next)
 	p.seek()
+}
+
+func (p *Pilot) hasBeenSilent(d *Attempt, span time.Duration) bool {
+	if d.isQuick {
+		span = max(p.short(span), leastPatience)
+	}
+	return p.hasPassed(d.since, span+2*d.roundTrip)
 }
 
 // needlessOf keeps a waiting client to one connection: the one that has had a place in a live node's
@@ -158,7 +175,7 @@ func (p *Pilot) isNextDue() bool {
 	case newest.stage == connecting:
 		return p.hasPassed(newest.since, p.pace())
 	case newest.stage == knocked:
-		return p.hasPassed(newest.since, min(newest.grace, p.span)+2*newest.roundTrip)
+		return p.hasBeenSilent(newest, min(newest.grace, p.span))
 	// A client that only acts on advice has a node, and can do without looking further.
 	case newest.stage == alive && (p.link == nil || p.link.suspected != 0):
 		return p.hasPassed(newest.since, p.hurriedLong(firstLook)<<newest.looks)
