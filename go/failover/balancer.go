@@ -134,9 +134,11 @@ func (p *pool) choose(forStream bool) *node {
 	if forStream {
 		turn = &p.streamTurn
 	}
+	// With little budget left, a second silent node is not yet suspected when renewals leave the first.
+	needsProof := forStream && slices.ContainsFunc(p.nodes, func(n *node) bool { return n.standingAt(now) == best && n.endCheck == nil })
 	for {
 		*turn++
-		if n := p.nodes[*turn%uint64(len(p.nodes))]; n.standingAt(now) == best {
+		if n := p.nodes[*turn%uint64(len(p.nodes))]; n.standingAt(now) == best && (!needsProof || n.endCheck == nil) {
 			if forStream && !hasStreamNode {
 				p.streamNode = n
 			}

@@ -2,6 +2,8 @@ package module
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -244,6 +246,56 @@ func (s *site) expectRenewals(stream grpc.ServerStream, leases ...int64) {
 		var request pb.LeaseKeepAliveRequest
 		require.NoError(s, stream.RecvMsg(&request))
 		require.Equal(s, lease, request.ID)
+	}
+}
+
+// spentClient has used up its budget on a node that it then leaves for these.
+func (s *site) spentClient(endpoints []string) *etcdClient {
+	slow := s.proxy(func(p *proxy, c call) error {
+		for probes := p.count("List"); p.count("List") == probes && c.ctx.Err() == nil; {
+			time.Sleep(poll)
+		}
+		return c.forward()
+	})
+	client, reached := s.etcdClient(slow.address), map[string]bool{}
+	for range 5 {
+		must(client.Get(s.ctx, "any"))
+	}
+	client.SetEndpoints(endpoints...)
+	s.until("it has reached every node", func() bool {
+		var node peer.Peer
+		_ = client.ActiveConnection().Invoke(s.ctx, "/any/Method", &pb.StatusRequest{}, &pb.StatusResponse{}, grpc.Peer(&node))
+		reached[fmt.Sprint(node.Addr)] = true
+		return !slices.ContainsFunc(endpoints, func(address string) bool { return !reached[address] })
+	})
+	return client
+}
+
+func TestDialOptionsWithNoBudgetLeftRepeatRenewalsOnANodeThatHasAnswered(t *testing.T) {
+	s := start(t, 1)
+	nodes := map[string]*starvedNode{}
+	for range 20 {
+		node := s.starvedNode()
+		nodes[node.address] = node
+	}
+	client := s.spentClient(slices.Collect(maps.Keys(nodes)))
+	renewals := must(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(s.ctx))
+	first := nodes[client.addressOf("LeaseKeepAlive")]
+	require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	require.NoError(t, receive(s, first.streams).SendMsg(&pb.LeaseKeepAliveResponse{ID: 1, TTL: 2}))
+	must(renewals.Recv())
+
+	var sound *starvedNode
+	for _, node := range nodes {
+		if sound == nil && node != first {
+			sound = node
+		}
+		node.isStalled.Store(node != sound)
+	}
+	require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	s.expectRenewals(receive(s, sound.streams), 1)
+	for _, node := range nodes {
+		require.Empty(t, node.streams)
 	}
 }
 
