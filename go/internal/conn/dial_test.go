@@ -265,7 +265,10 @@ func TestANodeThatAnswersALateRenewalIsNotLeft(t *testing.T) {
 		}
 	}()
 	close(answered)
-	require.NoError(t, dial.SetReadDeadline(time.Now().Add(time.Minute)))
+	// The other node greets only if the search goes on.
+	emptySettings := []byte{0, 0, 0, 4, 0, 0, 0, 0, 0}
+	defer time.AfterFunc(time.Second, func() { _, _ = dial.Write(emptySettings) }).Stop()
+	require.NoError(t, dial.SetReadDeadline(time.Now().Add(10*time.Second)))
 	_, _ = io.Copy(io.Discard, dial)
 	require.True(t, late.Usable())
 }
