@@ -94,4 +94,4 @@ Each look costs that server a handshake, which is why they are so few. Placement
 | The dial options | 1.40 s | 0.61 s | 3.30 s | 3.43 s |
 
 The module meets two frozen nodes in turn, where it used to knock on both at once. A new client also waits 2 s, not 0.9 s, at a node that runs and never greets.
-A client that has spent both its budget and its loan leaves a silent node only three quarters of a TTL after its last renewal, and may not pass a second in time.
+A client that has spent both its budget and its loan leaves a silent node only three quarters of a TTL after its last renewal, and [at first could not pass a second in time](bugs/clients/a-fault-after-the-budget-was-spent.md).

@@ -10,6 +10,7 @@ Written by `scripts/index-journal.py`.
 | [When each library of 0.5.0 left a node](../client-timings-of-0.5.0.md) | Each library's waits before it probes, knocks, repeats and moves | superseded |
 | [The client: when to retry, when to move, and who holds a lock](../client.md) | A write whose outcome is unknown is never repeated | current |
 | [Dialling through a slow resolver and past dead addresses](../dialling.md) | A look-up takes as long as it needs, and a name's addresses are tried side by side | current |
+| [Why a burst's instances begin in doubt](../doubt-at-a-late-start.md) | A start that waited in line counts its lease and its views from before the wait. That is true and brief, so it stays | current |
 | [The Go module](../go-module.md) | `Join` takes three round trips on one connection, in place of 27 on five | current |
 | [Java and Python on one budget](../java-and-python-on-one-budget.md) | Both keep the shared rules of patience, but neither is as quiet as 2 packets a second | current |
 | [The Java client](../java-client.md) | A library with one connection and one thread replaces the recipes | current |

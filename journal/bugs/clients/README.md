@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [Clients with no budget left lost sessions to two frozen nodes](a-fault-after-the-budget-was-spent.md) | A late search gets one quick dial, and one for each closed port. The dial options move streams to a node that has answered | current |
 | [Java and Python wrote into a cluster that had taken over an old address](a-stranger-at-an-old-address.md) | Each new connection to a name checks the cluster's id | current |
 | [Hundreds of busy partitions starved a blocking Python client](busy-partitions-starved-python.md) | A partition's `is_held()`, which work calls before each step, asks the client's thread for a sign of life five times a second | current |
 | [Clients dialled the wrong nodes while their time ran out (clients-62, clients-66)](clients-dialled-the-wrong-nodes.md) | A node that was left for not serving is tried after the others | current |
@@ -33,6 +34,7 @@ Written by `scripts/index-journal.py`.
 | [Leaving let a lock go under its work, hung, or released nothing](leaving-under-a-lock.md) | Each library's lease counts the grants that it has handed out | current |
 | [Libraries passed stale data for fresh, or misread an answer](libraries-answered-wrongly.md) | A view lists again if the cluster's id differs, among other fixes | current |
 | [A mute watch kept Rust and Go views stale for 75 s](mute-watch-kept-views-stale.md) | A silence counts from the question | current |
+| [With the dial options, thousands of watches hung for good](pipelined-watches-hung.md) | Sending on a stream of pipelined watches never blocks | current |
 | [Python's `lead` and `assign` ended wrongly after a failure of their work](pythons-ends-of-work.md) | The assignment raises its work's failure | current |
 | [A Java or Python holder worked on beside its successor](recipes-deposed-holder.md) | A grant that has ended never reads as held again | current |
 | [The Java and Python recipes gave up on a healthy cluster](recipes-gave-up.md) | A call is repeated with a new login | current |

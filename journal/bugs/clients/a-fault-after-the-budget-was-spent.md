@@ -1,0 +1,42 @@
+# Clients with no budget left lost sessions to two frozen nodes
+
+> Area: clients. Status: current. Result: A late search gets one quick dial, and one for each closed port. The dial options move streams to a node that has answered.
+
+**Found by** testing [the budget](../../client-budget.md) with a fault just after a stall, on real processes. 0.5.0 kept these sessions.
+All figures are single runs on an overloaded machine, with a TTL of 8 s.
+
+## The libraries
+
+A stall spends both the patience and the loan. The client then left its frozen node 6 s after its last renewal, and waited 6.4 s at the next.
+After an outage it did the same at each frozen node, while the others were back.
+
+| Sessions lost | 0.5.0 | One budget | With quick dials |
+|---|---|---|---|
+| Go, 100 clients: five nodes paused for 11 s, then two followers frozen | 0 | 10 | 0 |
+| The same, paused for 20 s | 0 | 10 | 0 |
+
+Still, 14 and 10 of the 100 were briefly in doubt, against none with 0.5.0. In a batch that starved the nodes and the clients as well,
+four runs with quick dials lost 12, 11, 0 and 0, and four of 0.5.0 just afterwards 2, 0, 0 and 0. A second is a thin margin.
+
+| Option | Verdict |
+|---|---|
+| A loan for every late session | It is the cap that made a starved fleet dial once a second |
+| Short waits once a search has met a closed port | The same, whenever one voter is down. That is when the others starve |
+| **Count the quick dials: one for a search, and one for each closed port, up to two in hand** | Chosen. One closed port in five hurries one dial in four, and a node that answers its knock causes none |
+
+Its cost under overload follows from that count. It was not measured on a fleet.
+
+**Tests.** `TestALateSessionPassesTwoSilentNodesWithItsLoanSpentToo`, `TestFrozenNodesDoNotKeepALateSessionFromThoseThatHaveRestarted`, `TestAClosedPortPaysForOnlyOneQuickDial`.
+
+## The dial options
+
+Only the node with the renewals is checked in a hurry. So a second frozen node was still unsuspected when they moved, and took its turn.
+Of 60 clients that had spent their budget on slow reads, 15 lost their sessions. Streams now pass over a node that owes the answer
+to a probe, which adds no traffic, and none was lost.
+
+**Test.** `TestDialOptionsWithNoBudgetLeftRepeatRenewalsOnANodeThatHasAnswered`.
+
+## What is left
+
+Behind a TCP balancer with no health checks, a knock reaches another node than the dial did. With two of five frozen, 5 of 200 Go
+sessions were lost, and none with 0.5.0. More dials would save them, but such a client cannot tell this from a full cluster.
