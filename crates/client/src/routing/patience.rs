@@ -85,6 +85,11 @@ impl Patience {
         self.span + 2 * round_trip
     }
 
+    /// As [`Self::short`], for a wait that may keep a late session from a node that would renew it.
+    pub fn hurried_short(&self, round_trip: Duration) -> Duration {
+        LEAST.max(self.hurried(self.span)) + 2 * round_trip
+    }
+
     /// Between dials that reach nobody.
     pub fn pace(&self) -> Duration {
         self.hurried(self.span.min(LONGEST_PACE))

@@ -22,8 +22,11 @@ const CLOSED_PORT_PAUSE: Duration = Duration::from_millis(160);
 /// A client that has been in a node's line for this long looks elsewhere, and again whenever that
 /// time has doubled.
 const FIRST_LOOK: Duration = Duration::from_secs(2);
+/// Frozen nodes could outlast the lease of a session that has spent its loan, but to hurry every dial
+/// would feed an overload. So a search may hurry one, and one more for each closed port.
+const FIRST_QUICK_DIALS: u32 = 1;
+const MOST_QUICK_DIALS: u32 = 2;
 
-#[derive(Default)]
 pub(crate) struct Search {
     /// The older first.
     dials: Vec<Dial>,
@@ -31,6 +34,8 @@ pub(crate) struct Search {
     last_dial: Option<Instant>,
     /// The next dial comes no sooner than this after the last.
     pause: Duration,
+    /// How many of the next dials to be accepted are quick.
+    quick_dials: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +60,8 @@ struct Dial {
     round_trip: Duration,
     /// How many looks elsewhere have found no room.
     looks: u32,
+    /// Whether a late session hurries its waits for a sign of life.
+    is_quick: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,6 +84,18 @@ enum Step {
     /// Hang up the younger, which has found no room.
     EndLook,
     Dial,
+}
+
+impl Default for Search {
+    fn default() -> Self {
+        Self {
+            dials: Vec::new(),
+            count: 0,
+            last_dial: None,
+            pause: Duration::ZERO,
+            quick_dials: FIRST_QUICK_DIALS,
+        }
+    }
 }
 
 impl Search {
@@ -119,6 +138,7 @@ impl Search {
                     since: now,
                     round_trip: Duration::ZERO,
                     looks: 0,
+                    is_quick: false,
                 });
                 Order::Dial { id, replaced }
             }
@@ -126,7 +146,11 @@ impl Search {
     }
 
     fn next_step(&self, now: Instant, patience: &Patience) -> Option<(Instant, Step)> {
-        let short = |dial: &Dial| dial.since + patience.short(dial.round_trip);
+        let wait_for_life = |dial: &Dial| match dial.is_quick {
+            true => patience.hurried_short(dial.round_trip),
+            false => patience.short(dial.round_trip),
+        };
+        let short = |dial: &Dial| dial.since + wait_for_life(dial);
         let mut steps = Vec::new();
         if let [older, younger] = &self.dials[..] {
             match (older.stage, younger.stage) {
@@ -161,7 +185,7 @@ impl Search {
                 Stage::Connecting => Some(patience.pace()),
                 Stage::Accepted => None,
                 Stage::Unfit => Some(Duration::ZERO),
-                Stage::Knocked(grace) => Some(grace.min(patience.short(newest.round_trip))),
+                Stage::Knocked(grace) => Some(grace.min(wait_for_life(newest))),
                 Stage::Alive => Some(patience.hurried_long(FIRST_LOOK) * 2u32.pow(newest.looks)),
             }
             .map(|wait| newest.since + wait),
@@ -178,6 +202,8 @@ impl Search {
     pub fn handle_accepted(&mut self, id: DialId, now: Instant, round_trip: Duration) {
         if let Some(dial) = self.dials.iter_mut().find(|dial| dial.id == id) {
             (dial.stage, dial.since, dial.round_trip) = (Stage::Accepted, now, round_trip);
+            dial.is_quick = self.quick_dials > 0;
+            self.quick_dials = self.quick_dials.saturating_sub(1);
         }
     }
 
@@ -205,6 +231,7 @@ impl Search {
 
     pub fn handle_closed_port(&mut self, id: DialId, has_tried_all: bool, patience: &Patience) {
         self.forget(id);
+        self.quick_dials = MOST_QUICK_DIALS.min(self.quick_dials + 1);
         if has_tried_all {
             self.pause = patience.hurried(patience.spread(CLOSED_PORT_PAUSE));
         }
@@ -228,6 +255,7 @@ impl Search {
     /// One dial has been greeted, or none is wanted any more. The caller hangs up.
     pub fn end(&mut self) {
         self.dials.clear();
+        self.quick_dials = FIRST_QUICK_DIALS;
     }
 
     fn forget(&mut self, id: DialId) {
@@ -259,11 +287,15 @@ mod tests {
         open: Vec<u64>,
     }
 
-    /// Dials the nodes in turn, for a minute or until one is free.
     fn play(nodes: &[Node], late_ttl: Option<Duration>) -> Story {
-        let (mut search, mut patience) = (Search::default(), Patience::new(0.0));
+        let mut patience = Patience::new(0.0);
         patience.set_late(late_ttl);
-        let (began, mut story) = (Instant::now(), Story::default());
+        play_with(nodes, patience)
+    }
+
+    /// Dials the nodes in turn, for a minute or until one is free.
+    fn play_with(nodes: &[Node], mut patience: Patience) -> Story {
+        let (mut search, began, mut story) = (Search::default(), Instant::now(), Story::default());
         let node = |id: DialId| nodes[(id.0 as usize - 1) % nodes.len()];
         let mut now = began;
         while now - began < Duration::from_secs(60) {
@@ -332,6 +364,27 @@ mod tests {
         let story = play(&[Leaderless; 3], None);
         assert_eq!(story.dials[4..8], [1500, 3100, 6300, 9500]);
         assert!(!story.open.is_empty());
+    }
+
+    #[test]
+    fn frozen_nodes_keep_a_late_session_from_closed_ports_only_briefly() {
+        let longest_gap = |nodes: &[Node]| {
+            let dials = play(nodes, LATE).dials;
+            let first_node = Vec::from_iter(dials.iter().step_by(nodes.len()));
+            first_node.windows(2).map(|at| at[1] - at[0]).max().unwrap()
+        };
+        assert!(longest_gap(&[Closed, Closed, Closed, Frozen, Frozen]) < 2500);
+        // Nodes that may only be too busy to answer a knock get the whole patience.
+        assert_eq!(longest_gap(&[Frozen, Frozen]), 12800);
+        assert_eq!(longest_gap(&[Closed, Frozen, Frozen, Frozen]), 13960);
+    }
+
+    #[test]
+    fn a_late_session_that_has_spent_its_loan_passes_one_frozen_node_quickly() {
+        let mut patience = Patience::new(0.0);
+        patience.set_late(LATE);
+        (0..5).for_each(|_| patience.spend());
+        assert_eq!(play_with(&[Frozen, Free], patience).dials, [0, 1000]);
     }
 
     #[test]
