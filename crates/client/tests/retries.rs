@@ -44,6 +44,8 @@ struct Script {
     /// If set, each renewal is answered, and its stream then ended as by a slow node. This is the
     /// most that one connection has had.
     slow_renewals: Option<usize>,
+    /// If set, each renewal is refused with a long hint, and counted.
+    refused_renewals: Option<usize>,
 }
 
 type Shared = Arc<Mutex<Script>>;
@@ -87,6 +89,11 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
         } else if Method::from_path(request.uri().path()) == Some(Method::LeaseKeepAlive) {
             if !script.lock().unwrap().ttls.is_empty() {
                 tokio::spawn(renew(request.into_body(), respond, script.clone()));
+                continue;
+            }
+            if let Some(count) = &mut script.lock().unwrap().refused_renewals {
+                *count += 1;
+                reply(respond, Err(errors::refused(Duration::from_secs(50))))?;
                 continue;
             }
             if script.lock().unwrap().slow_renewals.is_some() {
@@ -579,6 +586,37 @@ async fn a_client_with_a_session_returns_to_a_node_that_asked_it_to_stay_away() 
             .await;
     }
     assert_eq!(client.get("k").await, Ok(None));
+}
+
+/// Keeps a session of 2 s on the only node, until the script shows what is expected.
+async fn renew_until(refused_renewals: Option<usize>, is_expected: impl Fn(&Script) -> bool) {
+    let lease = Answer::Lease(pb::LeaseGrantResponse {
+        id: 1,
+        ttl: 2,
+        ..Default::default()
+    });
+    let (config, script) = nodes(1, [lease]).await;
+    script.lock().unwrap().refused_renewals = refused_renewals;
+    let client = Client::new(config).unwrap();
+    let _session = (client.wait_for_session(Duration::from_secs(2)).await).unwrap();
+    let shown = async {
+        while !is_expected(&script.lock().unwrap()) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(40), shown)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_connection_that_answers_probes_but_no_renewal_is_replaced() {
+    renew_until(None, |script| script.connections > 1).await;
+}
+
+#[tokio::test]
+async fn a_late_session_does_not_wait_out_a_long_hint() {
+    renew_until(Some(0), |script| script.refused_renewals > Some(5)).await;
 }
 
 #[tokio::test]
