@@ -4,7 +4,8 @@
 //! a handshake, and in a long line the first is always about to, so serving each in turn would serve
 //! nobody. Once the first has run out of patience, the newest goes ahead. That starves the oldest, who
 //! may be bringing a session from a failed node, so a line that is on its way there gets twice the turns.
-//! And a line in which many have lately brought sessions is no flood: it stays in order twice as long.
+//! And a line in which many have lately brought sessions is no flood: it stays in order twice as long,
+//! and uses that time to catch up.
 
 use std::{
     collections::BTreeMap,
@@ -19,6 +20,8 @@ use crate::{
 
 /// Sessions are on the move while one handshake in this many brings one.
 const MOVING_ONE_IN: f64 = 4.0;
+/// Their line gets this many times the usual turns once its first is out of the usual patience.
+const RESCUE_FACTOR: usize = 8;
 
 #[derive(Debug)]
 pub struct Handshakes<T> {
@@ -86,8 +89,12 @@ impl<T> Handshakes<T> {
         let late = self.tuning.patience / 8..patience;
         let oldest = (self.addresses.values().next())
             .and_then(|address| line::first(&self.clients[address].1));
-        let is_late = oldest.is_some_and(|oldest| late.contains(&oldest.age(now)));
-        let turns = self.tuning.handshake_turns << usize::from(is_late);
+        let waited = oldest.map_or(Duration::ZERO, |oldest| oldest.age(now));
+        let factor = match are_moving && waited >= self.tuning.patience {
+            true => RESCUE_FACTOR,
+            false => 1 + usize::from(late.contains(&waited)),
+        };
+        let turns = self.tuning.handshake_turns * factor;
         let chosen = std::iter::from_fn(|| {
             self.addresses
                 .remove(&next(&self.addresses, patience, now)?)
@@ -159,6 +166,21 @@ mod tests {
         assert_eq!(first_served(30, TUNING.patience * 3 / 2), 60);
         assert_eq!(first_served(30, TUNING.patience * 2), 199);
         assert_eq!(first_served(3, TUNING.patience * 3 / 2), 199);
+    }
+
+    #[test]
+    fn only_a_late_line_of_moving_sessions_gets_many_turns() {
+        let turns = |begun, wait: Duration| {
+            let (mut handshakes, now) = (Handshakes::new(TUNING), Instant::now());
+            for number in 0..200 {
+                handshakes.join(host(number), number, now);
+            }
+            handshakes.tick(TUNING.tick, begun);
+            served(&mut handshakes, now + wait).len()
+        };
+        assert_eq!(turns(30, TUNING.patience / 2), 12);
+        assert_eq!(turns(30, TUNING.patience), 48);
+        assert_eq!(turns(0, TUNING.patience), 6);
     }
 
     #[test]

@@ -102,7 +102,20 @@ fn two_nodes_cut_off_slow_a_start_by_no_more_than_their_share() {
 }
 
 /// So late in a blip, the sessions that move make the lines of handshakes over a second long.
-/// Five of these seeds had a dial time out on 0.5.0 too. Which ones do changes with any policy.
+#[test]
+fn sessions_that_move_are_not_passed_over_in_the_line_of_handshakes() {
+    (1..=4_u64).into_par_iter().for_each(|seed| {
+        let setting = Setting {
+            seed,
+            two_cut_off: Some(25 * SECOND),
+            ..TWO_CUT_OFF_LATE.setting
+        };
+        let outcome = play(setting, Policy::SHIPPING);
+        assert_eq!(outcome.passed_over, 0, "seed {seed}: {outcome}");
+    });
+}
+
+/// With five of these seeds, 0.5.0 passes some over.
 #[test]
 fn sessions_that_move_are_seldom_passed_over_in_the_line_of_handshakes() {
     let is_passed_over = |&seed: &u64| {
@@ -113,8 +126,8 @@ fn sessions_that_move_are_seldom_passed_over_in_the_line_of_handshakes() {
         };
         play(setting, Policy::SHIPPING).passed_over > 0
     };
-    let seeds: Vec<_> = (1..=24).into_par_iter().filter(is_passed_over).collect();
-    assert!(seeds.len() <= 5, "{seeds:?}");
+    let seeds: Vec<_> = (5..=24).into_par_iter().filter(is_passed_over).collect();
+    assert!(seeds.len() <= 2, "{seeds:?}");
 }
 
 #[test]
