@@ -14,6 +14,7 @@ Written by `scripts/index-journal.py`.
 | [Full-size runs of format 4](../full-size-runs-of-format-4.md) | Full-size runs of the changes between 0.3.0 and 0.4.0 | superseded |
 | [A blip with real Go clients](../go-fleet.md) | Plays the blip with etcd's real Go client, which dials every endpoint | current |
 | [The full-size drill after the redesign](../one-machine.md) | Every run of the full-size drill after the redesign | superseded |
+| [Past saturation, after the clients' budget and riding events](../past-saturation-after-the-budget.md) | The Go module no longer feeds an overload. etcd's own client gains nothing yet | current |
 | [What existing stores do, and what we do differently](../prior-art.md) | Counts the load of a blip, and compares existing stores against it | current |
 | [Many small machines on one large one](../saturation-benchmark.md) | One machine shows the burst and the silent voters that only separate machines had shown | current |
 | [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed | current |
