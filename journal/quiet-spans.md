@@ -22,4 +22,10 @@ To resume from a compacted revision, a node must know that nothing in the range 
 
 **What is left.** If that very revision changed the range, no span may cover it. The node cannot tell the resumption from a new watch that wants that change, and would leave it out. Such a watch gets one notice, and spans after that. Stamping `created` with the next revision would close this, but programs can read that stamp, and it does not exist yet.
 
-**Tests.** `TestQuietWatchGetsNoEmptyResponseAndResumesOnARestartedCluster` fails without the spans. `crates/watch/tests/hub/quiet.rs` has the cases that must end in "compacted". The simulator has no stock clients, and logs no spans.
+**A takeover lost them.** It builds its first state field by field, and left the spans out. A quiet Go watch, whose place a notice would have kept inside the history, then ended with "compacted" on the successor. It now takes the spans of the last state that is known to be committed, since the revisions after that are given anew. A restore keeps no history, and needs none.
+
+**Checked on real processes.** 48 watches each of etcd's Go client and of jetcd ran on three voters and a replica, with overlapping ranges and both filters. In three runs of 100 s, with compaction by age, by count and by hand, nodes were killed, wiped and restarted together 40 times. No watch missed a change, got a notice or ended. Of 3,311 new watches from a compacted revision, 1,422 were carried on, and none skipped a change before one that it was sent. With 80,000 quiet ranges, just the 14,464 beyond the limit got notices, and all resumed.
+
+**A suspicion that was wrong.** A span is used only once the start is compacted, so a compaction during a catch-up might end the watch. But history stays readable for 15 s after it, and none of 6,000 such watches ended.
+
+**Tests.** `TestQuietWatchGetsNoEmptyResponseAndResumesOnARestartedCluster` fails without the spans. `crates/watch/tests/hub/quiet.rs` has the cases that must end in "compacted", and `quiet_model.rs` compares random runs with a list of the changes. The fuzzer damages the command and the checkpoint. The simulator has no stock clients, and logs no spans.

@@ -81,7 +81,8 @@ impl Builder {
         }
     }
 
-    /// Puts the keys, the revision and its dates back as they were in `earlier`, for a takeover.
+    /// Puts the keys, the revision, its dates and the quiet spans back as they were in `earlier`, for a
+    /// takeover.
     ///
     /// A state remembers the revisions that only one import, restore or takeover skipped. So history
     /// from before an earlier jump is compacted, or a watch from inside that jump would be accepted.
@@ -92,6 +93,7 @@ impl Builder {
         state.compacted = earlier.compacted.max(earlier.skipped.end);
         state.chronicle = earlier.chronicle.clone();
         state.chronicle.note_ignorance(earlier.revision.next());
+        state.quiet_spans = earlier.quiet_spans.clone();
     }
 
     /// Raises the revision to at least `revision`.

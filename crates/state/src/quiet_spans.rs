@@ -132,7 +132,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Chunk;
+    use crate::{Builder, Chunk};
 
     fn note(state: &mut State, spans: impl IntoIterator<Item = (u128, i64, i64)>) {
         let span = |(id, from, to)| QuietSpan::new(WatchedId(id), Revision(from), Revision(to));
@@ -187,6 +187,21 @@ mod tests {
         note(&mut state, [(1, 10, 60), (2, 50, 101), (3, 50, 100)]);
         assert_eq!(through(&state, 1, 30), 30);
         assert_eq!([2, 3].map(|id| through(&state, id, 50)), [50, 100]);
+    }
+
+    #[test]
+    fn a_takeover_keeps_the_spans_of_the_revisions_that_it_keeps() {
+        let mut committed = state_at(50);
+        note(&mut committed, [(1, 10, 40)]);
+        let mut logged = State {
+            revision: Revision(100),
+            ..committed.clone()
+        };
+        note(&mut logged, [(1, 10, 90)]);
+        let mut builder = Builder::from(logged);
+        builder.rewind_keys(&committed);
+        builder.skip_to(Revision(1000));
+        assert_eq!(through(&builder.finish(), 1, 10), 40);
     }
 
     #[test]
