@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use prost::Message;
 use tidewater_state::{
-    AuthOp, Caller, Change, Chunk, Credentials, IndexEncoder, Join, Op, Past, Proposal, Record,
-    State, Undone, Withdraw, Withdrawal,
+    AuthOp, Caller, Change, Chunk, Credentials, IndexEncoder, Join, Op, Past, Proposal, QuietSpan,
+    QuietSpanList, Record, State, Undone, WatchedId, Withdraw, Withdrawal,
 };
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, authpb, errors, mvccpb,
@@ -201,6 +201,7 @@ pub fn sample_proposal() -> Proposal {
         },
         may_be_granted: false,
     };
+    let span = |id, from, to| QuietSpan::new(WatchedId(id), Revision(from), Revision(to));
     let ops = [
         Op::LeaseGrant(pb::LeaseGrantRequest { id: 1, ttl: 5 }),
         Op::LeaseGrant(pb::LeaseGrantRequest { id: 2, ttl: 5 }),
@@ -218,6 +219,9 @@ pub fn sample_proposal() -> Proposal {
             Request::RequestTxn(nested),
         ])),
         Op::Put(put("d", 0)),
+        Op::NoteQuiet(QuietSpanList {
+            spans: vec![span(1, 1, 3), span(1, 4, 6), span(2, 0, 5)],
+        }),
         Op::Compact(pb::CompactionRequest {
             revision: 2,
             physical: true,

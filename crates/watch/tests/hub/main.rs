@@ -2,5 +2,6 @@
 
 mod model;
 mod quiet;
+mod quiet_model;
 mod rig;
 mod stories;

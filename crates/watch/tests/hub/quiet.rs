@@ -6,20 +6,20 @@ use tidewater_wire::{Revision, pb, pb::watch_create_request::FilterType};
 
 use crate::rig::{Rig, responses, revisions, watch};
 
-struct Node {
-    rig: Rig,
-    state: State,
+pub struct Node {
+    pub rig: Rig,
+    pub state: State,
     stream: StreamId,
 }
 
 impl Node {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut rig = Rig::new();
         let (stream, state) = (rig.hub.open(0), State::default());
         Self { rig, state, stream }
     }
 
-    fn apply(&mut self, op: Op) {
+    pub fn apply(&mut self, op: Op) {
         let caller = Caller::Server;
         let applied = (self.state).apply(
             Command { caller, op },
@@ -31,7 +31,7 @@ impl Node {
     }
 
     /// The state only keeps count of the revisions.
-    fn write(&mut self, key: &str, size: usize) -> Revision {
+    pub fn write(&mut self, key: &str, size: usize) -> Revision {
         self.apply(Op::Put(pb::PutRequest {
             key: "count".into(),
             ..Default::default()
@@ -41,13 +41,30 @@ impl Node {
         revision
     }
 
-    /// Everything that a new watch is sent, after "created".
-    fn create(&mut self, request: &pb::WatchCreateRequest) -> Vec<pb::WatchResponse> {
+    pub fn compact(&mut self, revision: Revision) {
+        self.apply(Op::Compact(pb::CompactionRequest {
+            revision: revision.0,
+            ..Default::default()
+        }));
+        self.rig.history.compact(revision);
+    }
+
+    /// The node's first answer to a request for a watch.
+    pub fn ask(
+        &mut self,
+        stream: StreamId,
+        request: &pb::WatchCreateRequest,
+    ) -> Vec<pb::WatchResponse> {
         let spec = WatchSpec::from(request).for_client(Resumption::Exposed);
         let oldest = self.rig.history.oldest();
         let resumed = spec.past_quiet_span(oldest, || self.state.quiet_spans().clone());
         let spec = resumed.unwrap_or(spec);
-        let mut sent = responses(|out| self.rig.hub.create(self.stream, &spec, oldest, out));
+        responses(|out| self.rig.hub.create(stream, &spec, oldest, out))
+    }
+
+    /// Everything that a new watch is sent, after "created".
+    fn create(&mut self, request: &pb::WatchCreateRequest) -> Vec<pb::WatchResponse> {
+        let mut sent = self.ask(self.stream, request);
         sent.extend(self.rig.drain(self.stream));
         sent.split_off(1)
     }
@@ -66,11 +83,7 @@ impl Node {
         }
         self.rig.hub.settle_quiet(&quiet, self.state.quiet_spans());
         let notices = self.rig.drain(self.stream).len();
-        self.apply(Op::Compact(pb::CompactionRequest {
-            revision: horizon.0,
-            ..Default::default()
-        }));
-        self.rig.history.compact(horizon);
+        self.compact(horizon);
         notices
     }
 
