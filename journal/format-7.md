@@ -26,4 +26,4 @@
 
 **Adding to format 7,** until it is released: propose a new command only if `rules() >= Rules::Format7`, and hash a new field of the state only while it differs from its default.
 
-**Tests.** `formats.rs` opens the folders, clusters and backups of formats 1 to 6, and the archives of 4 to 6. `TestRollingUpgradeFromTheLastRelease` upgrades 0.5.0 under every workload.
+**Tests.** `formats.rs` opens the folders, clusters and backups of formats 1 to 6, and the archives of 4 to 6. `TestRollingUpgradeFromTheLastRelease` upgrades 0.5.0 under every workload. Only 0.4.0 makes a trial restore that states no purpose, so the test that adds such a machine needs that release in `TIDEWATER_OLD_BIN`, and CI skips it.

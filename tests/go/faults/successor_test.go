@@ -380,8 +380,8 @@ func TestAddingAMachineThatStillRunsATrialRestoreStopsNothing(t *testing.T) {
 		add(s, s.startTrial("--rehearsal"))
 		goesOn(s)
 	})
-	t.Run("by the last release, which asked for no purpose", func(t *testing.T) {
-		s, trial := openSiteBesideAReleasedTrial(t, 1)
+	t.Run("by 0.4.0, which asked for no purpose", func(t *testing.T) {
+		s, trial := openSiteBesideAnOldTrial(t)
 		trial.Kill()
 		add(s, trial)
 		s.start(trial)
@@ -390,21 +390,45 @@ func TestAddingAMachineThatStillRunsATrialRestoreStopsNothing(t *testing.T) {
 	})
 }
 
-// openSiteBesideAReleasedTrial returns an upgraded site, and a node on which the last release has restored its backup.
-func openSiteBesideAReleasedTrial(t *testing.T, size int) (*site, *cluster.Node) {
-	s, released := openReleasedSite(t, size)
+// openSiteBesideAnOldTrial returns an upgraded site, and a node on which 0.4.0 has restored its backup.
+func openSiteBesideAnOldTrial(t *testing.T) (*site, *cluster.Node) {
+	old := os.Getenv("TIDEWATER_OLD_BIN")
+	if old == "" {
+		t.Skip("set TIDEWATER_OLD_BIN to the path of a server of 0.4.0")
+	}
+	s := openSite(t, 1, func(node *cluster.Node) { node.Install(old) })
 	trial, err := s.NewMember(nil)
 	s.must(err)
 	trial.SetFlag("--initial-cluster", trial.Name+"="+trial.PeerURL)
-	s.run(released, restoreArguments(trial, s.backUp(), time.Now())...)
+	s.run(old, restoreArguments(trial, s.backUp(), time.Now())...)
 	s.start(trial)
 	s.serve(trial)
 	s.upgrade(s.nodes...)
 	return s, trial
 }
 
+// openSiteBesideAnUnknownSuccessor returns a site of three, and a node that was restored from it for real. The two
+// have not met, since the only member that the backup names has left.
+func openSiteBesideAnUnknownSuccessor(t *testing.T) (*site, *cluster.Node) {
+	s := openSite(t, 1)
+	founder, backup, members := s.nodes[0], s.backUp(), slices.Clone(s.nodes)
+	for range 3 {
+		members = append(members, s.addMember(members))
+	}
+	s.nodes = members[1:]
+	s.removeMember(founder)
+	founder.Kill()
+	s.serve(s.nodes...)
+	successor, err := s.NewMember(nil)
+	s.must(err)
+	s.restoreAsCluster(backup, successor)
+	s.start(successor)
+	s.serve(successor)
+	return s, successor
+}
+
 func TestNoMemberIsGivenTheAddressOfARunningSuccessor(t *testing.T) {
-	s, trial := openSiteBesideAReleasedTrial(t, 3)
+	s, trial := openSiteBesideAnUnknownSuccessor(t)
 	rest, dead := s.nodes[:2], s.nodes[2]
 	dead.Kill()
 	s.serve(rest...)
