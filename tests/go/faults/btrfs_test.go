@@ -5,8 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,9 +24,10 @@ type btrfsSite struct {
 }
 
 func openBtrfsSite(t *testing.T) *btrfsSite {
-	if _, err := exec.LookPath("mkfs.btrfs"); err != nil || os.Geteuid() != 0 {
-		t.Skip("it needs root and btrfs-progs")
+	if slices.Contains(strings.Fields(os.Getenv("CI_SKIP")), "btrfs") {
+		t.Skip("CI_SKIP leaves out: btrfs")
 	}
+	t.Log("It needs root, btrfs-progs, and a kernel with Btrfs and loop devices. CI_SKIP=btrfs leaves it out.")
 	s := &btrfsSite{site: layOutSite(t, 1)}
 	s.node, s.image, s.top = s.nodes[0], filepath.Join(s.dir, "image"), filepath.Join(s.dir, "top")
 	s.subvolume = filepath.Join(s.top, "live")
