@@ -46,4 +46,5 @@ Written by `scripts/index-journal.py`.
 | [Two founding records after a wipe: listed, but already fixed](two-founding-records.md) | It was already fixed, and now has a test | current |
 | [A change of members seemed refused, and a new member reported lost disks](two-wrong-words-about-members.md) | A change of members times out when its node stops | current |
 | [Members that started before their volumes founded an empty cluster (0.4/M1)](unmounted-founders.md) | A founder needs `init`, or an explicit `new`, if any of the founders' peer URLs is not on loopback | current |
+| [A node did not start after an upgrade on a full Btrfs](upgrade-on-a-full-btrfs.md) | A stamp that differs only in its kind of birthmark stays as it is while the disk is full | current |
 | [A wiped founder that nobody reached served an empty store (K3)](wiped-founder-founded-again.md) | Founding on a network needs an act of the operator | current |

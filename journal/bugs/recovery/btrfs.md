@@ -19,10 +19,10 @@
 
 The birth time also told a file from an earlier one with the same inode number. Btrfs needs less of that, since it counts inode numbers up while it is mounted.
 
-**Upgrades.** A birthmark says which kind it is, and two of different kinds are compared by inode number alone. So a folder of 0.5.0 opens, even if its times were garbled, and 0.5.0 opens ours. The data folder's note gets the new kind at the first start. The log's stamp keeps the old kind, so a snapshot or copy of such a log shows by the note beside it. With `--wal-dir` on another subvolume, it is judged as a log that was rolled back in place.
+**Upgrades.** A birthmark says which kind it is, and two of different kinds are compared by inode number alone. So a folder of 0.5.0 opens, even if its times were garbled, and 0.5.0 opens ours. The data folder's note and the log's stamp get the new kind at the first start, [if there is room](upgrade-on-a-full-btrfs.md).
 
 **Cost.** One `ioctl` for each birthmark, which other file systems refuse. A system that boots into a new snapshot of the subvolume that holds the folder now has a copy, which it is.
 
 **Left.** After a remount, Btrfs counts on from the highest inode number that is left. If a folder is deleted, the disk remounted and an old copy put into the same subvolume, it passes if both the note and `log/birthmark` get their old numbers. The note's number rises twice a second while the log grows, so that takes a very young folder. Under overlayfs, and before Linux 4.18, birth times are used as before.
 
-**Tests.** Both run a real node on an image file, need root and btrfs-progs, and fail on 0.5.0. `TestGarbledBirthTimesOnBtrfsMakeNoCopy` changes the note's birth time in the image and mends the checksums, since the test machine's kernel has the fix. Its first version wrote a time so late that 0.5.0 took it for a generation, and passed. `TestSoleVoterWaitsOnASnapshotOfItsSubvolume` also checks that a remount is no copy.
+**Tests.** Both run a real node on an image file, and fail on 0.5.0. At first they skipped themselves without root or btrfs-progs, which CI did not install, so a new machine would have passed without them. Now CI installs it, and they fail unless `CI_SKIP` names `btrfs`. `TestGarbledBirthTimesOnBtrfsMakeNoCopy` changes the note's birth time in the image and mends the checksums, since the test machine's kernel has the fix. Its first version wrote a time so late that 0.5.0 took it for a generation, and passed. `TestSoleVoterWaitsOnASnapshotOfItsSubvolume` also checks that a remount is no copy.

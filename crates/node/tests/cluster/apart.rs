@@ -16,7 +16,8 @@ use tidewater_node::{
     },
 };
 use tidewater_storage::{
-    Disk, Entry, HardState, Log, MemDisk, read_small_file, write_birthmarked_file, write_small_file,
+    Birthmark, Disk, Entry, HardState, Log, MemDisk, read_small_file, write_birthmarked_file,
+    write_small_file,
 };
 use tidewater_wire::Term;
 use tokio::{
@@ -488,6 +489,27 @@ fn a_note_that_names_no_spare_is_no_copy() {
     })
     .unwrap();
     assert!(!start(data, &log, &config).unwrap().recovered.copied);
+}
+
+#[test]
+fn a_stamp_with_another_kind_of_birthmark_needs_no_room_to_start() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let (data, config) = (&founders.disks[0], Founders::config(0));
+    let log = data.image();
+    drop(start(data, &log, &config).unwrap());
+    let folder = log.disk().folder("log").unwrap();
+    let stamp = || read_small_file(&folder, "stamp").unwrap().unwrap();
+    // As after an upgrade from 0.5.0 on Btrfs. The last value of a field counts.
+    let (current, mut old) = (stamp(), stamp().to_vec());
+    prost::encoding::uint64::encode(3, &Birthmark::of_generation(0, Some(1)).born, &mut old);
+    write_small_file(&folder, "stamp", &old).unwrap();
+
+    log.set_capacity(Some(log.used_bytes()));
+    assert!(!start(data, &log, &config).unwrap().recovered.copied);
+    log.set_capacity(None);
+    assert!(!start(data, &log, &config).unwrap().recovered.copied);
+    assert_eq!(stamp(), current);
 }
 
 #[test]

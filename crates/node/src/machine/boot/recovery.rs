@@ -353,8 +353,15 @@ fn stamp_log(
         }
     };
     let stamp = LogIdentity::new(LogOwner::of(identity, incarnation), &disks.log)?;
-    if stamp != enrolled.stamp {
-        stamp.save(&disks.log)?;
+    let old = &enrolled.stamp;
+    if stamp != *old {
+        let is_old_true = (old.names, &old.record) == (stamp.names, &stamp.record)
+            && old.birthmark.matches(stamp.birthmark);
+        match stamp.save(&disks.log) {
+            // Only the kind of birthmark is new, as after an upgrade. That can wait for a start with room.
+            Err(StorageError::Full(_)) if is_old_true => {}
+            saved => saved?,
+        }
     }
     log::stage_dropped_frame(log);
     if LogOwner::in_frames(log) == Some(stamp.names) && !log.hard_state().lost_entries {
