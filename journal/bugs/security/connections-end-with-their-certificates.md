@@ -20,4 +20,16 @@ These were weighed, and only the last was built.
 
 **Left.** Links between nodes stay open, since members' certificates expire together, and closing theirs stops the cluster.
 
+A fleet that has not renewed then keeps dialling (`expired-1`). For a minute after the expiry, three nodes refused this many handshakes a second from each client: Rust 1.6, Go 1.6, Java 2.2 and Python 7, while etcd's Go client fell to about 0.2. The Rust client of 0.5.0 made 11, so the pace is not new. But 0.5.0 did not cut a whole fleet off for a day. Why the budget does not slow them further was not traced.
+
+**With real clients.** 71 sessions of 8 s ran on three nodes: Go, Rust, Java, Python and etcd's Go client.
+
+| Certificates | Sessions lost | Connections closed |
+|---|---|---|
+| Ending after 11 minutes, renewed in the first | 0 | 103, with no rise in dials near the end |
+| Lasting 30 s, renewed every 5 s, for 150 s | 0 | 555, once in each life |
+| The same, renewed every 10 s, on two cores shared with seven other tests | At least 9 | 670 |
+
+The losses began when the test's own loop stalled for 16 s, which also delayed the renewal of the certificates.
+
 **Tests.** `all_connections_end_with_their_certificate` had one connection and now has 20. Two unit tests cover the spread and the clocks. They replace those of the pacing.
