@@ -26,3 +26,5 @@ The birth time also told a file from an earlier one with the same inode number. 
 **Left.** After a remount, Btrfs counts on from the highest inode number that is left. If a folder is deleted, the disk remounted and an old copy put into the same subvolume, it passes if both the note and `log/birthmark` get their old numbers. The note's number rises twice a second while the log grows, so that takes a very young folder. Under overlayfs, and before Linux 4.18, birth times are used as before.
 
 **Tests.** Both run a real node on an image file, and fail on 0.5.0. At first they skipped themselves without root or btrfs-progs, which CI did not install, so a new machine would have passed without them. Now CI installs it, and they fail unless `CI_SKIP` names `btrfs`. `TestGarbledBirthTimesOnBtrfsMakeNoCopy` changes the note's birth time in the image and mends the checksums, since the test machine's kernel has the fix. Its first version wrote a time so late that 0.5.0 took it for a generation, and passed. `TestSoleVoterWaitsOnASnapshotOfItsSubvolume` also checks that a remount is no copy.
+
+The first test then failed in a full run, since the birth time had not changed. Any process that makes a mount namespace while the image is mounted keeps it mounted, with its cached inodes. Both tests now mount in a namespace of their own.

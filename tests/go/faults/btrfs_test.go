@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,7 @@ func openBtrfsSite(t *testing.T) *btrfsSite {
 	}
 	t.Log("It needs root, btrfs-progs, and a kernel with Btrfs and loop devices. CI_SKIP=btrfs leaves it out.")
 	s := &btrfsSite{site: layOutSite(t, 1)}
+	s.keepMountsToItself()
 	s.node, s.image, s.top = s.nodes[0], filepath.Join(s.dir, "image"), filepath.Join(s.dir, "top")
 	s.subvolume = filepath.Join(s.top, "live")
 	s.node.DataDir = filepath.Join(s.subvolume, "data")
@@ -46,6 +48,14 @@ func openBtrfsSite(t *testing.T) *btrfsSite {
 	s.write(s.node, "early", 10)
 	s.serve(s.node)
 	return s
+}
+
+// keepMountsToItself gives this goroutine, and the processes that it starts, mounts of their own. Otherwise
+// another test's new namespace would inherit the image, and keep it mounted. The thread ends with the test.
+func (s *btrfsSite) keepMountsToItself() {
+	runtime.LockOSThread()
+	s.must(unix.Unshare(unix.CLONE_NEWNS))
+	s.must(unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
 }
 
 func (s *btrfsSite) mount() { s.run("mount", "-o", "loop", s.image, s.top) }
