@@ -127,7 +127,8 @@ class Lease:
         self.store.patience.end_hurry(self)
 
     def _is_overdue(self, waited: float) -> bool:
-        return waited >= self._told / 3 and self.store.patience.allows_move(now())
+        is_overtaken = self._renewed_at > now() - waited
+        return waited >= self._told / 3 and (is_overtaken or self.store.patience.allows_move(now()))
 
     def _due_at(self) -> float:
         return self._renewed_at + self._told / (3 if self._told > self.ttl else 4)
@@ -164,7 +165,7 @@ class Lease:
         """
         left, threshold = self.time_left(), self.ttl * 0.3
         if 0 < left <= threshold:
-            if await self.store.may_hide_silence():
+            if await self.store.may_hide_silence() or self.store.patience.take_rescue():
                 self.tasks.start(self._renew_once())
             await asyncio.sleep(max(left * 0.4, 0.1))
         else:

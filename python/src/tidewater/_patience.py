@@ -9,6 +9,7 @@ LEAST, MOST = 0.1, 3.2
 EAGER = 0.4
 LONGEST_PACE = 0.8
 REFILLS_PER_LOAN = 10
+RESCUES_PER_LOAN = 5
 
 
 class Patience:
@@ -18,8 +19,8 @@ class Patience:
         self._refilled_at = self._moved_at = float("-inf")
         # The TTL of each session that has gone unrenewed for half of it.
         self._late_ttls: dict[object, float] = {}
-        # The refills until the next loan.
-        self._owed = 0
+        # The refills until the next loan, and the extra renewals that are left of the last.
+        self._owed = self._rescues = 0
 
     def spend(self) -> None:
         self.span = min(2 * self.span, MOST)
@@ -36,8 +37,14 @@ class Patience:
     def begin_hurry(self, session: object, ttl: float) -> None:
         """Lends patience once. Waits that stayed short would feed the overload that made it late."""
         self.span = max(min(self.span, ttl / (4 if self._owed else 32)), LEAST)
-        self._owed = self._owed or REFILLS_PER_LOAN
+        if not self._owed:
+            self._owed, self._rescues = REFILLS_PER_LOAN, RESCUES_PER_LOAN
         self._late_ttls[session] = ttl
+
+    def take_rescue(self) -> bool:
+        """Pays for a renewal beside a late one, since a TCP proxy looks like a live node."""
+        self._rescues -= 1
+        return self._rescues >= 0
 
     def end_hurry(self, session: object) -> None:
         self._late_ttls.pop(session, None)

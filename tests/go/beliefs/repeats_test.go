@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/tests/internal/cluster"
 )
 
 // The clients send a put or a get either by itself or inside a transaction.
@@ -29,6 +31,21 @@ func (s *memberSite) once(meddle fault) {
 		})
 	}
 	s.t.Cleanup(func() { assert.True(s.t, hasStruck.Load(), "the fault struck") })
+}
+
+func (s *memberSite) untilLateRenewalsAreRepeated() {
+	var waiting atomic.Int32
+	s.front.set("keepalive", func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+		waiting.Add(1)
+		defer waiting.Add(-1)
+		// On a busy machine the time may run out first. A slow answer then starts another round.
+		select {
+		case <-r.Context().Done():
+		case <-time.After(5 * time.Second):
+			passed(w, r, forward)
+		}
+	})
+	s.until("three are out at once", func() bool { return waiting.Load() >= 3 })
 }
 
 func TestRuleOfRepeats(t *testing.T) {
@@ -74,18 +91,31 @@ func TestRuleOfRepeats(t *testing.T) {
 	scenario(t, "renewal beside a late one", func(t *testing.T, member client) {
 		s := member.knownProxySite(t)
 		s.join("KEY=instance")
-		var waiting atomic.Int32
-		s.front.set("keepalive", func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
-			waiting.Add(1)
-			defer waiting.Add(-1)
-			// On a busy machine the time may run out first. A slow answer then starts another round.
-			select {
-			case <-r.Context().Done():
-			case <-time.After(5 * time.Second):
-				passed(w, r, forward)
-			}
-		})
-		s.until("three are out at once", func() bool { return waiting.Load() >= 3 })
+		s.untilLateRenewalsAreRepeated()
+	})
+	scenario(t, "renewal behind a proxy that takes nodes in turn", func(t *testing.T, member client) {
+		if member == "rust" || member == "go" {
+			t.Skip("it knows a proxy only by its headers")
+		}
+		r := newRig(t, cluster.Config{Size: 3}, 4*patience)
+		s := &memberSite{rig: r, front: r.gate(0), client: member}
+		s.join("KEY=instance")
+		s.state()
+		for _, node := range s.Nodes() {
+			s.front.leadTo(node)
+			s.untilMore("keepalive", 1)
+		}
+		s.untilLateRenewalsAreRepeated()
+	})
+	scenario(t, "renewal behind two TCP proxies", func(t *testing.T, member client) {
+		if member != "python" {
+			t.Skip("its probe follows the renewal to the silent node")
+		}
+		s := member.site(t)
+		_, endpoints, _ := s.doors(2)
+		s.joinAt(endpoints, "KEY=instance")
+		s.state()
+		s.untilLateRenewalsAreRepeated()
 	})
 	scenario(t, "late renewal is heard out", func(t *testing.T, member client) {
 		s := member.knownProxySite(t)

@@ -43,6 +43,8 @@ public final class Link {
   private boolean isExcused;
   /** A proxy may have sent a late call to a silent node, and would send a repeat elsewhere. */
   boolean isProxied;
+  /** The id of the member that last answered, or 0. */
+  private long member;
 
   /** Hears the parts of a long reply, so that a slow path is not taken for a silent one. */
   private final class Ear extends ClientStreamTracer {
@@ -201,11 +203,20 @@ public final class Link {
               router.patience.refill(Time.now());
               router.patience.noteRoundTrip(Time.since(sentAt));
             }
+            noteMember(Methods.headerOf(replies.get(0)).getMemberId());
             onReply.accept(replies.get(0));
           }
         });
     call.sendMessage(request);
     call.halfClose();
+  }
+
+  /** A proxy that sends no header shows itself when two members answer on one connection. */
+  private void noteMember(long id) {
+    if (id != 0) {
+      isProxied |= member != 0 && member != id;
+      member = id;
+    }
   }
 
   /**

@@ -17,6 +17,7 @@ import tidewater.wire.LeaseRevokeRequest;
 import tidewater.wire.MemberListResponse;
 import tidewater.wire.RangeRequest;
 import tidewater.wire.RangeResponse;
+import tidewater.wire.ResponseHeader;
 import tidewater.wire.StatusResponse;
 import tidewater.wire.TurnRequest;
 import tidewater.wire.TurnResponse;
@@ -67,16 +68,20 @@ public final class Methods {
 
   /** A client's first call has one of these replies, and so have those that it keeps making. */
   static long clusterOf(Object reply) {
+    return headerOf(reply).getClusterId();
+  }
+
+  static ResponseHeader headerOf(Object reply) {
     if (reply instanceof LeaseKeepAliveResponse renewed) {
-      return renewed.getHeader().getClusterId();
+      return renewed.getHeader();
     } else if (reply instanceof LeaseGrantResponse granted) {
-      return granted.getHeader().getClusterId();
+      return granted.getHeader();
     } else if (reply instanceof RangeResponse read) {
-      return read.getHeader().getClusterId();
+      return read.getHeader();
     } else if (reply instanceof TxnResponse applied) {
-      return applied.getHeader().getClusterId();
+      return applied.getHeader();
     }
-    return Entrance.UNKNOWN;
+    return ResponseHeader.getDefaultInstance();
   }
 
   private static <Q extends Message, R extends Message> MethodDescriptor<Q, R> unary(
