@@ -246,9 +246,11 @@ class Nodes:
         else:
             due = max(owed_since, node.heard_at) + self.patience.span
         is_due = now() >= max(due, node.doubted_at + self.patience.span)
-        is_searching = self._search and not self._search.done()
-        if is_due and not is_searching and node is self._order[0] and self.has_others():
+        if is_due and not self.is_searching() and node is self._order[0] and self.has_others():
             self._search = self._tasks.start(self._leave_if_silent(node))
+
+    def is_searching(self) -> bool:
+        return self._search is not None and not self._search.done()
 
     def close(self) -> None:
         self._tasks.cancel()
@@ -269,23 +271,27 @@ class Nodes:
                 on.heard_at = on.proved_at = now()
                 answered.put_nowait((on, now() - sent))
 
-        async def first_answer(within: float, least: float) -> tuple[Node, float] | None:
-            """A late session's loan of patience shortens the wait."""
+        def shortened(wait: float, is_quick: bool) -> float:
+            """A late session's loan shortens any wait, and it soon passes over one other node."""
+            return min(self.patience.hurried(wait) if is_quick else wait, self.patience.span)
+
+        async def first_answer(
+            within: float, least: float, is_quick: bool
+        ) -> tuple[Node, float] | None:
             since = now()
-            while (
-                now() < since + max(min(within, self.patience.span), least) or not answered.empty()
-            ):
+            while now() < since + max(shortened(within, is_quick), least) or not answered.empty():
                 with suppress(TimeoutError):
                     return await asyncio.wait_for(answered.get(), LEAST / 2)
             return None
 
         try:
-            found, order = None, list(self._order)
+            found, order, knocked = None, list(self._order), 0
             while order and not found and node.heard_at < began and node is self._order[0]:
                 knocks.start(knock(order.pop(0)))
                 wait = self.patience.span
                 self.patience.spend()
-                found = await first_answer(wait, least=0 if order else 1)
+                knocked += 1
+                found = await first_answer(wait, LEAST if order else 1, is_quick=knocked == 2)
             if found and node.heard_at < began:
                 # The path may be long, or the client itself have stalled.
                 await asyncio.sleep(2 * found[1])

@@ -212,7 +212,8 @@ class Store:
         if self._nodes.may_hide_silence(node) or not self._nodes.is_current(node):
             return silent_for >= timeout
         if call.is_overdue:
-            return call.is_overdue(silent_for)
+            # A search will find a live node, while a move might come to another silent one.
+            return call.is_overdue(silent_for) and not self._nodes.is_searching()
         # A TCP proxy answers knocks for a silent node, and no probe can overtake the call.
         return silent_for >= max(timeout, USUAL_TIMEOUT, self.patience.long())
 

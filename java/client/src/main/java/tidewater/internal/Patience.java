@@ -86,6 +86,11 @@ final class Patience {
     return Math.min(earlier, span) + 2 * roundTrip;
   }
 
+  /** The same for a quick dial, which a late session soon passes over, whatever the patience. */
+  long quickWait(long earlier) {
+    return shortWait(Math.max(hurried(earlier), LEAST));
+  }
+
   /** The least time between two dials that a node accepts. */
   long pace() {
     return hurried(Math.min(span, LONGEST_PACE));

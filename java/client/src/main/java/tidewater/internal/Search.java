@@ -20,6 +20,7 @@ final class Search {
   private static final long BETWEEN_REFUSED_DIALS = 160 * Time.MILLISECOND;
   private static final long FIRST_LOOK = 2 * Time.SECOND;
   private static final long FIRST_LOOK_AFTER_GREETING = 8 * Time.SECOND;
+  private static final int MOST_QUICK_DIALS = 2;
 
   private final Router router;
   private final Patience patience;
@@ -33,6 +34,8 @@ final class Search {
   private long inLineSince;
   private Scope pause;
   private int refusals;
+  /** Each closed port adds one. If all were quick, starved nodes would be dialled without rest. */
+  private int quickDials = 1;
 
   /** It goes on until its scope ends, and ends that once it is not needed. */
   Search(Router router, Scope scope, BooleanSupplier isNeeded, Consumer<Link> onGreeting) {
@@ -78,6 +81,7 @@ final class Search {
   private final class Dial {
     private final Link link;
     private final Scope open = scope.child();
+    private final boolean isQuick = quickDials > 0;
 
     Dial(Nodes.Node node) {
       link = new Link(router, node);
@@ -85,6 +89,7 @@ final class Search {
 
     void begin() {
       router.dialledAt = Time.now();
+      quickDials -= isQuick ? 1 : 0;
       dials.add(this);
       open.onEnd(() -> {
         dials.remove(this);
@@ -93,7 +98,7 @@ final class Search {
       });
       open.after(LONGEST_DIAL, () -> fail("the node has not greeted"));
       pause.end();
-      pause = router.afterPatience(open, patience::shortWait, this::doubt);
+      pause = router.afterPatience(open, () -> waitForLife(patience.span()), this::doubt);
       link.dial(() -> {
         boolean hasWaited = inLine == this;
         onGreeting.accept(link);
@@ -101,6 +106,10 @@ final class Search {
           link.lookForRoomAfter(FIRST_LOOK_AFTER_GREETING);
         }
       }, this::fail);
+    }
+
+    private long waitForLife(long span) {
+      return isQuick ? patience.quickWait(span) : patience.shortWait(span);
     }
 
     private void doubt() {
@@ -111,7 +120,7 @@ final class Search {
         lookLater();
         return;
       }
-      pause = router.afterPatience(open, () -> patience.shortWait(grace), Search.this::dialNext);
+      pause = router.afterPatience(open, () -> waitForLife(grace), Search.this::dialNext);
       Loop.CALLBACKS.execute(() -> {
         long began = Time.now();
         if (answersKnock(link.node)) {
@@ -135,7 +144,9 @@ final class Search {
       open.end();
       router.note(link, cause);
       boolean isPortClosed = cause.contains("Connection refused");
-      if (!isPortClosed) {
+      if (isPortClosed) {
+        quickDials = Math.min(quickDials + (isQuick ? 2 : 1), MOST_QUICK_DIALS);
+      } else {
         patience.spend();
       }
       if (isPortClosed && ++refusals < router.nodes.size()) {
