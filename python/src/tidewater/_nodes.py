@@ -23,6 +23,7 @@ LONGEST_IDLE = 20
 ADDRESSES_LAST = 5
 # Calls in flight to a node, besides urgent ones. Each takes a connection.
 MOST_CALLS = 8
+MOST_QUICK_KNOCKS = 2
 
 
 @dataclass(frozen=True)
@@ -151,6 +152,8 @@ class Nodes:
         self.patience = Patience(random.random())
         self._resolved_at = 0.0
         self._search: asyncio.Task[None] | None = None
+        # Each closed port pays for one. If all were quick, starved nodes would get no rest.
+        self._quick_knocks = 0
 
     def start_threads(self) -> None:
         for name, host in self._hosts.items():
@@ -225,7 +228,9 @@ class Nodes:
         """Calls that fail on the same node move on by one between them."""
         node.close_idle()
         if node is self._order[0]:
-            if not is_free:
+            if is_free:
+                self._note_closed_port()
+            else:
                 self.patience.spend()
                 self.patience.note_move(now())
             self._order.append(self._order.pop(0))
@@ -241,11 +246,12 @@ class Nodes:
 
     def suspect(self, node: Node, owed_since: float) -> None:
         """Finds out, when that is due, whether a node that owes an answer is silent or only busy."""
+        short = self._shortened(self.patience.span, is_quick=self._quick_knocks > 0)
         if node.proved_at > owed_since:
             due = node.heard_at + self.patience.long()
         else:
-            due = max(owed_since, node.heard_at) + self.patience.span
-        is_due = now() >= max(due, node.doubted_at + self.patience.span)
+            due = max(owed_since, node.heard_at) + short
+        is_due = now() >= max(due, node.doubted_at + short)
         if is_due and not self.is_searching() and node is self._order[0] and self.has_others():
             self._search = self._tasks.start(self._leave_if_silent(node))
 
@@ -260,6 +266,13 @@ class Nodes:
             node.close_idle()
             node.until_silent.interrupt()
 
+    def _note_closed_port(self) -> None:
+        self._quick_knocks = min(self._quick_knocks + 1, MOST_QUICK_KNOCKS)
+
+    def _shortened(self, wait: float, is_quick: bool) -> float:
+        """A late session's loan shortens any wait, and it soon passes over a quick knock."""
+        return min(self.patience.hurried(wait) if is_quick else wait, self.patience.span)
+
     async def _leave_if_silent(self, node: Node) -> None:
         """Knocks on the node, and while it is silent on one other after another."""
         began, knocks = now(), Tasks()
@@ -271,27 +284,29 @@ class Nodes:
                 on.heard_at = on.proved_at = now()
                 answered.put_nowait((on, now() - sent))
 
-        def shortened(wait: float, is_quick: bool) -> float:
-            """A late session's loan shortens any wait, and it soon passes over one other node."""
-            return min(self.patience.hurried(wait) if is_quick else wait, self.patience.span)
-
-        async def first_answer(
-            within: float, least: float, is_quick: bool
-        ) -> tuple[Node, float] | None:
-            since = now()
-            while now() < since + max(shortened(within, is_quick), least) or not answered.empty():
+        async def try_next(on: Node, is_quick: bool, least: float) -> tuple[Node, float] | None:
+            """Returns the first node to answer, which may be one that was knocked on earlier."""
+            knocking, since, wait = knocks.start(knock(on)), now(), self.patience.span
+            self.patience.spend()
+            while now() < since + max(
+                0 if knocking.done() else self._shortened(wait, is_quick), least
+            ):
                 with suppress(TimeoutError):
                     return await asyncio.wait_for(answered.get(), LEAST / 2)
+            if not answered.empty():
+                return answered.get_nowait()
+            if knocking.done():
+                self._note_closed_port()
+            else:
+                self._quick_knocks = max(self._quick_knocks - 1, 0)
             return None
 
         try:
             found, order, knocked = None, list(self._order), 0
             while order and not found and node.heard_at < began and node is self._order[0]:
-                knocks.start(knock(order.pop(0)))
-                wait = self.patience.span
-                self.patience.spend()
-                knocked += 1
-                found = await first_answer(wait, LEAST if order else 1, is_quick=knocked == 2)
+                on, knocked = order.pop(0), knocked + 1
+                is_quick = knocked == 2 or self._quick_knocks > 0
+                found = await try_next(on, is_quick, least=LEAST if order else 1)
             if found and node.heard_at < began:
                 # The path may be long, or the client itself have stalled.
                 await asyncio.sleep(2 * found[1])
@@ -303,6 +318,7 @@ class Nodes:
             other = found[0]
             log.warning("%s is silent, so the client moves to %s", node, other)
             self.leave(node, is_free=True)
+            self._quick_knocks = 0
             self._order.sort(key=lambda each: each is not other)
             node.until_silent.interrupt()
         finally:
