@@ -25,9 +25,9 @@ Java has gained the knock, without which it could not tell a full node from a fr
 | Python knocks on the next node before it moves, and treats a lone address as a proxy | It has no greeting to wait for, and nothing else shows a paused node behind HAProxy |
 | A Python `join` waits on two connections | The grant and the list go side by side. One at a time would cost every calm start a round trip |
 | Java repeats a late read on its connection after 30 s, where no proxy shows itself | An unknown proxy may have lost it, and a grant would stay in doubt for good |
-| Under TLS, Java is expected to hang up after 10 s without a greeting | That is Netty's default for a handshake, and we know no setting of grpc-java for it. It was not measured |
+| Under TLS, Java hangs up after 10 s without a greeting | That is Netty's default for a handshake, and we know no setting of grpc-java for it. A line of 25 s cost it two places |
 
-Both used to repeat a late renewal quickly whoever answered. They now need a proxy's header for that, as Rust and Go do, so the scenarios' proxy shows itself to all four.
+Both used to repeat a late renewal quickly whoever answered. They now need a proxy's header for that, as Rust and Go do, so the scenarios' proxy shows itself to all four. That [lost sessions behind other proxies](bugs/clients/proxies-that-send-no-header.md).
 
 ## Packets of a running instance
 

@@ -35,6 +35,7 @@ Written by `scripts/index-journal.py`.
 | [Libraries passed stale data for fresh, or misread an answer](libraries-answered-wrongly.md) | A view lists again if the cluster's id differs, among other fixes | current |
 | [A mute watch kept Rust and Go views stale for 75 s](mute-watch-kept-views-stale.md) | A silence counts from the question | current |
 | [With the dial options, thousands of watches hung for good](pipelined-watches-hung.md) | Sending on a stream of pipelined watches never blocks | current |
+| [Java and Python lost sessions behind proxies that send no header](proxies-that-send-no-header.md) | Java knows such a proxy by its members' ids, and Python's loan pays for five extra renewals | current |
 | [Python's `lead` and `assign` ended wrongly after a failure of their work](pythons-ends-of-work.md) | The assignment raises its work's failure | current |
 | [A Java or Python holder worked on beside its successor](recipes-deposed-holder.md) | A grant that has ended never reads as held again | current |
 | [The Java and Python recipes gave up on a healthy cluster](recipes-gave-up.md) | A call is repeated with a new login | current |

@@ -28,6 +28,10 @@ Its cost under overload follows from that count. It was not measured on a fleet.
 
 **Tests.** `TestALateSessionPassesTwoSilentNodesWithItsLoanSpentToo`, `TestFrozenNodesDoNotKeepALateSessionFromThoseThatHaveRestarted`, `TestAClosedPortPaysForOnlyOneQuickDial`.
 
+Java and Python had the same fault: they waited 6.4 s and 3.2 s at the second frozen node, and now under 2 s. Java cannot see whether TCP has accepted a dial,
+so a machine that is down takes a quick dial too. Python counts knocks instead. It also waited at each closed port as at a frozen node, and moved blindly
+on a late renewal while its knocks were out, at times to the other frozen one. The scenarios are `TestRuleOfQuickDials` and `TestRuleOfOutages`.
+
 ## The dial options
 
 Only the node with the renewals is checked in a hurry. So a second frozen node was still unsuspected when they moved, and took its turn.

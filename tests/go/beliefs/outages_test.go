@@ -4,7 +4,6 @@ package beliefs
 
 import (
 	"net"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,9 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
-
-// These clients can wait at frozen nodes for longer than a lease lasts.
-var withoutQuickDials = []client{"java", "python"}
 
 // frozenNodes take connections as a frozen process's kernel does, and count those that send something.
 func (s *memberSite) frozenNodes(count int) (endpoints []string, dials *atomic.Int32) {
@@ -41,9 +37,6 @@ func (s *memberSite) frozenNodes(count int) (endpoints []string, dials *atomic.I
 func TestRuleOfOutages(t *testing.T) {
 	t.Parallel()
 	scenario(t, "frozen nodes do not outlast a lease after an outage", func(t *testing.T, member client) {
-		if slices.Contains(withoutQuickDials, member) {
-			t.Skip("it hurries no dial")
-		}
 		s := member.site(t)
 		node := s.Nodes()[0]
 		frozen, dials := s.frozenNodes(2)
