@@ -14,6 +14,8 @@ After an outage it did the same at each frozen node, while the others were back.
 |---|---|---|---|
 | Go, 100 clients: five nodes paused for 11 s, then two followers frozen | 0 | 10 | 0 |
 | The same, paused for 20 s | 0 | 10 | 0 |
+| Rust, 12 clients, two runs: three nodes killed for 15 s, and two frozen | 0, 0 | 2, 3 | 0, 0 |
+| The same for 20 s, with a TTL of 4 s | 0, 0 | 3, 9 | 0, 0 |
 
 Still, 14 and 10 of the 100 were briefly in doubt, against none with 0.5.0. In a batch that starved the nodes and the clients as well,
 four runs with quick dials lost 12, 11, 0 and 0, and four of 0.5.0 just afterwards 2, 0, 0 and 0. A second is a thin margin.
@@ -44,3 +46,9 @@ to a probe, which adds no traffic, and none was lost.
 
 Behind a TCP balancer with no health checks, a knock reaches another node than the dial did. With two of five frozen, 5 of 200 Go
 sessions were lost, and none with 0.5.0. More dials would save them, but such a client cannot tell this from a full cluster.
+Of 100 Rust holders, 7, 2 and 5 gave up there, and none in two runs of 0.5.0 (budget-1). HAProxy with the shipped health checks needs three failures
+to drop a node. It put 1 or 2 of 20 Rust sessions in doubt in each of three runs, and none in five runs with `fall 1`. The shipped file
+stays, since nobody has measured what a single late check would do under overload.
+
+Machines without power have no closed ports, and so earn no quick dials. With three such and two frozen, 6 of 30 Rust sessions were lost
+in each of two runs, and none with 0.5.0 (budget-2). A quick dial for each dropped SYN should cure that, but full links drop them too. It was not tried.
