@@ -194,9 +194,9 @@ impl State {
             }
             Op::PublishMember(member) => self.set_member(member),
             Op::ShowCertificate(shown) => self.certificates.note(shown),
-            Op::SwitchReadOnly(seen) => {
+            Op::SwitchReadOnly(request) => {
                 self.auth.require_root(&caller)?;
-                self.apply_read_only_switch(seen);
+                self.apply_read_only_switch(request);
             }
         }
         Ok(Reply::ready(self.revision, body))

@@ -11,7 +11,7 @@ use prost::{
     DecodeError, Message, Oneof,
     encoding::{self, DecodeContext, WireType},
 };
-use tidewater_wire::{LeaseId, frame, pb};
+use tidewater_wire::{LeaseId, frame, operatorpb::ReadOnlySetRequest, pb};
 
 use crate::lease::millis_up;
 
@@ -130,9 +130,9 @@ pub enum Op {
     /// Build with [`crate::Certificates::due`]. A node of an older format than 6 cannot read it.
     #[prost(message, tag = "40")]
     ShowCertificate(crate::ShownCertificate),
-    /// Build with [`crate::State::switch_read_only`]. A node of an older format than 7 cannot read it.
-    #[prost(uint64, tag = "41")]
-    SwitchReadOnly(u64),
+    /// A node of an older format than 7 cannot read it.
+    #[prost(message, tag = "41")]
+    SwitchReadOnly(ReadOnlySetRequest),
     /// A node of an older format than 7 cannot read it.
     #[prost(message, tag = "50")]
     NoteQuiet(crate::QuietSpanList),

@@ -7,7 +7,7 @@
 //! before when writes resume. Renewals go on. Logins, a waiter's turn and a restore's hold run on that
 //! clock too, and wait with it.
 
-use tidewater_wire::errors;
+use tidewater_wire::{errors, operatorpb::ReadOnlySetRequest};
 
 use crate::{AuthChange, AuthOp, Op, State, validate::require};
 
@@ -24,11 +24,18 @@ impl State {
     /// The command that switches to the other mode. It does nothing if any switch comes first, so one that
     /// lands late cannot undo the operator's next. Only a cluster in format 7 can read it.
     pub fn switch_read_only(&self) -> Op {
-        Op::SwitchReadOnly(self.read_only_switches)
+        Op::SwitchReadOnly(ReadOnlySetRequest {
+            read_only: !self.is_read_only(),
+            switches: self.read_only_switches,
+        })
     }
 
-    pub(crate) fn apply_read_only_switch(&mut self, seen: u64) {
-        self.read_only_switches += u64::from(seen == self.read_only_switches);
+    /// Setting the mode that is in force counts as two switches. Otherwise an `off` that timed out could
+    /// still land after the `on` with which its operator made sure, and after the export.
+    pub(crate) fn apply_read_only_switch(&mut self, request: ReadOnlySetRequest) {
+        if request.switches == self.read_only_switches {
+            self.read_only_switches += 1 + u64::from(request.read_only == self.is_read_only());
+        }
     }
 
     pub(crate) fn check_writable(&self, op: &Op) -> Result<(), tidewater_wire::Status> {

@@ -97,7 +97,9 @@ pub fn export_cluster(
     let written = export.finish_keeping_sessions(&state, state.compact_revision(), progress)?;
     if cluster.require_read_only()? != switches || state.read_only_switches() != switches {
         return Err(Error::Unsafe(
-            "the cluster took writes during the export: run it again".into(),
+            "`tidewater read-only` was run meanwhile, so perhaps the cluster took writes during \
+             the export: run it again"
+                .into(),
         ));
     }
     written.place()

@@ -8,7 +8,7 @@ use tidewater_client::{
     Error,
     wire::{
         Code, Method,
-        operatorpb::{ReadOnlyResponse, ReadOnlySetRequest},
+        operatorpb::{ReadOnlyGetRequest, ReadOnlyResponse, ReadOnlySetRequest},
     },
 };
 
@@ -23,19 +23,25 @@ pub enum ReadOnly {
 }
 
 pub async fn run(args: Admin<ReadOnly>) -> anyhow::Result<ExitCode> {
-    let request = ReadOnlySetRequest {
-        read_only: matches!(args.action, ReadOnly::On),
-    };
     let client = args.connect.client()?;
-    let reply: ReadOnlyResponse = match client.write_repeatably(Method::ReadOnlySet, &request).await
+    let seen: ReadOnlyResponse = match client
+        .read(Method::ReadOnlyGet, &ReadOnlyGetRequest {})
+        .await
     {
         Err(Error::Rejected(status)) if status.code == Code::Unimplemented => {
             bail!("this server has no read-only mode: it needs Tidewater 0.6 or later")
         }
-        reply => reply?,
+        seen => seen?,
     };
+    let request = ReadOnlySetRequest {
+        read_only: matches!(args.action, ReadOnly::On),
+        switches: seen.switches,
+    };
+    let reply: ReadOnlyResponse = client
+        .write_repeatably(Method::ReadOnlySet, &request)
+        .await?;
     if reply.read_only != request.read_only {
-        bail!("another command has just switched it back");
+        bail!("another command has just set the other mode: run this again if you still mean it");
     }
     let revision = reply.header.unwrap_or_default().revision;
     args.format.confirm(

@@ -1,6 +1,6 @@
 //! Switching read-only mode, and asking for it.
 
-use tidewater_state::{Caller, Rules, State};
+use tidewater_state::{Caller, Op, Rules, State};
 use tidewater_wire::{
     Code, Status,
     operatorpb::{ReadOnlyResponse, ReadOnlySetRequest},
@@ -18,16 +18,11 @@ pub(super) async fn set(
     request: ReadOnlySetRequest,
 ) -> Result<Answer, Status> {
     call.require_root(false).await?;
-    loop {
-        let due = |state: &State| {
-            (state.is_read_only() != request.read_only).then(|| state.switch_read_only())
-        };
-        match call.backend().read(due).await {
-            None => return get(call).await,
-            Some(_) if call.node().rules() < Rules::Format7 => return Err(NOT_UPGRADED),
-            Some(switch) => drop(call.write(switch).await?),
-        }
+    if call.node().rules() < Rules::Format7 {
+        return Err(NOT_UPGRADED);
     }
+    call.write(Op::SwitchReadOnly(request)).await?;
+    get(call).await
 }
 
 pub(super) async fn get(call: &Call) -> Result<Answer, Status> {

@@ -1,0 +1,71 @@
+package move
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// holdSwitch runs `read-only mode` through a proxy that keeps its request, and then kills the command.
+// deliver hands the request to the node at last.
+func (s *store) holdSwitch(mode string) (deliver func()) {
+	protocols, held := new(http.Protocols), make(chan *http.Request, 1)
+	protocols.SetUnencryptedHTTP2(true)
+	forward := httputil.NewSingleHostReverseProxy(must(url.Parse(s.Endpoints()[0])))
+	forward.Transport = &http.Transport{Protocols: protocols}
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
+		if !strings.HasSuffix(call.URL.Path, "/ReadOnlySet") {
+			forward.ServeHTTP(w, call)
+			return
+		}
+		late := call.Clone(s.t.Context())
+		late.Body = io.NopCloser(bytes.NewReader(must(io.ReadAll(call.Body))))
+		held <- late
+		<-call.Context().Done()
+	}))
+	proxy.Config.Protocols = protocols
+	proxy.Start()
+	s.t.Cleanup(proxy.Close)
+
+	command := s.command("read-only", mode, "--endpoints", proxy.URL)
+	require.NoError(s.t, command.Start())
+	eventually(s.t, "the request is held", func() bool { return len(held) > 0 })
+	require.NoError(s.t, command.Process.Kill())
+	require.Error(s.t, command.Wait())
+	return func() {
+		answer := httptest.NewRecorder()
+		forward.ServeHTTP(answer, <-held)
+		require.Equal(s.t, "0", answer.Result().Trailer.Get("Grpc-Status"), "%v", answer.Header())
+	}
+}
+
+func TestALateSwitchUndoesNoLaterCommand(t *testing.T) {
+	for _, story := range []struct {
+		before, late string
+		later        []string
+	}{
+		{"on", "off", []string{"on"}},
+		{"on", "off", []string{"off", "on"}},
+		{"off", "on", []string{"off"}},
+	} {
+		t.Run(fmt.Sprint(story), func(t *testing.T) {
+			t.Parallel()
+			s := start(t, 1)
+			s.run("read-only", story.before)
+			deliver := s.holdSwitch(story.late)
+			for _, mode := range story.later {
+				s.run("read-only", mode)
+			}
+			deliver()
+			require.Equal(t, story.before == "on", strings.Contains(s.run("status"), "read-only"))
+		})
+	}
+}
