@@ -291,3 +291,24 @@ func TestReadOnlyModeShowsAndOutlastsRestartsAndEndsNoLeaseEarly(t *testing.T) {
 		return regexp.MustCompile(`ReadOnlySet.*"mode":"on"`).Match(audit) && regexp.MustCompile(`ReadOnlySet.*"mode":"off"`).Match(audit)
 	})
 }
+
+func TestRefusedWritesStayOutOfTheLog(t *testing.T) {
+	t.Parallel()
+	const writes = 20
+	ctx, s := t.Context(), start(t, 1)
+	client := s.dial("")
+	bare := must(grpc.NewClient(cluster.Address(s.Endpoints()[0]), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	defer bare.Close()
+	unrepeated := etcdserverpb.NewKVClient(bare)
+	logged := func() uint64 { return must(client.Status(ctx, s.Endpoints()[0])).RaftIndex }
+	s.run("read-only", "on")
+	before := logged()
+	for range writes {
+		_, err := unrepeated.Put(ctx, &etcdserverpb.PutRequest{Key: []byte("/refused")})
+		require.ErrorContains(t, err, "there is no connection available")
+	}
+	// The node may log a few entries of its own.
+	require.Less(t, logged()-before, uint64(writes/2))
+	s.run("read-only", "off")
+	must(unrepeated.Put(ctx, &etcdserverpb.PutRequest{Key: []byte("/taken")}))
+}

@@ -321,10 +321,23 @@ impl Call {
                 self.authorize(op)?
             }
         };
+        // A stock client repeats this refusal 100 times, and each try would be synced on every node.
+        if self.is_known_to_refuse(op) {
+            // This node may not yet know that the mode is over.
+            Box::pin(self.shard().confirm()).await?;
+            if self.is_known_to_refuse(op) {
+                return Err(errors::READ_ONLY);
+            }
+        }
         if let Some(turn) = self.pace(&caller, op)? {
             turn.await;
         }
         Ok(caller)
+    }
+
+    /// Whether read-only mode refuses `op`. No write waits for the state's lock to learn that.
+    fn is_known_to_refuse(&self, op: &Op) -> bool {
+        !op.suits_read_only() && (self.backend().try_state()).is_some_and(|it| it.is_read_only())
     }
 
     /// Checks, commits and applies `op` on the caller's behalf.
