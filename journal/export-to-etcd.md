@@ -21,8 +21,8 @@ wrote a bbolt file from the API, and showed what goes wrong:
 | In the state; the lease clock runs, and expiry is skipped | Not built. Waiters' turns would run out while their claims are refused, and dead leases would all end at once afterwards |
 | **In the state; the lease clock stands still** | One `if`. A lease can only last longer, as in an outage. The cost is that login tokens do not age either, so `rotate-secret` stays allowed |
 
-A switch names the count of switches that its node had seen. Otherwise an `off` that timed out could land after the next
-`on` and the export. The export reads the same count at its start and its end.
+A switch names the count of switches that its command had seen. Otherwise an `off` that timed out could
+[land after the next `on`](bugs/backup/read-only-mode.md) and the export. The export reads the same count at its start and its end.
 
 Writers get the refusal that etcd's Go client repeats, so a write made during the move lands on etcd by itself. Its text,
 "there is no connection available", cannot be changed. `FailedPrecondition` could have said why, but fails every

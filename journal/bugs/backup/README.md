@@ -41,6 +41,7 @@ Written by `scripts/index-journal.py`.
 | [Tidewater's own watches ended at a takeover](own-watches-ended-at-a-takeover.md) | A watch resumes in a later generation of the same cluster | current |
 | [A paused site served when it resumed after a takeover](paused-site-serves.md) | After a gap of 2 s in its own running, the driver queues its clients' new reads and writes for 0.5 s | current |
 | [`--keep` deleted the last sound full backup (backup-3)](pruning-trusted-names.md) | A full backup is read back before older ones are deleted | current |
+| [A late `off` undid read-only mode, and refused writes filled the log](read-only-mode.md) | The command names the count of switches that it saw, and a node refuses a write before it proposes it | current |
 | [A takeover inside a rehearsal lifted the guard on its backups](rehearsals-heir-passed-for-real.md) | Such a takeover gives its cluster an id whose upper half is the origin's, and a restore asks for the flag if those halves agree | current |
 | [Two holders after a restore, and falling tokens after a second import](restore-and-import-tokens.md) | An old waiter's read fails as compacted | current |
 | [A restore at a moved founder's first address stopped nobody](restore-at-a-former-address.md) | Every backup without peer URLs needs `--original-stopped` | current |
