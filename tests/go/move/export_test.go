@@ -309,6 +309,11 @@ func TestRefusedWritesStayOutOfTheLog(t *testing.T) {
 	}
 	// The node may log a few entries of its own.
 	require.Less(t, logged()-before, uint64(writes/2))
+	// On a busy machine, the command's time can run out before any answer.
+	eventually(t, "a refused command names the mode", func() bool {
+		output, _ := s.command("put", "/refused", "x", "--timeout", "1s").CombinedOutput()
+		return strings.Contains(string(output), "read-only")
+	})
 	s.run("read-only", "off")
 	must(unrepeated.Put(ctx, &etcdserverpb.PutRequest{Key: []byte("/taken")}))
 }
