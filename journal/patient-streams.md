@@ -47,13 +47,25 @@ So on a full link the global key still waits up to 3 s, as in 0.5.0.
 **More turns for handshakes.** With two nodes cut off late in a blip, 8 seeds of 24 had a moving session's dial time out, against 5 on 0.5.0.
 Four times the turns for a late line made that 2, but then 2 runs of 64 lost sessions. Nearly every change of a constant that was tried lost
 one to five sessions in those 64 runs, so that scenario has no margin. It is 5 seeds again without early deliveries for a large audience, with 82
-such dials against 38.
+such dials against 38. [A later rule](bugs/overload/moving-sessions-passed-over.md) nearly ends them.
 
 ## Open
 
 - The hold follows the queue that it removes. On separate machines a running fleet's hold swung between 0 and 0.8 s.
 - An urgent delivery carries everything that was held. With 4,000 watchers on a full shard, the model's global key takes 1.9 s.
-- **Far past saturation it saved nothing, and may be worse.** Three nodes and 1,500 of etcd's Go clients, with two endpoints each, shared two
-  cores of a very busy machine. Both builds sent 1.2 to 1.3 million segments, apart from 1.5 in the worst run. 0.5.0 lost no session in three runs. This
-  build lost 483 and 16 in two of four. The cause was not found. The
-  build also had the [new round of renewals](renewal-round.md).
+- Beside a fleet, a connection with over four watches and no session waits long, with no answer to ride on. On a busy shard its slowest event took 1.6 s, against 0.8 s
+  on 0.5.0. One with a single watch took 0.36 s against 0.32.
+
+## A regression that was none
+
+Three nodes and 1,500 of etcd's Go clients shared two cores of a very busy machine. 0.5.0 lost no session in three runs, and this build lost 483 and 16 in
+two of four. Those runs were made at different times. So both builds were then run at once, each run with a first fleet and a blip.
+
+| Setting | Fleets of each build | 0.5.0: fleets that lost sessions (sessions) | This build |
+|---|---|---|---|
+| The same four crowded cores | 14 | 8 (535) | 8 (1,072) |
+| Quotas: 0.22 of a core for each node, 0.8 or 1 for the clients | 20 | 14 (2,019) | 10 (1,712) |
+| Quotas: 0.13 for each node, 1.45 for the clients | 10 | 0 | 0 |
+
+The losses follow the clients' CPU. In the 16 fleets of the second row whose nodes were sampled, this build's hold stayed under 0.4 s and its rounds of renewals under 0.14 s.
+In the two runs that were read closely, watches were 5 to 7 s behind on idle nodes, as when clients do not read. Only the third row starves the nodes, and there the hold reached 3 s.

@@ -170,3 +170,26 @@ func TestHeldEventsAreNotSentOnceTheRightIsWithdrawn(t *testing.T) {
 	}
 	r.must(r.ctx.Err())
 }
+
+func TestAReleaseDoesNotWaitBehindAHeldProgressNotice(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1, Flags: []string{"--auto-compaction-mode=revision", "--auto-compaction-retention=20"}})
+	client, writer := r.client(r.first), r.client(r.first)
+	r.put(writer, "lock", "")
+	resuming := metadata.AppendToOutgoingContext(patiently(r.ctx), "tidewater-client", "moves,resumes")
+	watch := client.Watch(resuming, "lock", clientv3.WithCreatedNotify())
+	require.True(t, (<-watch).Created)
+	began := r.speak(client)
+	for range 15 {
+		r.put(writer, "other", "")
+	}
+	// The node looks for quiet watches once a second, and nothing shows that it holds a notice.
+	time.Sleep(1200 * time.Millisecond)
+	_, err := writer.Delete(r.ctx, "lock")
+	r.must(err)
+	for reply := range watch {
+		if r.must(reply.Err()); len(reply.Events) > 0 {
+			break
+		}
+	}
+	require.Less(t, time.Since(began), patientHold)
+}

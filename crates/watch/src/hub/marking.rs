@@ -29,9 +29,9 @@ pub enum Lane {
     /// needs. These cost no more than the writes that cause them, and are not held back.
     Direct,
     /// A change to a single key that many watch and that cannot wait long: a key that is leased or
-    /// deleted, as a lock's is, or the one that a whole fleet watches.
+    /// deleted, as a lock's is, or the one that a whole fleet watches. Also any single key's reminder.
     Key,
-    /// Any other change, or a reminder. These may wait for a renewal's answer.
+    /// Any other change or reminder. These may wait for a renewal's answer.
     FanOut,
 }
 
@@ -153,10 +153,21 @@ impl<T> Hub<T> {
                 && watch.needs_reminder(horizon)
                 && let Position::Waiting(index) = watch.position
             {
-                self.stop_waiting(watch.group, index);
-                self.queue(slot, self.head, Lane::FanOut);
+                self.queue_reminder(slot, index);
             }
         }
+    }
+
+    /// For the watch that waits at `index` in its group. No change can hurry it once it is queued, and
+    /// the next change to a single key may be a lock's release.
+    pub(super) fn queue_reminder(&mut self, slot: usize, index: usize) {
+        let group = self.watches[slot].group;
+        let lane = match self.groups[group].range {
+            KeyRange::Key(_) => Lane::Key,
+            _ => Lane::FanOut,
+        };
+        self.stop_waiting(group, index);
+        self.queue(slot, self.head, lane);
     }
 
     #[inline]

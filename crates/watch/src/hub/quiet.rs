@@ -12,7 +12,7 @@ use tidewater_state::{QuietSpan, QuietSpans, WatchedId};
 use tidewater_storage::{History, Query};
 use tidewater_wire::{KeyRange, Revision};
 
-use super::{Hub, Lane, Position, Watch};
+use super::{Hub, Position, Watch};
 use crate::Output;
 
 /// The slots that are looked at in one go.
@@ -84,9 +84,7 @@ impl<T> Hub<T> {
             watch.spanned = spans.quiet_through(watched, told);
             if watch.spanned < quiet.horizon {
                 watch.stranded_at = told;
-                let group = watch.group;
-                self.stop_waiting(group, index);
-                self.queue(slot, self.head, Lane::FanOut);
+                self.queue_reminder(slot, index);
             }
         }
     }

@@ -46,7 +46,7 @@ fn only_a_quiet_client_that_understands_is_told_its_place_and_only_once() {
     assert_eq!(rig.drain(stream).len(), 1);
 
     rig.hub.remind_before(horizon);
-    assert_eq!(rig.hub.take_due(Lane::FanOut), Some(&0));
+    assert_eq!(rig.hub.take_due(Lane::Key), Some(&0));
     let notices = rig.drain(stream).into_iter();
     let told = notices.map(|notice| (notice.watch_id, notice.header.unwrap().revision));
     assert_eq!(Vec::from_iter(told), [(0, head.0), (1, head.0)]);
