@@ -5,7 +5,7 @@
 **Found by** reading `hub/marking.rs`.
 
 **How it showed.** A quiet key's watch is queued for a notice after half of the retention. On a patient stream or under the long hold, that notice
-waited up to 3 s. A deletion in that time found no waiting watch to mark, so it waited too: 2.8 s on a calm node. The global key is quiet, and so was open to the same.
+waited up to 3 s. A deletion in that time found no waiting watch to mark, so it waited too, even on a calm node. The global key is quiet, and so was open to the same.
 
 **Options.** Keeping queued watches in their groups would let any change hurry them, but adds work to each change of a busy key. Reminders are rare, so those
 of single keys now take the urgent lane.
