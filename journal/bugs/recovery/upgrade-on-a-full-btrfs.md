@@ -13,6 +13,6 @@
 
 A stamp with other names, or for another file, must still be saved.
 
-**Left.** 0.5.0 needs that room too, if a node goes back to it on Btrfs.
+**Left.** 0.5.0 needs that room too, if a node goes back to it on Btrfs. And on a Btrfs that is filled again and again, a node may find no room for its log (`full-btrfs-1`). In 85 rounds it did not serve eight times, and each time did once there was room. 0.5.0 did the same, and twice exited. The likely cause is that Btrfs needs new blocks even to overwrite a file. That was not traced.
 
 **Test.** `a_stamp_with_another_kind_of_birthmark_needs_no_room_to_start`.
