@@ -359,6 +359,18 @@ func TestASearchOnAdviceEndsByItselfOrWhenThatIsWithdrawn(t *testing.T) {
 	require.Empty(t, w.run(0).open)
 }
 
+func TestALateSessionThatActsOnAdviceLooksOncePastANodeThatDoesNotGreet(t *testing.T) {
+	for next, want := range map[node]string{
+		sound: "0 dial, 200 knock, 600 dial, 601 greeted, 601 hang up",
+		full:  "0 dial, 200 knock, 600 dial, 1000 knock, 3000 hang up, 3000 hang up",
+	} {
+		w := connected(full, next)
+		w.late = 8 * time.Second
+		require.True(t, w.run(0).Advise(w.clock, false))
+		require.Equal(t, want, w.run(time.Minute).told())
+	}
+}
+
 func TestANodeThatHangsUpOnEveryClientIsDialledAboutOnceASecond(t *testing.T) {
 	w := newWorld(sound)
 	for range 6000 {

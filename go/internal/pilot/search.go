@@ -179,6 +179,9 @@ func (p *Pilot) isNextDue() bool {
 	// A client that only acts on advice has a node, and can do without looking further.
 	case newest.stage == alive && (p.link == nil || p.link.suspected != 0):
 		return p.hasPassed(newest.since, p.hurriedLong(firstLook)<<newest.looks)
+	// Unless its session is late: a node that is cut off answers knocks, and withholds its greeting.
+	case newest.stage == alive && p.isHurried() && newest.looks == 0:
+		return p.hasPassed(newest.since, p.pace())
 	}
 	return false
 }
