@@ -6,6 +6,7 @@ Written by `scripts/index-journal.py`.
 |---|---|---|
 | [Clients with no budget left lost sessions to two frozen nodes](a-fault-after-the-budget-was-spent.md) | A late search gets one quick dial, and one for each closed port. The dial options move streams to a node that has answered | current |
 | [Java and Python wrote into a cluster that had taken over an old address](a-stranger-at-an-old-address.md) | Each new connection to a name checks the cluster's id | current |
+| [A search on advice waited at a replica that was cut off](advice-waited-at-a-cut-off-replica.md) | A late Go session looks once past a node that does not greet. More holders still doubt than with 0.5.0 | current |
 | [Hundreds of busy partitions starved a blocking Python client](busy-partitions-starved-python.md) | A partition's `is_held()`, which work calls before each step, asks the client's thread for a sign of life five times a second | current |
 | [Clients dialled the wrong nodes while their time ran out (clients-62, clients-66)](clients-dialled-the-wrong-nodes.md) | A node that was left for not serving is tried after the others | current |
 | [Go and Python clients lost sessions, or were stuck, beside healthy nodes](clients-stuck-beside-healthy-nodes.md) | Left nodes and failed dials count, so clients turn to other endpoints | current |
