@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use tidewater_wire::{Method, pb};
+
 use super::{Run, start_times};
 use crate::check::{NodeLife, Sightings};
 use crate::clock::Moment;
@@ -9,14 +11,18 @@ use crate::workload::Fault;
 
 /// The cluster as it was before the workload.
 pub struct OutsideFault {
+    voters: usize,
     start_times: Vec<Option<String>>,
 }
 
 impl OutsideFault {
-    pub async fn expect(run: &Run<'_>) -> Self {
-        Self {
+    pub async fn expect(run: &Run<'_>) -> anyhow::Result<Self> {
+        let request = pb::MemberListRequest::default();
+        let list: pb::MemberListResponse = run.pool.call(Method::MemberList, &request).await?;
+        Ok(Self {
+            voters: list.members.iter().filter(|it| !it.is_learner).count(),
             start_times: read_start_times(run).await,
-        }
+        })
     }
 
     /// Says what was not seen of it `during` that time.
@@ -26,6 +32,11 @@ impl OutsideFault {
         puts: &[Range<Moment>],
         during: Range<Moment>,
     ) -> Option<String> {
+        // An unlisted node may have run on, and a balancer gives the start time of any node.
+        let (listed, voters) = (run.pool.dialer.endpoints.len(), self.voters);
+        if restarts_nodes(run) && listed < voters {
+            return Some(format!("--endpoints lists {listed} of the {voters} voters"));
+        }
         let times = self
             .start_times
             .into_iter()
@@ -44,10 +55,15 @@ impl OutsideFault {
     }
 }
 
+fn restarts_nodes(run: &Run<'_>) -> bool {
+    let fault = run.fleet.shape.workload.fault();
+    matches!(fault, Some(Fault::KillAll | Fault::KillLeader))
+}
+
 /// A silent node keeps this waiting, so it asks only if a node is to restart.
 async fn read_start_times(run: &Run<'_>) -> Vec<Option<String>> {
-    match run.fleet.shape.workload.fault() {
-        Some(Fault::KillAll | Fault::KillLeader) => start_times::read(&run.pool.dialer).await,
-        _ => vec![None; run.pool.dialer.endpoints.len()],
+    match restarts_nodes(run) {
+        true => start_times::read(&run.pool.dialer).await,
+        false => vec![None; run.pool.dialer.endpoints.len()],
     }
 }

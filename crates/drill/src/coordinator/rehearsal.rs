@@ -66,7 +66,7 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener) -> anyhow::Result<Report
         // Most of it now, so that a blackout's outage is not spent on it.
         empty_page_cache(run)?;
         if !run.site.is_own() {
-            outside_fault = Some(OutsideFault::expect(run).await);
+            outside_fault = Some(OutsideFault::expect(run).await?);
         }
         let origin = choose_origin(run)?;
         if !run.site.is_own() {

@@ -47,6 +47,21 @@ async fn when_the_fault_is_due(cluster: &TestCluster, workload: &str) -> Child {
     run_until(options, "the fault is due now").await
 }
 
+async fn leader(cluster: &TestCluster) -> usize {
+    let mut found = None;
+    eventually(async || {
+        for node in cluster.nodes() {
+            let status = status(&cluster.client_of(&[node])).await;
+            if status.header.unwrap().member_id == status.leader {
+                found = Some(node);
+            }
+        }
+        found.is_some()
+    })
+    .await;
+    found.unwrap()
+}
+
 #[tokio::test]
 async fn a_fault_that_nobody_makes_is_not_passed() {
     let play = async |workload, missing| {
@@ -79,17 +94,27 @@ async fn faults_that_are_made_from_outside_are_seen() {
 
     let mut cluster = TestCluster::start(3).await;
     let run = when_the_fault_is_due(&cluster, "failover").await;
-    for node in cluster.nodes() {
-        let status = status(&cluster.client_of(&[node])).await;
-        if status.header.unwrap().member_id == status.leader {
-            cluster.kill(node).unwrap();
-            break;
-        }
-    }
+    let node = leader(&cluster).await;
+    cluster.kill(node).unwrap();
     // On a busy machine three nodes may hold a second election, which is not this test's subject.
     let (_, report) = outcome(run).await;
     assert!(
         report.contains("\nTARGETS ") && !report.contains("was not seen"),
+        "{report}"
+    );
+}
+
+#[tokio::test]
+async fn the_restart_of_the_only_listed_node_is_no_blackout() {
+    let mut cluster = TestCluster::start(3).await;
+    let node = leader(&cluster).await;
+    let options = format!("blackout --endpoints {}", cluster.client_url(node));
+    let run = run_until(options, "the fault is due now").await;
+    cluster.kill(node).unwrap();
+    cluster.restart(node).unwrap();
+    let (_, report) = outcome(run).await;
+    assert!(
+        !report.contains("PASSED") && report.contains("lists 1 of the 3 voters"),
         "{report}"
     );
 }
