@@ -41,3 +41,14 @@ On two cores with three busy loops each, and builds beside them:
 
 The first fix counted time at a low priority as idle. That is my explanation of its failure, not a measurement: a niced build in another session takes a full share.
 Under far worse starvation the first fix also failed for dead sessions that lingered, which is now lateness where the nodes share the machine.
+
+## What a tester found
+
+The tester played 24 cases on five nodes: Tidewater and etcd, with and without mutual TLS, with a dark node, behind HAProxy, and with the wrong fault or none.
+One passed wrongly. With only the leader in `--endpoints`, its restart passed for a blackout. A balancer could do the same, since it gives the start time of any node, though it did not in these runs.
+Telling a balancer by changing member ids would miss the first case. So a workload that restarts nodes now needs as many endpoints as the member list has voters.
+
+A lease that was revoked while the generator stood still gave `FAILED`, as it should. The plain drill passed three times of three, with 76 to 85% of its cores taken.
+
+**Three runs of 20 of the starved drill's test once exited with 1 and no report.** That was not reproduced in 48 runs. A shared port was the first guess, but each run has its own address.
+The three had started together and took the usual time, and their generators printed nothing. Killing the stopped generator gives just that, so a signal from outside the test is the likely cause. It is not proved.
