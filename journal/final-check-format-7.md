@@ -1,9 +1,9 @@
 # An independent check of 0.6.0
 
-> Area: testing. Status: current. Result: No lost write or wrong answer in 1.1 million calls under 158 faults. The Go module had become slower to leave cut-off replicas.
+> Area: testing. Status: current. Result: No lost write or wrong answer in 1.16 million calls under 171 faults. The Go module had become slower to leave cut-off replicas.
 
 Someone who had not written the code repeated [the check of format 4](final-check-format-4.md), which describes the recorder and its rules.
-**The build checked was `9a6483f4`,** without link-time optimisation. It ran on eight cores of a machine with 32, whose load average was 150 to 700. So these runs judge answers, and say little of speed.
+**The build checked was `9a6483f4`, and briefly `93db753d`,** without link-time optimisation. It ran on eight cores of a machine with 32, whose load average was 150 to 700. So these runs judge answers, and say little of speed.
 
 ## What was promised, and what checked it
 
@@ -30,6 +30,7 @@ The recorder gained clients that have a connection, a session and eight watches 
 | A queue on every link, 120 such clients | 73,440 | 21 | 341,434 | Nothing |
 | The same with three voters of one core, and 1,000 | 80,380 | 15 | 457,412 | Nothing |
 | The fault test, seed 61107, upgraded from 0.5.0 | 256,632 | 30, and 7 upgrades | 597,079 | Nothing |
+| `93db753d`: three voters upgraded from 0.5.0, with a queue on every link | 34,462 | 13, with 3 upgrades | 153,714 | Nothing |
 
 - **The late expiry** came 6.9 s after a TTL of 4 s, where the rule allows 6. The last renewal went to a node just back from a cut, and two more faults followed. That fits slack-1, though the slack was not recorded.
 - **The write without a call** marked a dead worker as passed over, which the recorder predates.
@@ -40,7 +41,7 @@ Three attempts at that pressure had failed. A key that few watch takes its conne
 
 ## The scripts of earlier finds
 
-187 cases ran, and 181 were right in the end. Left out were two on memory limits, four of heavy load, and three that need a release before 0.5.0.
+187 cases ran, and 182 were right in the end. Left out were two on memory limits, four of heavy load, and three that need a release before 0.5.0.
 
 | Case | Outcome |
 |---|---|
@@ -49,8 +50,8 @@ Three attempts at that pressure had failed. A key that few watch takes its conne
 | Three with a bucket, and one that reads the manual | Right once given `--no-encryption` and the page's new name |
 | A stock Go client's machine goes silent | Shows. It is the design limit 0.4/load-7 |
 | One that needs 0.4.0 | Not set up |
-| A disk that must fill within 120 s; a Spring lock | Not set up on the crowded machine |
-| A Python program whose threads print at once | Right at the second try. Two lines had run together |
+| A disk that must fill with many keys | Not set up in two tries on the crowded machine |
+| A Python program, of which two lines ran together; a Spring lock | Not set up at first, and right at the second try |
 
 ## The text of the guarantees
 

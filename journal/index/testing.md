@@ -14,7 +14,7 @@ Written by `scripts/index-journal.py`.
 | [How the black-box fault test judges a run](../fault-test-design.md) | One watch on every key is the record against which all calls are judged | current |
 | [The final check of format 4](../final-check-format-4.md) | Records clients under faults against the promises of 0.4.0 | current |
 | [The final check of format 5](../final-check-format-5.md) | Repeats the check of format 4 on format 5 | current |
-| [An independent check of 0.6.0](../final-check-format-7.md) | No lost write or wrong answer in 1.1 million calls under 158 faults. The Go module had become slower to leave cut-off replicas | current |
+| [An independent check of 0.6.0](../final-check-format-7.md) | No lost write or wrong answer in 1.16 million calls under 171 faults. The Go module had become slower to leave cut-off replicas | current |
 | [100,000 fresh seeds for 0.4.0](../fresh-seeds-format-4.md) | The simulator's long run before 0.4.0 | current |
 | [100,000 fresh seeds for 0.5.0, and the finds again](../fresh-seeds-format-6.md) | 99,999 seeds passed and one failed, in 783 simulated hours | current |
 | [Three new checks, run on 0.4.0](../new-checks-on-0.4.0.md) | Runs new checks on the code from before their fixes | current |
