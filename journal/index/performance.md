@@ -20,6 +20,6 @@ Written by `scripts/index-journal.py`.
 | [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed | current |
 | [The finds about memory, at ten times their load](../ten-times-the-finds.md) | Runs each memory bug's script with ten times its clients or keys | current |
 | [400,000 instances, through a failover](../tenfold.md) | Not achieved: 0.4.0 loses sessions at 400,000, and gets 200,000 through slowly | current |
-| [The restart on separate machines, after riding events and the clients' budget](../the-restart-after-riding-and-the-budget.md) | The question is asked, and the runs are to come | current |
+| [The restart on separate machines, after riding events and the clients' budget](../the-restart-after-riding-and-the-budget.md) | The module's burst takes a third less time. A stock blip still sends as many packets, and those set its time | current |
 | [A blip with two voters cut off](../two-cut-off.md) | Traces a blip of 40,000 on the three voters that are left | current |
 | [Where a restart's time goes](../where-the-time-goes.md) | On one machine, the blip ends when its last instance arrives | current |
