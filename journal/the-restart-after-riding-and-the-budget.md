@@ -56,7 +56,7 @@ The newest run of each, with the new build. The limits are those counted for the
 | Its consensus threads ran | 0.25, and 0.37 on the leader | 0.28; 0.40 | 0.27; 0.41 |
 | Its machine was busy; was withheld | 3.1; 0.45 | 2.6; 0.35 | 2.8; 0.33 |
 | It sent | 44 MB/s | 40 MB/s | 26 MB/s |
-| Why the last were last | A fleet machine | The end of the ramp, when lists are longest | The line |
+| Why the last were last | A fleet machine | They came late in the ramp | The line |
 
 The report gives the 99th percentile and not the 90th. The disk is [no part of it](a-put-on-separate-machines.md).
 
