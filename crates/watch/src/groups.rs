@@ -7,7 +7,7 @@ use slab::Slab;
 use tidewater_state::{Change, prefetch::prefetch};
 use tidewater_wire::{KeyRange, Revision};
 
-use crate::{WatchedRanges, latest::Latest};
+use crate::{WatchedRanges, audiences::Audiences, latest::Latest};
 
 /// The cost of keeping a change, beyond its records.
 const KEPT_OVERHEAD_BYTES: usize = 128;
@@ -35,8 +35,7 @@ pub(crate) struct Groups {
     kept: VecDeque<(GroupId, usize)>,
     kept_bytes: usize,
     max_bytes: usize,
-    /// How many single keys have one member or more, two or more, and so on. The last is not zero.
-    audiences: Vec<u32>,
+    pub audiences: Audiences,
 }
 
 impl Groups {
@@ -48,7 +47,7 @@ impl Groups {
             kept: VecDeque::new(),
             kept_bytes: 0,
             max_bytes,
-            audiences: Vec::new(),
+            audiences: Audiences::default(),
         }
     }
 
@@ -67,12 +66,7 @@ impl Groups {
             id
         });
         let group = &mut self.groups[id];
-        if matches!(group.range, KeyRange::Key(_)) {
-            match self.audiences.get_mut(group.members) {
-                Some(keys) => *keys += 1,
-                None => self.audiences.push(1),
-            }
-        }
+        self.audiences.join(&group.range, group.members);
         group.members += 1;
         id
     }
@@ -80,10 +74,7 @@ impl Groups {
     pub fn leave(&mut self, id: GroupId) {
         let group = &mut self.groups[id];
         group.members -= 1;
-        if matches!(group.range, KeyRange::Key(_)) {
-            self.audiences[group.members] -= 1;
-            self.audiences.pop_if(|keys| *keys == 0);
-        }
+        self.audiences.leave(&group.range, group.members);
         if group.members == 0 {
             self.index.lock().remove(&group.range);
             // The group may linger, and nobody would be charged for a long range.
@@ -91,11 +82,6 @@ impl Groups {
             group.latest.forget_events();
             self.free_if_unused(id);
         }
-    }
-
-    /// The members of the single key that has the most.
-    pub fn largest_audience(&self) -> usize {
-        self.audiences.len()
     }
 
     pub fn is_empty(&self) -> bool {

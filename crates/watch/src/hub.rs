@@ -60,7 +60,7 @@ pub struct Hub<T> {
 
 /// Names an open stream. It may be reused once the stream is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StreamId(usize);
+pub struct StreamId(pub(crate) usize);
 
 #[derive(Debug)]
 struct Stream<T> {

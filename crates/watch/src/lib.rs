@@ -22,6 +22,7 @@
 //!
 //! Each front-end thread has a hub of its own, and shares only its [`WatchedRanges`].
 
+mod audiences;
 mod groups;
 mod hub;
 mod index;
@@ -31,9 +32,11 @@ mod latest;
 mod long;
 mod output;
 mod spec;
+mod views;
 
 pub use hub::{Fetch, Hub, Lane, QuietWatches, StreamId, Tally};
 pub use interest::{Scope, WatchedRanges};
 pub use long::{LongRevision, Selection};
 pub use output::Output;
 pub use spec::{Resumption, WatchSpec};
+pub use views::{Pace, ViewSpec, Views};

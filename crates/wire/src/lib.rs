@@ -1,5 +1,6 @@
 //! What travels between clients and nodes: etcd's v3 messages, gRPC framing and errors.
 
+pub mod attach;
 pub mod claim_keys;
 mod clients;
 pub mod errors;

@@ -147,6 +147,9 @@ methods! {
         Turn = "Turn", Unary;
         Assign = "Assign", Unary;
     }
+    "tidewaterpb.Instance" {
+        Attach = "Attach", Bidi;
+    }
 }
 
 impl Method {

@@ -3,7 +3,7 @@
 
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tidewater_state::MAX_TXN_DEPTH;
-use tidewater_wire::{Method, Status, errors, operatorpb, pb};
+use tidewater_wire::{Method, Status, attach, errors, operatorpb, pb};
 
 /// The lists of one request may take this many times `--max-request-bytes`, or its default.
 const MOST_GROWTH: usize = 32;
@@ -17,6 +17,7 @@ pub(super) fn list_bytes(
     let bytes = match method {
         // Deep enough for whatever the decoder accepts.
         Method::Txn => txn_bytes(request, 2 * MAX_TXN_DEPTH),
+        Method::Attach => attach_bytes(request),
         Method::MemberAdd | Method::MemberUpdate => vec_bytes::<String>(parts(request).count()),
         Method::LimitSet | Method::LimitRemove => {
             vec_bytes::<operatorpb::Limit>(parts(request).count())
@@ -29,6 +30,23 @@ pub(super) fn list_bytes(
         true => Ok(bytes),
         false => Err(errors::REQUEST_TOO_LARGE),
     }
+}
+
+fn attach_bytes(request: &[u8]) -> usize {
+    // `AttachRequest.open`, `Open.join`, `Open.follow` and `Join.txn`.
+    let (open, join, follow, txn) = (2, 1, 2, 2);
+    let within = |message, number| {
+        parts(message)
+            .filter(move |it| it.0 == number)
+            .map(|it| it.1)
+    };
+    let opens = || within(request, open);
+    let txns = (opens().flat_map(|it| within(it, join))).flat_map(|it| within(it, txn));
+    let follows = opens().flat_map(|it| within(it, follow)).count();
+    // Each byte may be the number of a view to drop.
+    let drops: usize = opens().map(|it| it.len() * size_of::<u32>()).sum();
+    let lists: usize = txns.map(|txn| txn_bytes(txn, 2 * MAX_TXN_DEPTH)).sum();
+    lists + drops + vec_bytes::<attach::Follow>(follows)
 }
 
 fn txn_bytes(txn: &[u8], depth_left: usize) -> usize {

@@ -25,7 +25,7 @@ const MAX_PENDING: usize = 16_384;
 /// What a grant or an acknowledgement takes besides its header, at the most.
 const ACKNOWLEDGEMENT_BYTES: usize = 22;
 /// A renewal that comes later than this after the last answer was sent by a timer.
-const PERIODIC_AFTER: Duration = Duration::from_millis(100);
+pub(super) const PERIODIC_AFTER: Duration = Duration::from_millis(100);
 
 /// Returns when the answer is fresh and `outbound` is clear, so send it without waiting.
 pub(super) async fn grant(
@@ -39,8 +39,7 @@ pub(super) async fn grant(
     } = commit_grant(call, request).await?;
     let header = call.header(reply.revision);
     let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
-    call.connection.usage.note_lease(LeaseId(granted.id));
-    call.shard().load().note_holder(granted.ttl);
+    note_holder(call, LeaseId(granted.id), granted.ttl);
     while !outbound.is_clear(ACKNOWLEDGEMENT_BYTES) || !call.shard().rounds.is_fresh(window) {
         if outbound.is_clear(ACKNOWLEDGEMENT_BYTES) && !window.may_repeat() {
             return Err(errors::TIMED_OUT);
@@ -170,11 +169,16 @@ pub(super) async fn keep_alive(
     Ok(())
 }
 
-fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &mut BytesMut) {
+/// Notes a grant or a renewal, unless it found the lease gone.
+pub(super) fn note_holder(call: &Call, lease: LeaseId, ttl: i64) {
     if ttl > 0 {
         call.connection.usage.note_lease(lease);
         call.shard().load().note_holder(ttl);
     }
+}
+
+fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &mut BytesMut) {
+    note_holder(call, lease, ttl);
     let response = pb::LeaseKeepAliveResponse {
         header: call.header(revision),
         id: lease.0,

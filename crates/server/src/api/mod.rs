@@ -1,5 +1,6 @@
 //! The handlers of etcd's API, and what every call goes through on its way to one.
 
+mod attach;
 mod auth;
 mod cluster;
 mod decoding;
@@ -147,8 +148,8 @@ fn hint_to_move(call: &Call, status: &Status) -> Option<Duration> {
     if !is_refusal && !status.is(&errors::NO_LEADER) {
         return None;
     }
-    let hint = match call.method == Method::LeaseKeepAlive && is_refusal && call.shard().is_behind()
-    {
+    let renews = matches!(call.method, Method::LeaseKeepAlive | Method::Attach);
+    let hint = match renews && is_refusal && call.shard().is_behind() {
         true => call.connection.hint_to_move_session()?,
         false => call.connection.hint_to_move()?,
     };
@@ -174,6 +175,7 @@ fn suits_any_node(method: Method) -> bool {
             | Campaign
             | Turn
             | Assign
+            | Attach
             | Authenticate
     )
 }
@@ -211,11 +213,13 @@ async fn admit(call: &Call) -> Result<(), Status> {
         Method::LeaseKeepAlive => start.note_renewal(),
         // Such a client may have to log in first. Passwords have a queue of their own.
         Method::Authenticate => {}
+        // Its handler admits each request but a renewal.
+        Method::Attach => {}
         _ if start.admits_call() => {}
         method if suits_any_node(method) && call.connection.turns_away() => {
             return Err(errors::REFUSED);
         }
-        _ => Box::pin(wait_for_admission(call)).await?,
+        _ => Box::pin(wait_for_admission(call, call.method == Method::LeaseGrant)).await?,
     }
     if shard.service() == Service::NotCurrent && !is_cut_off && shard.service_age() < BRIEF_CATCH_UP
     {
@@ -234,8 +238,8 @@ fn may_read_stale(call: &Call) -> bool {
     kv::may_be_serializable(call.method) && stale_read_age(call.backend()).is_some()
 }
 
-async fn wait_for_admission(call: &Call) -> Result<(), Status> {
-    let (connection, asks_for_lease) = (&call.connection, call.method == Method::LeaseGrant);
+async fn wait_for_admission(call: &Call, asks_for_lease: bool) -> Result<(), Status> {
+    let connection = &call.connection;
     let turn = tokio::select! {
         biased;
         turn = connection.start.turn_for_call(asks_for_lease) => turn,
@@ -356,7 +360,7 @@ async fn answer_rarest(call: &Call, request: Bytes) -> Result<Answer, Status> {
 /// A node that cannot stay current never goes quiet: it ends these calls, so that clients move.
 async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Result<(), Status> {
     let counted = match call.method {
-        Method::LeaseKeepAlive => call.connection.count_stream_of_renewals(),
+        Method::LeaseKeepAlive | Method::Attach => call.connection.count_stream_of_renewals(),
         _ => call.connection.count_lasting_call(),
     };
     let _counted = counted.ok_or(errors::REFUSED)?;
@@ -367,13 +371,16 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Resu
     });
     let shed = match call.method {
         Method::Watch => Some(call.connection.shedding.watches_ended.notified()),
-        Method::LeaseKeepAlive => Some(call.connection.shedding.renewals_ended.notified()),
+        Method::LeaseKeepAlive | Method::Attach => {
+            Some(call.connection.shedding.renewals_ended.notified())
+        }
         _ => None,
     };
     let handler = async {
         match call.method {
             Method::Watch => watch::watch(call, inbound, outbound).await,
             Method::LeaseKeepAlive => lease::keep_alive(call, inbound, outbound).await,
+            Method::Attach => Box::pin(attach::attach(call, inbound, outbound)).await,
             _ => Box::pin(lasting_on_one_request(call, inbound, outbound)).await,
         }
     };

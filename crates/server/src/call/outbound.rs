@@ -180,6 +180,13 @@ impl Outbound {
         }
     }
 
+    /// As [`Outbound::room`], whatever the connection's other streams have queued.
+    pub async fn own_room(&self) {
+        if let Some(backlog) = self.of_stream.get() {
+            backlog.room().await;
+        }
+    }
+
     /// Whether a message with `len` bytes besides its header would leave without waiting for the
     /// client. Ask before a lease or a lock is found fit to grant, and then send without waiting.
     pub fn is_clear(&self, len: usize) -> bool {

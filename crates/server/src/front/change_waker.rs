@@ -2,10 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tidewater_node::ChangeListener;
+use tidewater_node::{ChangeListener, WAKE_ALL_INTERVAL};
 use tidewater_state::Change;
 use tidewater_watch::{Scope, WatchedRanges};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::timeout};
 
 pub(crate) struct ChangeWaker {
     watched: WatchedRanges,
@@ -21,6 +21,16 @@ impl ChangeWaker {
             holds_ranges: AtomicBool::new(false),
             notify: Notify::new(),
         }
+    }
+
+    /// Waits until history should be looked at, and says whether that was for a wake-up. Changes are
+    /// passed over only shortly after one, so one later look finds the last of them.
+    pub async fn next_look(&self, was_woken: bool) -> bool {
+        if was_woken {
+            return (timeout(2 * WAKE_ALL_INTERVAL, self.notify.notified()).await).is_ok();
+        }
+        self.notify.notified().await;
+        true
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use tidewater_flow::memory::Purse;
 use tidewater_node::Health;
-use tidewater_watch::{Hub, Output};
+use tidewater_watch::{Hub, Output, Views};
 use tidewater_wire::{Revision, Status, pb};
 use tokio::sync::watch;
 
@@ -24,6 +24,9 @@ use crate::{backend::Backend, resources::load::ShardLoad, server::Server};
 /// For the whole node, though its shards keep mostly the same records. All the changes that are
 /// watched in a restart of 40,000 instances count as 49 MB.
 const KEPT_CHANGES_BYTES: usize = 256 << 20;
+/// For the topics of views, with the records that they share with the state. In a restart of 40,000
+/// instances they count as about 40 MB.
+const VIEW_BYTES_PER_SHARD: usize = 96 << 20;
 /// A node that has been behind for longer is cut off or fetching a snapshot, and nobody waits for it.
 pub(crate) const BRIEF_CATCH_UP: Duration = Duration::from_secs(2);
 
@@ -33,6 +36,7 @@ pub(crate) struct Shard {
     pub(super) purse: Rc<Purse>,
     pub(super) lines: Rc<Line>,
     pub hub: RefCell<Hub<Reader>>,
+    pub views: RefCell<Views<Reader>>,
     pub change_waker: Arc<ChangeWaker>,
     /// Nearly all messages leave as soon as they are written, so one buffer serves every stream.
     pub spare_output: Cell<Option<Box<Output>>>,
@@ -74,7 +78,9 @@ impl Shard {
         let hub = Hub::keeping(server.backend.history().head(), kept_bytes);
         let change_waker = Arc::new(ChangeWaker::new(hub.watched_ranges()));
         backend.add_change_listener(change_waker.clone());
+        let views = Views::new(hub.head(), VIEW_BYTES_PER_SHARD);
         Self {
+            views: RefCell::new(views),
             pauses: Pauses::new(backend.write_clock()),
             rounds: Rounds::start(backend, credit, index, note_round),
             purse: Purse::new(Arc::clone(&server.memory)),

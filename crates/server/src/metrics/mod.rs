@@ -137,6 +137,10 @@ impl Readings {
         self.gauge("tidewater_password_checks_waiting", "Logins that wait for bcrypt", server.passwords.queued() as u64);
         self.gauge("tidewater_watches", "Open watches", sum(|shard| &shard.watches));
         self.counter("tidewater_watch_events", "Events sent to watchers", sum(|shard| &shard.events_sent));
+        self.gauge("tidewater_views", "Views on Attach streams", sum(|shard| &shard.views));
+        self.gauge("tidewater_view_memory_bytes", "What the ranges of those views count as", sum(|shard| &shard.view_memory_bytes));
+        self.counter("tidewater_view_sent_bytes", "Updates sent to those views", sum(|shard| &shard.view_bytes_sent));
+        self.counter("tidewater_views_ended", "Views that the node refused or ended", sum(|shard| &shard.views_ended));
         self.gauge("tidewater_catch_up_backlog", "Long reads that wait for a thread", (server.workers.backlog() + server.long_reads.waiting()) as u64);
         self.gauge("tidewater_long_replies_waiting", "Connections in line to be sent a long reply", server.long_replies(Lane::Usual).waiting() as u64);
         self.millis("tidewater_renewal_delay_seconds", "How long the latest round of renewals took", load.max(|shard| &shard.renewal_delay_ms));

@@ -40,6 +40,11 @@ pub(crate) struct ShardLoad {
     pub refusals: Gauge,
     pub slow_clients_closed: Gauge,
     pub events_sent: Gauge,
+    pub views: Gauge,
+    pub view_memory_bytes: Gauge,
+    pub view_bytes_sent: Gauge,
+    /// By the node, not by their clients.
+    pub views_ended: Gauge,
     pub bytes_sent: Gauge,
     pub bytes_received: Gauge,
     /// When the shard's next beat is due, and how late its last one was.

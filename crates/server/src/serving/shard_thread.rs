@@ -53,6 +53,7 @@ pub(super) fn spawn(
             let shard = Rc::new(Shard::new(server, index));
             let clients = Clients::start(&shard, questions);
             spawn_local(fan_out::follow_changes(Rc::clone(&shard)));
+            spawn_local(crate::watches::views::follow_changes(Rc::clone(&shard)));
             spawn_local(read(Rc::clone(&shard)));
             spawn_local(send(Rc::clone(&shard)));
             spawn_local(schedule(Rc::clone(&shard)));

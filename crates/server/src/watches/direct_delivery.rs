@@ -84,12 +84,7 @@ impl Fill for Outlet {
     fn prefetch(&self, depth: usize) {
         match depth {
             0 => prefetch(self),
-            1 => {
-                prefetch(&*self.connection);
-                prefetch(&*self.outbound);
-            }
-            2 => self.connection.prefetch_link(),
-            _ => self.connection.prefetch_session(),
+            _ => prefetch_way(&self.connection, &self.outbound, depth),
         }
     }
 
@@ -126,6 +121,18 @@ impl Shard {
         };
         spare.reset(self.header(Revision(0)));
         spare
+    }
+}
+
+/// [`Fill::prefetch`] from a depth of one.
+pub(super) fn prefetch_way(connection: &Connection, outbound: &Outbound, depth: usize) {
+    match depth {
+        1 => {
+            prefetch(connection);
+            prefetch(outbound);
+        }
+        2 => connection.prefetch_link(),
+        _ => connection.prefetch_session(),
     }
 }
 

@@ -9,9 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_node::WAKE_ALL_INTERVAL;
 use tidewater_watch::{Hub, Lane};
-use tokio::{task::yield_now, time::timeout};
+use tokio::task::yield_now;
 
 use super::direct_delivery::rules_version;
 use crate::front::{scheduling::event_outbox::Reader, shard::Shard};
@@ -63,15 +62,7 @@ pub(crate) async fn follow_changes(shard: Rc<Shard>) {
     let waker = &shard.change_waker;
     let mut was_woken = true;
     loop {
-        // Changes are passed over only shortly after a wake-up, so one later look finds the last of them.
-        was_woken = if was_woken {
-            timeout(2 * WAKE_ALL_INTERVAL, waker.notify.notified())
-                .await
-                .is_ok()
-        } else {
-            waker.notify.notified().await;
-            true
-        };
+        was_woken = waker.next_look(was_woken).await;
         let hold = shard.scheduling.gauges().brief_hold;
         waker.holds_ranges.store(hold >= LONG_HOLD, Relaxed);
         // A hub that drops out of recent history sends every watch to the disk. So on a busy shard

@@ -5,4 +5,5 @@ pub(crate) mod fan_out;
 pub(crate) mod history_reads;
 pub(crate) mod progress_notify;
 pub(crate) mod subscription;
+pub(crate) mod views;
 pub(crate) mod watch_lag;

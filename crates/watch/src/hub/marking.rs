@@ -16,12 +16,6 @@ const MATCH_BATCH: usize = 32;
 /// otherwise hold the thread for seconds.
 const MAX_MATCHES: usize = 100_000;
 
-/// A single key with at most this many watches is [`Lane::Direct`].
-const DIRECT_GROUP_MEMBERS: usize = 2;
-/// A whole fleet watches a key that has this many tenths of the largest audience. Clients that are
-/// starting or leaving have only some of their watches.
-const FLEET_TENTHS: usize = 9;
-
 /// Why a stream is due, which decides how soon it is served. The most urgent comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
@@ -122,14 +116,9 @@ impl<T> Hub<T> {
 
     /// Queues the group's waiting watches, which have missed nothing up to `current_through`.
     fn mark(&mut self, id: GroupId, current_through: Revision, may_be_lock: impl Fn() -> bool) {
-        let largest = self.groups.largest_audience();
+        let group = &self.groups[id];
+        let lane = (self.groups.audiences).lane(&group.range, group.members, may_be_lock);
         let group = &mut self.groups[id];
-        let is_global = 10 * group.members >= FLEET_TENTHS * largest;
-        let lane = match group.range {
-            KeyRange::Key(_) if group.members <= DIRECT_GROUP_MEMBERS => Lane::Direct,
-            KeyRange::Key(_) if is_global || may_be_lock() => Lane::Key,
-            _ => Lane::FanOut,
-        };
         if group.waiting.len() == group.members {
             group.latest.forget_events();
         }

@@ -32,7 +32,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | LimitSet | LimitRemove | ReadOnlySet => Some(Kind::Admin),
         Range | RangeStream | Put | DeleteRange | Txn | Watch
         | LeaseGrant | LeaseKeepAlive | LeaseTimeToLive | LeaseLeases
-        | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign | Turn | Assign
+        | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign | Turn | Assign | Attach
         | MemberList | Status | Defragment | Hash | HashKV | Downgrade
         | AuthStatus | UserGet | UserList | RoleGet | RoleList
         | Clients | LeaseHolders | Sessions | Locks
