@@ -342,7 +342,11 @@ impl DrillArgs {
             fleet.go_client.is_some() || fleet.stream_per_watch || fleet.campaign == Campaign::Call;
         ensure!(
             fleet.start == Start::Stock || !plays_other_client,
-            "--start quick cannot be played with --go-client, --stream-per-watch or --campaign call"
+            "only the stock start can be played with --go-client, --stream-per-watch or --campaign call"
+        );
+        ensure!(
+            fleet.start != Start::Attach || workload != Workload::SlowWatchers,
+            "an Attach stream that is not read renews nothing, so play this with another --start"
         );
         let usual_ramp = if workload == Workload::Burst {
             Duration::from_secs(1)

@@ -86,8 +86,10 @@ mod seconds {
 pub enum Start {
     /// One call after another, as programs on etcd's clients do
     Stock,
-    /// In three round trips, as `join` does
+    /// In three round trips, as `join` does over etcd's API
     Quick,
+    /// On one stream of the Attach call, as `join` does on Tidewater
+    Attach,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]

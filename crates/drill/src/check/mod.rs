@@ -100,7 +100,7 @@ pub struct Case<'a> {
 
 impl Case<'_> {
     pub fn checks(&self) -> Vec<Check> {
-        vec![
+        let mut checks = vec![
             self.readiness().of_speed(),
             self.leaderships().of_speed(),
             self.live_sessions().of_speed(),
@@ -113,7 +113,9 @@ impl Case<'_> {
             self.final_views(),
             self.acknowledged_writes(),
             self.record.coherence.clone(),
-        ]
+        ];
+        checks.extend(Some(self.states()).filter(|check| check.examined > 0));
+        checks
     }
 
     fn sessions(&self) -> impl Iterator<Item = (&InstanceEvidence, &Session)> {
@@ -312,6 +314,26 @@ impl Case<'_> {
                 format!("a watch of {topic:?} after revision {listed_at} through {through} got {got} events that are not the {owed} owed")
             })
         }))
+    }
+
+    /// Views that may skip states have no events to count. Instead, every state that they showed is judged.
+    fn states(&self) -> Check {
+        let judge = |instance: &InstanceEvidence| {
+            let (views, mut reached) = (instance.views.iter().flatten(), 0);
+            let is_wrong = |&&(revision, digest): &&(i64, u32)| {
+                let point = |view: &View| self.record.point(view.topic, revision).list_digest;
+                std::mem::replace(&mut reached, revision) > revision
+                    || views.clone().map(point).fold(0, u32::wrapping_add) != digest
+            };
+            let (revision, _) = instance.states.iter().find(is_wrong)?;
+            let name = instance.name();
+            Some(format!(
+                "the views of {name} went back, or were wrong, at revision {revision}"
+            ))
+        };
+        let attached = self.instances.iter().filter(|it| !it.states.is_empty());
+        Check::new("views were right after every response", "instances")
+            .judging(attached.map(judge))
     }
 
     /// A view that has no watch open is merely late. One that has may have been denied an event.

@@ -8,7 +8,6 @@ use tidewater_wire::{Code, KeyRange, Method, Status, electionpb, errors, pb};
 
 use super::channel::Channel;
 use super::instance::Instance;
-use super::watches::Streams;
 use crate::evidence::{Stage, Win};
 use crate::fleet::Campaign;
 use crate::keys::Topic;
@@ -19,9 +18,9 @@ const NO_CANDIDATE: Status =
 
 /// Where a candidate stood at a revision.
 pub(super) struct Place {
-    token: i64,
+    pub token: i64,
     revision: i64,
-    predecessor: Option<Bytes>,
+    pub predecessor: Option<Bytes>,
 }
 
 impl Place {
@@ -58,7 +57,7 @@ impl Instance {
     pub async fn campaign(
         &self,
         channel: &Channel,
-        streams: &Streams,
+        wait_for_deletion: impl AsyncFn(Bytes, i64) -> Result<(), Status>,
         lease: i64,
         known: Option<Place>,
     ) -> Result<(), Status> {
@@ -76,7 +75,7 @@ impl Instance {
                         look(channel, &prefix, token).await?
                     }
                 };
-                let first = wait_for_turn(channel, streams, &prefix, place).await?;
+                let first = wait_for_turn(channel, wait_for_deletion, &prefix, place).await?;
                 (first.token, Some(first.revision))
             }
             Campaign::Call => {
@@ -158,7 +157,7 @@ pub(super) fn youngest(prefix: Bytes) -> pb::RangeRequest {
     }
 }
 
-async fn look(channel: &Channel, prefix: &Bytes, token: i64) -> Result<Place, Status> {
+pub(super) async fn look(channel: &Channel, prefix: &Bytes, token: i64) -> Result<Place, Status> {
     let predecessor = pb::RangeRequest {
         max_create_revision: token - 1,
         ..youngest(prefix.clone())
@@ -170,12 +169,12 @@ async fn look(channel: &Channel, prefix: &Bytes, token: i64) -> Result<Place, St
 /// Waits for each older candidate in turn, youngest first.
 async fn wait_for_turn(
     channel: &Channel,
-    streams: &Streams,
+    wait_for_deletion: impl AsyncFn(Bytes, i64) -> Result<(), Status>,
     prefix: &Bytes,
     mut place: Place,
 ) -> Result<Place, Status> {
     while let Some(key) = place.predecessor {
-        streams.wait_for_deletion(key, place.revision).await?;
+        wait_for_deletion(key, place.revision).await?;
         place = look(channel, prefix, place.token).await?;
     }
     Ok(place)

@@ -1,8 +1,10 @@
 //! A generator: one thread that plays thousands of instances and keeps their evidence.
 
+mod attach;
 mod campaign;
 mod channel;
 mod instance;
+mod mirrors;
 mod persona;
 mod quick;
 mod session;

@@ -11,11 +11,11 @@ const ABILITIES: (&str, &str) = ("tidewater-client", "moves,resumes,ttl");
 const PATIENT: (&str, &str) = ("tidewater-patient", "1");
 
 impl Start {
-    /// The stock start looks like etcd's Go client, and the quick one like Tidewater's libraries.
+    /// The stock start looks like etcd's Go client, and the others like Tidewater's libraries.
     pub(super) fn headers(self) -> Headers {
         match self {
             Self::Stock => &[GRPC_GO, API_VERSION],
-            Self::Quick => &[ABILITIES],
+            Self::Quick | Self::Attach => &[ABILITIES],
         }
     }
 
@@ -23,7 +23,7 @@ impl Start {
     pub(super) fn patient_headers(self) -> Headers {
         match self {
             Self::Stock => &[GRPC_GO, API_VERSION, PATIENT],
-            Self::Quick => &[ABILITIES, PATIENT],
+            Self::Quick | Self::Attach => &[ABILITIES, PATIENT],
         }
     }
 

@@ -13,7 +13,7 @@ use crate::evidence::Stage;
 use crate::requests::{self, revision_of};
 use crate::scan;
 
-const MISCOUNTED: Status =
+pub(super) const MISCOUNTED: Status =
     Status::constant(Code::DataLoss, "a transaction's results do not match it");
 
 impl Instance {
@@ -59,7 +59,22 @@ impl Instance {
         if puts.is_empty() {
             return Ok(None);
         }
-        let (claim, last) = (self.claim(lease), youngest(self.election()));
+        let claim = self.claim(lease);
+        let enter = self.entry(claim.clone());
+        let writes = puts.iter().cloned().map(Request::RequestPut);
+        let transaction = requests::batch(writes.chain([Request::RequestTxn(enter)]));
+        let reply: pb::TxnResponse = channel.call(Method::Txn, &transaction).await?;
+        let revision = revision_of(reply.header);
+        puts.iter().for_each(|put| self.acknowledge(put, revision));
+        self.keys_put.update(|count| count + puts.len());
+        self.reach(Stage::Registered);
+
+        self.entered(&claim, revision, requests::nested(reply))
+    }
+
+    /// Puts `claim` unless it is there, and reads who is ahead.
+    pub fn entry(&self, claim: pb::PutRequest) -> pb::TxnRequest {
+        let last = youngest(self.election());
         let all_are_leased = pb::Compare {
             result: CompareResult::NotEqual.into(),
             range_end: last.range_end.clone(),
@@ -77,20 +92,21 @@ impl Instance {
                 ..last
             })]),
         };
-        let enter = unless_entered(Some(Request::RequestTxn(look)), claim.clone());
-        let writes = puts.iter().cloned().map(Request::RequestPut);
-        let transaction = requests::batch(writes.chain([Request::RequestTxn(enter)]));
-        let reply: pb::TxnResponse = channel.call(Method::Txn, &transaction).await?;
-        let revision = revision_of(reply.header);
-        puts.iter().for_each(|put| self.acknowledge(put, revision));
-        self.keys_put.update(|count| count + puts.len());
-        self.reach(Stage::Registered);
+        unless_entered(Some(Request::RequestTxn(look)), claim)
+    }
 
-        let entered = requests::nested(reply).ok_or(MISCOUNTED)?;
+    /// Reads the result of [`Instance::entry`].
+    pub fn entered(
+        &self,
+        claim: &pb::PutRequest,
+        revision: i64,
+        result: Option<pb::TxnResponse>,
+    ) -> Result<Option<Place>, Status> {
+        let entered = result.ok_or(MISCOUNTED)?;
         if !entered.succeeded {
             return Ok(None);
         }
-        self.acknowledge(&claim, revision);
+        self.acknowledge(claim, revision);
         let look = requests::nested(entered).and_then(|look| requests::reads_of(look).next());
         let ahead = look.ok_or(MISCOUNTED)?;
         Ok(Some(Place::new(revision, revision, ahead)))

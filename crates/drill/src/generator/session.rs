@@ -21,7 +21,7 @@ use crate::workload::Workload;
 const STORM_INTERVAL: Duration = Duration::from_millis(500);
 /// How long etcd's Go client waits before it reopens a stream of renewals.
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
-const UNANSWERED: Status = Status::constant(
+pub(super) const UNANSWERED: Status = Status::constant(
     Code::Unavailable,
     "a renewal went unanswered for a third of the TTL",
 );
@@ -50,9 +50,14 @@ impl Instance {
         let grant: pb::LeaseGrantResponse = channel
             .call(Method::LeaseGrant, &requests::grant(ttl))
             .await?;
+        self.begin_session(grant.id, sent);
+        Ok(grant.id)
+    }
+
+    pub fn begin_session(&self, lease: i64, sent: Moment) {
         let session = Session {
-            lease: grant.id,
-            safe_until: sent + ttl,
+            lease,
+            safe_until: sent + self.world.fleet.shape.ttl,
             told_gone: None,
             gave_up: None,
             win: None,
@@ -61,7 +66,6 @@ impl Instance {
         self.evidence.borrow_mut().sessions.push(session);
         self.keys_put.set(0);
         self.gives_up_at.set(self.world.clock.now() + CALL_LIMIT);
-        Ok(grant.id)
     }
 
     pub fn lose_session(&self, cause: &Status) {
@@ -162,7 +166,7 @@ impl Instance {
         }
     }
 
-    fn renewed(&self, sent: Moment, ttl: Duration) {
+    pub fn renewed(&self, sent: Moment, ttl: Duration) {
         self.gives_up_at.set(self.world.clock.now() + ttl);
         self.served.set(true);
         self.world
@@ -175,7 +179,7 @@ impl Instance {
         }
     }
 
-    fn next_renewal(&self, last: Moment, ttl: Duration) -> Moment {
+    pub fn next_renewal(&self, last: Moment, ttl: Duration) -> Moment {
         let shape = &self.world.fleet.shape;
         let usual = last + ttl / 3;
         match self.world.origin.get() {

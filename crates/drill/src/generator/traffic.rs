@@ -18,6 +18,7 @@ pub fn of_open_connections(coordinator: RawFd) -> Traffic {
     for info in numbers.filter(|&it| it != coordinator).filter_map(tcp_info) {
         traffic.packets += u64::from(info.tcpi_segs_in) + u64::from(info.tcpi_segs_out);
         traffic.data_packets_in += u64::from(info.tcpi_data_segs_in);
+        traffic.bytes_in += info.tcpi_bytes_received;
     }
     traffic
 }

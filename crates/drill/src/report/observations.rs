@@ -317,6 +317,7 @@ impl Observations<'_> {
             figures.extend([
                 each("writes to an instance", measures.traffic.data_packets_in),
                 each("packets to and from an instance", measures.traffic.packets),
+                each("bytes to an instance", measures.traffic.bytes_in),
             ]);
         }
         figures.push(match (shape.workload.fault(), self.fault_at) {

@@ -109,6 +109,7 @@ impl Report {
         let size = match self.fleet.start {
             Start::Stock => size,
             Start::Quick => format!("{size} with the quick start"),
+            Start::Attach => format!("{size} with Attach"),
         };
         let failed = self.checks.iter().filter(|check| !check.passed()).count();
         let run = format!("{workload}{size}, seed {seed}");
