@@ -44,7 +44,10 @@ pub(super) async fn join(call: &Call, join: Join) -> Result<(i64, Joined), Statu
         fill_in(&mut txn, &joined);
         let reply = commit(call, txn).await;
         // A node that is in trouble should not hold up the client's move with another write.
-        if reply.as_ref().is_err_and(|it| it.code != Code::Unavailable) {
+        if reply
+            .as_ref()
+            .is_err_and(|it| it.code != Code::Unavailable || it.is_limited)
+        {
             revoke(call, granted.id).await;
         }
         joined.txn = Some(reply?);
