@@ -13,6 +13,9 @@ use crate::{DecodeError, Entry, Membership, Position, Refusal, Seq, proto};
 pub struct Committed {
     pub position: Position,
     pub advance: Duration,
+    /// Time that has passed besides, while holders were leaving a failed node. It counts only against
+    /// leases that were abandoned before the fault.
+    pub grace: Duration,
     /// Since 1970 by the leader's wall clock, in whole seconds. Only for people to read.
     pub date: Option<Duration>,
     /// Whether the leader has just seen that clock step, so that nearby dates may be wrong.
@@ -85,6 +88,7 @@ impl Committed {
                 index: entry.index,
             },
             advance: Duration::from_millis(body.advance_ms),
+            grace: Duration::from_millis(body.grace_ms),
             date: (body.date_s > 0).then(|| Duration::from_secs(body.date_s)),
             date_has_stepped: body.date_has_stepped,
             sole_clock: body.sole_clock,

@@ -3,16 +3,21 @@
 //! Its driver does the I/O, in this order:
 //!
 //! 1. [`Round::begin`], with renewals that have all arrived by now.
-//! 2. Propose each of [`Round::entries`], and give the outcomes to [`Round::note_applied`].
+//! 2. Propose each of [`Round::entries`], and give the outcomes to [`Round::note_applied`]. Under
+//!    [`strain`], ask for longer TTLs.
 //! 3. Only then read each of [`Round::to_look_up`] from the state, for [`Round::look_up`].
 //! 4. Give each [`Round::answer`] while it is [fresh](AckDeadline::is_fresh), or renew again.
 //!
 //! [`crate::repeats`] says why some leases are looked up, and [`crate::freshness`] why answers go stale.
 
+pub mod strain;
+
 use std::{hash::Hash, time::Duration};
 
+use tidewater_wire::lengthening::lengthened;
+
 use crate::{
-    freshness::{AckDeadline, Fresh},
+    freshness::{AckDeadline, Fresh, MOST_SLACK},
     repeats::{Handling, Repeats, doubled},
 };
 
@@ -108,13 +113,17 @@ impl<L: Copy + Ord + Hash> Round<L> {
         let answer = term.map_or(Some(Fresh { value: 0, window }), |term| {
             let ttl = Duration::from_secs(term.ttl.unsigned_abs());
             let left = term.deadline.saturating_sub(self.clock);
-            let (value, window) = (term.ttl, repeats.look_up(&lease, window, ttl, left)?);
+            // etcd's clients go by the last answer, so a repeat must not take a lengthening back.
+            let told = left.saturating_sub(MOST_SLACK).clamp(ttl, lengthened(ttl));
+            let told = Duration::from_secs(told.as_secs());
+            let window = repeats.look_up(&lease, window, told, left)?;
+            let value = told.as_secs().cast_signed();
             Some(Fresh { value, window })
         });
         self.settle(lease, answer);
     }
 
-    /// The lease's TTL, or zero if it is gone. `None` means that it must be renewed in another round.
+    /// The TTL to tell, or zero if the lease is gone. `None` means that it must be renewed in another round.
     pub fn answer(&self, lease: L) -> Option<Fresh<i64>> {
         self.leases[self.place_of(lease)?].answer
     }

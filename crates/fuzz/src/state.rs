@@ -129,7 +129,7 @@ fn apply(proposal: Proposal) -> (State, Vec<Change>) {
         }
     }
     for id in proposal.renewals {
-        state.renew(id, terms.slack);
+        state.renew(id, terms);
     }
     (state, changes)
 }

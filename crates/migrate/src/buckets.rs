@@ -34,6 +34,9 @@ pub(crate) struct Lease {
     pub id: i64,
     #[prost(int64, tag = "2")]
     pub ttl: i64,
+    /// If set, etcd starts the lease with this in place of its TTL.
+    #[prost(int64, tag = "3")]
+    pub remaining_ttl: i64,
 }
 
 /// The key of a deletion. That of a put lacks the last byte.

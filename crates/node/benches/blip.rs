@@ -315,6 +315,7 @@ impl<'a> Log<'a> {
         let entry = Committed {
             position: self.position,
             advance,
+            grace: Duration::ZERO,
             batches,
             nonce: 0,
             seed: None,

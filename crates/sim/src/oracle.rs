@@ -223,7 +223,7 @@ impl Oracle {
                 .begin_lineage(self.membership.lineage, &seed.secret);
             self.state.skip_towards(seed.time);
         }
-        self.state.advance_clock(entry.advance);
+        self.state.pass_time(entry.advance, entry.grace);
         for batch in &entry.batches {
             let before = self.last_seq.insert(batch.origin, batch.seq);
             assert!(
@@ -295,7 +295,7 @@ impl Oracle {
             self.near_quota.insert(payload.clone());
         }
         for lease in proposal.renewals {
-            self.state.renew(lease, terms.slack);
+            self.state.renew(lease, terms);
         }
         for command in proposal.commands {
             match &command.op {

@@ -46,6 +46,16 @@ fn expiring_early_after_failover() {
 }
 
 #[test]
+fn telling_a_longer_ttl_than_was_logged() {
+    assert_caught(Bug::UnloggedLengthening, Scenario::Random, "P7: lease");
+}
+
+#[test]
+fn withholding_grace_from_a_holder_that_renews_on_time() {
+    assert_caught(Bug::WithheldGrace, Scenario::GrayFailures, "P8: a punctual");
+}
+
+#[test]
 fn dropping_an_event_between_catch_up_and_live_delivery() {
     assert_caught(Bug::DroppedEvent, Scenario::Random, "P5: the events");
 }

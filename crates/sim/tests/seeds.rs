@@ -7,6 +7,7 @@ use tidewater_sim::{Scenario, run_seed, run_seeds};
 const PATHS: &[&str] = &[
     "backup: a chain was discontinued",
     "backup: hashes compared",
+    "client: a lease was lengthened",
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",

@@ -153,7 +153,7 @@ fn sessions(state: &mut State, random: &mut SmallRng) {
     }
     time("renew", 10 * INSTANCES, |number| {
         state.advance_clock(Duration::from_millis((number % 100 == 0).into()));
-        state.renew(LeaseId(lease(number * 7919 % INSTANCES)), Duration::ZERO);
+        state.renew(LeaseId(lease(number * 7919 % INSTANCES)), Terms::default());
     });
     state.advance_clock(Duration::from_secs(9));
     time("expire, 3 keys", INSTANCES, |_| {
@@ -188,7 +188,7 @@ fn tenfold(state: &mut State, random: &mut SmallRng) {
         state.advance_clock(Duration::from_millis((number % 150 == 0).into()));
         state.renew(
             LeaseId((number * 7919 % instances) as i64 + 1),
-            Duration::ZERO,
+            Terms::default(),
         );
     });
     state.advance_clock(Duration::from_secs(9));

@@ -29,13 +29,18 @@ impl State {
         std::mem::take(&mut self.effort)
     }
 
-    /// Moves the lease clock by whole milliseconds, rounding down. It stands still in read-only mode.
+    /// [`State::pass_time`] without grace.
     pub fn advance_clock(&mut self, elapsed: Duration) {
-        if self.is_read_only() {
-            return;
+        self.pass_time(elapsed, Duration::ZERO);
+    }
+
+    /// Moves the lease clock by `advance`. `grace` has passed too, but counts only against leases whose
+    /// holders had lapsed. Both are rounded down to milliseconds. No time passes in read-only mode.
+    pub fn pass_time(&mut self, advance: Duration, grace: Duration) {
+        let millis = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
+        if !self.is_read_only() {
+            self.leases.pass_time(millis(advance), millis(grace));
         }
-        let elapsed_ms = u64::try_from(elapsed.as_millis()).unwrap_or(u64::MAX);
-        self.leases.clock_ms = self.leases.clock_ms.saturating_add(elapsed_ms);
     }
 
     /// Whether nothing needs the lease clock to be exact in the next minute. Login tokens never do:
@@ -68,9 +73,12 @@ impl State {
         (self.leases.ending_within(within)).map(move |(time, id)| (time, ttl_of(id)))
     }
 
-    /// Returns the lease's TTL, or 0 if it is gone. Front ends check [`State::may_renew`] first.
-    pub fn renew(&mut self, id: LeaseId, slack: Duration) -> i64 {
-        self.leases.renew(id, slack).unwrap_or(0)
+    /// Returns the TTL to tell the holder, or 0 if the lease is gone. Front ends check
+    /// [`State::may_renew`] first.
+    pub fn renew(&mut self, id: LeaseId, terms: Terms) -> i64 {
+        // An export that was taken in this mode must know the longest TTL that any holder is told.
+        let lengthens = terms.lengthens && !self.is_read_only();
+        (self.leases.renew(id, Terms { lengthens, ..terms })).unwrap_or(0)
     }
 
     /// Applies one command, and appends what it did to keys to `changes`. Without `want_reply`
@@ -303,7 +311,7 @@ impl State {
             self.leases.owners.note(id, user);
         }
         let bytes_before = self.live_bytes();
-        let ttl = self.leases.grant(id, request.ttl, terms.slack);
+        let ttl = self.leases.grant(id, request.ttl, terms.slack, terms.rules);
         self.keys.leased.add_lease(id);
         self.note_grantee(caller, (id, request.id != 0), bytes_before, terms);
         Ok(pb::LeaseGrantResponse {

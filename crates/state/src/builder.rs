@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tidewater_wire::{LeaseId, Revision, authpb};
 
 use crate::{
-    Auth, Change, MIN_TTL, Record, State,
+    Auth, Change, MIN_TTL, Record, Rules, State,
     auth::{AuthSettings, User},
     lease::millis_up,
     queue::EmptyCandidates,
@@ -201,7 +201,7 @@ impl Builder {
         }
         let State { keys, leases, .. } = &mut self.state;
         for (id, ttl) in self.ttls {
-            leases.grant(id, ttl, hold);
+            leases.grant(id, ttl, hold, Rules::Original);
             keys.leased.add_lease(id);
             let former = *self.former_ids.get(&id).unwrap_or(&id);
             if let Some(user) = self.owners.of(former) {
@@ -213,7 +213,7 @@ impl Builder {
         }
         for record in keys.tree.iter() {
             if !keys.leased.attach(record) {
-                leases.grant(record.lease(), MIN_TTL, Duration::ZERO);
+                leases.grant(record.lease(), MIN_TTL, Duration::ZERO, Rules::Original);
                 keys.leased.add_lease(record.lease());
                 keys.leased.attach(record);
             }

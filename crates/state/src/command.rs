@@ -21,6 +21,9 @@ pub struct Proposal {
     pub renewals: Vec<LeaseId>,
     /// Added to the TTL of each renewal and grant, to cover the acknowledgement's way back.
     pub slack: Duration,
+    /// The proposer is under strain, so each renewal is for a
+    /// [longer TTL](tidewater_wire::lengthening). A node of an older format than 7 cannot read it.
+    pub lengthens: bool,
     /// The proposing node's limit on live bytes, or 0 for none. It travels in the log so that
     /// nodes with different flags still refuse the same writes.
     pub quota_bytes: u64,
@@ -67,6 +70,7 @@ impl Rules {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Terms {
     pub slack: Duration,
+    pub lengthens: bool,
     pub quota_bytes: u64,
     pub reserve_bytes: u64,
     pub rules: Rules,
@@ -246,6 +250,7 @@ const CALLER_TOKEN: u32 = 14;
 const CALLER_CERTIFICATE: u32 = 15;
 const CALLER_SERVER: u32 = 16;
 const RESERVE_BYTES: u32 = 17;
+const LENGTHENS: u32 = 26;
 /// A variant of `Op` too.
 const CHOSEN_GRANT: u32 = 19;
 /// These five are variants of `Op` too.
@@ -280,6 +285,7 @@ impl Proposal {
     pub fn terms(&self) -> Terms {
         Terms {
             slack: self.slack,
+            lengthens: self.lengthens,
             quota_bytes: self.quota_bytes,
             reserve_bytes: self.reserve_bytes,
             rules: self.rules,
@@ -301,6 +307,9 @@ impl Proposal {
         if self.reserve_bytes != 0 {
             encoding::uint64::encode(RESERVE_BYTES, &self.reserve_bytes, &mut out);
         }
+        if self.lengthens {
+            encoding::uint64::encode(LENGTHENS, &1, &mut out);
+        }
         if let Some((field, _)) = RULES.iter().find(|(_, rules)| *rules == self.rules) {
             encoding::uint64::encode(*field, &1, &mut out);
         }
@@ -313,8 +322,8 @@ impl Proposal {
         out.into()
     }
 
-    /// Of several encodings side by side, the largest slack, the last quota and the newest rules
-    /// hold for all. Given `Bytes`, the commands' keys and values share its buffer.
+    /// Of several encodings side by side, the largest slack, any lengthening, the last quota and the
+    /// newest rules hold for all. Given `Bytes`, the commands' keys and values share its buffer.
     pub fn decode(mut encoded: impl Buf) -> Result<Self, MalformedProposal> {
         let input = &mut encoded;
         let mut proposal = Self::default();
@@ -352,6 +361,7 @@ impl Proposal {
                     let slack = Duration::from_millis(number(kind, input)?);
                     proposal.slack = proposal.slack.max(slack);
                 }
+                LENGTHENS => proposal.lengthens |= number(kind, input)? != 0,
                 QUOTA_BYTES => proposal.quota_bytes = number(kind, input)?,
                 RESERVE_BYTES => proposal.reserve_bytes = number(kind, input)?,
                 CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,

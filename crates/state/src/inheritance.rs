@@ -9,13 +9,13 @@
 
 use std::time::Duration;
 
-use tidewater_wire::Revision;
+use tidewater_wire::{Revision, lengthening::LONGEST_LENGTHENED};
 
 use crate::{RevisionClock, State};
 
 /// The lost period may have had longer leases than are known. This is the TTL that etcd's clients
-/// give their sessions by default.
-const LEAST_HOLD: Duration = Duration::from_secs(60);
+/// give their sessions by default, and it covers every lease that was lengthened.
+const LEAST_HOLD: Duration = LONGEST_LENGTHENED;
 /// Leases longer than this are more likely to time data out than to hold locks.
 const LONGEST_UNASKED_HOLD: Duration = Duration::from_mins(10);
 /// The count in April 2024. No jump is this low, so no floor up to it can have given a lead.

@@ -3,15 +3,18 @@
 //! The clock moves only when the log says so. Every node therefore expires the same leases at the
 //! same entry, and time in which the cluster could not take renewals does not count.
 
+mod grace;
 mod wheel;
 
 use std::time::Duration;
 
-use tidewater_wire::LeaseId;
+use tidewater_wire::{LeaseId, lengthening::lengthened_seconds, planted::Bug};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::grace::{Grace, Habit};
 use self::wheel::{Item, Wheel};
 use crate::{
+    Rules, Terms,
     lease_map::LeaseMap,
     tenants::{Grantees, Owners},
 };
@@ -32,7 +35,9 @@ pub(crate) struct Leases {
     digest: u64,
     pub owners: Owners,
     pub grantees: Grantees,
+    /// The lease clock and all grace. Deadlines are by this.
     pub clock_ms: u64,
+    pub grace: Grace,
     pub last_picked: LeaseId,
 }
 
@@ -40,7 +45,9 @@ pub(crate) struct Leases {
 pub(crate) struct Lease {
     /// In seconds.
     pub ttl: i64,
+    /// It lacks any grace that is still owed.
     pub deadline_ms: u64,
+    pub habit: Habit,
 }
 
 impl Default for Leases {
@@ -52,6 +59,7 @@ impl Default for Leases {
             owners: Owners::default(),
             grantees: Grantees::default(),
             clock_ms: 0,
+            grace: Grace::default(),
             last_picked: LeaseId(FIRST_PICKED_ID),
         }
     }
@@ -64,6 +72,62 @@ impl Leases {
 
     pub fn digest(&self) -> u64 {
         (self.digest.wrapping_add(self.owners.digest())).wrapping_add(self.grantees.digest())
+    }
+
+    /// Whether it holds anything that older formats do not hash.
+    pub fn needs_format_7(&self) -> bool {
+        self.grace.total_ms > 0 || self.iter().any(|(_, it)| it.habit != Habit::default())
+    }
+
+    /// The lease clock, which stands still during grace.
+    pub fn now_ms(&self) -> u64 {
+        self.clock_ms.saturating_sub(self.grace.total_ms)
+    }
+
+    /// When a lease ends by the lease clock, unless more grace is given.
+    pub fn end_ms(&self, lease: &Lease) -> u64 {
+        (lease.graced_deadline_ms(&self.grace)).saturating_sub(self.grace.total_ms)
+    }
+
+    /// Whole seconds left, with any slack or lengthening hidden.
+    pub fn remaining(&self, lease: &Lease) -> i64 {
+        let seconds = self.end_ms(lease).saturating_sub(self.now_ms()) / 1000;
+        lease.ttl.min(seconds as i64)
+    }
+
+    /// Lets time pass, and puts off the leases that have come due and are owed grace. No other lease is
+    /// touched, so the cost follows the expiries and not the fleet.
+    pub fn pass_time(&mut self, advance_ms: u64, grace_ms: u64) {
+        self.grace.give(grace_ms, self.now_ms());
+        self.clock_ms = (self.clock_ms.saturating_add(advance_ms)).saturating_add(grace_ms);
+        if self.grace.total_ms == 0 {
+            return;
+        }
+        let due = self.by_deadline.before(self.clock_ms, is_live(&self.by_id));
+        let is_owed = |&(deadline_ms, id): &Item| {
+            (self.get(id)).is_some_and(|lease| lease.graced_deadline_ms(&self.grace) > deadline_ms)
+        };
+        for (_, id) in Vec::from_iter(due.filter(is_owed)) {
+            self.change(id, |_| {});
+        }
+    }
+
+    /// Settles the grace of a lease, if it exists, and then lets `change` move its deadline on.
+    fn change(&mut self, id: LeaseId, change: impl FnOnce(&mut Lease)) {
+        let Some(lease) = self.by_id.get_mut(id) else {
+            return;
+        };
+        let before = lease.deadline_ms;
+        self.digest = self.digest.wrapping_sub(lease.digest(id));
+        lease.deadline_ms = lease.graced_deadline_ms(&self.grace);
+        lease.habit.settled_ms = self.grace.total_ms;
+        change(lease);
+        self.digest = self.digest.wrapping_add(lease.digest(id));
+        let after = lease.deadline_ms;
+        if after != before {
+            self.by_deadline.remove((before, id), is_live(&self.by_id));
+            self.by_deadline.insert((after, id));
+        }
     }
 
     pub fn get(&self, id: LeaseId) -> Option<&Lease> {
@@ -101,33 +165,49 @@ impl Leases {
     }
 
     /// Adds a lease that does not exist, and returns its TTL.
-    pub fn grant(&mut self, id: LeaseId, ttl: i64, slack: Duration) -> i64 {
+    pub fn grant(&mut self, id: LeaseId, ttl: i64, slack: Duration, rules: Rules) -> i64 {
         let ttl = ttl.clamp(MIN_TTL, MAX_TTL);
-        self.insert(id, ttl, deadline_ms(self.clock_ms, ttl, slack));
+        let mut lease = Lease {
+            ttl,
+            deadline_ms: deadline_ms(self.clock_ms, ttl, slack),
+            habit: Habit {
+                settled_ms: self.grace.total_ms,
+                ..Habit::default()
+            },
+        };
+        if rules >= Rules::Format7 {
+            lease.habit.hear(self.now_ms(), lease.ttl_ms(), false);
+        }
+        self.insert(id, lease);
         ttl
     }
 
-    pub fn insert(&mut self, id: LeaseId, ttl: i64, deadline_ms: u64) {
-        let lease = Lease { ttl, deadline_ms };
+    pub fn insert(&mut self, id: LeaseId, lease: Lease) {
         self.digest = self.digest.wrapping_add(lease.digest(id));
-        self.by_deadline.insert((deadline_ms, id));
+        self.by_deadline.insert((lease.deadline_ms, id));
         self.by_id.insert(id, lease);
     }
 
-    /// Returns the TTL. A deadline never moves closer: an earlier renewal with more slack was
-    /// acknowledged too.
-    pub fn renew(&mut self, id: LeaseId, slack: Duration) -> Option<i64> {
-        let lease = self.by_id.get_mut(id)?;
-        let (ttl, before) = (lease.ttl, lease.deadline_ms);
-        let deadline_ms = deadline_ms(self.clock_ms, ttl, slack);
-        if deadline_ms > before {
-            self.digest = self.digest.wrapping_sub(lease.digest(id));
-            lease.deadline_ms = deadline_ms;
-            self.digest = self.digest.wrapping_add(lease.digest(id));
-            self.by_deadline.remove((before, id), is_live(&self.by_id));
-            self.by_deadline.insert((deadline_ms, id));
-        }
-        Some(ttl)
+    /// Returns the TTL to tell the holder. A deadline never moves closer: an earlier renewal for longer
+    /// was acknowledged too.
+    pub fn renew(&mut self, id: LeaseId, terms: Terms) -> Option<i64> {
+        let (clock_ms, now_ms, mut told) = (self.clock_ms, self.now_ms(), None);
+        self.change(id, |lease| {
+            let ttl = match terms.lengthens {
+                true => lengthened_seconds(lease.ttl),
+                false => lease.ttl,
+            };
+            told = Some(ttl);
+            if terms.rules >= Rules::Format7 {
+                lease.habit.hear(now_ms, lease.ttl_ms(), ttl > lease.ttl);
+            }
+            let ttl = match Bug::UnloggedLengthening.is_planted() {
+                true => lease.ttl,
+                false => ttl,
+            };
+            lease.deadline_ms = (lease.deadline_ms).max(deadline_ms(clock_ms, ttl, terms.slack));
+        });
+        told
     }
 
     /// Removes a lease that exists.
@@ -208,15 +288,26 @@ impl Leases {
 }
 
 impl Lease {
-    /// Whole seconds left, with the slack hidden.
-    pub fn remaining(&self, clock_ms: u64) -> i64 {
-        let seconds = self.deadline_ms.saturating_sub(clock_ms) / 1000;
-        self.ttl.min(seconds as i64)
+    fn ttl_ms(&self) -> u64 {
+        self.ttl as u64 * 1000
+    }
+
+    fn graced_deadline_ms(&self, grace: &Grace) -> u64 {
+        (self.deadline_ms).saturating_add(grace.owed_ms(self.habit, self.ttl_ms()))
     }
 
     fn digest(&self, id: LeaseId) -> u64 {
-        let numbers = [id.0 as u64, self.ttl as u64, self.deadline_ms];
-        xxh3_64(numbers.map(u64::to_le_bytes).as_flattened())
+        let numbers = [
+            id.0 as u64,
+            self.ttl as u64,
+            self.deadline_ms,
+            self.habit.heard_ms.map_or(0, u64::from),
+            self.habit.is_punctual.into(),
+            self.habit.settled_ms,
+        ];
+        // A lease of an older format than 7 must keep its digest.
+        let count = if self.habit == Habit::default() { 3 } else { 6 };
+        xxh3_64(numbers.map(u64::to_le_bytes)[..count].as_flattened())
     }
 }
 

@@ -143,7 +143,7 @@ impl State {
     pub(crate) fn awaits_lost_waiters(&self) -> bool {
         let last_expiry_ms = self.grants_from_ms.saturating_add(self.inherited_ttl_ms);
         (self.grants_from_ms > 0 || !self.skipped.is_empty())
-            && self.leases.clock_ms < last_expiry_ms.saturating_add(LOST_WAITERS_MS)
+            && self.leases.now_ms() < last_expiry_ms.saturating_add(LOST_WAITERS_MS)
     }
 
     /// Call it before a transaction with a condition makes `puts`. A lock is such a put of a new key.

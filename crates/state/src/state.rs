@@ -165,7 +165,7 @@ impl State {
 
     /// How long the lease clock has run since the cluster was founded.
     pub fn lease_clock(&self) -> std::time::Duration {
-        std::time::Duration::from_millis(self.leases.clock_ms)
+        std::time::Duration::from_millis(self.leases.now_ms())
     }
 
     /// Whether anything waits for the lease clock, so that an idle leader must log ticks. Login
@@ -176,7 +176,7 @@ impl State {
 
     /// How much longer a restored cluster grants no lease or lock.
     pub fn grants_held(&self) -> std::time::Duration {
-        std::time::Duration::from_millis(self.grants_from_ms.saturating_sub(self.leases.clock_ms))
+        std::time::Duration::from_millis(self.grants_from_ms.saturating_sub(self.leases.now_ms()))
     }
 
     pub fn chronicle(&self) -> &Chronicle {
@@ -325,13 +325,20 @@ impl State {
     /// The time on the lease clock at which a lease that exists ends.
     pub fn lease_deadline(&self, id: LeaseId) -> Option<std::time::Duration> {
         Some(std::time::Duration::from_millis(
-            self.leases.get(id)?.deadline_ms,
+            self.leases.end_ms(self.leases.get(id)?),
         ))
     }
 
     /// How far the lease clock must move to end a lease that exists.
     pub fn lease_left(&self, id: LeaseId) -> Option<std::time::Duration> {
         Some(self.lease_deadline(id)?.saturating_sub(self.lease_clock()))
+    }
+
+    /// The seconds for which a holder may still count on a lease, if those are more than its TTL.
+    pub fn lengthened_ttl_left(&self, id: LeaseId) -> Option<i64> {
+        let (ttl, left) = (self.lease_ttl(id)?, self.lease_left(id)?.as_secs());
+        let longest = tidewater_wire::lengthening::lengthened_seconds(ttl);
+        Some(longest.min(left.cast_signed())).filter(|left| *left > ttl)
     }
 
     /// Renewing a lease, revoking it or adding a key to it takes write access to all its keys. One
@@ -366,7 +373,7 @@ impl State {
         let response = pb::LeaseTimeToLiveResponse {
             header: None,
             id: id.0,
-            ttl: lease.map_or(-1, |lease| lease.remaining(self.leases.clock_ms)),
+            ttl: lease.map_or(-1, |lease| self.leases.remaining(lease)),
             granted_ttl: lease.map_or(0, |lease| lease.ttl),
             keys: Vec::new(),
         };
@@ -419,6 +426,9 @@ impl State {
         // A state of format 3 has no such records, and must keep its hash.
         if !self.keys.owners.is_empty() {
             hasher.update(&self.keys.owners.digest().to_le_bytes());
+        }
+        if self.leases.grace.total_ms > 0 {
+            hasher.update(&self.leases.grace.encode_length_delimited_to_vec());
         }
         if self.read_only_switches > 0 {
             hasher.update(&self.read_only_switches.to_le_bytes());

@@ -8,6 +8,7 @@ pub mod frame;
 mod generation;
 mod ids;
 mod key_range;
+pub mod lengthening;
 mod method;
 pub mod planted;
 pub mod sharingpb;

@@ -23,6 +23,10 @@ pub enum Bug {
     IgnoredSuccessor,
     ErasedLog,
     UncheckedHistory,
+    /// A renewal's answer gives a longer TTL than was logged.
+    UnloggedLengthening,
+    /// A punctual holder gets no grace, however lately it renewed.
+    WithheldGrace,
 }
 
 impl Bug {
@@ -56,6 +60,8 @@ mod switch {
                 "ignored-successor" => Bug::IgnoredSuccessor,
                 "erased-log" => Bug::ErasedLog,
                 "unchecked-history" => Bug::UncheckedHistory,
+                "unlogged-lengthening" => Bug::UnloggedLengthening,
+                "withheld-grace" => Bug::WithheldGrace,
                 other => panic!("TIDEWATER_PLANTED_BUG names no bug: {other}"),
             },
         )

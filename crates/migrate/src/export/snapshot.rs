@@ -175,7 +175,11 @@ fn write_compaction(database: &mut Database, compacted: Revision) -> Result<(), 
 fn write_leases(database: &mut Database, state: &State) -> Result<(), Error> {
     // As bytes, the negative ids come last.
     for are_negative in [false, true] {
-        let leases = state.lease_ttls().map(|(id, ttl)| Lease { id: id.0, ttl });
+        let leases = state.lease_ttls().map(|(id, ttl)| Lease {
+            id: id.0,
+            ttl,
+            remaining_ttl: state.lengthened_ttl_left(id).unwrap_or(0),
+        });
         for lease in leases.filter(|lease| lease.id.is_negative() == are_negative) {
             database.put(&lease.id.to_be_bytes(), &lease.encode_to_vec())?;
         }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use prost::Message;
 use tidewater_consensus::{Committed, Content, Membership, TermNonces};
 use tidewater_state::{AuthOp, Op, Proposal, State};
 use tidewater_wire::{
@@ -114,6 +115,14 @@ impl Store {
     }
 }
 
+/// An entry's grace, in the place of its first proposal. An uploader of 0.5.0 keeps those bytes, and
+/// would drop a new field of the entry. No proposal has this field.
+#[derive(Message)]
+struct GraceStep {
+    #[prost(uint64, tag = "1000")]
+    millis: u64,
+}
+
 fn export(entry: Committed) -> Result<LogEntry, Status> {
     let mut steps = Vec::new();
     for batch in entry.batches {
@@ -128,6 +137,13 @@ fn export(entry: Committed) -> Result<LogEntry, Status> {
             }),
             Content::Refused(_) => {}
         }
+    }
+    if let millis @ 1.. = entry.grace.as_millis() as u64 {
+        let step = LogStep {
+            proposal: GraceStep { millis }.encode_to_vec().into(),
+            membership: None,
+        };
+        steps.insert(0, step);
     }
     Ok(LogEntry {
         term: entry.position.term.0,
@@ -166,10 +182,15 @@ pub fn replay_exported(state: &mut State, lineage: u64, entry: LogEntry) -> Resu
         state.date_restore(time);
         state.skip_towards(time);
     }
-    state.advance_clock(Duration::from_millis(entry.advance_ms));
+    let first = entry.steps.first().map(|step| step.proposal.clone());
+    let grace = GraceStep::decode(first.unwrap_or_default()).map_err(unreadable)?;
+    state.pass_time(
+        Duration::from_millis(entry.advance_ms),
+        Duration::from_millis(grace.millis),
+    );
     state.set_date(entry.date_seconds.map(Duration::from_secs));
     let mut changes = Vec::new();
-    for step in entry.steps {
+    for step in entry.steps.into_iter().skip((grace.millis > 0).into()) {
         if let Some(membership) = step.membership {
             let membership = Membership::decode(&membership).map_err(unreadable)?;
             let published = Vec::from_iter(state.members().iter().map(|member| NodeId(member.id)));
@@ -184,7 +205,7 @@ pub fn replay_exported(state: &mut State, lineage: u64, entry: LogEntry) -> Resu
         let proposal = Proposal::decode(step.proposal).map_err(unreadable)?;
         let terms = proposal.terms();
         for lease in proposal.renewals {
-            state.renew(lease, terms.slack);
+            state.renew(lease, terms);
         }
         for command in proposal.commands {
             // The cluster refused the same commands.

@@ -162,6 +162,7 @@ impl Manual {
                 content: Content::Payload(proposal(ops).encode()),
             }],
             advance: Duration::ZERO,
+            grace: Duration::ZERO,
             date_has_stepped: false,
             sole_clock: None,
             date_is_disputed: None,

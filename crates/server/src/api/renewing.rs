@@ -12,6 +12,7 @@ use futures_util::{
 };
 use prost::Message;
 use tidewater_flow::freshness::Fresh;
+use tidewater_host::uptime;
 use tidewater_wire::{LeaseId, Revision, Status, pb};
 
 use crate::{call::Call, counted::Counted, front::rounds::Renewal};
@@ -46,7 +47,11 @@ impl<'a> Renewing<'a> {
 
     /// It is not renewed until [`Renewing::advance`] is awaited.
     pub fn push(&mut self, lease: LeaseId) {
-        let counted = Counted::among(&self.call.connection.renewals);
+        let connection = &self.call.connection;
+        let packets = || connection.packets().map(|it| (it.sent, it.resent));
+        let mut strain = self.call.shard().rounds.strain.borrow_mut();
+        strain.note_renewal(&mut connection.losses.borrow_mut(), uptime(), packets);
+        let counted = Counted::among(&connection.renewals);
         self.leases.push_back((lease, counted));
     }
 

@@ -91,7 +91,7 @@ impl World {
                 self.count("takeover: a session was held back");
             }
             Intent::Grant(session, lease) => {
-                self.acknowledge(machine, session, lease, round);
+                self.acknowledge(machine, session, lease, super::TTL, round);
                 self.clients.sessions[session] = Session {
                     lease: Some(lease),
                     ..Session::default()

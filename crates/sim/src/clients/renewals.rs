@@ -8,10 +8,10 @@ use tidewater_flow::{
     repeats::Handling,
 };
 use tidewater_node::Applied;
-use tidewater_state::Proposal;
+use tidewater_state::{Op, Proposal};
 use tidewater_wire::LeaseId;
 
-use super::{Intent, Session, TTL};
+use super::{Intent, Session, TTL, proposal};
 use crate::world::World;
 
 /// A round of one lease, whose entry is on its way.
@@ -27,7 +27,10 @@ impl World {
         let window = self.begin_round(machine);
         // A wrong prediction must be safe, so some renewals are looked up against the plan.
         let is_mispredicted = self.dice.one_in(8);
+        // Sessions have no packets to lose, so one of them now and then finds its node strained.
+        let is_lossy = session == 0 && self.clients.requests.is_multiple_of(8);
         let process = self.process(machine);
+        let lengthens = is_lossy || process.strain.lengthens(window.proposed);
         let round_time = process.slack.slowest(window.proposed);
         let round = Round::begin(vec![lease], window, |lease| match is_mispredicted {
             true => Handling::LookUp,
@@ -36,6 +39,7 @@ impl World {
         let entry = round.entries(LeaseId(0)).remove(0);
         let proposal = Proposal {
             renewals: entry.leases.clone(),
+            lengthens,
             ..Proposal::default()
         };
         let window = entry.window;
@@ -55,6 +59,14 @@ impl World {
         lease
     }
 
+    /// The same with a TTL of its own.
+    pub fn grant_a_lease_of(&mut self, machine: usize, ttl: Duration) -> LeaseId {
+        let mut grant = self.next_grant();
+        grant.ttl = ttl.as_secs().cast_signed();
+        self.write(machine, proposal([Op::LeaseGrant(grant)]), Intent::Other);
+        LeaseId(grant.id)
+    }
+
     /// Renews such a lease once, and returns the renewal's slack.
     pub fn renew_once(&mut self, machine: usize, lease: LeaseId) -> Duration {
         let proposal = Proposal {
@@ -69,6 +81,8 @@ impl World {
     pub(super) fn end_renewal(&mut self, machine: usize, renewal: Renewal, applied: &Applied) {
         let (session, lease, mut round) = (renewal.session, renewal.lease, renewal.round);
         round.note_applied(&renewal.entry, &applied.ttls, applied.lease_clock);
+        let now = self.now;
+        (self.process(machine).strain).note_round(now - round.window.proposed, now);
         let is_logged = round.to_look_up().is_empty();
         if !is_logged {
             let process = self.process(machine);
@@ -84,7 +98,15 @@ impl World {
                 } else if self.oracle.state().is_read_only() {
                     self.count("client: renewed in read-only mode");
                 }
-                self.acknowledge(machine, session, lease, answer.window);
+                let told = Duration::from_secs(answer.value.unsigned_abs());
+                assert!(
+                    (TTL..=3 * TTL).contains(&told),
+                    "P7: a holder was told a TTL of {told:?}"
+                );
+                if told > TTL {
+                    self.count("client: a lease was lengthened");
+                }
+                self.acknowledge(machine, session, lease, told, answer.window);
                 self.clients.sessions[session].renewing = false;
             }
             Some(_) => self.lose_session(session, lease),
@@ -108,13 +130,14 @@ impl World {
         machine: usize,
         session: usize,
         lease: LeaseId,
+        told: Duration,
         round: AckDeadline,
     ) {
-        let promise = round.proposed + round.slack + TTL;
+        let promise = round.proposed + round.slack + told;
         self.oracle.note_promise(lease, round.proposed, promise);
         if round.is_fresh(self.now) {
             self.oracle
-                .note_promise(lease, round.proposed, self.now + TTL);
+                .note_promise(lease, round.proposed, self.now + told);
         } else if !self.clients.stopped {
             self.count("client: a stale renewal was made again");
             self.renew(machine, session, lease);

@@ -145,6 +145,41 @@ impl World {
             world.oracle.leases() == 0
         });
         self.check_a_late_renewer_gets_grace();
+        self.check_only_a_lapsed_holder_gets_no_grace();
+    }
+
+    /// Two holders renew after each quarter of their TTL. One dies, and the leader dies just before that
+    /// lease ends.
+    fn check_only_a_lapsed_holder_gets_no_grace(&mut self) {
+        let ttl = 4 * TTL;
+        self.run_for_heartbeats(CALM_HEARTBEATS);
+        let leader = self.leader().expect("P8: a calm cluster has no leader");
+        let follower = usize::from(leader == 0);
+        let [dead, live] = [(); 2].map(|()| self.grant_a_lease_of(follower, ttl));
+        for renewed in [&[dead, live][..], &[live], &[live], &[live]] {
+            self.run_until(self.now + ttl / 4);
+            for &lease in renewed {
+                self.renew_once(follower, lease);
+            }
+        }
+        let left = |world: &Self, lease| world.oracle.state().lease_left(lease);
+        while left(self, dead) > Some(300 * MS) {
+            self.run_until(self.now + 10 * MS);
+        }
+        let live_lease_ends = self.now + left(self, live).expect("it was renewed");
+        self.crash(leader, false, TTL * 2);
+
+        self.run_until(self.now + 400 * MS);
+        self.run_for_heartbeats(KILLED_LEADER_HEARTBEATS + 1);
+        assert_eq!(left(self, dead), None, "P7: a lapsed holder got grace");
+        self.run_until(live_lease_ends + self.settings.heartbeat * 9);
+        assert!(
+            left(self, live).is_some(),
+            "P8: a punctual holder got no grace"
+        );
+        self.demand("P7: an abandoned lease did not expire", |world| {
+            world.oracle.leases() == 0
+        });
     }
 
     /// A holder renews 100 ms before its TTL is over, and the leader dies as its second renewal is due.

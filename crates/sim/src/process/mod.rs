@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tidewater_consensus::{
     Committed, Entry, MemberChange, Occupant, Position, Role, Seed, Write, WriteId,
 };
-use tidewater_flow::{freshness::Slack, repeats::Repeats};
+use tidewater_flow::{freshness::Slack, renewals::strain::Strain, repeats::Repeats};
 use tidewater_node::machine::{
     Answers, Applier, ApplyNotifier, ApplyWait, Auditor, Backfiller, Checkpointer, Driver,
     Launched, Loader, Notary, Point, Progress, Recovery, RetentionPoller, RunOptions, Store,
@@ -63,6 +63,7 @@ pub struct Process {
     /// A write has no request if nobody waits for its answer.
     pub driver: Driver<Option<Request>, Read>,
     pub slack: Slack,
+    pub strain: Strain,
     pub repeats: Repeats<tidewater_wire::LeaseId>,
     pub store: Arc<Store>,
     pub admission: Arc<WriteAdmission>,
@@ -147,6 +148,7 @@ impl Process {
             driver,
             admission,
             slack: Slack::default(),
+            strain: Strain::default(),
             repeats: Repeats::default(),
             apply_wait,
             store,

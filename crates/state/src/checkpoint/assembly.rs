@@ -9,6 +9,7 @@ use super::{
 use crate::{
     MAX_TTL, MIN_TTL, Record, State,
     keys::Totals,
+    lease::{Habit, Lease},
     tree::{Child, Tree},
 };
 
@@ -91,7 +92,16 @@ impl Assembly {
         if !fresh || !(MIN_TTL..=MAX_TTL).contains(&lease.ttl) {
             return Err(Malformed("a lease is repeated or out of range"));
         }
-        leases.insert(id, lease.ttl, lease.deadline_ms);
+        let loaded = Lease {
+            ttl: lease.ttl,
+            deadline_ms: lease.deadline_ms,
+            habit: Habit {
+                heard_ms: lease.heard_ms.try_into().ok(),
+                is_punctual: lease.is_punctual,
+                settled_ms: lease.settled_ms,
+            },
+        };
+        leases.insert(id, loaded);
         self.state.keys.leased.add_lease(id);
         if let Some(user) = lease.owner {
             leases.owners.note(id, &user);

@@ -30,6 +30,7 @@ use crate::{
     auth::{AuthSettings, User},
     chosen, chronicle,
     keys::Totals,
+    lease::Grace,
     queue::KeyOwner,
     tenants::Grantee,
     tree::{Child, Tree},
@@ -132,6 +133,8 @@ struct Head {
     last_empty_candidate: Option<i64>,
     #[prost(uint64, tag = "60")]
     read_only_switches: u64,
+    #[prost(message, optional, tag = "65")]
+    grace: Option<Grace>,
 }
 
 #[derive(Message)]
@@ -152,6 +155,12 @@ struct SavedLease {
     owner: Option<String>,
     #[prost(message, optional, tag = "5")]
     grantee: Option<Grantee>,
+    #[prost(uint64, tag = "6")]
+    heard_ms: u64,
+    #[prost(bool, tag = "7")]
+    is_punctual: bool,
+    #[prost(uint64, tag = "8")]
+    settled_ms: u64,
 }
 
 #[derive(Message)]
@@ -224,6 +233,9 @@ impl State {
                     id: id.0,
                     ttl: lease.ttl,
                     deadline_ms: lease.deadline_ms,
+                    heard_ms: lease.habit.heard_ms.map_or(0, u64::from),
+                    is_punctual: lease.habit.is_punctual,
+                    settled_ms: lease.habit.settled_ms,
                     owner: leases.owners.of(id).map(ToString::to_string),
                     grantee: leases.grantees.of(id).cloned(),
                 });
@@ -286,7 +298,7 @@ impl State {
 
     fn head(&self) -> Head {
         Head {
-            version: if self.read_only_switches > 0 {
+            version: if self.read_only_switches > 0 || self.leases.needs_format_7() {
                 4
             } else if !self.keys.owners.is_empty() {
                 3
@@ -307,6 +319,7 @@ impl State {
             skipped_earlier_to: self.skipped_earlier.end.0,
             epoch_micros: self.epoch_micros,
             clock_ms: self.leases.clock_ms,
+            grace: Some(self.leases.grace).filter(|grace| grace.total_ms > 0),
             last_picked_lease: self.leases.last_picked.0,
             grants_from_ms: self.grants_from_ms,
             inherited_ttl_ms: self.inherited_ttl_ms,
@@ -351,6 +364,7 @@ impl State {
             ..Self::default()
         };
         state.leases.clock_ms = head.clock_ms;
+        state.leases.grace = head.grace.unwrap_or_default();
         state.leases.last_picked = LeaseId(head.last_picked_lease);
         state.auth.settings = head.auth;
         head.users

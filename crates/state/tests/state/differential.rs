@@ -118,9 +118,12 @@ fn apply_as_a_node(
 }
 
 fn begin(state: &mut State, entry: &Entry) {
-    state.advance_clock(entry.advance);
+    // From format 7 on, some entries have grace.
+    let has_grace = entry.proposal.rules >= Rules::Format7
+        && entry.proposal.slack.as_millis().is_multiple_of(5);
+    state.pass_time(entry.advance, 3 * entry.advance * u32::from(has_grace));
     for lease in &entry.proposal.renewals {
-        state.renew(*lease, entry.proposal.slack);
+        state.renew(*lease, entry.proposal.terms());
     }
 }
 

@@ -58,6 +58,7 @@ fn proposals_side_by_side_decode_as_one() {
     let part = |lease, slack_ms, commands: &[Command]| Proposal {
         renewals: vec![LeaseId(lease)],
         slack: Duration::from_millis(slack_ms),
+        lengthens: slack_ms > 0,
         quota_bytes: 9,
         reserve_bytes: 3,
         rules: tidewater_state::Rules::Format3,

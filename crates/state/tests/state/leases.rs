@@ -2,10 +2,17 @@
 
 use std::time::Duration;
 
-use tidewater_state::{Caller, Command, GRANT_LAPSED, MAX_TTL, Op, Proposal, State, Sweep};
+use tidewater_state::{Caller, Command, GRANT_LAPSED, MAX_TTL, Op, Proposal, State, Sweep, Terms};
 use tidewater_wire::{LeaseId, Revision, errors, pb, pb::request_op::Request};
 
 use crate::store::{Store, delete, put, range, reload, txn};
+
+fn with_slack(slack: Duration) -> Terms {
+    Terms {
+        slack,
+        ..Terms::default()
+    }
+}
 
 #[test]
 fn a_lease_lasts_its_ttl_and_slack_and_no_longer() {
@@ -14,7 +21,7 @@ fn a_lease_lasts_its_ttl_and_slack_and_no_longer() {
     store.grant(1, 8).unwrap();
     assert_eq!(store.pass(8150), 0);
     assert_eq!(store.pass(1), 1);
-    assert_eq!(store.state.renew(LeaseId(1), Duration::ZERO), 0);
+    assert_eq!(store.state.renew(LeaseId(1), Terms::default()), 0);
     assert_eq!(store.state.revision(), Revision(1), "it had no keys");
     assert!(!store.state.needs_ticks());
 }
@@ -23,8 +30,10 @@ fn a_lease_lasts_its_ttl_and_slack_and_no_longer() {
 fn a_renewal_with_less_slack_does_not_shorten_a_lease() {
     let mut store = Store::default();
     store.grant(1, 8).unwrap();
-    store.state.renew(LeaseId(1), Duration::from_secs(3));
-    store.state.renew(LeaseId(1), Duration::ZERO);
+    store
+        .state
+        .renew(LeaseId(1), with_slack(Duration::from_secs(3)));
+    store.state.renew(LeaseId(1), Terms::default());
     assert_eq!(store.pass(11_000), 0);
 }
 
@@ -60,7 +69,7 @@ fn the_time_until_a_crowd_has_ended_is_estimated_closely() {
         store.pass((lease % 100 == 0).into());
     }
     for lease in (1..=20_000i64).filter(|lease| lease.count_ones() % 2 == 0) {
-        store.state.renew(LeaseId(lease), millis(5000));
+        store.state.renew(LeaseId(lease), with_slack(millis(5000)));
     }
     // The second time, the clock stands within a slot.
     for pass in [1800, 10] {

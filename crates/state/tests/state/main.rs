@@ -4,6 +4,7 @@ mod access;
 mod chains;
 mod differential;
 mod encodings;
+mod lease_terms;
 mod leases;
 mod limits;
 mod list_cache;

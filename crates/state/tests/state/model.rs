@@ -6,13 +6,12 @@
 use std::{
     cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
-    time::Duration,
 };
 
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, sample::select};
 use tidewater_state::{
-    Caller, Command, Join, Limits, Op, Proposal, Rules, has, is_read_only, validate,
+    Caller, Command, Join, Limits, Op, Proposal, Rules, Terms, has, is_read_only, validate,
 };
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, errors,
@@ -422,7 +421,7 @@ impl Trio {
                     *ttl
                 });
                 for store in [&mut self.store, &mut self.replica] {
-                    assert_eq!(store.state.renew(LeaseId(id), Duration::ZERO), ttl);
+                    assert_eq!(store.state.renew(LeaseId(id), Terms::default()), ttl);
                 }
             }
             Action::Revoke(id) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_state::{AuthOp, Caller, Command, Op, ParallelWriter, State};
+use tidewater_state::{AuthOp, Caller, Command, Op, ParallelWriter, State, Terms};
 use tidewater_wire::{LeaseId, errors, pb};
 
 use crate::{
@@ -72,7 +72,7 @@ fn a_lease_keeps_the_time_that_it_had_and_can_be_renewed() {
     store.state.advance_clock(Duration::from_secs(3));
     switch(&mut store);
     assert_eq!(store.pass(60_000), 0);
-    assert_eq!(store.state.renew(LeaseId(3), Duration::ZERO), 8);
+    assert_eq!(store.state.renew(LeaseId(3), Terms::default()), 8);
     assert_eq!(store.pass(60_000), 0);
     switch(&mut store);
     let ended = [0, 5000, 1, 2999, 1].map(|millis| store.pass(millis));

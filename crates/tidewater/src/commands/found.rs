@@ -12,6 +12,7 @@ use tidewater_client::Revision;
 use tidewater_migrate::{Founded, ImportOptions, Progress, RestoreOptions};
 use tidewater_node::{Node, NodeConfig};
 use tidewater_server::config::{Config, ServeArgs};
+use tidewater_wire::lengthening::lengthened;
 
 use super::{
     archive::RebuildArgs,
@@ -57,7 +58,8 @@ struct FoundArgs {
     /// Keep new revisions and tokens above this one, whatever the clock says. The same on every member
     #[arg(long, value_name = "REVISION")]
     min_revision: Option<i64>,
-    /// Grant no lease or lock for this long [default: the longest TTL that the file knows of, at least 60s]
+    /// The longest TTL of any lock. Nothing is granted for that long, and after a restore for as long as a
+    /// strained node may have made it [default: the longest that the file knows of, at least 60s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     hold_grants: Option<Duration>,
     #[command(flatten)]
@@ -158,7 +160,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let options = RestoreOptions {
         epoch: args.found.epoch,
         min_revision: args.found.min_revision.map(Revision),
-        hold_grants: args.found.hold_grants,
+        hold_grants: args.found.hold_grants.map(lengthened),
         keep_lease_ids: args.keep_lease_ids,
         ignore_backup_date: args.ignore_backup_date,
         is_rehearsal: args.rehearsal,

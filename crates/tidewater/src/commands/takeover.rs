@@ -15,6 +15,7 @@ use tidewater_node::{
 };
 use tidewater_server::config::{ServeArgs, Url};
 use tidewater_wire::ClusterId;
+use tidewater_wire::lengthening::lengthened;
 
 use crate::{connect::parse_duration, output::Format};
 
@@ -41,7 +42,8 @@ pub struct TakeoverArgs {
     /// A peer URL of every surviving member, and of each replica that is to become a voter
     #[arg(long, required = true, value_delimiter = ',', value_name = "URLS")]
     survivors: Vec<Url>,
-    /// Grant no lease or lock for this long [default: the longest TTL that the survivors know of, at least 60s]
+    /// The longest TTL of any lock. Nothing is granted for as long as a strained node may have made it
+    /// [default: the longest that the survivors know of, at least 60s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     hold_grants: Option<Duration>,
     /// Keep new revisions and tokens above this one, whatever the clock says
@@ -81,7 +83,7 @@ pub fn run(args: &TakeoverArgs) -> anyhow::Result<ExitCode> {
     let tls = tidewater_server::peer_tls_for(&args.peer.flags, &args.survivors)?;
     let options = TakeoverOptions {
         survivors: args.survivors.iter().map(Url::to_string).collect(),
-        hold_grants: args.hold_grants,
+        hold_grants: args.hold_grants.map(lengthened),
         min_revision: args.min_revision.map(Revision),
         abandon: args.abandon,
         lost_members_stopped: args.lost_members_stopped,

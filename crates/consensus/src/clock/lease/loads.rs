@@ -237,12 +237,10 @@ impl Loads {
         let is_slow = most >= Stretch::of(LAGGING_STRETCH);
         let is_free = most > Stretch::REAL_TIME;
         Hold {
-            // A holder may have just dialled it. Unlike a rescue, this leaves the budget's reserve.
-            pace: match sum.misses_idle_node && !is_free {
-                true => Stretch::STOPPED,
-                false => slowest.clamp(most, most.times(SPREAD)),
-            },
+            pace: slowest.clamp(most, most.times(SPREAD)),
             is_free,
+            misses_idle_node: sum.misses_idle_node && !is_free,
+            misses_node: census.silent > 0,
             rescue: sum.lagging && (census.silent > 0 || !is_slow),
             keeps_runway: !own.needs(LeaseHold::StopIfMost),
         }

@@ -10,6 +10,9 @@
 //! and their clients can move, so what is held for them comes out of a budget. When most are in
 //! trouble it is load, their clients have nowhere to go, and holding is free.
 //!
+//! What is held for the clients of a failed node is *grace*. Entries state it beside their advance, so
+//! that the state machine can count it against leases that were abandoned before the fault.
+//!
 //! Those reports come only after the first leases have ended, and by then a sudden expiry could have
 //! committed seconds of work. So the clock also stays within a runway of the leader's own apply.
 //! That is free too: a budget would be spent long before slow nodes were through.
@@ -40,6 +43,8 @@ pub const QUIET_LAG: Duration = QUIET_ADVANCE.saturating_add(Duration::from_mill
 const REFILL_DIVISOR: u32 = 4;
 /// The leader's own clock may be this fraction fast. NTP slews by at most half as much.
 const DRIFT_DIVISOR: u32 = 1000;
+/// Nodes of earlier formats would skip an entry's grace.
+const FIRST_FORMAT_WITH_GRACE: u8 = 7;
 
 /// The leader's side, for one term.
 pub struct LeaseClock {
@@ -51,6 +56,7 @@ pub struct LeaseClock {
     reserve: Duration,
     /// Measured, and still to be logged.
     carry: Duration,
+    grace_carry: Duration,
     /// Stamped, and not yet applied here.
     ahead: Duration,
     runway: Option<Duration>,
@@ -63,6 +69,11 @@ pub struct Hold {
     pub pace: Stretch,
     /// Whether most nodes need a slower pace. If not, it lasts while the budget can spare it.
     pub is_free: bool,
+    /// Stop for a holder that may have just dialled a silent node without clients. Unlike a rescue,
+    /// this leaves the budget's reserve.
+    pub misses_idle_node: bool,
+    /// A node with clients is silent, so any rescue is grace.
+    pub misses_node: bool,
     /// Stop for clients that must move, while the budget lasts.
     pub rescue: bool,
     /// False once the leader's own apply is so far behind that it may be stuck.
@@ -74,12 +85,14 @@ impl Hold {
     pub const STALLED: Self = Self {
         pace: Stretch::STOPPED,
         is_free: true,
+        misses_idle_node: false,
+        misses_node: false,
         rescue: false,
         keeps_runway: false,
     };
 
     pub fn slows(self) -> bool {
-        self.rescue || self.pace > Stretch::REAL_TIME
+        self.rescue || self.misses_idle_node || self.pace > Stretch::REAL_TIME
     }
 }
 
@@ -99,6 +112,7 @@ impl LeaseClock {
             max_budget,
             reserve: timing.hold_reserve,
             carry,
+            grace_carry: Duration::ZERO,
             ahead: Duration::ZERO,
             runway: None,
             is_quiet: false,
@@ -122,7 +136,7 @@ impl LeaseClock {
 
     /// Whether a tick may be [measured](Self::measure) and left for a later entry.
     pub fn may_defer(&self) -> bool {
-        self.is_quiet && self.carry < QUIET_ADVANCE
+        self.is_quiet && self.carry + self.grace_carry < QUIET_ADVANCE
     }
 
     /// The advance, in milliseconds, for an entry made now.
@@ -134,6 +148,15 @@ impl LeaseClock {
         advance_ms
     }
 
+    /// The grace, in milliseconds, for the entry that has just been stamped in a cluster of `format`.
+    pub fn stamp_grace(&mut self, format: u8) -> u64 {
+        let grace_ms = self.grace_carry.as_millis() as u64;
+        self.grace_carry -= Duration::from_millis(grace_ms);
+        let grace_ms = grace_ms * u64::from(format >= FIRST_FORMAT_WITH_GRACE);
+        self.ahead += Duration::from_millis(grace_ms);
+        grace_ms
+    }
+
     /// Adds the time until now to the next entry's advance.
     pub fn measure(&mut self, now: Duration, hold: Hold) {
         let mut passed = (now - self.stamped_at).min(MAX_ADVANCE);
@@ -142,16 +165,28 @@ impl LeaseClock {
         if hold.is_free {
             passed = paced;
         }
-        let held = if hold.rescue || now < self.grace_ends {
+        let (is_failover, spare) = (
+            now < self.grace_ends,
+            self.budget.saturating_sub(self.reserve),
+        );
+        let held = if hold.rescue || is_failover {
             passed.min(self.budget)
+        } else if hold.misses_idle_node {
+            passed.min(spare)
         } else {
-            (passed - paced).min(self.budget.saturating_sub(self.reserve))
+            (passed - paced).min(spare)
         };
         self.budget -= held;
         passed -= held;
+        // Grace ends leases too, so it keeps to the pace and the runway.
+        let is_grace = is_failover || hold.misses_node || (hold.misses_idle_node && !hold.rescue);
+        let mut grace = paced.saturating_sub(passed).min(held) * u32::from(is_grace);
         if let Some(runway) = self.runway.filter(|_| hold.keeps_runway) {
-            passed = passed.min(runway.saturating_sub(self.ahead));
+            let room = runway.saturating_sub(self.ahead);
+            passed = passed.min(room);
+            grace = grace.min(room - passed);
         }
+        self.grace_carry += grace - grace / DRIFT_DIVISOR;
         self.budget = (self.budget + passed / REFILL_DIVISOR).min(self.max_budget);
         self.carry += passed - passed / DRIFT_DIVISOR;
     }

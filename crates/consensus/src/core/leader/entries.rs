@@ -89,6 +89,8 @@ impl Core {
                 self.cx.count(Event::LeaseClockHeld);
             }
             body.advance_ms = self.lead().lease_clock.stamp(now, hold);
+            let format = self.members.current.format;
+            body.grace_ms = self.lead().lease_clock.stamp_grace(format);
             (self.dates).stamp(&mut body, self.raft.term(), &self.members.current);
             let data = body.encode_to_vec();
             let (index, bytes) = (self.last_index().next(), weight(&data));

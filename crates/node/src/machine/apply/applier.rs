@@ -177,7 +177,7 @@ impl Applier {
             }
         }
         point.term_nonces.note_next(entry.position, entry.nonce);
-        writer.state.advance_clock(entry.advance);
+        writer.state.pass_time(entry.advance, entry.grace);
         writer.state.set_date(entry.date);
         if let Some(date) = entry.date
             && Rules::of_format(point.membership.format) >= Rules::Format6
@@ -294,7 +294,7 @@ impl Writer<'_> {
         let terms = proposal.terms();
         let mut applied = Applied::default();
         for lease in proposal.renewals {
-            let ttl = self.state.renew(lease, terms.slack);
+            let ttl = self.state.renew(lease, terms);
             applied.ttls.extend(ours.then_some(ttl));
             self.spend(RENEWAL_WORK, 0);
         }

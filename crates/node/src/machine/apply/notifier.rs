@@ -49,7 +49,7 @@ impl<W, R> ApplyNotifier<W, R> {
         clock: impl Fn() -> Duration,
         await_history: impl Fn(),
     ) -> Result<(), Fatal> {
-        self.time.advance += entry.advance;
+        self.time.advance += entry.advance + entry.grace;
         self.time.expiring += applier.apply(entry, &mut self.outcomes, clock, await_history)?;
         Ok(())
     }

@@ -122,6 +122,7 @@ impl WriteAdmission {
         let terms = self.terms_for(takes_sessions);
         (proposal.quota_bytes, proposal.reserve_bytes) = (terms.quota_bytes, terms.reserve_bytes);
         proposal.rules = terms.rules;
+        proposal.lengthens &= terms.rules >= Rules::Format7;
         refused
     }
 

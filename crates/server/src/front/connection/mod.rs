@@ -104,6 +104,7 @@ pub(crate) struct Connection {
     pub outbox: Rc<Outbox>,
     /// Renewals that have been read and not yet answered.
     pub renewals: Cell<usize>,
+    pub losses: RefCell<tidewater_flow::renewals::strain::Sample>,
     /// Ends its watches, when its client is sent to a less busy node.
     pub moved: Notify,
     pub shedding: ShedState,
@@ -165,6 +166,7 @@ impl Connection {
             holding: Holding::new(&shard.server.stock),
             outbox: Rc::default(),
             renewals: Cell::new(0),
+            losses: RefCell::default(),
             moved: Notify::new(),
             shedding: ShedState::default(),
             silence: Cell::new(0),

@@ -18,6 +18,7 @@ use std::{
 use tidewater_flow::{
     fair_queue::Flow,
     freshness::{AckDeadline, Currency, Fresh, Slack},
+    renewals::strain::Strain,
     repeats::Repeats,
 };
 use tidewater_host::uptime;
@@ -54,6 +55,7 @@ pub(crate) struct Rounds {
     repeats: RefCell<Repeats<LeaseId>>,
     reads: Confirmations,
     slack: RefCell<Slack>,
+    pub strain: RefCell<Strain>,
     currency: RefCell<Currency>,
 }
 
@@ -84,6 +86,7 @@ impl Rounds {
             repeats: RefCell::default(),
             reads: Confirmations::default(),
             slack: RefCell::default(),
+            strain: RefCell::default(),
             currency: RefCell::default(),
         });
         let [for_writes, for_renewals, for_reads, for_sweeps] =

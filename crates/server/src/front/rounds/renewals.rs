@@ -35,7 +35,7 @@ impl Renewal {
         Self { lease, place }
     }
 
-    /// The lease's TTL, or zero if it is gone, and the revision to acknowledge it under. `None` while
+    /// The TTL to tell, or zero if the lease is gone, and the revision to acknowledge it under. `None` while
     /// its round is out, or if that [left it unanswered](Renewal::rejoin_if_unanswered).
     pub fn answer(&self) -> Option<Result<(Fresh<i64>, Revision), Status>> {
         let outcome = match &self.place {
@@ -100,7 +100,9 @@ impl Rounds {
             }
         }
         let answered = looked_up.iter().filter_map(|&lease| round.answer(lease));
-        note_round(uptime() - window.proposed, answered.count());
+        let now = uptime();
+        note_round(now - window.proposed, answered.count());
+        (self.strain.borrow_mut()).note_round(now - window.proposed, now);
         self.currency.borrow_mut().note_applied(window);
         let revision = self.backend.revision();
         self.end_round(window);
@@ -113,6 +115,7 @@ impl Rounds {
             let proposal = Proposal {
                 renewals: entry.leases.clone(),
                 slack: entry.window.slack,
+                lengthens: self.strain.borrow().lengthens(entry.window.proposed),
                 ..Proposal::default()
             };
             self.backend.propose(proposal, None)

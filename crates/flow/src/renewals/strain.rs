@@ -1,0 +1,142 @@
+//! When a shard renews leases for a [longer TTL](tidewater_wire::lengthening).
+//!
+//! A longer TTL makes a dead holder's successor wait, so only what can cost a live holder its session
+//! counts as strain: renewals that keep losing packets, or keep being slow. A line of new clients does
+//! not, since renewals never wait in it. Nor does a failover or a pause, whose slow rounds end together.
+//!
+//! Only connections that renew are asked about their packets. Those of a fleet that has just lost power
+//! lose every one, and say nothing of the living.
+
+use std::time::Duration;
+
+/// Signs of strain are weighed over this time.
+const EVIDENCE: Duration = Duration::from_secs(2);
+/// Longer TTLs relieve the strain, so they go on for this long after its last sign.
+const AFTERMATH: Duration = Duration::from_secs(5);
+/// Slower rounds leave a holder too few tries. No distance on Earth makes them so slow.
+const STRAINED_ROUND: Duration = Duration::from_millis(750);
+/// A connection is lossy if one in this many packets is sent again, and a shard if one in this many
+/// connections is.
+const LOSSY_ONE_IN: u32 = 6;
+/// Fewer lossy connections are those clients' own trouble.
+const LEAST_LOSSY: f64 = 3.0;
+
+/// One shard's. Times are as in [`crate::freshness`].
+#[derive(Debug, Default)]
+pub struct Strain {
+    until: Duration,
+    /// When the first round ended of those that have all been slow, and when the last did.
+    slow_rounds: Option<(Duration, Duration)>,
+    /// The connections that have lately been looked at, and the lossy ones. Both fade.
+    connections: f64,
+    lossy: f64,
+    counted_at: Duration,
+}
+
+/// What one connection had been sent when it was last looked at.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    next_at: Duration,
+    sent: u32,
+    resent: u32,
+}
+
+impl Strain {
+    pub fn lengthens(&self, now: Duration) -> bool {
+        now < self.until
+    }
+
+    pub fn note_round(&mut self, took: Duration, now: Duration) {
+        // A quiet shard's rounds can be far apart, and two slow ones then show nothing that lasts.
+        let since = (self.slow_rounds)
+            .filter(|&(_, last)| now < last + took + AFTERMATH)
+            .map_or(now, |(first, _)| first);
+        self.slow_rounds = (took >= STRAINED_ROUND).then_some((since, now));
+        // A round that was already out when the first ended may have waited for the same outage.
+        if self.slow_rounds.is_some() && now >= since + took.max(EVIDENCE) {
+            self.until = now + AFTERMATH;
+        }
+    }
+
+    /// A renewal has come on the connection of `last`. `packets` gives all that it has been sent, and
+    /// how many of those were repeats.
+    pub fn note_renewal(
+        &mut self,
+        last: &mut Sample,
+        now: Duration,
+        packets: impl FnOnce() -> Option<(u32, u32)>,
+    ) {
+        let Some((sent, resent)) = (now >= last.next_at).then(packets).flatten() else {
+            return;
+        };
+        let repeats = resent.wrapping_sub(last.resent);
+        let is_lossy = repeats > 0 && repeats >= sent.wrapping_sub(last.sent) / LOSSY_ONE_IN;
+        *last = Sample {
+            next_at: now + EVIDENCE / 2,
+            sent,
+            resent,
+        };
+        let passed = now.saturating_sub(std::mem::replace(&mut self.counted_at, now));
+        let kept = (-passed.div_duration_f64(EVIDENCE)).exp();
+        self.connections = self.connections * kept + 1.0;
+        self.lossy = self.lossy * kept + f64::from(is_lossy);
+        if self.lossy >= LEAST_LOSSY.max(self.connections / f64::from(LOSSY_ONE_IN)) {
+            self.until = now + AFTERMATH;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Lets `clients` renew in turn, one each 10 ms, for `millis`. The first `lossy` lose half their packets.
+    fn renew(strain: &mut Strain, from: u32, millis: u32, clients: usize, lossy: usize) {
+        let mut samples = vec![Sample::default(); clients];
+        for (turn, at) in (from..from + millis).step_by(10).enumerate() {
+            let (client, sent) = (turn % clients, 10 * (1 + turn / clients) as u32);
+            let packets = || Some((sent, u32::from(client < lossy) * sent / 2));
+            strain.note_renewal(&mut samples[client], at * MS, packets);
+        }
+    }
+
+    #[test]
+    fn lost_packets_lengthen_within_a_second_and_that_ends_with_them() {
+        let mut strain = Strain::default();
+        renew(&mut strain, 0, 10_000, 300, 0);
+        assert!(!strain.lengthens(10_000 * MS));
+        renew(&mut strain, 10_000, 500, 300, 300);
+        assert!(strain.lengthens(10_500 * MS));
+        renew(&mut strain, 10_500, 7000, 300, 0);
+        assert!(!strain.lengthens(17_500 * MS));
+    }
+
+    #[test]
+    fn a_few_lossy_clients_lengthen_nobodys_lease_however_often_they_renew() {
+        for (clients, lossy) in [(1, 1), (300, 15)] {
+            let mut strain = Strain::default();
+            renew(&mut strain, 0, 3000, 300, 0);
+            renew(&mut strain, 3000, 60_000, clients, lossy);
+            assert_eq!(strain.until, Duration::ZERO, "{lossy} of {clients}");
+        }
+    }
+
+    #[test]
+    fn rounds_that_stay_slow_lengthen_and_those_of_one_outage_do_not() {
+        let mut strain = Strain::default();
+        // All began in an outage of 6 s, and took 3 s to work off.
+        for began in (0..6000).step_by(30) {
+            let ended = 6000 + began / 2;
+            strain.note_round((ended - began) * MS, ended * MS);
+        }
+        strain.note_round(5 * MS, 9000 * MS);
+        for ended in [10_000, 30_000, 50_000] {
+            strain.note_round(1000 * MS, ended * MS);
+        }
+        assert_eq!(strain.until, Duration::ZERO);
+        strain.note_round(1000 * MS, 52_700 * MS);
+        assert!(strain.lengthens(57_000 * MS) && !strain.lengthens(58_000 * MS));
+    }
+}
