@@ -104,14 +104,8 @@ pub struct Delays {
     pub link: Duration,
     /// The shard's tasks, as the lateness of its ticks shows it.
     pub shard: Duration,
-    /// Committed entries, beyond what is tolerated of apply.
+    /// Committed entries.
     pub apply: Duration,
-}
-
-impl Delays {
-    pub fn worst(self) -> Duration {
-        self.link.max(self.shard).max(self.apply)
-    }
 }
 
 #[cfg(test)]

@@ -9,8 +9,7 @@
 //! | Work | Waits for | Set by |
 //! |---|---|---|
 //! | Events | Others to share their socket write | [`deliveries`]: the hold |
-//! | A new client | A place among those that are starting | [`starts`]: the window |
-//! | A TLS handshake | Its address's turn | [`handshakes`] |
+//! | A new client, with its TLS handshake | A slot among those that are starting | [`starts`]: the window |
 //! | A connection that has ended | Its time in a [`Timetable`] | |
 //!
 //! When CPU is short, each kind has a few turns in a pass, and its line takes up the rest. Nothing
@@ -21,7 +20,6 @@
 //! standing delay    0 ........ tolerated ............. crowded .............
 //! hold              none       grows in proportion     longest
 //! window            grows      grows                   shrinks
-//! greetings         at once    at once                 late, so that other nodes get the client
 //! ```
 
 pub mod credit;
@@ -30,7 +28,6 @@ pub mod deliveries;
 pub mod demand;
 pub mod fair_queue;
 pub mod freshness;
-pub mod handshakes;
 mod line;
 pub mod long_work;
 pub mod memory;

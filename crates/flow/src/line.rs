@@ -17,6 +17,11 @@ impl Ticket {
         now.saturating_duration_since(self.since)
     }
 
+    pub(crate) fn not_before(self, time: Instant) -> Self {
+        let since = self.since.max(time);
+        Self { since, ..self }
+    }
+
     pub(crate) fn at_age(self, age: Duration) -> Instant {
         self.since + age
     }

@@ -1,49 +1,54 @@
-//! A window on the clients that are starting.
+//! Admission: which new connection a shard pays for next, and when.
 //!
-//! A start is some 27 round trips in a row, so a node finishes a few quickly or all of them late. A
-//! connection therefore takes a place in the window when it is admitted, and keeps it until its
-//! client goes quiet or leaves. Whatever slows a start then slows admission by itself. The window grows
-//! while no queue stands, so a slow disk or a long path only widens it.
+//! A start is a TLS handshake and up to 27 round trips in a row, so a node finishes a few quickly or all
+//! of them late. A connection therefore waits for a slot in the [`window`] **before its handshake,** where
+//! it costs nothing, and keeps the slot until its client goes quiet or leaves. Whatever slows a start
+//! then slows admission by itself. Nobody is refused.
 //!
-//! **A client is held before its greeting,** the server's HTTP/2 settings. gRPC's libraries dial
-//! every endpoint, and send each call to the next one that has greeted them. So the first node with
-//! room starts the instance, and a node with a long line holds up nobody.
-//! A slow node also greets late, by what a start would lose
-//! there. That takes it out of the rotation if others are quicker, and only delays if none is.
+//! gRPC's libraries dial every endpoint, and call on those that have sent their HTTP/2 settings, the
+//! *greeting*. So the first node with room starts the instance, and a long line holds up nobody. A node
+//! that is slower than can be borne lets such a client wait a little, so that a quicker one gets it.
 //!
-//! Three kinds of client have been greeted and are not admitted: one that calls without waiting, one
-//! that has waited for so long that a session could be at stake, and one that made no use of its
-//! admission. Their renewals pass. Their other calls wait at the connection's place in line, however
-//! often they are repeated, or ahead of all new clients if the instance has begun.
+//! A live session must not wait behind newcomers, and only Tidewater's libraries say before the
+//! handshake whether they have one. Any other client that has waited for [`Tuning::longest_greeting`] gets
+//! a *hearing*: a handshake and a greeting, but no slot. Its renewals then pass. Its other calls wait at
+//! the connection's place, however often they are repeated, or ahead of all newcomers if it has begun.
+//!
+//! ```text
+//! Unknown --1.8 s--> overdue --+--> hearing --a call--> Begun --+--> slot
+//! Pressing --------------------+               or       New ----+
+//! Unknown, in time ---------------------------------------------+
+//! ```
 
-mod losses;
+mod hosts;
 pub mod shedding;
+mod window;
 
-use std::time::{Duration, Instant};
-
-pub use self::losses::Packets;
-use self::{
-    losses::Losses,
-    shedding::{Shedder, Trouble},
-};
-use crate::{
-    Ticket, Tuning,
-    delay::Delays,
-    line::{self, Line, Tickets},
+use std::{
+    collections::VecDeque,
+    net::IpAddr,
+    time::{Duration, Instant},
 };
 
-/// What a stock client's start multiplies a delay by.
-const ROUND_TRIPS: u32 = 27;
+use self::{hosts::HostLine, shedding::Shedder, window::Window};
+pub use self::{hosts::Place, window::Packets};
+use crate::{Tuning, delay::Delays, line::Tickets};
 
-/// Why a connection stands in line.
+/// What is known of a connection that stands in line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Waiting {
-    ForGreeting,
-    /// It has been greeted, and has a call that waits.
-    WithCall,
-    /// The same, from an instance that began elsewhere. These go ahead of all others.
+    /// Nothing. It has not been greeted.
+    Unknown,
+    /// It has said that it has no session, or has a call that waits.
+    New,
+    /// It has a call that waits, from an instance that began elsewhere. These get the first slots.
     Begun,
+    /// It has said that it has a session, or may be a health probe. These get the first hearings.
+    Pressing,
 }
+
+/// The line of those that were [`Waiting::Unknown`] for too long.
+const OVERDUE: usize = Waiting::Pressing as usize + 1;
 
 /// Whether a call on a connection that waited for its greeting, and has had it for so long, is from an
 /// instance that has [`Waiting::Begun`]. One that had no other node would have called at once.
@@ -57,117 +62,116 @@ pub fn shows_a_start_elsewhere(
 
 #[derive(Debug)]
 pub struct Starts<T> {
-    /// Another node's links are much better. Lost packets make no queue, so no delay shows this.
-    pub is_badly_linked: bool,
     /// Most other replicas have much shorter lines.
     pub others_have_shorter_lines: bool,
     pub shedder: Shedder,
     tuning: Tuning,
     tickets: Tickets,
-    /// One for each kind of [`Waiting`].
-    lines: [Line<T>; 3],
-    starting: Vec<Start<T>>,
+    /// One for each kind of [`Waiting`], and the [`OVERDUE`].
+    lines: [HostLine<T>; OVERDUE + 1],
+    /// Those that have lately joined as [`Waiting::Unknown`], oldest first. Some have left.
+    unknown: VecDeque<Place>,
+    window: Window,
+    starting: Vec<Slot<T>>,
+    hearings: Vec<Slot<T>>,
+    /// Whether the last hearing was the oldest's.
+    heard_oldest: bool,
     lapsed: Vec<T>,
-    window: usize,
-    /// Places beyond the window, lent while the shard is idle.
-    spare: usize,
-    losses: Losses,
-    /// The starts of the present storm that have finished since the node was last crowded.
-    carried: usize,
-    delays: Delays,
-    /// Steadier than the worst of `delays`, so that one good tick does not put a slow node back.
-    mean_delay: Duration,
     /// Admissions, each fading away over [`Tuning::memory`].
     recent: f64,
-    /// How many have joined as [`Waiting::Begun`] since this was last taken.
-    pub(crate) begun: u32,
+    started: u64,
+    /// Slots that were given back since the last tick.
+    ended: usize,
 }
 
 #[derive(Debug)]
-struct Start<T> {
+struct Slot<T> {
     client: T,
-    admitted: Instant,
+    since: Instant,
     has_called: bool,
     /// Counts ticks, not time: a shard that is late has not read what its clients sent.
     quiet: Duration,
 }
 
+impl<T: Clone> Slot<T> {
+    fn new(client: &T, since: Instant) -> Self {
+        Self {
+            client: client.clone(),
+            since,
+            has_called: false,
+            quiet: Duration::ZERO,
+        }
+    }
+}
+
 impl<T: Clone> Starts<T> {
     pub(crate) fn new(tuning: Tuning) -> Self {
         Self {
-            is_badly_linked: false,
             others_have_shorter_lines: false,
             shedder: Shedder::new(&tuning),
             tuning,
             tickets: Tickets::default(),
-            lines: Default::default(),
+            lines: std::array::from_fn(|_| HostLine::new(tuning.quiet)),
+            unknown: VecDeque::new(),
+            window: Window::new(tuning),
             starting: Vec::new(),
+            hearings: Vec::new(),
+            heard_oldest: false,
             lapsed: Vec::new(),
-            window: tuning.usual_window,
-            spare: 0,
-            losses: Losses::new(tuning),
-            carried: 0,
-            delays: Delays::default(),
-            mean_delay: Duration::ZERO,
             recent: 0.0,
-            begun: 0,
+            started: 0,
+            ended: 0,
         }
     }
 
-    /// A connection's place, for as long as it lasts.
-    pub fn ticket(&mut self, now: Instant) -> Ticket {
-        self.tickets.issue(now)
+    pub fn place(&mut self, host: IpAddr, now: Instant) -> Place {
+        let ticket = self.tickets.issue(now);
+        Place { host, ticket }
     }
 
     /// Puts a connection in line, or moves it to another.
-    pub fn join(&mut self, ticket: Ticket, waiting: Waiting, client: T) {
-        let is_new = !self.lines[waiting as usize].contains_key(&ticket);
-        self.begun += u32::from(waiting == Waiting::Begun && is_new);
-        self.leave(ticket);
-        self.lines[waiting as usize].insert(ticket, client);
-    }
-
-    pub fn leave(&mut self, ticket: Ticket) {
-        for line in &mut self.lines {
-            line.remove(&ticket);
+    pub fn join(&mut self, place: Place, waiting: Waiting, client: T) {
+        for (index, line) in self.lines.iter_mut().enumerate() {
+            if index != waiting as usize {
+                line.leave(place);
+            }
+        }
+        self.lines[waiting as usize].join(place, client);
+        if waiting == Waiting::Unknown {
+            self.unknown.push_back(place);
         }
     }
 
-    /// Frees the place of a client that has gone, and tells whether it had one.
+    pub fn leave(&mut self, place: Place) {
+        for line in &mut self.lines {
+            line.leave(place);
+        }
+    }
+
+    /// A client is ready for its greeting. That ends a hearing, and shows that a start goes on.
+    pub fn note_opened(&mut self, is_it: impl Fn(&T) -> bool) {
+        self.hearings.retain(|slot| !is_it(&slot.client));
+        if let Some(slot) = self.starting.iter_mut().find(|slot| is_it(&slot.client)) {
+            slot.quiet = Duration::ZERO;
+        }
+    }
+
+    /// Frees the slot of a client that has finished or gone, and tells whether it had one.
     pub fn end(&mut self, is_it: impl Fn(&T) -> bool) -> bool {
-        let place = self.starting.iter().position(|start| is_it(&start.client));
-        place.map(|place| self.starting.remove(place)).is_some()
+        self.hearings.retain(|slot| !is_it(&slot.client));
+        let slot = self.starting.iter().position(|slot| is_it(&slot.client));
+        let slot = slot.map(|slot| self.starting.swap_remove(slot));
+        self.started += u64::from(slot.is_some());
+        self.ended += usize::from(slot.is_some());
+        slot.is_some()
     }
 
-    /// Whether a new client that checks the node's health as it waits had better come back later.
-    /// Thousands of those fill a link by themselves, and a node that is behind the log may be the
-    /// only one. A line that is long only because the shard is busy moves as fast as any other.
-    pub fn is_worth_leaving(&self, now: Instant) -> bool {
-        self.is_line_long(now) && self.delays.link.max(self.delays.apply) > self.tuning.tolerated
-    }
-
-    /// Whether such a client had better go to another node, whatever makes the line long here.
-    pub fn is_worth_changing_lines(&self, now: Instant) -> bool {
-        self.others_have_shorter_lines && self.is_line_long(now)
-    }
-
-    /// Whether a session that has waited in line with `ticket` should be moved, now that a renewal
+    /// Whether a session that has waited in line at `place` should be moved, now that a renewal
     /// has been answered. Those of a failed node may be more than a starved one can ever admit.
-    pub fn sends_session_on(&mut self, ticket: Ticket, now: Instant) -> bool {
+    pub fn sends_session_on(&mut self, place: Place, now: Instant) -> bool {
         self.others_have_shorter_lines
-            && ticket.age(now) > self.tuning.longest_start
+            && place.age(now) > self.tuning.longest_start
             && self.shedder.allows_departure(now)
-    }
-
-    fn is_line_long(&self, now: Instant) -> bool {
-        let first = line::first(&self.lines[Waiting::WithCall as usize]);
-        first.is_some_and(|first| first.age(now) > self.tuning.patience)
-    }
-
-    /// Whether calls that wait here had better be made on another node. The window of a node that
-    /// is this late starts only a few clients a second, however little it has to do.
-    pub fn is_outdone(&self) -> bool {
-        self.is_badly_linked && self.delays.link.max(self.delays.apply) > self.tuning.patience / 4
     }
 
     pub(crate) fn recent(&self) -> f64 {
@@ -175,40 +179,39 @@ impl<T: Clone> Starts<T> {
     }
 
     pub(crate) fn waiting(&self) -> usize {
-        self.lines.iter().map(Line::len).sum()
+        self.lines.iter().map(HostLine::len).sum()
+    }
+
+    /// How long the next newcomer has waited.
+    pub(crate) fn line_wait(&self, now: Instant) -> Duration {
+        let firsts = self.lines.iter().filter_map(HostLine::first);
+        (firsts.map(|first| first.age(now)).max()).unwrap_or_default()
     }
 
     pub(crate) fn starting(&self) -> usize {
         self.starting.len()
     }
 
-    pub(crate) fn window(&self) -> usize {
-        (self.window + self.spare).min(self.losses.ceiling())
+    pub(crate) fn started(&self) -> u64 {
+        self.started
     }
 
-    pub(crate) fn greeting_delay(&self) -> Duration {
-        match self.shedder.trouble() {
-            // A client that dials every node has started elsewhere by then, and one that dials them in
-            // turn loses little before it is refused.
-            Some(Trouble::CutOff) => 2 * self.tuning.quiet,
-            Some(Trouble::Late) => self.tuning.longest_greeting,
-            None if self.is_badly_linked => self.tuning.longest_greeting,
-            None => self.mean_delay.saturating_sub(self.tuning.crowded) * ROUND_TRIPS,
-        }
+    pub(crate) fn window(&self) -> usize {
+        self.window.size()
     }
 
     /// Call before each tick. `packets` tells what a client has been sent since it was last asked. That
     /// takes a system call, so it is asked only while losses would count.
     pub fn count_packets(&mut self, mut packets: impl FnMut(&T) -> Packets) {
-        if !self.losses.has_seen_queue() {
+        if !self.window.counts_losses() {
             return;
         }
-        for start in &mut self.starting {
-            let packets = packets(&start.client);
-            self.losses.count(packets);
-            // If one that waits for a lost reply passed for finished, losses would free places.
-            if packets.are_overdue && start.has_called {
-                start.quiet = Duration::ZERO;
+        for slot in &mut self.starting {
+            let packets = packets(&slot.client);
+            self.window.count(packets);
+            // If one that waits for a lost reply passed for finished, losses would free slots.
+            if packets.are_overdue && slot.has_called {
+                slot.quiet = Duration::ZERO;
             }
         }
     }
@@ -221,75 +224,35 @@ impl<T: Clone> Starts<T> {
         is_busy: impl Fn(&T) -> bool,
     ) {
         let tuning = &self.tuning;
+        let starting = self.starting.len();
         // A client whose reply stands in the link's queue has not finished. If it passed for that, a
-        // longer queue would free places faster, and so grow without end.
+        // longer queue would free slots faster, and so grow without end.
         let quiet = tuning.quiet + 2 * delays.link;
-        self.starting.retain_mut(|start| {
-            start.quiet += tuning.tick;
-            if is_busy(&start.client) {
-                (start.has_called, start.quiet) = (true, Duration::ZERO);
+        self.hearings.retain_mut(|slot| {
+            slot.quiet += tuning.tick;
+            slot.quiet < quiet
+        });
+        self.starting.retain_mut(|slot| {
+            slot.quiet += tuning.tick;
+            if is_busy(&slot.client) {
+                (slot.has_called, slot.quiet) = (true, Duration::ZERO);
             }
-            let goes_on = start.quiet < quiet && now - start.admitted < tuning.longest_start;
-            if !goes_on && !start.has_called {
-                self.lapsed.push(start.client.clone());
+            let goes_on = slot.quiet < quiet && now - slot.since < tuning.longest_start;
+            if !goes_on && !slot.has_called {
+                self.lapsed.push(slot.client.clone());
             }
-            self.carried += usize::from(!goes_on && start.has_called);
+            self.started += u64::from(!goes_on && slot.has_called);
             goes_on
         });
-        if delays.link.max(self.mean_delay) > tuning.crowded
-            || self.starting.len() + self.waiting() == 0
-        {
-            self.carried = 0;
+        let ended = std::mem::take(&mut self.ended) + starting - self.starting.len();
+        self.window.tick(now, passed, delays, starting, ended);
+        let is_overdue = |place: &mut Place| place.age(now) >= tuning.longest_greeting;
+        while let Some(place) = self.unknown.pop_front_if(is_overdue) {
+            if let Some(client) = self.lines[Waiting::Unknown as usize].leave(place) {
+                self.lines[OVERDUE].join(place, client);
+            }
         }
-        // It takes as long to grow by a part as to lose one, but a late tick earns no growth.
-        let part = |time: Duration| {
-            (self.window as f64 * time.div_duration_f64(tuning.memory)).ceil() as usize
-        };
-        self.window = if delays.worst() > tuning.crowded {
-            self.window
-                .saturating_sub(part(passed))
-                .max(tuning.least_window)
-        } else {
-            // A window that is not used proves nothing, and would let the next storm in at once.
-            let used = self
-                .starting
-                .iter()
-                .filter(|start| start.has_called)
-                .count();
-            (self.window + part(tuning.tick)).min(tuning.usual_window.max(2 * used))
-        };
-        (self.losses).tick(now, passed, delays.link, self.window + self.spare);
-        let telling = tuning.crowded + tuning.longest_greeting / ROUND_TRIPS;
-        let kept = tuning.fading(tuning.tick);
-        self.mean_delay =
-            self.mean_delay.mul_f64(kept) + delays.worst().min(telling).mul_f64(1.0 - kept);
-        self.delays = delays;
         self.recent *= tuning.fading(passed);
-    }
-
-    /// Call after each tick. The window takes a second to triple, which suits a link whose queue shows
-    /// late. But after an election or a start, a line stands before a shard that has nothing to do. So
-    /// an idle shard lends places quickly once its link has carried a few whole starts, and takes them
-    /// back as quickly.
-    pub(crate) fn lend_places(&mut self, is_idle: bool) {
-        let tuning = &self.tuning;
-        let in_use = self.starting.len().saturating_sub(self.window);
-        self.spare = if self.delays.link.max(self.delays.apply) > tuning.tolerated
-            || self.delays.shard > tuning.crowded
-        {
-            self.spare / 2
-        } else if self.waiting() == 0 {
-            self.spare.min(2 * in_use)
-        } else if is_idle
-            && !self.losses.has_seen_queue()
-            && self.carried >= tuning.usual_window
-            && self.starting.len() + tuning.usual_window > self.window()
-        {
-            self.spare + tuning.usual_window
-        } else {
-            self.spare
-        }
-        .min(tuning.idle_window.saturating_sub(self.window));
     }
 
     /// Those that were admitted and made no call. If they kept their admission, a fleet that dials
@@ -298,45 +261,61 @@ impl<T: Clone> Starts<T> {
         self.lapsed.drain(..)
     }
 
-    /// The next client that may start, if there is room. The window moves too slowly to keep passes
-    /// short, so one that `is_crowded` closes it to its least at once.
-    pub(crate) fn admit(&mut self, now: Instant, is_crowded: bool) -> Option<T> {
-        let window = match is_crowded {
-            true => self.tuning.least_window.min(self.window()),
-            false => self.window(),
-        };
-        if self.starting.len() >= window {
+    /// The next client that may start, if there is room.
+    pub(crate) fn admit(&mut self, now: Instant) -> Option<T> {
+        if self.starting.len() >= self.window() {
             return None;
         }
-        let delay = self.greeting_delay();
-        let [for_greeting, with_call, begun] = &mut self.lines;
-        let to_greet = line::first(for_greeting).filter(|first| first.age(now) >= delay);
-        let line = match (to_greet, line::first(with_call)) {
-            _ if !begun.is_empty() => begun,
-            (Some(silent), Some(calling)) if silent < calling => for_greeting,
-            (Some(_), None) => for_greeting,
-            _ => with_call,
-        };
-        let (_, client) = line.pop_first()?;
+        let deference = self.window.deference();
+        let [unknown, new, begun, ..] = &mut self.lines;
+        let client = match (
+            unknown.first().filter(|it| it.age(now) >= deference),
+            new.first(),
+        ) {
+            _ if begun.len() > 0 => begun.serve(Duration::MAX, now),
+            // Those that are passed over will have a hearing, so a flood need not make everyone late.
+            (Some(first), other) if other.is_none_or(|other| first.ticket < other.ticket) => {
+                let is_prompt = deference.is_zero();
+                unknown.serve(
+                    if is_prompt {
+                        self.tuning.patience
+                    } else {
+                        Duration::MAX
+                    },
+                    now,
+                )
+            }
+            _ => new.serve(Duration::MAX, now),
+        }?;
         self.recent += 1.0;
-        self.starting.push(Start {
-            client: client.clone(),
-            admitted: now,
-            has_called: false,
-            quiet: Duration::ZERO,
-        });
+        self.starting.push(Slot::new(&client, now));
         Some(client)
     }
 
-    /// The next client that must be greeted although there is no room. It leaves the line until it
+    /// The next client that must be greeted although it may not start. It leaves the line until it
     /// makes a call.
-    pub(crate) fn overdue_greeting(&mut self, now: Instant) -> Option<T> {
-        let longest = match self.shedder.trouble() {
-            Some(Trouble::CutOff) => self.greeting_delay(),
-            _ => self.tuning.longest_greeting,
+    ///
+    /// Clients give up on a dial, and the first of a long line is always about to. But one that is passed
+    /// over for ever may lose its session. So the oldest and the newest take turns.
+    pub(crate) fn hear(&mut self, now: Instant) -> Option<T> {
+        let late = self.tuning.patience;
+        let has_room = self.hearings.len() < self.tuning.usual_window;
+        let (line, late) = match self.lines[Waiting::Pressing as usize].len() {
+            0 if !has_room => return None,
+            0 => (OVERDUE, late + self.tuning.longest_greeting),
+            _ => (Waiting::Pressing as usize, late),
         };
-        let first = self.lines[Waiting::ForGreeting as usize].first_entry()?;
-        (first.key().age(now) >= longest).then(|| first.remove())
+        let patience = if self.heard_oldest {
+            late
+        } else {
+            Duration::MAX
+        };
+        let client = self.lines[line].serve(patience, now)?;
+        self.heard_oldest = !self.heard_oldest;
+        if line == OVERDUE {
+            self.hearings.push(Slot::new(&client, now));
+        }
+        Some(client)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 pub struct Tuning {
     /// How often the signals are read and the loops move.
     pub tick: Duration,
-    /// Averages reach this far back, and the window changes by a factor of e in this time.
+    /// Averages reach this far back, and the window changes by its room in this time.
     pub memory: Duration,
     /// A queue stands if every wait has shown it for this long, and there have been so many.
     pub standing: Duration,
@@ -16,18 +16,19 @@ pub struct Tuning {
     pub stale_after: Duration,
     /// A busy network or host delays everything by this much without being full.
     pub tolerated: Duration,
-    /// Past this standing delay, starting more clients only makes each start slower.
+    /// At this standing delay, events have no more to give.
     pub crowded: Duration,
-    /// Apply works in long steps, as in an expiry, and only a wait beyond this counts as its queue.
-    pub tolerated_apply: Duration,
+    /// Past this one, starting more clients only makes each start slower.
+    pub crowded_link: Duration,
+    /// The same for the shard's tasks and for apply, which work in long steps.
+    pub crowded_work: Duration,
+    /// A full link may lose one packet in so many.
+    pub packets_per_loss: u32,
 
-    /// Clients that a shard may always have starting. A queue that they did not cause must not shut
-    /// them out.
+    /// The slots that the window gains in each [`Self::memory`], however long the queues are.
     pub least_window: usize,
-    /// Where the window rests between storms.
+    /// Where the window rests between storms, and the hearings that may be under way.
     pub usual_window: usize,
-    /// How far the window may leap while the shard is idle, as it is in an election.
-    pub idle_window: usize,
     /// A client that has asked for nothing for this long has finished starting.
     pub quiet: Duration,
     /// One that never stops asking gives up its place after this long.
@@ -50,18 +51,12 @@ pub struct Tuning {
     /// A connection with no more than this is likely a monitor or a controller, not one of a fleet.
     pub few_watches: usize,
 
-    /// The admissions in a pass, and the deliveries.
+    /// The admissions in a pass, the hearings, and the deliveries.
     pub usual_turns: usize,
     /// No pass has more deliveries than this, however long it is.
     pub most_turns: usize,
     /// However long a pass is, it earns a delivery for each of these.
     pub slowest_delivery: Duration,
-    /// They get most of a pass, since any of them may be bringing a session.
-    pub handshake_turns: usize,
-    /// Clients that are asked to come back are given times as far apart as admissions have been, and
-    /// at most this. Any who come faster cost a handshake, only to be sent away again.
-    pub retry_spacing: Duration,
-    pub longest_retry: Duration,
     /// Between ended connections. Clearing one away can mean a write, such as a candidate's
     /// withdrawal, and a dead fleet's would all stand ahead of the new fleet's.
     pub teardown_spacing: Duration,
@@ -76,10 +71,11 @@ impl Tuning {
         stale_after: Duration::from_secs(2),
         tolerated: Duration::from_millis(3),
         crowded: Duration::from_millis(20),
-        tolerated_apply: Duration::from_millis(250),
-        least_window: 8,
+        crowded_link: Duration::from_millis(30),
+        crowded_work: Duration::from_millis(250),
+        packets_per_loss: 50,
+        least_window: 4,
         usual_window: 32,
-        idle_window: 256,
         quiet: Duration::from_millis(100),
         longest_start: Duration::from_secs(2),
         longest_greeting: Duration::from_millis(1800),
@@ -92,9 +88,6 @@ impl Tuning {
         usual_turns: 3,
         most_turns: 64,
         slowest_delivery: Duration::from_millis(1),
-        handshake_turns: 6,
-        retry_spacing: Duration::from_millis(20),
-        longest_retry: Duration::from_secs(20),
         teardown_spacing: Duration::from_micros(400),
     }
     .checked();
@@ -110,7 +103,7 @@ impl Tuning {
             a.as_nanos() < b.as_nanos()
         }
         assert!(
-            less(self.tolerated, self.crowded),
+            less(self.tolerated, self.crowded) && less(self.tolerated, self.crowded_link),
             "events give way before new clients do"
         );
         assert!(
@@ -119,7 +112,7 @@ impl Tuning {
         );
         assert!(less(self.quiet, self.longest_start));
         assert!(
-            less(self.quiet, self.longest_greeting) && less(self.patience, self.longest_retry),
+            less(self.quiet, self.longest_greeting),
             "a limit must leave room for the wait that it limits"
         );
         assert!(less(self.usual_hold, self.longest_hold));

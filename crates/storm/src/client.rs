@@ -39,6 +39,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn says_what_it_brings(self) -> bool {
+        self == Self::Single
+    }
+
     pub(crate) fn calls_at_once(self) -> bool {
         self == Self::Single
     }
@@ -51,7 +55,7 @@ pub enum Act {
     /// These name a connection.
     DialTimeout(usize),
     Usable(usize),
-    Closed(usize, Option<Duration>),
+    Closed(usize),
     Answered(Call),
     Repeat(Call),
     /// Looks at the step's deadline, or checks the node's health.
@@ -114,6 +118,10 @@ impl Instance {
         self.session_ends = self.session_ends.map(|at| at + 2 * SECOND);
     }
 
+    pub fn has_session(&self) -> bool {
+        self.session_ends.is_some()
+    }
+
     fn is_done(&self) -> bool {
         self.step == READY || (self.is_ready && self.step == CAMPAIGN)
     }
@@ -153,12 +161,21 @@ impl World {
                 self.attempt(id);
             }
             Act::Dial(endpoint) => self.dial(id, endpoint),
+            Act::DialTimeout(connection) if self.connections[connection].is_closed => {}
             Act::DialTimeout(connection) => {
-                if (instance.endpoint(connection)).is_some_and(|(_, it)| !it.is_usable) {
-                    let has_session = instance.session_ends.is_some();
+                let has_session = instance.has_session();
+                let is_unusable =
+                    (instance.endpoint(connection)).is_some_and(|(_, it)| !it.is_usable);
+                // A knock tells Tidewater's own client that the node runs, so a newcomer keeps its place.
+                let stays = self.setting.client == Client::Single
+                    && !has_session
+                    && !self.is_silent(connection);
+                if is_unusable && stays {
+                    self.later(id, SINGLE_DIAL_TIMEOUT, Act::DialTimeout(connection));
+                } else if is_unusable {
                     self.outcome.passed_over +=
                         usize::from(has_session && !self.is_silent(connection));
-                    self.close(connection, Duration::ZERO, None);
+                    self.close(connection, Duration::ZERO);
                 }
             }
             Act::Usable(connection) if self.connections[connection].is_closed => {}
@@ -167,7 +184,7 @@ impl World {
                 (endpoint.is_usable, endpoint.failures) = (true, 0);
                 self.resume(id);
             }
-            Act::Closed(connection, hint) => self.closed(id, connection, hint),
+            Act::Closed(connection) => self.closed(id, connection),
             Act::Answered(call) => self.answered(id, call),
             Act::Repeat(call) => self.send(call),
             Act::Timer => self.look_at_step(id),
@@ -194,7 +211,7 @@ impl World {
         self.later(id, limit, Act::DialTimeout(connection));
     }
 
-    fn closed(&mut self, id: usize, connection: usize, hint: Option<Duration>) {
+    fn closed(&mut self, id: usize, connection: usize) {
         let (jitter, hop) = (self.between(0.8, 1.2), 1 + id % (NODES - 1));
         let instance = &mut self.instances[id];
         let (index, endpoint) = instance.endpoint(connection).expect("it closes once");
@@ -206,7 +223,7 @@ impl World {
             Client::Go(_) => SECOND.mul_f64(backoff.min(120.0)),
             Client::Single => {
                 endpoint.node = (endpoint.node + hop) % NODES;
-                hint.unwrap_or((100 * MS).mul_f64(backoff.min(20.0)))
+                (100 * MS).mul_f64(backoff.min(20.0))
             }
         };
         instance.checking_since = None;
@@ -290,7 +307,7 @@ impl World {
                     && self.is_silent(open[0])
                     && waited >= HEALTH_INTERVAL + HEALTH_TIMEOUT =>
             {
-                self.close(open[0], Duration::ZERO, None);
+                self.close(open[0], Duration::ZERO);
             }
             Client::Single if waited >= HEALTH_INTERVAL && self.is_holding_calls(open[0]) => {
                 self.send(Call {
@@ -327,7 +344,7 @@ impl World {
         let since = *instance.checking_since.get_or_insert(now);
         if now - since >= HEALTH_TIMEOUT {
             self.outcome.walked_out += usize::from(!self.is_silent(connection));
-            return self.close(connection, Duration::ZERO, None);
+            return self.close(connection, Duration::ZERO);
         }
         if since == now {
             self.send(Call {

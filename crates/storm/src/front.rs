@@ -5,6 +5,7 @@ mod events;
 mod replies;
 
 use std::{
+    cell::Cell,
     collections::VecDeque,
     net::IpAddr,
     rc::Rc,
@@ -19,7 +20,7 @@ use tidewater_flow::{
     Scheduler, Ticket, Tuning, Turn,
     freshness::Slack,
     memory::{Account, Budget, Held, Purse},
-    starts::Waiting,
+    starts::{Place, Waiting},
 };
 
 use crate::{
@@ -31,7 +32,7 @@ use crate::{
 };
 
 const ACCEPT: Duration = Duration::from_micros(40);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const STRANGERS_PATIENCE: Duration = Duration::from_secs(10);
 const INSTANCES_PER_HOST: u32 = 3;
 const TEARDOWN: Duration = Duration::from_micros(100);
 /// A socket write, with the task that makes it.
@@ -42,13 +43,19 @@ pub struct Shard {
     pub cpu: Queue,
     pub entrance: Entrance,
     pub last_renewal: Duration,
-    /// `None` stands for a stranger.
-    scheduler: Scheduler<Option<usize>, usize>,
+    scheduler: Scheduler<Caller, usize>,
     slack: Slack,
     purse: Option<Rc<Purse>>,
     ticked: Duration,
     /// `None` while a pass is in the queue.
     rests_until: Option<Duration>,
+}
+
+#[derive(Clone, PartialEq)]
+enum Caller {
+    Instance(usize),
+    /// It never finishes a handshake. This tells whether one has been spent on it.
+    Stranger(Rc<Cell<bool>>),
 }
 
 impl Shard {
@@ -72,8 +79,9 @@ pub struct Connection {
     instance: usize,
     shard: usize,
     pub is_closed: bool,
-    handshake: Option<Ticket>,
-    place: Option<Ticket>,
+    place: Option<Place>,
+    has_shaken_hands: bool,
+    is_open: bool,
     /// Unless its client called first.
     greeted: Option<Duration>,
     is_greeted: bool,
@@ -135,11 +143,12 @@ impl World {
             self.compute(shard, ACCEPT);
             let stranger = self.random.random_range(0..self.setting.flooding_hosts);
             let address = host(!stranger);
-            let handshakes = &mut self.shards[shard].scheduler.handshakes;
-            let ticket = handshakes.join(address, None, now);
+            let starts = &mut self.shards[shard].scheduler.starts;
+            let place = starts.place(address, now);
+            starts.join(place, Waiting::Unknown, Caller::Stranger(Rc::default()));
             self.at(
-                self.now + HANDSHAKE_TIMEOUT,
-                Event::StrangerTimeout(shard, address, ticket),
+                self.now + STRANGERS_PATIENCE,
+                Event::StrangerTimeout(shard, place),
             );
             self.wake(shard);
         }
@@ -157,7 +166,7 @@ impl World {
             return connection;
         }
         if self.nodes[node].is_dead || self.now < self.setting.store_starts {
-            self.close(connection, self.setting.round_trip, None);
+            self.close(connection, self.setting.round_trip);
         } else {
             let trips = self.receive(node) + self.transmit(node, 1.0, true) + self.receive(node);
             self.at(self.now + trips, Event::Accept(connection));
@@ -168,62 +177,57 @@ impl World {
     pub fn accept(&mut self, id: usize) {
         let (now, shard) = (self.instant(), self.connections[id].shard);
         self.compute(shard, ACCEPT);
-        let handshakes = &mut self.shards[shard].scheduler.handshakes;
-        let ticket = handshakes.join(self.connections[id].address(), Some(id), now);
-        self.connections[id].handshake = Some(ticket);
-        self.at(self.now + HANDSHAKE_TIMEOUT, Event::HandshakeTimeout(id));
-        self.wake(shard);
-    }
-
-    pub fn drop_stranger(&mut self, shard: usize, address: IpAddr, ticket: Ticket) {
-        self.shards[shard]
-            .scheduler
-            .handshakes
-            .leave(address, ticket);
-    }
-
-    pub fn end_handshake(&mut self, id: usize) {
-        if self.connections[id].place.is_none() {
-            self.close(id, self.setting.round_trip, None);
-        }
-    }
-
-    pub fn handshaken(&mut self, id: usize) {
-        let now = self.instant();
         let connection = &mut self.connections[id];
         if connection.is_closed {
             return;
         }
-        let (shard, instance) = (connection.shard, connection.instance);
+        let waiting = match self.instances[connection.instance].has_session() {
+            _ if self.policy.entrance => Waiting::Pressing,
+            _ if !self.setting.client.says_what_it_brings() => Waiting::Unknown,
+            true if self.policy.begun_go_first => Waiting::Pressing,
+            _ => Waiting::New,
+        };
         let starts = &mut self.shards[shard].scheduler.starts;
-        let place = *connection.place.insert(starts.ticket(now));
-        if self.policy.entrance {
-            self.greet(id);
-        } else {
-            starts.join(place, Waiting::ForGreeting, Some(id));
-            self.wake(shard);
+        let place = *connection
+            .place
+            .insert(starts.place(connection.address(), now));
+        starts.join(place, waiting, Caller::Instance(id));
+        self.wake(shard);
+    }
+
+    pub fn drop_stranger(&mut self, shard: usize, place: Place) {
+        self.shards[shard].scheduler.starts.leave(place);
+    }
+
+    pub fn handshaken(&mut self, id: usize) {
+        let connection = &mut self.connections[id];
+        if connection.is_closed {
+            return;
         }
+        connection.is_open = true;
+        let (shard, instance) = (connection.shard, connection.instance);
+        (self.shards[shard].scheduler.starts).note_opened(|it| *it == Caller::Instance(id));
+        self.wake(shard);
+        self.greet(id);
         if self.setting.client.calls_at_once() {
             self.act(instance, Act::Usable(id));
         }
     }
 
-    /// The client learns of it after `delay`, and perhaps when to come back.
-    pub fn close(&mut self, id: usize, delay: Duration, hint: Option<Duration>) {
+    /// The client learns of it after `delay`.
+    pub fn close(&mut self, id: usize, delay: Duration) {
         let connection = &mut self.connections[id];
         if std::mem::replace(&mut connection.is_closed, true) {
             return;
         }
         connection.replies.clear();
         let scheduler = &mut self.shards[connection.shard].scheduler;
-        if let Some(ticket) = connection.handshake {
-            scheduler.handshakes.leave(connection.address(), ticket);
-        }
-        (connection.place).inspect(|&ticket| scheduler.starts.leave(ticket));
+        (connection.place).inspect(|&place| scheduler.starts.leave(place));
+        scheduler.starts.end(|it| *it == Caller::Instance(id));
         if let Some((ticket, _)) = connection.owed.take() {
             scheduler.deliveries.leave(ticket);
         }
-        let closed = Event::Client(connection.instance, Act::Closed(id, hint));
+        let closed = Event::Client(connection.instance, Act::Closed(id));
         self.at(self.now + delay, closed);
     }
 
@@ -247,11 +251,12 @@ impl World {
         let shard = &mut self.shards[index];
         if now >= shard.scheduler.tick_due() {
             let (node, ticked) = (&self.nodes[shard.node], shard.ticked);
-            let is_busy = |client: &Option<usize>| {
-                let connection = client.map(|id| &self.connections[id]);
-                connection.is_some_and(|it| {
+            let is_busy = |caller: &Caller| match caller {
+                Caller::Stranger(_) => false,
+                &Caller::Instance(id) => {
+                    let it = &self.connections[id];
                     it.has_called && !it.is_closed && (it.heard >= ticked || it.unanswered > 0)
-                })
+                }
             };
             if self.policy.counts_losses {
                 shard.scheduler.starts.count_packets(|_| packet);
@@ -267,9 +272,17 @@ impl World {
         for turn in turns {
             match turn {
                 Turn::Deliver(id) => self.deliver(id),
-                Turn::Admit(id) => id.into_iter().for_each(|id| self.admit(id)),
-                Turn::Greet(id) => id.into_iter().for_each(|id| self.greet(id)),
-                Turn::Handshake(id) => self.shake_hands(index, id),
+                Turn::Admit(Caller::Instance(id)) => self.admit(id),
+                Turn::Greet(Caller::Instance(id)) => {
+                    self.connections[id].is_admitted = false;
+                    self.greet(id);
+                }
+                Turn::Admit(Caller::Stranger(is_spent))
+                | Turn::Greet(Caller::Stranger(is_spent)) => {
+                    if !is_spent.replace(true) {
+                        self.shake_hands(index, None);
+                    }
+                }
             }
         }
         // Timers count whole milliseconds.
@@ -295,10 +308,16 @@ impl World {
         }
     }
 
-    /// It is not admitted, or is so no more.
+    /// Shakes hands first, if that is still to do.
     fn greet(&mut self, id: usize) {
         let connection = &mut self.connections[id];
-        connection.is_admitted = false;
+        if !std::mem::replace(&mut connection.has_shaken_hands, true) {
+            let shard = connection.shard;
+            return self.shake_hands(shard, Some(id));
+        }
+        if !connection.is_open {
+            return;
+        }
         if std::mem::replace(&mut connection.is_greeted, true) {
             return;
         }

@@ -11,8 +11,8 @@ pub(crate) const NODES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Client {
-    /// One connection. It calls without waiting to be greeted, obeys hints, and checks health
-    /// when an answer is late. It leaves a node that does not answer the check.
+    /// Tidewater's own, with one connection. It says whether it has a session, and waits for its
+    /// handshake in silence. It checks health when an answer is late, and leaves a node that is silent.
     Single,
     /// etcd's Go client, given so many endpoints.
     Go(usize),
@@ -25,10 +25,9 @@ pub struct Policy {
     pub credit: credit::Tuning,
     /// Admits at each connection's first call, in place of the shipping window.
     pub entrance: bool,
-    /// They are never sent away, and have a line of their own.
+    /// They have lines of their own.
     pub begun_go_first: bool,
     pub events_ride_on_renewals: bool,
-    pub sends_away: bool,
     pub counts_losses: bool,
 }
 
@@ -39,7 +38,6 @@ impl Policy {
         entrance: false,
         begun_go_first: true,
         events_ride_on_renewals: true,
-        sends_away: true,
         counts_losses: true,
     };
 }

@@ -48,9 +48,6 @@ pub fn ablations() -> Vec<Variant> {
             DROPPING_LINK_OF_MANY,
             |it| it.counts_losses = false,
         ),
-        variant("without places lent when idle", ELECTION, |it| {
-            it.flow.idle_window = 0
-        }),
         variant("without the held greeting", LAGGING_NODE, |it| {
             it.flow.longest_greeting = INSTANT
         }),
@@ -62,12 +59,6 @@ pub fn ablations() -> Vec<Variant> {
         }),
         variant("without begun instances first", TWO_CUT_OFF_LATE, |it| {
             it.begun_go_first = false
-        }),
-        variant("without a slow return", TWO_CUT_OFF, |it| {
-            it.flow.retry_spacing /= 4
-        }),
-        variant("without sending away", MOVE_IN_BURST, |it| {
-            it.sends_away = false
         }),
         variant("without the usual hold", QUIET_BLIP, |it| {
             it.flow.usual_hold = INSTANT
@@ -91,10 +82,10 @@ pub fn ablations() -> Vec<Variant> {
             it.flow.most_turns = it.flow.usual_turns
         }),
         variant("without patience", WIDE_HANDSHAKE_FLOOD, |it| {
-            (it.flow.patience, it.flow.longest_retry) = (FOR_EVER, FOR_EVER)
+            it.flow.patience = FOR_EVER
         }),
         variant("without apply's delay", LAGGING_NODE, |it| {
-            it.flow.tolerated_apply = FOR_EVER
+            it.flow.crowded_work = FOR_EVER
         }),
         variant("without spaced teardown", QUIET_BLIP, |it| {
             it.flow.teardown_spacing = Duration::ZERO
@@ -130,10 +121,11 @@ pub fn perturbations() -> Vec<Variant> {
         stale_after: NARROW_LINK,
         tolerated: BLIP,
         crowded: BLIP,
-        tolerated_apply: LAGGING_NODE,
+        crowded_link: BLIP,
+        crowded_work: LAGGING_NODE,
+        packets_per_loss: DROPPING_LINK,
         least_window: NARROW_LINK,
         usual_window: SLOW_COMMITS,
-        idle_window: ELECTION,
         quiet: FULL_LINK,
         longest_start: RESTLESS,
         longest_greeting: RESTART,
@@ -146,9 +138,6 @@ pub fn perturbations() -> Vec<Variant> {
         usual_turns: HANDSHAKE_FLOOD,
         most_turns: FULL_CORES,
         slowest_delivery: FULL_CORES,
-        handshake_turns: TWO_CUT_OFF_LATE,
-        retry_spacing: TWO_CUT_OFF,
-        longest_retry: SINGLE_FULL_LINK,
         teardown_spacing: QUIET_BLIP
     )
 }

@@ -3,15 +3,14 @@
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
-    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_flow::{
-    Ticket,
     memory::{self, Budget},
+    starts::Place,
 };
 
 use crate::{
@@ -38,7 +37,6 @@ pub enum Event {
     /// These name a connection.
     Accept(usize),
     Handshaken(usize),
-    HandshakeTimeout(usize),
     ReplyLeft(usize),
     Owed(usize, Topic),
     /// These name a shard. A wake-up puts a pass at the back of its queue.
@@ -46,7 +44,7 @@ pub enum Event {
     Pass(usize),
     Enter(usize),
     Teardown(usize),
-    StrangerTimeout(usize, IpAddr, Ticket),
+    StrangerTimeout(usize, Place),
     /// This names a replica.
     FloodApplied(usize),
     NodeDies,
@@ -163,10 +161,7 @@ impl World {
             Event::Call(call, stage) => self.advance(call, stage),
             Event::Accept(connection) => self.accept(connection),
             Event::Handshaken(connection) => self.handshaken(connection),
-            Event::HandshakeTimeout(connection) => self.end_handshake(connection),
-            Event::StrangerTimeout(shard, address, ticket) => {
-                self.drop_stranger(shard, address, ticket)
-            }
+            Event::StrangerTimeout(shard, place) => self.drop_stranger(shard, place),
             Event::Owed(connection, topic) => self.event_came(connection, topic),
             Event::ReplyLeft(connection) => self.release_reply(connection),
             Event::GlobalKey => self.change_global_key(),
@@ -187,7 +182,7 @@ impl World {
                 self.nodes[0].is_dead = !self.setting.node_restarts;
                 for connection in 0..self.connections.len() {
                     if self.node_of(connection) == 0 {
-                        self.close(connection, 10 * MS, None);
+                        self.close(connection, 10 * MS);
                     }
                 }
             }

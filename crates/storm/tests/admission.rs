@@ -35,7 +35,7 @@ fn without_admission_control_it_finishes_them_all_at_the_end() {
     let mut policy = Policy::SHIPPING;
     let flow = &mut policy.flow;
     (flow.least_window, flow.usual_window) = (UNLIMITED, UNLIMITED);
-    (flow.usual_turns, flow.most_turns, flow.handshake_turns) = (UNLIMITED, UNLIMITED, UNLIMITED);
+    (flow.usual_turns, flow.most_turns) = (UNLIMITED, UNLIMITED);
     let outcome = play(STARVED_BURST, policy);
     println!("{outcome}");
     assert!(!finishes_instances_in_turn(&outcome), "{outcome}");

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/connectivity"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"tidewater/tests/internal/check"
@@ -30,8 +28,7 @@ import (
 
 const (
 	// linkQueue is long enough for the slowest admission, under twenty clients a second.
-	linkQueue    = 120 * time.Millisecond
-	furthestHint = 20 * time.Second
+	linkQueue = 120 * time.Millisecond
 	// fullLinkHold is for how long a node with a full link may hold events back.
 	fullLinkHold = 3200 * time.Millisecond
 )
@@ -138,38 +135,25 @@ func (s scene) keepLine(node *cluster.Node, length int) (end func()) {
 	return end
 }
 
-// probe makes a put as a new client that checks the node's health while it waits. If that is
-// refused, it requires a hint and a closed connection, and comes back on time to wait in silence.
-func (s scene) probe(node *cluster.Node, key string) (refused bool, err error) {
+// probe makes a put as a new client that checks the node's health while it waits. It must keep its
+// connection and its place.
+func (s scene) probe(node *cluster.Node, key string) error {
 	c, err := s.newcomer(node)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(s.ctx, trial.Patience)
-	defer cancel()
-	closed := make(chan bool, 1)
-	go func() { closed <- c.Etcd.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready) }()
-	waiting, answered := context.WithCancel(ctx)
-	var checks sync.WaitGroup
-	checks.Go(func() {
-		for load.Sleep(waiting, 100*time.Millisecond) {
-			_ = s.checkHealth(c) // The last may meet the closing connection.
+	waiting, answered := context.WithCancel(s.ctx)
+	var checks errgroup.Group
+	checks.Go(func() (err error) {
+		for err == nil && load.Sleep(waiting, 100*time.Millisecond) {
+			err = s.checkHealth(c)
 		}
+		return err
 	})
-	put := c.Put(ctx, key, 0, 0)
+	put := c.Put(s.ctx, key, 0, 0)
 	answered()
-	checks.Wait()
-	switch {
-	case put.Outcome != history.Refused:
-		return false, succeeded(put)
-	case c.Hint() < time.Second || c.Hint() > furthestHint:
-		return true, fmt.Errorf("a hint of %v came with %v", c.Hint(), put)
-	case !<-closed:
-		return true, fmt.Errorf("the connection stayed open after %v", put)
-	}
-	time.Sleep(c.Hint())
-	return true, succeeded(c.Put(s.ctx, key, 0, 0))
+	return errors.Join(succeeded(put), checks.Wait())
 }
 
 // move brings sessions to the node on new connections. Each client sends a put and a renewal
@@ -234,14 +218,7 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 			fillLink(t, s.Cluster, node)
 			endLine := s.keepLine(node, line)
 			moved, renewedAt := s.move(leader, node, movers)
-			var refusals atomic.Int64
-			s.must(each(probers, probers, func(i int) error {
-				refused, err := s.probe(node, s.Load.Key("prober/%d", i))
-				if refused {
-					refusals.Add(1)
-				}
-				return err
-			}))
+			s.must(each(probers, probers, func(i int) error { return s.probe(node, s.Load.Key("prober/%d", i)) }))
 			endNews()
 			endLine()
 			s.settle(audience...)
@@ -261,7 +238,6 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 			slices.Sort(renewedAt)
 			earlyPuts := countOps(moved, func(put history.Op) bool { return put.Return < renewedAt[movers*3/4] })
 			require.Less(t, earlyPuts, movers/2, "renewals waited for a turn, or the other calls did not")
-			require.Positive(t, refusals.Load(), "clients that probe were left in line")
 			require.Empty(t, check.SessionsSurvive(&history.Record{Ops: ops}))
 
 			var watches []*history.Watch
@@ -269,7 +245,7 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 				watches = append(watches, watcher.Watch())
 			}
 			held := check.LongestDelay(ops, watches)
-			t.Logf("%d of %d probers were refused, and the latest event came %v after its write's reply", refusals.Load(), probers, held)
+			t.Logf("the latest event came %v after its write's reply", held)
 			require.Greater(t, held, fullLinkHold/2, "no event was held")
 			require.Less(t, held, fullLinkHold+maxStall())
 		})

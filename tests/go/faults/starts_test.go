@@ -91,9 +91,8 @@ func TestPathThatGetsLongerIsNotThrottled(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		isUnthrottled := load.Until(ctx, func() bool {
 			hold, holdErr := node.Metric("tidewater_event_hold_seconds")
-			greeting, greetingErr := node.Metric("tidewater_greeting_delay_seconds")
 			window, _ := node.Metric("tidewater_start_window")
-			return holdErr == nil && greetingErr == nil && hold == 0 && greeting == 0 && window >= 32
+			return holdErr == nil && hold == 0 && window >= 32
 		})
 		cancel()
 		if !isUnthrottled {

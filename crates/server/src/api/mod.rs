@@ -240,16 +240,11 @@ fn may_read_stale(call: &Call) -> bool {
 
 async fn wait_for_admission(call: &Call, asks_for_lease: bool) -> Result<(), Status> {
     let connection = &call.connection;
-    let turn = tokio::select! {
+    tokio::select! {
         biased;
-        turn = connection.start.turn_for_call(asks_for_lease) => turn,
-        () = connection.shedding.calls_ended.notified() => return Err(errors::REFUSED),
-        () = connection.start.outwait_patience() => return Err(errors::REFUSED),
-    };
-    turn.map_err(|come_back_in| {
-        connection.wind_down();
-        errors::refused(come_back_in)
-    })
+        () = connection.start.turn_for_call(asks_for_lease) => Ok(()),
+        () = connection.shedding.calls_ended.notified() => Err(errors::REFUSED),
+    }
 }
 
 /// Go's client takes "no leader" as final, so a node that is merely behind must not say it. Nor

@@ -159,14 +159,13 @@ impl Readings {
         self.millis("tidewater_watch_lag_seconds", "How long the first stream in line has been owed an event", longest(|shard| shard.delivery_lag));
         self.gauge("tidewater_start_window", "Clients that may be starting at once", sum(|shard| shard.window));
         self.gauge("tidewater_connections_starting", "Clients that are starting", sum(|shard| shard.starting));
-        self.gauge("tidewater_connections_waiting", "Connections that wait for admission", sum(|shard| shard.waiting));
-        self.millis("tidewater_greeting_delay_seconds", "How long new clients are left to other nodes, because this one is slow", longest(|shard| shard.greeting_delay));
+        self.gauge("tidewater_connections_waiting", "Connections that wait for admission, before or after their TLS handshake", sum(|shard| shard.waiting));
+        self.millis("tidewater_admission_wait_seconds", "How long the next connection in line has waited", longest(|shard| shard.line_wait));
         let credit = server.credit.gauges();
         self.gauge("tidewater_write_window_bytes", "The weight of writes that this node may have unapplied", credit.window);
         self.gauge("tidewater_write_credit_used_bytes", "The weight of this node's unapplied writes", credit.lent);
         self.gauge("tidewater_write_rate_limit_bytes", "What this node may write a second while sealing is behind; otherwise 0", credit.rate.map_or(0, |rate| rate.max(1)));
         self.millis("tidewater_write_baseline_seconds", "How long a write is taken to need with no queue, if that is long", credit.baseline.as_millis() as u64);
-        self.gauge("tidewater_handshakes_waiting", "Connections that wait for their TLS handshake", sum(|shard| shard.handshakes_waiting));
     }
 
     fn of_process(&mut self, started: SystemTime) {

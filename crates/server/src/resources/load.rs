@@ -104,7 +104,7 @@ impl Load {
 
     pub fn is_crowded(&self) -> bool {
         let shards = self.shards.iter().map(|shard| *shard.flow.lock());
-        let clients = shards.map(|flow| flow.starting + flow.waiting + flow.handshakes_waiting);
+        let clients = shards.map(|flow| flow.starting + flow.waiting);
         clients.sum::<usize>() >= CROWD
     }
 

@@ -8,8 +8,11 @@
 use std::{io, net::IpAddr};
 
 use bytes::BytesMut;
-use tidewater_flow::starts::shedding::Trouble;
-use tokio::{io::AsyncReadExt, time::timeout_at};
+use tidewater_flow::{Tuning, starts::shedding::Trouble};
+use tokio::{
+    io::AsyncReadExt,
+    time::{sleep, timeout_at},
+};
 
 use super::shedding::trouble_of;
 use crate::front::{
@@ -47,9 +50,20 @@ pub(super) async fn withhold(
             let _ = timeout_at(until.into(), rejoined).await;
         }
         if shard.is_recovering() {
+            start.start_over();
             (shard.service_becomes(|service| service != Service::NotCurrent)).await;
         }
-        start.turn_for_greeting().await;
+        let health = shard.health();
+        let delay = match trouble_of(&health) {
+            // A client that dials every node has started elsewhere by then, and one that dials them in
+            // turn loses little before it is refused.
+            Some(Trouble::CutOff) => 2 * Tuning::DEFAULT.quiet,
+            None if !health.badly_linked => return start.turn_for_greeting().await,
+            _ => Tuning::DEFAULT.longest_greeting,
+        };
+        start.start_over();
+        sleep(delay.saturating_sub(start.age().unwrap_or_default())).await;
+        start.greet_unadmitted();
     };
     tokio::select! {
         biased;

@@ -4,12 +4,13 @@ use std::{io, rc::Rc, sync::Arc};
 
 use bytes::BytesMut;
 use tokio::{
-    io::{AsyncReadExt, Interest},
+    io::AsyncReadExt,
     net::TcpStream,
     sync::mpsc,
+    time::{Instant, timeout_at},
 };
 
-use super::{acceptor::AcceptedSocket, greeting, grpc, handshake_floods::Floods};
+use super::{acceptor::AcceptedSocket, greeting, grpc, hello};
 use crate::{
     audit::Outcome,
     auth::Credentials,
@@ -17,7 +18,7 @@ use crate::{
         clients::Clients,
         connection::{
             Connection, HANDSHAKE_TIMEOUT,
-            socket::{Io, Socket, UnderTls},
+            socket::{Io, Socket},
             usage::Usage,
         },
         pauses::Arrival,
@@ -28,29 +29,24 @@ use crate::{
     web,
 };
 
-/// Handshakes started between two passes over a shard's other work.
-const HANDSHAKES_PER_PASS: usize = 32;
+/// Connections taken in between two passes over a shard's other work.
+const ACCEPTS_PER_PASS: usize = 32;
 /// How HTTP/2 begins, and no HTTP/1 method does.
 const HTTP2_START: &[u8] = b"PRI";
 
 /// The audit stream's name for a login by certificate.
 const HANDSHAKE: &str = "Handshake";
 
-/// Starts handshakes a few at a time, so that a wave of them cannot hold up everything else.
+/// Takes connections in a few at a time, so that a wave of them cannot hold up everything else.
 pub(super) async fn accept_all(
     shard: Rc<Shard>,
     clients: Rc<Clients>,
     mut queue: mpsc::Receiver<AcceptedSocket>,
 ) {
-    let (mut accepted, floods) = (Vec::new(), Rc::default());
-    while queue.recv_many(&mut accepted, HANDSHAKES_PER_PASS).await > 0 {
+    let mut accepted = Vec::new();
+    while queue.recv_many(&mut accepted, ACCEPTS_PER_PASS).await > 0 {
         for socket in accepted.drain(..) {
-            tokio::task::spawn_local(serve(
-                Rc::clone(&shard),
-                Rc::clone(&clients),
-                Rc::clone(&floods),
-                socket,
-            ));
+            tokio::task::spawn_local(serve(Rc::clone(&shard), Rc::clone(&clients), socket));
         }
         tokio::task::yield_now().await;
     }
@@ -66,16 +62,8 @@ fn note_failed_handshake(shard: &Shard, address: std::net::SocketAddr, error: &i
     (shard.server.audit).note_connection(HANDSHAKE, None, address, Outcome::Denied(reason));
 }
 
-/// Waits for the first bytes of a TLS handshake, and fails if the client has hung up.
-async fn await_hello(stream: &TcpStream) -> io::Result<()> {
-    match stream.ready(Interest::READABLE).await?.is_read_closed() {
-        true => Err(io::ErrorKind::ConnectionAborted.into()),
-        false => Ok(()),
-    }
-}
-
 /// Runs a connection from its first byte to its last.
-async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socket: AcceptedSocket) {
+async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
     let AcceptedSocket {
         stream,
         address,
@@ -84,21 +72,24 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
         queued_at,
     } = socket;
     let is_tls = tls.is_some();
-    let start = Start::new(Rc::clone(&shard.scheduling));
+    let start = Start::new(Rc::clone(&shard.scheduling), address.ip());
     let opening = async {
         let stream = TcpStream::from_std(stream)?;
+        let mut deadline = Instant::now() + HANDSHAKE_TIMEOUT;
         let credentials = |chain: &[_]| Credentials::new(&shard.server.config.auth, address, chain);
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
-                // A client that knocks closes its half at once, to see whether this process runs.
-                // Its answer must not wait in line, or a busy node would pass for a frozen one.
-                await_hello(&stream).await?;
-                Box::pin(floods.wait_for(start.turn_for_handshake(address.ip()))).await?;
-                await_hello(&stream).await?;
-                floods.note_handshake();
-                let secured = Box::pin(acceptor.accept(UnderTls(stream)))
-                    .await
-                    .inspect_err(|error| note_failed_handshake(&shard, address, error))?;
+                let failed = |error: &_| note_failed_handshake(&shard, address, error);
+                let Some(hello) = timeout_at(deadline, hello::read(stream))
+                    .await?
+                    .inspect_err(failed)?
+                else {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                };
+                hello::await_turn(&hello, &start).await?;
+                deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+                let handshake = Box::pin(hello.into_stream(Arc::clone(acceptor.config())));
+                let secured = timeout_at(deadline, handshake).await?.inspect_err(failed)?;
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.unwrap_or_default());
                 let auth = shard.backend().auth();
@@ -112,21 +103,19 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socke
         };
         let mut received = BytesMut::with_capacity(512);
         while received.len() < HTTP2_START.len() {
-            if io.read_buf(&mut received).await? == 0 {
+            if timeout_at(deadline, io.read_buf(&mut received)).await?? == 0 {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
             }
         }
         if is_tls {
-            floods.note_fruitful();
+            start.note_opened();
         }
         Ok((io, credentials, received))
     };
-    let (mut io, credentials, mut received) =
-        match tokio::time::timeout(HANDSHAKE_TIMEOUT, opening).await {
-            Ok(Ok(opened)) => opened,
-            Ok(Err(error)) => return tracing::debug!(%error, "a client's handshake failed"),
-            Err(_) => return tracing::debug!("a client's handshake timed out"),
-        };
+    let (mut io, credentials, mut received) = match Box::pin(opening).await {
+        Ok(opened) => opened,
+        Err(error) => return tracing::debug!(%error, "a client's handshake failed"),
+    };
     let http2 = received.starts_with(HTTP2_START);
     if http2
         && Box::pin(greeting::withhold(

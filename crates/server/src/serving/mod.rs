@@ -8,7 +8,7 @@ mod cpu_pinning;
 mod greeting;
 mod grpc;
 mod handshake;
-mod handshake_floods;
+mod hello;
 mod shard_thread;
 mod shedding;
 

@@ -7,7 +7,7 @@ use tidewater_flow::{
     starts::{Waiting, shows_a_start_elsewhere},
 };
 
-use super::WRITE;
+use super::{Caller, WRITE};
 use crate::{
     client::Act,
     setting::US,
@@ -93,7 +93,7 @@ impl World {
     }
 
     fn screen(&mut self, call: Call) {
-        let (id, now) = (call.connection, self.instant());
+        let id = call.connection;
         let connection = &mut self.connections[id];
         let shard = connection.shard;
         let scheduler = &mut self.shards[shard].scheduler;
@@ -105,13 +105,9 @@ impl World {
                 shows_a_start_elsewhere(&self.policy.flow, self.now - at, call.kind == Kind::Grant)
             });
         connection.has_begun &= self.policy.begun_go_first;
-        if call.kind == Kind::Health
-            && self.policy.sends_away
-            && !(connection.held.is_empty() || connection.has_begun)
-            && let Some(hint) = scheduler.retry_after(now)
-        {
-            let told = self.transmit(self.node_of(id), 100.0, true);
-            return self.close(id, told, Some(hint));
+        if connection.has_begun && !self.policy.entrance && !connection.held.is_empty() {
+            let place = connection.place.expect("it has been accepted");
+            (scheduler.starts).join(place, Waiting::Begun, Caller::Instance(id));
         }
         if connection.is_admitted || matches!(call.kind, Kind::Renewal | Kind::Health) {
             return self.execute(call);
@@ -120,10 +116,10 @@ impl World {
         if !self.policy.entrance {
             let line = match connection.has_begun {
                 true => Waiting::Begun,
-                false => Waiting::WithCall,
+                false => Waiting::New,
             };
             let place = connection.place.expect("its handshake is done");
-            scheduler.starts.join(place, line, Some(id));
+            scheduler.starts.join(place, line, Caller::Instance(id));
             self.wake(shard);
         } else if connection.held.len() == 1 {
             self.wait_at_entrance(shard, id);

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_flow::{
-    Ticket,
     freshness::{AckDeadline, LEAST_SLACK},
     repeats::{Handling, doubled},
-    starts::Waiting,
+    starts::{Place, Waiting},
 };
 
 use super::{
@@ -36,7 +35,6 @@ pub struct Connection {
 pub enum Timer {
     Dial,
     Renew,
-    CheckHealth,
 }
 
 #[derive(Default)]
@@ -46,7 +44,7 @@ pub struct Client {
     pub generation: u32,
     pub node: Option<usize>,
     /// Its place in line, until it is admitted.
-    ticket: Option<Ticket>,
+    ticket: Option<Place>,
     writes_done: u8,
     /// Whether its watches are open on its present connection.
     is_watching: bool,
@@ -104,7 +102,6 @@ impl World {
         match (timer, self.node_of(connection)) {
             (Timer::Dial, _) => self.dial(connection),
             (Timer::Renew, Some(node)) => self.renew(connection, node),
-            (Timer::CheckHealth, Some(node)) => self.check_health(connection, node),
             (_, None) => {}
         }
     }
@@ -130,11 +127,12 @@ impl World {
             return self.redial(connection, Duration::from_millis(pause_ms));
         }
         let starts = &mut node.shards[connection.shard()].starts;
-        let ticket = starts.ticket(instant);
+        let host = (connection.index() as u32).to_be_bytes().into();
+        let ticket = starts.place(host, instant);
         let waiting = if client.has_lease() {
             Waiting::Begun
         } else {
-            Waiting::WithCall
+            Waiting::New
         };
         starts.join(ticket, waiting, connection);
         (client.node, client.ticket) = (Some(index), Some(ticket));
@@ -142,11 +140,9 @@ impl World {
         node.accepted.push(connection);
         node.sessions += u32::from(client.has_lease());
         self.outcome.most_clients = self.outcome.most_clients.max(node.clients);
-        let (at, timer) = match client.has_lease() {
-            true => (self.now, Timer::Renew),
-            false => (self.now + OVERDUE, Timer::CheckHealth),
-        };
-        self.set_timer(at, connection, timer);
+        if client.has_lease() {
+            self.set_timer(self.now, connection, Timer::Renew);
+        }
     }
 
     fn redial(&mut self, connection: Connection, pause: Duration) {
@@ -179,17 +175,6 @@ impl World {
             },
             pause,
         );
-    }
-
-    fn check_health(&mut self, connection: Connection, node: usize) {
-        if self.clients[connection.index()].ticket.is_none() || !self.policy.sends_away {
-            return;
-        }
-        let instant = self.instant();
-        match self.nodes[node].shards[connection.shard()].retry_after(instant) {
-            Some(pause) => self.disconnect(connection, pause),
-            None => self.set_timer(self.now + OVERDUE, connection, Timer::CheckHealth),
-        }
     }
 
     /// Makes the next call of an admitted client. It opens its watches before it campaigns.

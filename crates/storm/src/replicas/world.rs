@@ -353,7 +353,6 @@ impl World {
         let node = &mut self.nodes[node];
         let is_busy = |connection: &Connection| self.clients[connection.index()].is_starting();
         for shard in &mut node.shards {
-            shard.starts.is_badly_linked = node.lag.is_slow_replica;
             // A shard's timer waits behind its other work, which is how the scheduler sees that.
             let late = instant.checked_duration_since(shard.tick_due());
             if let Some(late) = late.filter(|&late| late >= node.lag.front_end) {

@@ -383,10 +383,19 @@ async fn a_call_does_not_wait_for_a_wave_of_handshakes_that_came_before_it() {
     let mut wave: Vec<_> = (0..WAVE).map(dial).collect();
     eventually(async || others(ask()).await == WAVE).await;
 
+    let config = tls_files(&cluster, "ca", None).load().unwrap();
+    let name = cluster.client_address(0).ip().into();
+    let (mut client, mut hello) = (
+        tokio_rustls::rustls::ClientConnection::new(config, name).unwrap(),
+        Vec::new(),
+    );
+    client.write_tls(&mut hello).unwrap();
+    // The handshake fails as soon as the node has paid for it, which ends the connection.
+    hello.extend(b"not a record");
+
     cluster.pause(0).unwrap();
     for socket in &mut wave {
-        // The handshake fails as soon as the node starts on it, which ends the connection.
-        socket.write_all(b"not a ClientHello").unwrap();
+        socket.write_all(&hello).unwrap();
     }
     let reply = ask();
     // This thread sends the call before it can wake again.

@@ -8,8 +8,8 @@ use std::{
 };
 
 use tidewater_flow::{
-    Ticket, Tuning,
-    starts::{self, Waiting},
+    Tuning,
+    starts::{self, Place, Waiting},
 };
 
 use super::{Progress, Scheduling, Stage};
@@ -18,7 +18,11 @@ use crate::{counted::Counted, front::connection::Connection};
 pub(crate) struct Start {
     scheduling: Rc<Scheduling>,
     progress: Rc<Progress>,
-    ticket: OnceCell<Ticket>,
+    host: IpAddr,
+    place: OnceCell<Place>,
+    /// What its first bytes showed.
+    brings: Cell<Waiting>,
+    has_queued: Cell<bool>,
     /// The tasks that wait for admission. The connection is in line while there are any.
     waiters: Cell<usize>,
     has_begun: Cell<bool>,
@@ -40,11 +44,14 @@ impl<F: FnMut()> Drop for OnDrop<F> {
 }
 
 impl Start {
-    pub fn new(scheduling: Rc<Scheduling>) -> Self {
+    pub fn new(scheduling: Rc<Scheduling>, host: IpAddr) -> Self {
         Self {
             scheduling,
             progress: Rc::default(),
-            ticket: OnceCell::new(),
+            host,
+            place: OnceCell::new(),
+            brings: Cell::new(Waiting::Unknown),
+            has_queued: Cell::new(false),
             waiters: Cell::new(0),
             has_begun: Cell::new(false),
             has_checked_health: Cell::new(false),
@@ -58,17 +65,49 @@ impl Start {
         self.progress.connection.replace(Rc::downgrade(connection));
     }
 
-    pub async fn turn_for_handshake(&self, address: IpAddr) {
-        let client = Rc::clone(&self.progress);
-        let ticket = (self.scheduling.to_join().handshakes).join(address, client, Instant::now());
-        let _leave = OnDrop(|| drop(self.scheduling.flow().handshakes.leave(address, ticket)));
+    /// Waits until the connection is admitted or has a hearing.
+    pub async fn turn_for_handshake(&self, brings: Waiting) {
+        self.brings.set(brings);
+        let _place = self.stand_in_line(brings);
         self.progress.changed.notified().await;
     }
 
+    /// The client has finished any handshake, and said which protocol it speaks.
+    pub fn note_opened(&self) {
+        (self.scheduling.to_join().starts).note_opened(|client| self.is(client));
+    }
+
+    /// Returns at once if the handshake has had that turn.
     pub async fn turn_for_greeting(&self) {
-        let _place = self.stand_in_line(Waiting::ForGreeting);
-        self.progress.changed.notified().await;
+        self.has_queued.set(true);
+        if self.progress.stage.get() == Stage::Accepted {
+            self.turn_for_handshake(self.brings.get()).await;
+            self.note_opened();
+        }
+        if !self.is_admitted() {
+            self.progress.reach(Stage::Greeted(Instant::now()));
+        }
         self.greeted_at.set(Some(Instant::now()));
+    }
+
+    /// Takes back the turn that the handshake had, from a client whose greeting must wait for the node.
+    pub fn start_over(&self) {
+        self.end();
+        self.progress.reach(Stage::Accepted);
+    }
+
+    /// For a client that is greeted without a turn. Its calls will wait for one.
+    pub fn greet_unadmitted(&self) {
+        self.end();
+        self.place();
+        self.progress.reach(Stage::Greeted(Instant::now()));
+        self.has_queued.set(true);
+        self.greeted_at.set(Some(Instant::now()));
+    }
+
+    /// How long ago it first stood in any line.
+    pub fn age(&self) -> Option<Duration> {
+        self.place.get().map(|place| place.age(Instant::now()))
     }
 
     /// Whether the client waited for its greeting or checked health, before it called.
@@ -84,29 +123,29 @@ impl Start {
     }
 
     pub fn has_queued_before(&self, time: Instant) -> bool {
-        (self.ticket.get()).is_some_and(|ticket| !ticket.age(time).is_zero())
+        self.has_queued() && (self.place.get()).is_some_and(|place| !place.age(time).is_zero())
     }
 
     /// Takes back the admission of a client that is still starting, and says whether it is. A young
     /// connection counts even if it is quiet, since its client may be waiting for another node.
     pub fn withdraw_if_starting(&self) -> bool {
-        let is_young = |ticket: &Ticket| ticket.age(Instant::now()) < Tuning::DEFAULT.longest_start;
-        let is_starting =
-            self.end() || self.is_in_line() || self.ticket.get().is_some_and(is_young);
+        let is_young = |age| age < Tuning::DEFAULT.longest_start;
+        let is_starting = self.end() || self.is_in_line() || self.age().is_some_and(is_young);
         if is_starting && self.is_admitted() {
             self.progress.reach(Stage::Greeted(Instant::now()));
         }
         is_starting
     }
 
-    /// Probes never have, on a node that cannot serve.
+    /// Whether it has waited for its greeting or asked for admission. Probes do neither.
     pub fn has_queued(&self) -> bool {
-        self.ticket.get().is_some()
+        self.has_queued.get()
     }
 
     /// Notes a call that needs admission. If it lacks that, it must wait for [`Start::turn_for_call`].
     pub fn admits_call(&self) -> bool {
         self.progress.has_called.set(true);
+        self.has_queued.set(true);
         self.is_admitted()
     }
 
@@ -120,33 +159,19 @@ impl Start {
         self.progress.reach(Stage::Admitted);
     }
 
-    /// Waits until the connection is admitted, or is told how long to stay away.
-    pub async fn turn_for_call(&self, asks_for_lease: bool) -> Result<(), Duration> {
+    /// Waits until the connection is admitted.
+    pub async fn turn_for_call(&self, asks_for_lease: bool) {
         if let Stage::Greeted(at) = self.progress.stage.get()
+            && self.greeted_at.get().is_some()
             && !self.has_checked_health.get()
             && starts::shows_a_start_elsewhere(&Tuning::DEFAULT, at.elapsed(), asks_for_lease)
         {
             self.has_begun.set(true);
         }
         let mut place = None;
-        loop {
-            match self.progress.stage.get() {
-                Stage::Admitted => return Ok(()),
-                Stage::SentAway(wait) => return Err(wait),
-                _ => place.get_or_insert_with(|| self.stand_in_line(self.line_for_calls())),
-            };
+        while !self.is_admitted() {
+            place.get_or_insert_with(|| self.stand_in_line(self.line_for_calls()));
             self.progress.changed.notified().await;
-        }
-    }
-
-    /// Returns when a call that waits for its turn had better be refused, so that its client tries
-    /// another node. One that knows no other comes back to its place.
-    pub async fn outwait_patience(&self) {
-        loop {
-            tokio::time::sleep(Tuning::DEFAULT.patience).await;
-            if self.scheduling.flow().starts.is_outdone() {
-                return;
-            }
         }
     }
 
@@ -161,21 +186,13 @@ impl Start {
 
     /// Whether the connection's session should try another node's line. Ask just after a renewal.
     pub fn should_change_lines(&self) -> bool {
-        let ticket = self.ticket.get().filter(|_| self.is_in_line());
-        ticket
+        let place = self.place.get().filter(|_| self.is_in_line());
+        place
             .is_some_and(|&it| (self.scheduling.flow().starts).sends_session_on(it, Instant::now()))
     }
 
     pub fn note_health_check(&self) {
         self.has_checked_health.set(true);
-        if !self.is_in_line() || self.has_begun.get() {
-            return;
-        }
-        let retry_after = self.scheduling.flow().retry_after(Instant::now());
-        if let Some(wait) = retry_after {
-            self.leave();
-            self.progress.reach(Stage::SentAway(wait));
-        }
     }
 
     pub fn note_health_watch(&self) {
@@ -189,8 +206,7 @@ impl Start {
     /// Frees the connection's place, and says whether it had one. If a closed connection kept its place
     /// until it counted as quiet, clients that connect for each call would wait behind it.
     pub fn end(&self) -> bool {
-        let is_it = |client: &_| Rc::ptr_eq(client, &self.progress);
-        let had_place = self.scheduling.flow().starts.end(is_it);
+        let had_place = self.scheduling.flow().starts.end(|client| self.is(client));
         if had_place {
             self.scheduling.note_room();
         }
@@ -208,15 +224,23 @@ impl Start {
         OnDrop(|| self.progress.unary_calls.update(|count| count + 1))
     }
 
-    fn is_in_line(&self) -> bool {
-        let stage = self.progress.stage.get();
-        self.waiters.get() > 0 && !matches!(stage, Stage::Admitted | Stage::SentAway(_))
+    pub fn is_in_line(&self) -> bool {
+        self.waiters.get() > 0 && !self.is_admitted()
+    }
+
+    fn is(&self, client: &Rc<Progress>) -> bool {
+        Rc::ptr_eq(client, &self.progress)
+    }
+
+    fn place(&self) -> Place {
+        let place = || (self.scheduling.flow().starts).place(self.host, Instant::now());
+        *self.place.get_or_init(place)
     }
 
     fn line_for_calls(&self) -> Waiting {
         match self.has_begun.get() {
             true => Waiting::Begun,
-            false => Waiting::WithCall,
+            false => Waiting::New,
         }
     }
 
@@ -232,15 +256,20 @@ impl Start {
     }
 
     fn join(&self, waiting: Waiting) {
-        let starts = &mut self.scheduling.to_join().starts;
-        let ticket = *self.ticket.get_or_init(|| starts.ticket(Instant::now()));
-        starts.join(ticket, waiting, Rc::clone(&self.progress));
+        let (place, client) = (self.place(), Rc::clone(&self.progress));
+        (self.scheduling.to_join().starts).join(place, waiting, client);
     }
 
     fn leave(&self) {
-        if let Some(&ticket) = self.ticket.get() {
-            self.scheduling.flow().starts.leave(ticket);
+        if let Some(&place) = self.place.get() {
+            self.scheduling.flow().starts.leave(place);
         }
+    }
+}
+
+impl Drop for Start {
+    fn drop(&mut self) {
+        self.end();
     }
 }
 
@@ -265,10 +294,10 @@ mod tests {
 
     fn starts<const N: usize>() -> [Start; N] {
         let scheduling = Rc::new(Scheduling::new());
-        [(); N].map(|()| Start::new(Rc::clone(&scheduling)))
+        [(); N].map(|()| Start::new(Rc::clone(&scheduling), [127, 0, 0, 1].into()))
     }
 
-    fn call(start: &Start) -> impl Future<Output = Result<(), Duration>> + Unpin {
+    fn call(start: &Start) -> impl Future<Output = ()> + Unpin {
         let mut call = Box::pin(start.turn_for_call(false));
         assert_eq!((&mut call).now_or_never(), None);
         call
@@ -296,10 +325,12 @@ mod tests {
     #[test]
     fn a_call_long_after_the_greeting_goes_first_unless_its_client_checked_health_here() {
         let starts = starts::<3>();
+        starts[0].place();
         let greeted = Stage::Greeted(Instant::now() - 2 * Tuning::DEFAULT.quiet);
-        starts[1..]
-            .iter()
-            .for_each(|one| one.progress.reach(greeted));
+        starts[1..].iter().for_each(|one| {
+            one.greet_unadmitted();
+            one.progress.reach(greeted)
+        });
         starts[1].note_health_check();
         let _calls = starts.each_ref().map(call);
         assert_eq!(admitted(&starts), [2, 0, 1]);
@@ -315,13 +346,5 @@ mod tests {
         assert_eq!(admitted(&starts), [0; 0]);
         starts[3].end();
         assert_eq!(admitted(&starts), [WINDOW]);
-    }
-
-    #[test]
-    fn every_call_of_a_client_that_is_sent_away_gets_the_one_time() {
-        let ([start], wait) = (starts(), Duration::from_secs(3));
-        let calls = [call(&start), call(&start)];
-        start.progress.reach(Stage::SentAway(wait));
-        assert_eq!(calls.map(FutureExt::now_or_never), [Some(Err(wait)); 2]);
     }
 }

@@ -126,8 +126,8 @@ mod tests {
         let mut flow = scheduling.flow();
         let now = flow.tick_due();
         for _ in 0..Tuning::DEFAULT.usual_window {
-            let ticket = flow.starts.ticket(now);
-            flow.starts.join(ticket, Waiting::WithCall, Rc::default());
+            let place = flow.starts.place([127, 0, 0, 1].into(), now);
+            flow.starts.join(place, Waiting::New, Rc::default());
             flow.pass(now, &mut Vec::new());
         }
         let none = Duration::ZERO;

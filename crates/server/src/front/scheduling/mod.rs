@@ -61,12 +61,9 @@ pub(super) struct Progress {
 pub(super) enum Stage {
     #[default]
     Accepted,
-    Handshaking,
-    /// And not admitted, since this time.
+    /// It has had its turn for a handshake and a greeting, and is not admitted, since this time.
     Greeted(Instant),
     Admitted,
-    /// It is to come back after this long.
-    SentAway(Duration),
 }
 
 /// Some of one connection's streams, which are owed events and can share a write.
@@ -193,7 +190,6 @@ impl Scheduling {
             let now = Instant::now();
             if now >= self.flow().tick_due() {
                 let (link, apply_lag) = (backend.network_queue(), backend.delays().apply);
-                self.flow().starts.is_badly_linked = backend.health().borrow().badly_linked;
                 let busy = runtime.worker_total_busy_duration(0);
                 let busy = busy - std::mem::replace(&mut was_busy, busy);
                 (self.flow().starts)
@@ -208,7 +204,6 @@ impl Scheduling {
                     Turn::Deliver(batch) => release(&batch),
                     Turn::Admit(client) => client.reach(Stage::Admitted),
                     Turn::Greet(client) => client.reach(Stage::Greeted(now)),
-                    Turn::Handshake(client) => client.reach(Stage::Handshaking),
                 }
             }
             let Some(until) = rest_until else {

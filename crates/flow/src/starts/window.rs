@@ -1,0 +1,151 @@
+//! How many clients may be starting at once.
+//!
+//! One figure moves the window: its *room*, which is what the node can bear over what it has, for
+//! whichever is shortest.
+//!
+//! | What is short | Can be borne |
+//! |---|---|
+//! | The link, as its standing queue shows | [`Tuning::crowded_link`], beyond what stands while hardly anyone starts |
+//! | The link, once that queue is full and drops packets | One repeat in [`Tuning::packets_per_loss`] |
+//! | The shard, or apply | [`Tuning::crowded_work`] |
+//!
+//! Without room the window shrinks, by at most half in each [`Tuning::memory`]. With room it grows as
+//! starts end, since only then has their load shown. It remembers no shortage. It also gains a few slots
+//! all the time, which evens the shards' windows out, and keeps a queue that will not go from shutting
+//! everyone out.
+
+use std::time::{Duration, Instant};
+
+use crate::{Tuning, delay::Delays};
+
+/// Starts that must end for the window to gain a slot, if it has all the room it could want.
+const STARTS_PER_SLOT: f64 = 4.0;
+
+/// What a starting client has been sent since the last look. Only they are known to be alive.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Packets {
+    pub sent: u32,
+    /// Those of them that were repeats.
+    pub resent: u32,
+    /// Whether any should have been acknowledged by now, and has not been.
+    pub are_overdue: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Window {
+    tuning: Tuning,
+    size: f64,
+    /// The part of the link's queue that holding newcomers back does not cure. It is that of running
+    /// clients, a busy host or a path that has become longer.
+    background: Duration,
+    /// What the queues have lately been, over what can be borne. The background counts too.
+    slowness: f64,
+    /// Packets, each fading away over [`Tuning::memory`].
+    sent: f64,
+    resent: f64,
+    /// When a queue last stood on the link, if that was lately. Pings are lost too.
+    queue_seen: Option<Instant>,
+}
+
+impl Window {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            size: tuning.usual_window as f64,
+            background: Duration::ZERO,
+            slowness: 0.0,
+            sent: 0.0,
+            resent: 0.0,
+            queue_seen: None,
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size as usize
+    }
+
+    /// How long a client that may have dialled other nodes too is left to them.
+    pub fn deference(&self) -> Duration {
+        (self.tuning.longest_greeting).mul_f64((self.slowness - 1.0).clamp(0.0, 1.0))
+    }
+
+    /// Losses with no queue do not count, since sending less would not make them fewer.
+    pub fn counts_losses(&self) -> bool {
+        self.queue_seen.is_some()
+    }
+
+    pub fn count(&mut self, packets: Packets) {
+        self.sent += f64::from(packets.sent);
+        self.resent += f64::from(packets.resent);
+    }
+
+    /// Since the last tick, so many slots were in use, and so many of those have `ended`.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        passed: Duration,
+        delays: Delays,
+        used: usize,
+        ended: usize,
+    ) {
+        let room = self.observe(now, passed, delays, used);
+        let (tuning, has_room) = (&self.tuning, room.overall >= 1.0);
+        let change = match has_room {
+            true => ended as f64 / STARTS_PER_SLOT * (1.0 - room.overall.recip()),
+            false => {
+                let kept = room
+                    .overall
+                    .max(0.5)
+                    .powf(passed.div_duration_f64(tuning.memory));
+                self.size * (kept - 1.0)
+            }
+        };
+        let gain = match self.queue_seen {
+            // Sessions end once the same renewal is lost several times in a row.
+            _ if room.for_losses < 1.0 => 0,
+            // In an election no start ends, and a line forms before a node that has nothing to do.
+            None if has_room => 2 * tuning.usual_window,
+            _ => tuning.least_window,
+        };
+        let gain = gain as f64 * tuning.tick.div_duration_f64(tuning.memory);
+        // A window that is not used proves nothing, and would let the next storm in at once.
+        let most = tuning.usual_window.max(2 * used) as f64;
+        self.size = (self.size + change + gain).clamp(1.0, most);
+    }
+
+    fn observe(&mut self, now: Instant, passed: Duration, delays: Delays, used: usize) -> Room {
+        let (tuning, link) = (&self.tuning, delays.link);
+        let (fading, has_queue) = (tuning.fading(passed), link > tuning.tolerated);
+        self.queue_seen = match has_queue {
+            true => Some(now),
+            false => self.queue_seen.filter(|&at| now < at + tuning.stale_after),
+        };
+        if used <= tuning.least_window || link < self.background {
+            let seen = link.min(tuning.crowded_link);
+            self.background = self.background.mul_f64(fading) + seen.mul_f64(1.0 - fading);
+        }
+        let work = (delays.shard.max(delays.apply)).div_duration_f64(tuning.crowded_work);
+        // One stall must not put newcomers off for long.
+        let slowness = work
+            .max(link.div_duration_f64(tuning.crowded_link))
+            .min(3.0);
+        self.slowness = self.slowness * fading + slowness * (1.0 - fading);
+        // One repeat says nothing, however few packets there were.
+        let for_losses = match has_queue && self.resent > 1.0 {
+            true => self.sent / f64::from(tuning.packets_per_loss) / (self.resent - 1.0),
+            false => f64::INFINITY,
+        };
+        (self.sent, self.resent) = (self.sent * fading, self.resent * fading);
+        let for_link = (tuning.crowded_link + self.background).div_duration_f64(link);
+        let overall = for_losses.min(for_link).min(work.recip());
+        Room {
+            overall,
+            for_losses,
+        }
+    }
+}
+
+struct Room {
+    overall: f64,
+    for_losses: f64,
+}

@@ -1,0 +1,56 @@
+//! What a TLS client says before its handshake, which decides how long it waits for one.
+
+use std::{future::pending, io};
+
+use rustls::server::{Acceptor, ClientHello};
+use tidewater_flow::starts::Waiting;
+use tokio::net::TcpStream;
+use tokio_rustls::{LazyConfigAcceptor, server::StartHandshake};
+
+use crate::front::{connection::socket::UnderTls, scheduling::connection_admission::Start};
+
+/// Tidewater's libraries list one of these among their protocols. Neither is ever chosen.
+const HAS_SESSION: &[u8] = b"tidewater-session";
+const HAS_NO_SESSION: &[u8] = b"tidewater-new";
+
+pub(super) type Hello = StartHandshake<UnderTls>;
+
+/// `None` for a client that knocks: it closes its half at once, to see whether this process runs. Its
+/// answer must not wait in line, or a busy node would pass for a frozen one.
+pub(super) async fn read(stream: TcpStream) -> io::Result<Option<Hello>> {
+    if stream.peek(&mut [0]).await? == 0 {
+        return Ok(None);
+    }
+    let hello = LazyConfigAcceptor::new(Acceptor::default(), UnderTls(stream));
+    Box::pin(hello).await.map(Some)
+}
+
+/// Fails if the client hangs up first, so that no handshake is spent on it.
+pub(super) async fn await_turn(hello: &Hello, start: &Start) -> io::Result<()> {
+    let hung_up = async {
+        match hello.io.0.peek(&mut [0]).await {
+            Ok(1..) => pending().await,
+            Ok(0) => io::ErrorKind::ConnectionAborted.into(),
+            Err(error) => error,
+        }
+    };
+    tokio::select! {
+        biased;
+        error = hung_up => Err(error),
+        () = start.turn_for_handshake(line_for(&hello.client_hello())) => Ok(()),
+    }
+}
+
+fn line_for(hello: &ClientHello<'_>) -> Waiting {
+    let offers = |name| hello.alpn().is_some_and(|mut all| all.any(|it| it == name));
+    if offers(HAS_SESSION) {
+        Waiting::Pressing
+    } else if offers(HAS_NO_SESSION) {
+        Waiting::New
+    } else if offers(b"h2") && !offers(b"http/1.1") {
+        // That is how gRPC's libraries dial. Probes and scripts can speak HTTP/1.1.
+        Waiting::Unknown
+    } else {
+        Waiting::Pressing
+    }
+}
