@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_wire::{LogIndex, NodeId, Term};
+use tidewater_wire::{LogIndex, NodeId, Revision, Term};
 
 use crate::{Committed, LogDoubt, Membership, Message, RestartNote, Seed, SurveyState, TermNonces};
 
@@ -34,7 +34,7 @@ pub struct Config {
     pub limits: Limits,
 }
 
-/// The caps on memory, in bytes. The simulator shrinks them to reach them.
+/// The caps on memory, in bytes, and on unpaced load. The simulator shrinks them to reach them.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// One entry, message or read from disk. A larger batch travels alone.
@@ -46,6 +46,8 @@ pub struct Limits {
     pub queue: usize,
     /// Committed entries kept for peers that are a little behind. Older ones come from disk.
     pub cache: usize,
+    /// With this many batches logged during each commit, rounds are paced by how long one takes.
+    pub crowd: usize,
 }
 
 impl Default for Limits {
@@ -56,6 +58,7 @@ impl Default for Limits {
             window: 8 * MIB,
             queue: 32 * MIB,
             cache: 32 * MIB,
+            crowd: 24,
         }
     }
 }
@@ -207,6 +210,8 @@ pub enum Output {
         from: NodeId,
         at_least: LogIndex,
     },
+    /// Another node, or this one, has called [`Core::hail`](crate::Core::hail) with this token.
+    Hailed(Revision),
     /// The newest membership known, for dialling. It can be ahead of what has been applied.
     Peers(Membership),
     /// The status has changed.
@@ -348,6 +353,8 @@ pub enum Event {
     HandoverStarted,
     /// The followers that the leader counted on were late, so it asked the others to sync.
     SparesCalled,
+    /// A leader let the commit of an entry confirm its reads.
+    ReadRode,
     EntriesReplaced,
     /// Because this node's disk was too far behind.
     AppendDropped,

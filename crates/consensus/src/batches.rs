@@ -16,13 +16,14 @@ use prost::Message as _;
 use tidewater_wire::Term;
 
 use crate::proto::{Batch, Check, Content, Origin, Run};
-use crate::{Fate, Limits, Overloaded, Seq};
+use crate::{Fate, Limits, Overloaded, Seq, Urgency};
 
 /// How long a batch waits for a leader that will commit it.
 pub const BATCH_TIMEOUT: Duration = Duration::from_secs(7);
 
 struct Waiting {
     batch: Batch,
+    urgency: Urgency,
     /// By the time for which this node has been awake.
     since: Duration,
     /// By the write clock, which counts pauses too.
@@ -73,6 +74,7 @@ impl Pending {
     pub fn push(
         &mut self,
         content: Content,
+        urgency: Urgency,
         now: Duration,
         write_clock: Duration,
     ) -> Result<Seq, Overloaded> {
@@ -88,6 +90,7 @@ impl Pending {
         self.bytes += batch.encoded_len();
         self.batches.push_back(Waiting {
             batch,
+            urgency,
             since: now,
             deadline: write_clock + BATCH_TIMEOUT,
         });
@@ -131,10 +134,11 @@ impl Pending {
             self.progress_at = now;
         }
         let full_at = self.sent_bytes + self.limits.message;
-        let mut batches = Vec::new();
+        let (mut batches, mut most_urgent) = (Vec::new(), Urgency::Patient);
         while self.sent_bytes < full_at
-            && let Some(Waiting { batch, .. }) = self.batches.get(self.sent)
+            && let Some(Waiting { batch, urgency, .. }) = self.batches.get(self.sent)
         {
+            most_urgent = most_urgent.min(*urgency);
             self.sent += 1;
             self.sent_bytes += batch.encoded_len();
             batches.push(batch.clone());
@@ -145,6 +149,7 @@ impl Pending {
             oldest: self.batches[0].batch.seq,
             batches,
             hops: 0,
+            urgency: most_urgent.into(),
             deadline_ms: deadline.map(|deadline| deadline.as_millis() as u64),
         }
     }
@@ -239,11 +244,18 @@ pub struct Intake {
     next_seq: BTreeMap<Origin, u64>,
     waiting: VecDeque<Batch>,
     bytes: usize,
+    /// When the first of them came, if all are [patient](Urgency::Patient).
+    patient_since: Option<Duration>,
 }
 
 impl Intake {
     /// Takes the batches that come next for their origin, and says whether that was all of them.
-    pub fn take(&mut self, run: Run, max_bytes: usize) -> bool {
+    pub fn take(&mut self, run: Run, max_bytes: usize, now: Duration) -> bool {
+        self.patient_since = match run.urgency() {
+            Urgency::Patient if self.waiting.is_empty() => Some(now),
+            Urgency::Patient => self.patient_since,
+            Urgency::Prompt | Urgency::Routine => None,
+        };
         let mut took_all = true;
         for batch in run.batches {
             let next = self.next_seq.entry(batch.origin).or_default();
@@ -261,6 +273,10 @@ impl Intake {
 
     pub fn has_taken(&self, check: &Check) -> bool {
         (self.next_seq.get(&check.origin)).is_some_and(|next| *next > check.through)
+    }
+
+    pub fn patient_since(&self) -> Option<Duration> {
+        self.patient_since
     }
 
     pub fn front(&self) -> Option<&Batch> {

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tidewater_wire::LogIndex;
 
+use crate::voter::beat::Cue;
+
 /// Groups of entries that have been handed on and not yet acknowledged.
 #[derive(Default)]
 pub struct Window {
@@ -90,6 +92,11 @@ impl Pacer {
             true => next,
             false => next.min(self.started + BUSY_READ_GAP),
         }
+    }
+
+    /// When the next round may start by the leader's beat.
+    pub fn next_beat(&self, cue: Cue) -> Duration {
+        self.started + cue.gap()
     }
 
     pub fn is_busy(&self) -> bool {

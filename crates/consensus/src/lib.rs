@@ -47,6 +47,7 @@ pub use crate::gate::Grounds;
 pub use crate::health::{LagMonitor, Report, Serve, Symptom, TransitMonitor};
 pub use crate::membership::{FORMAT, Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};
+pub use crate::proto::Urgency;
 pub use crate::runs::{LogDoubt, RestartNote, RunId, SurveyState};
 pub use crate::sites::Placement;
 pub use crate::term_nonces::TermNonces;

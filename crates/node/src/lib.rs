@@ -29,7 +29,7 @@ pub use founding::Founding;
 pub use machine::Applied;
 pub use node::Node;
 pub use priority::Priority;
-pub use runtime::{ChangeListener, WAKE_ALL_INTERVAL};
+pub use runtime::{ChangeListener, HailListener, WAKE_ALL_INTERVAL};
 pub use runtime::{Despite, TakeoverError, VouchError, take_over, vouch};
 pub use status::{Health, NodeStatus};
 pub use tidewater_consensus::{FORMAT, Listing, QUIET_LAG, Role, Shedding, Topology};

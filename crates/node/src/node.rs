@@ -342,6 +342,11 @@ impl Node {
         self.ask(move |answer| Input::Read(reads, answer))
     }
 
+    /// For the call that waits in a line with this token.
+    pub fn listen_for_hails(&self, token: tidewater_wire::Revision) -> crate::HailListener {
+        self.shared.hails.listen(token)
+    }
+
     fn ask<T, F>(&self, input: F) -> impl Future<Output = Result<T, Status>> + use<T, F>
     where
         F: FnOnce(Answer<T>) -> Input,

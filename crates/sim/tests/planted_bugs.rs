@@ -36,6 +36,16 @@ fn reading_without_confirming_leadership() {
 }
 
 #[test]
+fn confirming_a_read_by_an_entry_that_has_not_committed() {
+    assert_caught(Bug::UncommittedRide, Scenario::DeposedLeaders, "P4: a read");
+}
+
+#[test]
+fn granting_a_lock_on_a_hail() {
+    assert_caught(Bug::TrustedHail, Scenario::Random, "P6: a live holder");
+}
+
+#[test]
 fn acknowledging_a_renewal_on_a_deposed_leader() {
     assert_caught(Bug::DeposedRenewal, Scenario::DeposedLeaders, "P7: lease");
 }

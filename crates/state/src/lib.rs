@@ -87,8 +87,8 @@ pub use list_cache::ListCache;
 pub use parallel::{BatchSizes, Expired, Job, NoWorkers, ParallelWriter, Workers};
 pub use past::{Past, Undone};
 pub use queue::{
-    CallId, Join, KeyClaim, NodeRun, Orphans, Place, Position, Release, RunVerdict, Withdraw,
-    Withdrawal, guarded, has, still_there,
+    CallId, Concern, Join, KeyClaim, NodeRun, Orphans, Outlook, Place, Position, Release,
+    RunVerdict, Withdraw, Withdrawal, guarded, has, still_there,
 };
 pub use quiet_spans::{QuietSpan, QuietSpanList, QuietSpans, WatchedId};
 pub use record::{Change, MalformedRecord, Record};

@@ -4,6 +4,7 @@ mod claim;
 mod join;
 mod lapsed;
 mod orphans;
+mod outlook;
 mod owners;
 mod release;
 mod withdrawal;
@@ -27,6 +28,7 @@ pub use self::{
     claim::KeyClaim,
     join::{Join, Place, Position},
     orphans::{Orphans, RunVerdict},
+    outlook::{Concern, Outlook},
     owners::{CallId, NodeRun},
     release::Release,
     withdrawal::{Withdraw, Withdrawal, guarded, has, still_there},

@@ -10,6 +10,10 @@ compile_error!("planted bugs must not be built without debug assertions");
 pub enum Bug {
     AckBeforeFsync,
     UnconfirmedRead,
+    /// A read that rides on an entry is confirmed before that commits.
+    UncommittedRide,
+    /// A hailed waiter takes the lock on the hail's word.
+    TrustedHail,
     DeposedRenewal,
     EarlyExpiry,
     DroppedEvent,
@@ -48,6 +52,8 @@ mod switch {
             match std::env::var("TIDEWATER_PLANTED_BUG").ok()?.as_str() {
                 "ack-before-fsync" => Bug::AckBeforeFsync,
                 "unconfirmed-read" => Bug::UnconfirmedRead,
+                "uncommitted-ride" => Bug::UncommittedRide,
+                "trusted-hail" => Bug::TrustedHail,
                 "deposed-renewal" => Bug::DeposedRenewal,
                 "early-expiry" => Bug::EarlyExpiry,
                 "dropped-event" => Bug::DroppedEvent,

@@ -19,9 +19,12 @@ impl Core {
         }
     }
 
-    /// Makes the next poll write any entries that are being gathered. Call it before stopping.
+    /// Makes the next poll write any entries that are being gathered, and send any that are kept back. Call it before stopping.
     pub fn flush(&mut self) {
         self.durability.is_awaited = true;
+        if let Some(leading) = self.role.leading_mut() {
+            leading.audience.tell_everyone(self.raft.last_index());
+        }
     }
 
     /// Answers every [`Output::Fetch`]. No entries means that they are trimmed or unreadable.

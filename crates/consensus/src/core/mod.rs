@@ -31,7 +31,7 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tidewater_wire::planted::Bug;
-use tidewater_wire::{LogIndex, NodeId, Term};
+use tidewater_wire::{LogIndex, NodeId, Revision, Term};
 
 use self::divergence::DivergenceCheck;
 use self::leader::Cooldowns;
@@ -249,7 +249,8 @@ impl Core {
             Body::Forward(forward) => self.handle_forward(from, forward),
             Body::Missing(check) => self.handle_missing(check),
             Body::Passed(()) => self.handle_passed(from),
-            Body::Read(request) => self.reads.relay(from, request),
+            Body::Hail(token) => self.cx.emit(Output::Hailed(Revision(token))),
+            Body::Read(request) => self.handle_read(from, request),
             Body::ReadReply(reply) => self.handle_read_reply(reply),
             Body::TermCheck(check) => self.handle_term_check(from, check),
             Body::TermReply(reply) => self.handle_term_reply(from, reply),

@@ -8,7 +8,7 @@ use tidewater_wire::{LogIndex, NodeId};
 use super::Core;
 use crate::proto::{Body, Read, TermCheck, TermReply};
 use crate::voter::reads::Witnessing;
-use crate::{RunId, Ticket};
+use crate::{Event, RunId, Ticket};
 
 impl Core {
     /// Retried until confirmed, so the caller keeps its own time limit.
@@ -38,7 +38,19 @@ impl Core {
         }
     }
 
+    pub(super) fn handle_read(&mut self, from: NodeId, request: Read) {
+        self.reads.relay(from, request);
+        if let Some(leading) = self.role.leading_mut() {
+            leading.audience.note_reader(from, self.raft.last_index());
+        }
+    }
+
     pub(super) fn collect_confirmed_reads(&mut self) {
+        while let Some(leading) = self.role.leading_mut()
+            && let Some((through, index)) = leading.riders.pop_confirmed(self.raft.committed())
+        {
+            self.reads.confirm(&mut self.cx, through, index);
+        }
         for (through, index) in self.raft.take_confirmed_reads() {
             self.reads.confirm(&mut self.cx, through, index);
         }
@@ -62,7 +74,8 @@ impl Core {
         if !confirms_here && (upstream.is_none() || !self.has_verdict()) {
             return;
         }
-        let Some(round) = self.reads.start_round(&mut self.cx, (upstream, term)) else {
+        let cue = self.cue();
+        let Some(round) = self.reads.start_round(&mut self.cx, (upstream, term), cue) else {
             return;
         };
         if let Some(peer) = upstream {
@@ -81,6 +94,14 @@ impl Core {
         } else if Bug::UnconfirmedRead.is_planted() {
             self.reads
                 .confirm(&mut self.cx, round.through, self.raft.committed());
+        } else if let Some(leading) = self.role.leading_mut()
+            && let Some(entry) = leading.fresh_entry.filter(|_| cue.is_on())
+            // A node's own read times the network, and must not depend on disks.
+            && !(round.has_probe || round.has_relayed)
+            && leading.trips.usual() <= 2 * self.reads.round_trip()
+        {
+            (leading.riders).board(entry, round.through, self.raft.committed());
+            self.cx.count(Event::ReadRode);
         } else {
             let needed = self.members.current.majority() - 1;
             let quickest = self.reads.take_quickest(needed, self.cx.now);
@@ -104,6 +125,9 @@ impl Core {
                 runs: leads.then(|| self.known_runs()),
             };
             self.cx.send(from, Body::TermReply(reply));
+            if let Some(leading) = self.role.leading_mut() {
+                leading.audience.note_reader(from, self.raft.committed());
+            }
         }
     }
 

@@ -3,30 +3,63 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_wire::{NodeId, Term};
+use tidewater_wire::{NodeId, Revision, Term};
 
 use super::Core;
 use crate::proto::{Body, Check, Content, Forward, Load, Run};
 use crate::timing::LINK_BLOCKED_AFTER;
-use crate::{Event, Fate, MemberChange, Output, Overloaded, Seq};
+use crate::voter::beat::Cue;
+use crate::{Event, Fate, MemberChange, Output, Overloaded, Seq, Urgency};
+
+/// The first format whose nodes all know a hail.
+const HAIL_FORMAT: u8 = 7;
 
 impl Core {
     /// The batch comes back, in order, in [`Output::Apply`] with this node's origin and the
     /// returned number, or 7 s after `now` as [`Output::Abandoned`].
     pub fn propose(&mut self, payload: Bytes, now: Duration) -> Result<Seq, Overloaded> {
-        self.push_batch(Content::Payload(payload), now)
+        self.propose_as(payload, Urgency::Prompt, now)
+    }
+
+    /// As [`propose`](Self::propose), for a caller that knows who waits for the batch.
+    pub fn propose_as(
+        &mut self,
+        payload: Bytes,
+        urgency: Urgency,
+        now: Duration,
+    ) -> Result<Seq, Overloaded> {
+        self.push_batch(Content::Payload(payload), urgency, now)
+    }
+
+    /// Has the node of `member` output [`Output::Hailed`], unless the message is lost. Returns false
+    /// if that node is no voter, or may not know hails.
+    pub fn hail(&mut self, member: NodeId, token: Revision) -> bool {
+        let (members, config) = (&self.members.current, &self.cx.config);
+        match members.voter_of(member) {
+            _ if members.format < HAIL_FORMAT => return false,
+            _ if member == config.member => self.cx.emit(Output::Hailed(token)),
+            Some(voter) => self.cx.send(voter, Body::Hail(token.0)),
+            None => return false,
+        }
+        true
     }
 
     /// From any node. It comes back like a batch, as the new membership or a refusal.
     pub fn propose_change(&mut self, change: MemberChange) -> Result<Seq, Overloaded> {
-        self.push_batch(Content::Change(change.into()), self.cx.callers_now)
+        let content = Content::Change(change.into());
+        self.push_batch(content, Urgency::Prompt, self.cx.callers_now)
     }
 
-    fn push_batch(&mut self, content: Content, now: Duration) -> Result<Seq, Overloaded> {
+    fn push_batch(
+        &mut self,
+        content: Content,
+        urgency: Urgency,
+        now: Duration,
+    ) -> Result<Seq, Overloaded> {
         let write_clock = now + self.missed_time();
         self.upstream
             .pending
-            .push(content, self.cx.now, write_clock)
+            .push(content, urgency, self.cx.now, write_clock)
     }
 
     /// The time that the caller's clock is known to have missed, as while the machine was suspended.
@@ -44,6 +77,18 @@ impl Core {
         if let Some(grant) = self.grants.latest {
             let time = Duration::from_millis(grant.clock_ms);
             (self.upstream.leader_clock).observe(Term(grant.term), time, self.cx.callers_now);
+        }
+    }
+
+    /// The beat for this poll's forwards and reads. Their company is an entry or its acknowledgement.
+    pub(super) fn cue(&self) -> Cue {
+        let beat_us = self.grants.latest.map_or(0, |grant| grant.beat_us);
+        Cue {
+            beat: Duration::from_micros(beat_us.into()),
+            has_company: match self.role.leading() {
+                Some(leading) => leading.fresh_entry.is_some(),
+                None => self.durability.has_just_synced,
+            },
         }
     }
 
@@ -69,7 +114,7 @@ impl Core {
             self.monitors.bulk_lane.note_run(self.cx.now, from, &run);
             if let Some(leading) = self.role.leading_mut() {
                 leading.last_forwarder = Some(from);
-                self.take_run(run);
+                self.take_run(from, run);
             } else if self.upstream_peer().is_some() {
                 self.upstream.relay_run(run, self.cx.config.limits);
             }
@@ -101,16 +146,16 @@ impl Core {
         }
     }
 
-    fn take_run(&mut self, run: Run) {
+    fn take_run(&mut self, from: NodeId, run: Run) {
         let (in_term, max_bytes) = (run.term == self.term().0, self.cx.config.limits.queue);
         let leader_clock = self.read_leader_clock();
         let in_time = (run.deadline_ms).is_none_or(|ms| leader_clock < Duration::from_millis(ms));
         if !(in_term
             && in_time
-            && self
-                .role
-                .leading_mut()
-                .is_some_and(|leading| leading.intake.take(run, max_bytes)))
+            && self.role.leading_mut().is_some_and(|leading| {
+                leading.audience.note_batches(from, run.urgency());
+                leading.intake.take(run, max_bytes, self.cx.now)
+            }))
         {
             self.cx.count(Event::BatchDropped);
         }
@@ -136,11 +181,12 @@ impl Core {
             self.upstream.drop_relayed();
             while self.role.is_leader() && self.upstream.pending.can_send(term) {
                 let run = self.upstream.pending.next_run(now, |_| None);
-                self.take_run(run);
+                self.take_run(self.cx.config.id, run);
             }
             return;
         };
-        self.upstream.forward(&mut self.cx, term, peer);
+        let cue = self.cue();
+        self.upstream.forward(&mut self.cx, term, peer, cue);
         self.try_blocked_link(peer);
         self.report_load(peer, moved);
     }

@@ -25,6 +25,8 @@ const GATHERING_BYTES: usize = 256 << 10;
 pub struct Durability {
     /// The leader has asked, since the last poll, for what this node holds to be synced.
     pub is_awaited: bool,
+    /// A sync has ended since the last poll, so this one acknowledges it.
+    pub has_just_synced: bool,
     /// Since when the next write has been put off.
     put_off_at: Option<Duration>,
     /// As in [`HardState`].
@@ -70,6 +72,7 @@ impl Durability {
     pub fn new(on_disk: HardState, survey_state: SurveyState) -> Self {
         Self {
             is_awaited: false,
+            has_just_synced: false,
             put_off_at: None,
             polled: on_disk.polled,
             reset: None,
@@ -164,7 +167,7 @@ impl Durability {
             if let Some(survey_state) = write.survey_state {
                 self.synced_survey_state = survey_state;
             }
-            self.sync_time = now - write.since;
+            (self.sync_time, self.has_just_synced) = (now - write.since, true);
             synced = Some(write.through);
         }
         synced
@@ -277,6 +280,7 @@ impl Durability {
     }
 
     pub fn release_messages(&mut self, cx: &mut Context) {
+        self.has_just_synced = false;
         let put_off = (self.put_off_at).map(|_| WriteId(self.last_write.0 + 1));
         for (write, ..) in self
             .held

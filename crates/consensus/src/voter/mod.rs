@@ -3,6 +3,8 @@
 //! Each keeps its own invariants, and is lent the [`Context`](crate::context::Context) and whatever
 //! else a call needs.
 
+pub mod audience;
+pub mod beat;
 pub mod delivery;
 pub mod durability;
 pub mod election;
@@ -12,5 +14,6 @@ pub mod members;
 pub mod reads;
 pub mod sites;
 pub mod slices;
+pub mod spares;
 pub mod suspicion;
 pub mod upstream;

@@ -9,6 +9,7 @@
 //! A node also reads a few times a second for itself. It serves clients only while it has lately
 //! applied what such a read confirmed, which tests the whole path in both directions.
 
+mod riders;
 mod witnesses;
 
 use std::collections::VecDeque;
@@ -16,10 +17,12 @@ use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId, Term};
 
+pub use self::riders::Riders;
 use self::witnesses::FollowerReads;
 pub use self::witnesses::Witnessing;
+use super::beat::Cue;
 use crate::context::Context;
-use crate::flow::{FULL_ROUND_READS, Pacer};
+use crate::flow::{FULL_ROUND_READS, Pacer, ROUND_PATIENCE};
 use crate::proto::{Body, Read};
 use crate::{Output, Ticket};
 
@@ -74,6 +77,8 @@ pub struct Round {
     /// The node's own read is among them.
     pub has_probe: bool,
     pub is_full: bool,
+    /// It has requests from other nodes, which may stand for their own such reads.
+    pub has_relayed: bool,
 }
 
 impl Reads {
@@ -190,6 +195,7 @@ impl Reads {
         &mut self,
         cx: &mut Context,
         target: (Option<NodeId>, Term),
+        cue: Cue,
     ) -> Option<Round> {
         if std::mem::replace(&mut self.asked_of, target) != target
             || cx.now >= self.asked_at + cx.timing.health.read_probe_gap
@@ -202,9 +208,16 @@ impl Reads {
         }
         // Replicas may be many, so they and the nodes that relay for them keep the longer gap.
         let unfinished = self.asked > self.confirmed;
-        let start_at = match cx.config.replica || !self.relayed.is_empty() {
+        let has_relayed = !self.relayed.is_empty();
+        let start_at = match cx.config.replica || has_relayed {
             true => self.pacer.next_round(unfinished),
             false => self.pacer.next_read_round(unfinished),
+        };
+        // Slow disks lengthen the leader's beat, but not a read's trip.
+        let beat = cue.beat.min(self.round_trip());
+        let start_at = match beat >= ROUND_PATIENCE {
+            true => self.pacer.next_beat(Cue { beat, ..cue }),
+            false => start_at,
         };
         let waiting = self.issued.0 - self.asked.max(self.confirmed).0;
         if waiting == 0 || !cx.is_due(start_at) {
@@ -212,12 +225,14 @@ impl Reads {
         }
         let has_probe = self.probe.is_some_and(|(probe, _)| probe > self.asked);
         let through = self.issue();
+        self.ask_the_rest_at = None;
         (self.asked, self.asked_at, self.gathered) = (through, cx.now, 0);
         self.pacer.start_round(cx.now, waiting as usize);
         Some(Round {
             through,
             has_probe,
             is_full,
+            has_relayed,
         })
     }
 

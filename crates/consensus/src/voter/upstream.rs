@@ -12,6 +12,7 @@ use std::time::Duration;
 use prost::Message as _;
 use tidewater_wire::{NodeId, Term};
 
+use super::beat::{Cue, FULL_BEAT_BYTES};
 use crate::batches::Pending;
 use crate::clock::LeaderClock;
 use crate::context::Context;
@@ -130,7 +131,7 @@ impl Upstream {
         (self.reported, self.reported_at) = (load.clone(), now);
     }
 
-    pub fn forward(&mut self, cx: &mut Context, term: Term, peer: NodeId) {
+    pub fn forward(&mut self, cx: &mut Context, term: Term, peer: NodeId, cue: Cue) {
         // The leader's round gathers a voter's writes anyway. Replicas may be many, and keep the pace.
         let only_a_voters = !cx.config.replica && self.relayed.is_empty();
         if only_a_voters || self.pending.unsent_bytes() >= FULL_ROUND_BYTES {
@@ -141,7 +142,13 @@ impl Upstream {
         // While commits are quick, even a short gap would make a write miss its entry.
         let is_quick = only_a_voters && self.pending.lag(cx.now) < ROUND_PATIENCE;
         let next_round = self.pacer.next_round(self.pending.in_flight());
-        if !(waiting && (is_quick || cx.is_due(next_round))) {
+        let is_full = self.pending.unsent_bytes() + self.relayed_bytes >= FULL_BEAT_BYTES;
+        let start_at = match cue.is_on() && !is_full {
+            true => self.pacer.next_beat(cue),
+            false if is_quick => Duration::ZERO,
+            false => next_round,
+        };
+        if !(waiting && cx.is_due(start_at)) {
             return;
         }
         let write_clock = self.write_clock(cx);

@@ -9,6 +9,7 @@ const SMALL: Limits = Limits {
     window: 4000,
     queue: 16_000,
     cache: 2000,
+    crowd: 24,
 };
 
 #[test]

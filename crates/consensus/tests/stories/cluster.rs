@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::*;
-use tidewater_wire::{LogIndex, NodeId};
+use tidewater_wire::{LogIndex, NodeId, Revision};
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -56,6 +56,7 @@ pub struct Node {
     pub applied: Vec<Committed>,
     pub confirmed: (Ticket, LogIndex),
     pub abandoned: Vec<(Seq, Fate)>,
+    pub hails: Vec<Revision>,
     pub bytes_sent: usize,
     pub messages_sent: usize,
     pub syncs: usize,
@@ -282,6 +283,7 @@ impl Cluster {
             applied,
             confirmed: Default::default(),
             abandoned: Vec::new(),
+            hails: Vec::new(),
             bytes_sent: 0,
             messages_sent: 0,
             syncs: 0,
@@ -564,6 +566,7 @@ impl Cluster {
                 }
                 node.membership = membership;
             }
+            Output::Hailed(token) => node.hails.push(token),
             Output::Status(_) => {}
         }
     }

@@ -168,7 +168,7 @@ impl Consensus {
             }
             Input::Write(write) => {
                 core.report_written(write.weight);
-                driver.write(write.payload, write.answer, write.late, now)
+                driver.write(write.payload, write.outlook, write.answer, write.late, now)
             }
             Input::Read(reads, answer) => driver.read(reads, answer, now),
             Input::Change(change, answer) => driver.change_members(change, answer, now),
@@ -251,6 +251,7 @@ impl Consensus {
             Effect::SendFullDisk(to, notice) => {
                 self.mesh.send(to, Lane::Control, |out| notice.encode(out))
             }
+            Effect::Hail(token) => self.shared.hails.deliver(token),
             Effect::Write(write) => queues.log.push(log::Job::Write(write)),
             Effect::Trim(through) => queues.log.push(log::Job::Trim(through)),
             Effect::Apply(entries) => queues.apply.push(apply::Job::Entries(entries)),

@@ -30,6 +30,7 @@ mod consensus_threads;
 mod discovery;
 mod fetching;
 mod gauges;
+mod hails;
 mod log;
 mod log_repair;
 mod member_checks;
@@ -43,6 +44,7 @@ mod takeover;
 mod vouching;
 
 pub use change_listeners::{ChangeListener, WAKE_ALL_INTERVAL};
+pub use hails::HailListener;
 pub use shared::{Answer, Input, Shared};
 pub use start::{Threads, start};
 pub use takeover::{TakeoverError, take_over};

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_consensus::{Entry, MemberChange, WriteId};
 use tidewater_flow::credit::{self};
-use tidewater_state::{NodeRun, Proposal};
+use tidewater_state::{NodeRun, Outlook, Proposal};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Status, errors};
 use tokio::sync::{oneshot, watch};
@@ -18,6 +18,7 @@ use super::{
     change_listeners::ChangeListeners,
     fetching::Fetches,
     gauges::{ConsensusGauges, FrontEndGauges},
+    hails::Hails,
     stop_signal::StopSignal,
 };
 use crate::{
@@ -37,6 +38,7 @@ pub(super) fn reply<T>(answer: Answer<T>, result: Result<T, Status>) {
 /// A write on its way to the log.
 pub struct Write {
     pub(super) payload: Bytes,
+    pub(super) outlook: Outlook,
     /// About what it took in write credit.
     pub(super) weight: u64,
     /// When its caller was last known to want it, by [`Shared::write_clock`].
@@ -74,6 +76,7 @@ pub struct Shared {
     pub metrics: Arc<Metrics>,
     pub health: watch::Sender<Health>,
     pub change_listeners: ChangeListeners,
+    pub hails: Hails,
     pub failure: watch::Sender<Option<Arc<Fatal>>>,
     pub consensus: ConsensusGauges,
     pub front_end: FrontEndGauges,
@@ -123,6 +126,7 @@ impl Shared {
             metrics: Default::default(),
             health: Default::default(),
             change_listeners: Default::default(),
+            hails: Default::default(),
             failure: Default::default(),
             front_end: Default::default(),
             lost_disks: Default::default(),
@@ -212,6 +216,7 @@ impl Shared {
         self.send(Input::Write(Write {
             weight: payload.len().checked_div(commands).map_or(0, each),
             payload,
+            outlook: proposal.outlook(|| self.store.try_state()),
             since,
             answer,
             late,

@@ -13,7 +13,8 @@ use tidewater_flow::credit;
 use tidewater_host::uptime;
 use tidewater_node::Node;
 use tidewater_state::{
-    CallId, Caller, Command, Join, Op, Place, Record, Release, State, Withdrawal, still_there,
+    CallId, Caller, Command, Join, Op, Place, Record, Release, Rules, State, Withdrawal,
+    still_there,
 };
 use tidewater_wire::{KeyRange, LeaseId, Revision, Status, errors, lockpb, pb};
 use tokio::{sync::oneshot, task::spawn_local};
@@ -135,13 +136,14 @@ pub(super) async fn acquire(
 /// Returns a revision at which the key holds the name. `None` if a node has withdrawn the key.
 /// `confirmed` says that the put is recent enough to show this node current.
 async fn reach_head(
-    call: &Call,
+    call: &FullCall<'_>,
     place: &Place,
     mut confirmed: bool,
     outbound: &Outbound,
 ) -> Result<Option<Revision>, Status> {
     let rounds = &call.shard().rounds;
     let grant_bytes = GRANT_BYTES + place.prefix.len() + place.key.len();
+    let hails = call.node().listen_for_hails(place.token);
     loop {
         let (caller, currency) = (call.caller()?, rounds.currency());
         let position = call.backend().read(|state| place.position(state, &caller));
@@ -154,7 +156,20 @@ async fn reach_head(
                 let keys = [Bytes::copy_from_slice(predecessor.key()), place.key.clone()];
                 let watches =
                     keys.map(|key| deletions_after(KeyRange::Key(key), position.revision));
-                await_events(call, watches, 1).await?;
+                // As at the head, only a call that could send its grant may claim.
+                let may_claim = || {
+                    call.node().rules() >= Rules::Format7
+                        && !call.connection.has_hung_up()
+                        && outbound.is_clear(grant_bytes)
+                };
+                let is_hailed = tokio::select! {
+                    biased;
+                    ended = await_events(call, watches, 1) => ended.map(|()| false)?,
+                    () = hails.hailed() => true,
+                };
+                if is_hailed && may_claim() {
+                    try_claim(call, place.claim_if_first()).await?;
+                }
             }
             // A connection may wait seconds for its turn to be read or torn down, so ask the socket.
             None if call.connection.has_hung_up() => return Err(CANCELLED),
@@ -164,7 +179,7 @@ async fn reach_head(
                 confirmed = false;
             }
             None if position.is_unclaimed => {
-                try_claim(call, place).await?;
+                try_claim(call, place.claim()).await?;
                 confirmed = false;
             }
             // The lease may have run out since the state that shows it.
@@ -188,8 +203,8 @@ async fn reach_head(
 }
 
 /// Fails only if the call should not look at its key and try again.
-async fn try_claim(call: &Call, place: &Place) -> Result<(), Status> {
-    let claimed = Box::pin(write_as_server(&call.connection, place.claim())).await;
+async fn try_claim(call: &Call, claim: Op) -> Result<(), Status> {
+    let claimed = Box::pin(write_as_server(&call.connection, claim)).await;
     if claimed.is_err() {
         if call.shard().service() != Service::Open {
             return Err(errors::TIMED_OUT);

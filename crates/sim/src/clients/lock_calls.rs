@@ -9,11 +9,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use tidewater_state::{
-    CallId, Caller, Join, NodeRun, Op, Orphans, Place, Proposal, Record, Release, Reply,
+    CallId, Caller, Join, NodeRun, Op, Orphans, Place, Proposal, Record, Release, Reply, Rules,
     RunVerdict, State,
 };
 use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
-use tidewater_wire::{KeyRange, LeaseId, pb};
+use tidewater_wire::planted::Bug;
+use tidewater_wire::{KeyRange, LeaseId, Revision, pb};
 
 use super::{Intent, SESSIONS, lock_key, proposal, put_if};
 use crate::world::World;
@@ -193,6 +194,25 @@ impl World {
                     );
                 }
             }
+        }
+    }
+
+    /// The call on `machine` with this token, if there is one, claims its key at once.
+    pub fn hail_call(&mut self, machine: usize, token: Revision) {
+        let (run, locks) = (self.run_of(machine), &mut self.clients.lock_calls);
+        let is_open = |call: &&Call| Some(call.join.call.run) == run && !call.is_cancelled;
+        let mut places = (locks.calls.iter().filter(is_open)).filter_map(|call| call.place.clone());
+        let Some(place) = places.find(|place| place.token == token) else {
+            return;
+        };
+        if Bug::TrustedHail.is_planted() {
+            locks.contenders.insert(place.lease, Stage::Holding(place));
+        } else if self.machines[machine].is_serving()
+            && self.process(machine).admission.rules() >= Rules::Format7
+        {
+            self.count("lock call: hailed");
+            let claim = Proposal::of(Caller::Server, [place.claim_if_first()]);
+            self.write(machine, claim, Intent::Other);
         }
     }
 

@@ -89,12 +89,15 @@ impl World {
         );
         let early = tidewater_node::machine::planted_renewal(store, || leads, &request.proposal);
         let payload = request.payload();
+        let outlook = request.proposal.outlook(|| store.try_state());
         match early {
             Some(applied) => {
-                process.driver.write(payload, None, None, now);
+                process.driver.write(payload, outlook, None, None, now);
                 self.answer_write(machine, request, applied);
             }
-            None => process.driver.write(payload, Some(request), None, now),
+            None => process
+                .driver
+                .write(payload, outlook, Some(request), None, now),
         }
     }
 
@@ -159,6 +162,7 @@ impl World {
             Effect::FetchSnapshot(from, at_least) => {
                 process.wanted_snapshot = Some((from, at_least))
             }
+            Effect::Hail(token) => self.hail_call(machine, token),
             Effect::Peers(_) => {}
             Effect::Status(status) => {
                 tracing::info!(?status);

@@ -20,27 +20,42 @@ pub struct KeyClaim {
     /// It takes effect only while another key is ahead, and so before any grant.
     #[prost(bool, tag = "4")]
     gives_back: bool,
+    /// It takes effect only once no other key is ahead. A node of format 6 would ignore this.
+    #[prost(bool, tag = "5")]
+    only_if_first: bool,
 }
 
 impl Place {
     /// What must be applied before a call grants the name by an unclaimed key.
     pub fn claim(&self) -> Op {
-        self.claim_op(false)
+        Op::Claim(self.plain_claim())
+    }
+
+    /// The claim of a call that has been told of the release ahead of it, which may yet fail. It needs
+    /// the rules of format 7.
+    pub fn claim_if_first(&self) -> Op {
+        Op::Claim(KeyClaim {
+            only_if_first: true,
+            ..self.plain_claim()
+        })
     }
 
     /// What undoes a claim that was made ahead of a turn that did not come. Only nodes of format 5
     /// claim so early, and their logs must still replay.
     pub fn give_claim_back(&self) -> Op {
-        self.claim_op(true)
+        Op::Claim(KeyClaim {
+            gives_back: true,
+            ..self.plain_claim()
+        })
     }
 
-    fn claim_op(&self, gives_back: bool) -> Op {
-        Op::Claim(KeyClaim {
+    fn plain_claim(&self) -> KeyClaim {
+        KeyClaim {
             prefix: self.prefix.clone(),
             key: self.key.clone(),
             token: self.token.0,
-            gives_back,
-        })
+            ..KeyClaim::default()
+        }
     }
 }
 
@@ -55,7 +70,11 @@ impl State {
                 self.newest_before(&claim.prefix, own.create_revision())
                     .is_some()
             };
-            if owner.call.is_some() && (!claim.gives_back || is_waiting()) {
+            let takes_effect = match claim.gives_back {
+                true => is_waiting(),
+                false => !(claim.only_if_first && is_waiting()),
+            };
+            if owner.call.is_some() && takes_effect {
                 let is_unclaimed = claim.gives_back;
                 self.keys.owners.insert(KeyOwner {
                     is_unclaimed,

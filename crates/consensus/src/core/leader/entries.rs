@@ -9,10 +9,13 @@ use crate::flow::FULL_ROUND_BYTES;
 use crate::health::{LeaseHold, Report};
 use crate::log::weight;
 use crate::proto::{Batch, Content, EntryBody};
+use crate::voter::beat::{Cue, FULL_BEAT_BYTES};
 use crate::{Core, Event, Membership};
 
 /// How often an idle leader moves the lease clock, which is how late an expiry can be.
 const TICK: Duration = Duration::from_millis(50);
+/// For how many trips a patient batch waits for another.
+const PATIENT_TRIPS: u32 = 2;
 
 impl Core {
     /// The wall clock, since 1970. A leader copies it into its entries, and decides nothing by it.
@@ -40,11 +43,45 @@ impl Core {
         self.dates.boot_s = Some(seconds);
     }
 
+    /// Begins a poll.
+    pub(super) fn time_trip(&mut self) {
+        let (now, committed, crowd) = (self.cx.now, self.committed(), self.cx.config.limits.crowd);
+        let leading = self.lead();
+        leading.fresh_entry = None;
+        leading.trips.note_commit(committed, crowd, now);
+    }
+
+    pub(super) fn beat(&mut self) -> Duration {
+        let (now, crowd) = (self.cx.now, self.cx.config.limits.crowd);
+        let network = self.round_trip();
+        self.lead().trips.beat(crowd, network, now)
+    }
+
+    /// When the batches that wait may have their entry.
+    fn next_entry_at(&mut self) -> Duration {
+        let (now, committed, beat) = (self.cx.now, self.committed(), self.beat());
+        let unfinished = committed < self.last_index();
+        let (apply_lag, is_paced) = (self.apply_lag(), self.loads.is_expiry_paced());
+        let leading = self.lead();
+        let (pacer, intake) = (&leading.pacer, &leading.intake);
+        let by_rounds = match beat.is_zero() || intake.bytes() >= FULL_BEAT_BYTES {
+            true => pacer.next_round(unfinished && !pacer.allows_a_pair(now)),
+            // An entry that leaves as another commits carries that news at no cost.
+            false => pacer.next_beat(Cue {
+                beat,
+                has_company: committed > leading.commit_at_last_entry,
+            }),
+        };
+        let patience = leading.trips.usual() * PATIENT_TRIPS;
+        let by_patience = intake.patient_since().map(|since| since + patience);
+        (by_rounds.max(by_patience.unwrap_or_default()))
+            .max(pacer.next_round_for_apply(apply_lag, is_paced))
+    }
+
     pub(super) fn append_entries(&mut self, health: Report) {
         let (now, committed, limits) = (self.cx.now, self.committed(), self.cx.config.limits);
         let unfinished = committed < self.last_index();
         let mut own_change = self.next_own_change();
-        let (apply_lag, is_paced) = (self.apply_lag(), self.loads.is_expiry_paced());
         let leading = self.lead();
         leading.uncommitted.release(committed);
         let stalled = health.needs(LeaseHold::Stop);
@@ -54,10 +91,7 @@ impl Core {
         let start_at = if own_change.is_some() {
             now
         } else if leading.intake.front().is_some() {
-            leading
-                .pacer
-                .next_round(unfinished && !leading.pacer.allows_a_pair(now))
-                .max(leading.pacer.next_round_for_apply(apply_lag, is_paced))
+            self.next_entry_at()
         } else if self.needs_entry_to_settle() || self.dates.has_news(self.term()) {
             now
         } else if self.delivery.needs_ticks && !stalled {
@@ -98,6 +132,10 @@ impl Core {
             self.store_new_entries();
             let leading = self.lead();
             leading.uncommitted.push(index, bytes);
+            (leading.fresh_entry, leading.commit_at_last_entry) = (Some(index), committed);
+            leading.trips.note_entry(index, body.batches.len(), now);
+            let is_last = leading.intake.front().is_none();
+            (leading.audience).note_entry(index, (&body.batches, bytes), is_last, now);
             if !body.batches.is_empty() {
                 leading.pacer.start_round(now, body.batches.len());
                 if !unfinished && body.batches.len() == 1 {

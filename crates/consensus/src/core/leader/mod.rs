@@ -1,8 +1,7 @@
 //! A term as leader: what the leader knows of its followers, and its work in each poll.
 //!
-//! In each poll, `entries` logs the batches that wait and `replication` sends them on. `spares` picks
-//! the followers that need not sync them yet, `signals` compares the leader with them, and
-//! `give_way` moves the leadership if its health calls for that.
+//! In each poll, `entries` logs the batches that wait and `replication` sends them on. `signals`
+//! compares the leader with its followers, and `give_way` moves the leadership if its health calls for that.
 
 mod entries;
 mod give_way;
@@ -10,7 +9,6 @@ mod preferred_site;
 mod replication;
 mod roll_call;
 mod signals;
-mod spares;
 mod standstill;
 mod succession;
 
@@ -23,7 +21,6 @@ pub use self::give_way::Cooldowns;
 use self::give_way::Transfer;
 use self::preferred_site::Readiness;
 use self::roll_call::RollCall;
-use self::spares::Spares;
 use super::Core;
 use super::role::RoleState;
 use crate::Event;
@@ -33,6 +30,10 @@ use crate::flow::{Pacer, Window};
 use crate::health::{Condition, Report, WAIT_UNIT};
 use crate::proto::{Grant, Headway};
 use crate::raft::{Progress, State};
+use crate::voter::audience::Audience;
+use crate::voter::beat::Trips;
+use crate::voter::reads::Riders;
+use crate::voter::spares::Spares;
 
 /// What a leader knows for one term.
 pub struct Leading {
@@ -45,7 +46,14 @@ pub struct Leading {
     pub last_forwarder: Option<NodeId>,
     pub lease_clock: LeaseClock,
     pacer: Pacer,
+    pub trips: Trips,
     spares: Spares,
+    pub audience: Audience,
+    pub riders: Riders,
+    /// The last entry that this poll has made.
+    pub fresh_entry: Option<LogIndex>,
+    /// The commit index as the last entry was made.
+    commit_at_last_entry: LogIndex,
     followers: BTreeMap<NodeId, Follower>,
     uncommitted: Window,
     /// The commit index, and when it last moved or had nothing to wait for.
@@ -65,11 +73,8 @@ pub struct Leading {
 pub struct Follower {
     heard_at: Option<Duration>,
     in_flight: Window,
-    told_commit: LogIndex,
     /// Its next reply to a heartbeat should be followed by an append, in case one was lost.
     check_due: bool,
-    /// Its last append let it put off its sync.
-    is_resting: bool,
     /// What it has acknowledged, and since when, while more than that is committed.
     pub stands_at: Option<(LogIndex, Duration)>,
     /// Since when it has acknowledged more than is committed.
@@ -136,7 +141,12 @@ impl Core {
                 last_forwarder: None,
                 lease_clock,
                 pacer: Pacer::default(),
+                trips: Trips::default(),
                 spares: Spares::default(),
+                audience: Audience::default(),
+                riders: Riders::default(),
+                fresh_entry: None,
+                commit_at_last_entry: self.committed(),
                 followers: BTreeMap::new(),
                 uncommitted: Window::default(),
                 last_commit: self.committed(),
@@ -178,6 +188,7 @@ impl Core {
             return self.become_follower(self.term());
         }
         self.note_commit();
+        self.time_trip();
         self.note_standstills();
         self.note_followers_ahead();
         self.renew_grant();
@@ -191,7 +202,7 @@ impl Core {
         self.append_entries(health);
         self.replicate();
         self.call_on_spares();
-        self.announce_commit();
+        self.announce_commit_where_owed();
         let next_heartbeat = self.lead().next_heartbeat;
         if self.cx.is_due(next_heartbeat) {
             self.lead().next_heartbeat = self.cx.now + self.cx.config.heartbeat;
@@ -206,7 +217,7 @@ impl Core {
 
     /// A learner or a replica that falls behind holds up nobody else.
     fn renew_grant(&mut self) {
-        let clock = self.read_leader_clock();
+        let (clock, beat) = (self.read_leader_clock(), self.beat());
         let followers = self
             .role
             .leading()
@@ -223,6 +234,7 @@ impl Core {
             rate: asked.chain(self.grants.sealing.asked_rate()).min(),
             term: self.term().0,
             clock_ms: clock.as_millis() as u64,
+            beat_us: beat.as_micros() as u32,
         });
     }
 

@@ -5,6 +5,7 @@ use tidewater_wire::NodeId;
 use crate::log::weight;
 use crate::proto::Body;
 use crate::raft::{Kind, Message, Progress};
+use crate::voter::beat::Cue;
 use crate::{Core, Event};
 
 /// Appends to one follower that are not yet acknowledged, however small.
@@ -17,6 +18,9 @@ impl Core {
         // Messages leave in this order, and each takes a system call.
         members.sort_by_key(|id| self.lead().spares.includes(*id));
         for id in members {
+            if self.may_keep_entries_from(id) {
+                continue;
+            }
             self.fit_window(id);
             while let Some(progress) = self.raft.progress(id)
                 && !progress.is_paused()
@@ -29,6 +33,54 @@ impl Core {
                 }
                 self.send_raft_messages();
                 self.fit_window(id);
+            }
+        }
+        self.send_raft_messages();
+    }
+
+    /// A spare needs an entry only together with its commit.
+    fn may_keep_entries_from(&mut self, id: NodeId) -> bool {
+        let sent = self.raft.progress(id).map(Progress::sent);
+        self.may_rest(id)
+            && sent.is_some_and(|sent| !self.lead().audience.is_public_after(sent))
+            && !self.is_owed_commit(id)
+    }
+
+    fn is_owed_commit(&mut self, id: NodeId) -> bool {
+        let leading = self.role.leading_mut().expect("this node leads");
+        leading.transfer.is_some()
+            || (leading.audience).is_owed(&mut self.cx, id, self.raft.committed())
+    }
+
+    /// One that is being probed gets nothing more until it has answered, and so may not.
+    fn may_rest(&self, id: NodeId) -> bool {
+        self.raft.progress(id).is_some_and(Progress::is_replicating)
+            && self.role.leading().is_some_and(|leading| {
+                (leading.pacer.is_busy() || leading.audience.is_shared())
+                    && leading.spares.includes(id)
+            })
+    }
+
+    /// Whether the append that is leaving for `id` lets it put off its sync.
+    pub(in crate::core) fn lets_rest(&mut self, id: NodeId) -> bool {
+        let may_rest = self.may_rest(id);
+        if let Some(leading) = self.role.leading_mut() {
+            leading.spares.note_append(id, may_rest);
+        }
+        may_rest
+    }
+
+    pub(super) fn choose_spares(&mut self) {
+        let leading = self.role.leading_mut().expect("this node leads");
+        (leading.spares).choose(&self.cx, &self.raft, &self.members.current);
+    }
+
+    pub(super) fn call_on_spares(&mut self) {
+        let leading = self.role.leading_mut().expect("this node leads");
+        for id in leading.spares.take_called(&mut self.cx, &self.raft) {
+            if self.raft.progress(id).is_some() {
+                self.cx.count(Event::SparesCalled);
+                self.raft.send_empty_append(id);
             }
         }
         self.send_raft_messages();
@@ -51,18 +103,32 @@ impl Core {
             .limit_appends_in_flight(id, (count + room).min(MAX_APPENDS_IN_FLIGHT));
     }
 
-    /// Unlike an empty append, this needs no reply.
+    /// While there is a beat, the next entry carries the news instead.
+    pub(super) fn announce_commit_where_owed(&mut self) {
+        let (beat, has_company) = (self.beat(), false);
+        let next_entry = self.lead().pacer.next_beat(Cue { beat, has_company });
+        if self.cx.is_due(next_entry) {
+            let mut members = self.other_members();
+            members.retain(|id| self.is_owed_commit(*id));
+            self.announce_commit_to(members);
+        }
+    }
+
     pub(in crate::core) fn announce_commit(&mut self) {
-        let mut members = self.other_members();
+        self.announce_commit_to(self.other_members());
+    }
+
+    /// Unlike an empty append, this needs no reply.
+    fn announce_commit_to(&mut self, mut members: Vec<NodeId>) {
         members.sort_by_key(|id| Some(*id) != self.lead().last_forwarder);
         for id in members {
             if let Some(progress) = self.raft.progress(id)
                 && progress.is_replicating()
                 && let index = self.committed().min(progress.sent())
-                && index > self.follower(id).told_commit
+                && index > self.lead().audience.told(id)
                 && let Some(position) = self.raft.log().position(index)
             {
-                self.follower(id).told_commit = index;
+                self.lead().audience.note_told(id, index);
                 self.cx.send(id, Body::Commit(position.into()));
             }
         }
@@ -74,7 +140,7 @@ impl Core {
         };
         let follower = leading.followers.entry(to).or_default();
         let last = append.last().index;
-        follower.told_commit = last.min(append.commit);
+        leading.audience.note_told(to, last.min(append.commit));
         if !append.entries.is_empty() {
             follower.in_flight.push(
                 last,

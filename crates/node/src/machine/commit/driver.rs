@@ -17,10 +17,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_consensus::{
     self as consensus, ApplyTime, Committed, Core, Fate, MemberChange, Membership, Message,
-    Occupant, Output, Position, Role, Seq, Write,
+    Occupant, Output, Position, Role, Seq, Urgency, Write,
 };
 use tidewater_flow::sealing::Unsealed;
-use tidewater_wire::{LogIndex, NodeId, Status, errors};
+use tidewater_state::{Concern, Outlook};
+use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 
 use super::{
     admission::WriteAdmission, limit_exchange::LimitExchange, log::Trimmer, waiters::Waiters,
@@ -58,7 +59,7 @@ pub struct Driver<W, R> {
 }
 
 enum ClientCall<W, R> {
-    Write(Bytes, W, Option<W>),
+    Write(Bytes, Outlook, W, Option<W>),
     Read(usize, R),
 }
 
@@ -79,6 +80,8 @@ pub enum Effect<W, R> {
     /// The state may now be read for this caller, or it has waited too long.
     AnswerRead(R, Result<(), Status>),
     FailWrite(W, Status),
+    /// The key ahead of the waiter with this token is being released.
+    Hail(Revision),
 }
 
 /// What the consensus and apply threads share.
@@ -191,9 +194,16 @@ impl<W, R> Driver<W, R> {
     }
 
     /// `late` gets the outcome instead, if the write is applied after `caller` has timed out.
-    pub fn write(&mut self, payload: Bytes, caller: W, late: Option<W>, now: Duration) {
+    pub fn write(
+        &mut self,
+        payload: Bytes,
+        outlook: Outlook,
+        caller: W,
+        late: Option<W>,
+        now: Duration,
+    ) {
         self.held
-            .push((ClientCall::Write(payload, caller, late), now));
+            .push((ClientCall::Write(payload, outlook, caller, late), now));
         self.release_calls(now);
     }
 
@@ -205,8 +215,9 @@ impl<W, R> Driver<W, R> {
         let mut held = std::mem::take(&mut self.held);
         for (call, came_at) in held.drain(..) {
             match call {
-                ClientCall::Write(payload, caller, late) => {
-                    let seq = self.core.propose(payload, came_at).ok();
+                ClientCall::Write(payload, outlook, caller, late) => {
+                    let urgency = self.hail_successors(outlook);
+                    let seq = self.core.propose_as(payload, urgency, came_at).ok();
                     self.track(seq, caller, late, came_at);
                 }
                 ClientCall::Read(reads, caller) => {
@@ -219,6 +230,21 @@ impl<W, R> Driver<W, R> {
             }
         }
         self.held = held;
+    }
+
+    /// A waiter that cannot be hailed learns of its turn from the commit, so everyone must hear of that.
+    fn hail_successors(&mut self, outlook: Outlook) -> Urgency {
+        let mut urgency = match outlook.concern {
+            Concern::Everyone => Urgency::Prompt,
+            Concern::Proposer => Urgency::Routine,
+            Concern::NextClaim => Urgency::Patient,
+        };
+        for (member, token) in outlook.successors {
+            if !self.core.hail(member, token) {
+                urgency = Urgency::Prompt;
+            }
+        }
+        urgency
     }
 
     pub fn change_members(&mut self, change: MemberChange, caller: W, now: Duration) {
@@ -312,6 +338,7 @@ impl<W, R> Driver<W, R> {
     fn route(&mut self, output: Output, now: Duration) {
         let effect = match output {
             Output::Send { to, message } => Effect::Send(to, message),
+            Output::Hailed(token) => Effect::Hail(token),
             Output::Write(write) => Effect::Write(write),
             Output::Apply(entries) => Effect::Apply(entries),
             Output::Fetch {

@@ -25,10 +25,13 @@ type operation func() error
 var loops = []loop{
 	{"1 client: puts", 1, puts},
 	{"1 client: current gets", 1, gets},
-	{"1 client: locks", 1, locks},
+	{"1 client: locks", 1, locks(Recipe)},
 	{"200 clients: puts", 200, puts},
 	{"200 clients: current gets", 200, gets},
-	{"20 clients: hand-overs of one lock", 20, locks},
+	{"20 clients: puts", 20, puts},
+	{"20 clients: hand-overs by the recipe", 20, locks(Recipe)},
+	{"20 clients: hand-overs by the Lock call", 20, locks(LockCall)},
+	{"20 clients: hand-overs by the Go module", 20, locks(Module)},
 }
 
 // A caller is one client of a loop.
@@ -76,11 +79,14 @@ func expectValue(ctx context.Context, c Client, key, want string) error {
 	return err
 }
 
-func locks(ctx context.Context, c caller) (operation, error) {
-	if err := c.OpenSession(ctx); err != nil {
-		return nil, err
+func locks(kind LockKind) func(context.Context, caller) (operation, error) {
+	return func(ctx context.Context, c caller) (operation, error) {
+		lock, err := c.NewLock(ctx, c.lockDir, kind)
+		return takeAndRelease(ctx, c, lock), err
 	}
-	lock := c.NewLock(c.lockDir)
+}
+
+func takeAndRelease(ctx context.Context, c caller, lock Lock) operation {
 	return func() error {
 		if err := lock.Lock(ctx); err != nil {
 			return err
@@ -91,7 +97,7 @@ func locks(ctx context.Context, c caller) (operation, error) {
 		runtime.Gosched()
 		c.holders.Add(-1)
 		return lock.Unlock(ctx)
-	}, nil
+	}
 }
 
 // A tally is what timed runs of a loop have done and used.

@@ -7,18 +7,22 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"tidewater"
 	"tidewater/tests/internal/cluster"
 )
 
 // etcdStore is Tidewater or etcd. Both are driven through etcd's Go client.
-type etcdStore struct{ *cluster.Cluster }
+type etcdStore struct {
+	*cluster.Cluster
+	isTidewater bool
+}
 
 // StartEtcdAPI starts five nodes of a tidewater or etcd binary.
 func StartEtcdAPI(binary string, at Placement) (Store, error) {
 	c, err := cluster.Start(cluster.Config{
 		Command: cluster.Command(binary), Size: voters, Direct: true, Dir: at.Dir, Cores: at.Cores, FirstCore: at.FirstCore,
 	})
-	return etcdStore{c}, err
+	return etcdStore{c, len(cluster.Command(binary)) > 1}, err
 }
 
 func (s etcdStore) Dial(node int) (Client, error) {
@@ -26,7 +30,7 @@ func (s etcdStore) Dial(node int) (Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &etcdClient{api: client}, nil
+	return &etcdClient{api: client, isTidewater: s.isTidewater}, nil
 }
 
 func (s etcdStore) PIDs() (pids []int) {
@@ -37,8 +41,10 @@ func (s etcdStore) PIDs() (pids []int) {
 }
 
 type etcdClient struct {
-	api     *clientv3.Client
-	session *concurrency.Session
+	api         *clientv3.Client
+	session     *concurrency.Session
+	isTidewater bool
+	module      *tidewater.Client
 }
 
 // MakeDir has nothing to do, since the key space is flat.
@@ -80,8 +86,6 @@ func (c *etcdClient) OpenSession(ctx context.Context) error {
 	}
 	return err
 }
-
-func (c *etcdClient) NewLock(dir string) Lock { return concurrency.NewMutex(c.session, dir) }
 
 func (c *etcdClient) Register(ctx context.Context, key, value string) error {
 	_, err := c.api.Put(ctx, key, value, clientv3.WithLease(c.session.Lease()))
@@ -163,6 +167,9 @@ func (c *etcdClient) awaitTurn(ctx context.Context, dir string, created int64) e
 }
 
 func (c *etcdClient) Close() {
+	if c.module != nil {
+		_ = c.module.Close()
+	}
 	if c.session != nil {
 		_ = c.session.Close() // A lease that is not revoked expires.
 	}

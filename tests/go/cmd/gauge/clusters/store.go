@@ -33,9 +33,10 @@ type Client interface {
 	Put(ctx context.Context, key, value string) (revision int64, err error)
 	// Get sees every write that was acknowledged before the call.
 	Get(ctx context.Context, key string) (string, error)
-	// OpenSession must come before NewLock, Register and Campaign.
+	// OpenSession must come before Register and Campaign.
 	OpenSession(ctx context.Context) error
-	NewLock(dir string) Lock
+	// NewLock opens a session for the lock. A store that lacks that kind uses its recipe.
+	NewLock(ctx context.Context, dir string, kind LockKind) (Lock, error)
 	// Register creates a key that ends with the session.
 	Register(ctx context.Context, key, value string) error
 	// WatchKey reports a key's value now, and after it changes.
@@ -48,7 +49,19 @@ type Client interface {
 	Close()
 }
 
-// A Lock is a client-side recipe, in which each waiter watches its predecessor.
+// A LockKind is one of the ways to take a lock.
+type LockKind int
+
+const (
+	// Recipe runs in the store's usual client, and each waiter watches its predecessor.
+	Recipe LockKind = iota
+	// LockCall leaves the waiting to the server.
+	LockCall
+	// Module is Tidewater's Go module.
+	Module
+)
+
+// A Lock belongs to one client.
 type Lock interface {
 	Lock(context.Context) error
 	Unlock(context.Context) error

@@ -76,8 +76,8 @@ func (c zooKeeperClient) Get(_ context.Context, key string) (string, error) {
 // OpenSession has nothing to do: every connection has a session, and the first call waits for it.
 func (c zooKeeperClient) OpenSession(context.Context) error { return nil }
 
-func (c zooKeeperClient) NewLock(dir string) Lock {
-	return zooKeeperLock{zk.NewLock(c.conn, dir, openACL)}
+func (c zooKeeperClient) NewLock(_ context.Context, dir string, _ LockKind) (Lock, error) {
+	return zooKeeperLock{zk.NewLock(c.conn, dir, openACL)}, nil
 }
 
 type zooKeeperLock struct{ recipe *zk.Lock }

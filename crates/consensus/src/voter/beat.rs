@@ -1,0 +1,143 @@
+//! Paces rounds by how long a commit takes, while a crowd of writes is in flight.
+//!
+//! A round costs the same packets whatever it carries, and on a loaded network each packet lengthens the
+//! queue in which all wait. More than a few rounds for each trip gain next to nothing. So the leader
+//! names a *beat*, and every node makes about one entry, forward and round of reads in each.
+//!
+//! A few clients that each wait for their answer are no crowd. Waiting would only slow them.
+
+use std::time::Duration;
+
+use tidewater_wire::LogIndex;
+
+use crate::flow::ROUND_PATIENCE;
+
+/// How many beats a trip has.
+const BEATS_PER_TRIP: u32 = 3;
+const LONGEST_BEAT: Duration = Duration::from_millis(10);
+/// Between machines, a shorter beat loses more in the queue than it saves in waiting.
+const NETWORK_BEAT: Duration = Duration::from_millis(3);
+/// A stall counts as no longer a trip than this.
+const LONGEST_TRIP: Duration = LONGEST_BEAT.saturating_mul(BEATS_PER_TRIP);
+/// Quicker commits are paced by each other.
+const SHORTEST_PACED_TRIP: Duration = Duration::from_millis(2);
+/// The usual trip and crowd are averages over about this many.
+const TRIPS_AVERAGED: u32 = 8;
+/// A crowd has gone once no trip has been timed for this long.
+const CROWD_LAPSES_AFTER: Duration = Duration::from_millis(100);
+/// This much is worth a round at any time, since its packets are full.
+pub const FULL_BEAT_BYTES: usize = 64 << 10;
+
+/// The leader's measure of its commits. It times one entry at a time.
+#[derive(Default)]
+pub struct Trips {
+    timed: Option<Timed>,
+    usual: Duration,
+    /// How many batches are logged during one trip.
+    crowd: f64,
+    ended_at: Duration,
+}
+
+struct Timed {
+    index: LogIndex,
+    since: Duration,
+    batches: usize,
+}
+
+impl Trips {
+    pub fn note_entry(&mut self, index: LogIndex, batches: usize, now: Duration) {
+        let timed = self.timed.get_or_insert(Timed {
+            index,
+            since: now,
+            batches: 0,
+        });
+        assert!(timed.index <= index, "a leader's log only grows");
+        timed.batches += batches;
+    }
+
+    /// `least_crowd` is as in [`Limits`](crate::Limits).
+    pub fn note_commit(&mut self, committed: LogIndex, least_crowd: usize, now: Duration) {
+        let Some(timed) = self.timed.take_if(|timed| timed.index <= committed) else {
+            return;
+        };
+        let (trip, others) = (LONGEST_TRIP.min(now - timed.since), TRIPS_AVERAGED - 1);
+        self.usual = (self.usual * others + trip) / TRIPS_AVERAGED;
+        // One burst is no crowd, and a large crowd is forgotten as soon as a small one.
+        let crowd = timed.batches.min(2 * least_crowd) as f64;
+        self.crowd = (self.crowd * f64::from(others) + crowd) / f64::from(TRIPS_AVERAGED);
+        self.ended_at = now;
+    }
+
+    /// From an entry's leaving to its commit.
+    pub fn usual(&self) -> Duration {
+        self.usual
+    }
+
+    /// Zero while rounds are not paced by the trip. `network` is a trip without its sync.
+    pub fn beat(&self, least_crowd: usize, network: Duration, now: Duration) -> Duration {
+        let crowd = self.crowd * f64::from(now < self.ended_at + CROWD_LAPSES_AFTER);
+        match crowd >= least_crowd as f64 && self.usual >= SHORTEST_PACED_TRIP {
+            true => (self.usual / BEATS_PER_TRIP).max(network.clamp(ROUND_PATIENCE, NETWORK_BEAT)),
+            false => Duration::ZERO,
+        }
+    }
+}
+
+/// The beat, as one kind of round is to follow it in one poll.
+#[derive(Clone, Copy, Default)]
+pub struct Cue {
+    pub beat: Duration,
+    /// The node sends something in this poll anyway, so the round would share its wake-up or its packets.
+    pub has_company: bool,
+}
+
+impl Cue {
+    pub fn is_on(self) -> bool {
+        !self.beat.is_zero()
+    }
+
+    /// The least gap after the last round. A round goes a little early for company, or waits a little for it.
+    pub fn gap(self) -> Duration {
+        self.beat * if self.has_company { 2 } else { 4 } / 3
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const CROWD: usize = 24;
+
+    /// Times `count` trips, and returns the beat at the end of the last.
+    fn beat_after(trips: &mut Trips, count: u32, trip: Duration, batches: usize) -> Duration {
+        for _ in 0..count {
+            let now = trips.ended_at;
+            trips.note_entry(LogIndex(1), batches, now);
+            trips.note_commit(LogIndex(1), CROWD, now + trip);
+        }
+        trips.beat(CROWD, trip, trips.ended_at)
+    }
+
+    #[test]
+    fn only_a_lasting_crowd_on_slow_trips_has_a_beat() {
+        for (count, trip, batches, is_paced) in [
+            (100, 12 * MS, 100, true),
+            (100, 12 * MS, 20, false),
+            (100, MS, 100, false),
+            (1, 30 * MS, 10_000, false),
+        ] {
+            let beat = beat_after(&mut Trips::default(), count, trip, batches);
+            assert_eq!(!beat.is_zero(), is_paced, "{count} of {trip:?}, {batches}");
+        }
+    }
+
+    #[test]
+    fn the_beat_is_bounded_and_ends_with_its_crowd() {
+        let mut trips = Trips::default();
+        assert!(beat_after(&mut trips, 100, 5000 * MS, 10_000) <= LONGEST_BEAT);
+        let later = trips.ended_at + CROWD_LAPSES_AFTER;
+        assert_eq!(trips.beat(CROWD, MS, later), Duration::ZERO);
+        assert_eq!(beat_after(&mut trips, 6, 12 * MS, 1), Duration::ZERO);
+    }
+}
