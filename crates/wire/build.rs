@@ -4,7 +4,7 @@ use std::{env, error::Error, fs, path::PathBuf};
 
 use prost::Message;
 
-const FILES: [&str; 13] = [
+const FILES: &[&str] = &[
     "kv.proto",
     "watch.proto",
     "lease.proto",
@@ -17,6 +17,7 @@ const FILES: [&str; 13] = [
     "limits.proto",
     "operator.proto",
     "sharing.proto",
+    "pushes.proto",
     "attach.proto",
 ];
 

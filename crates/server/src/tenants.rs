@@ -197,6 +197,7 @@ fn charges(limits: &TenantLimits, caller: &Caller, op: &Op) -> Charges {
     match op {
         Op::Put(put) => of_put(put),
         Op::Txn(txn) => of_txn(txn, &of_put),
+        Op::Push(push) => of_txn(&push.txn(), &of_put),
         op if op.is_grant() => user.map(|at| (at, 1)).into_iter().collect(),
         _ => Charges::new(),
     }

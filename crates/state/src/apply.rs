@@ -137,6 +137,7 @@ impl State {
                 self.note_takeovers(&txn, reply.succeeded(), terms.rules);
                 return Ok(reply);
             }
+            Op::Push(push) => return self.push(&caller, &push, terms, out),
             Op::Join(join) => {
                 let (key, call) = join.choose_key(self);
                 let txn = join.txn(key.clone());
@@ -321,7 +322,7 @@ impl State {
         })
     }
 
-    fn admit_puts(
+    pub(crate) fn admit_puts(
         &self,
         caller: &Caller,
         puts: &[&pb::PutRequest],

@@ -140,6 +140,9 @@ pub enum Op {
     /// A node of an older format than 7 cannot read it.
     #[prost(message, tag = "50")]
     NoteQuiet(crate::QuietSpanList),
+    /// A node of an older format than 7 cannot read it.
+    #[prost(message, tag = "60")]
+    Push(Box<crate::Push>),
 }
 
 impl Op {
@@ -253,13 +256,14 @@ const RESERVE_BYTES: u32 = 17;
 const LENGTHENS: u32 = 26;
 /// A variant of `Op` too.
 const CHOSEN_GRANT: u32 = 19;
-/// These five are variants of `Op` too.
+/// These are variants of `Op` too.
 const JOIN: u32 = 21;
 const WITHDRAW: u32 = 22;
 const CLAIM: u32 = 30;
 const SHOW_CERTIFICATE: u32 = 40;
 const SWITCH_READ_ONLY: u32 = 41;
 const NOTE_QUIET: u32 = 50;
+const PUSH: u32 = 60;
 /// Each set of rules has a field of its own, so that a node that lacks them stops.
 const RULES: [(u32, Rules); 5] = [
     (18, Rules::Format3),
@@ -341,6 +345,7 @@ impl Proposal {
                 | CLAIM
                 | SHOW_CERTIFICATE
                 | SWITCH_READ_ONLY
+                | PUSH
                 | NOTE_QUIET => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;

@@ -49,6 +49,7 @@ mod lookahead;
 mod parallel;
 mod past;
 pub mod prefetch;
+mod pushes;
 mod queue;
 mod queues;
 mod quiet_spans;
@@ -86,6 +87,7 @@ pub use lease::{MAX_TTL, MIN_TTL};
 pub use list_cache::ListCache;
 pub use parallel::{BatchSizes, Expired, Job, NoWorkers, ParallelWriter, Workers};
 pub use past::{Past, Undone};
+pub use pushes::Push;
 pub use queue::{
     CallId, Concern, Join, KeyClaim, NodeRun, Orphans, Outlook, Place, Position, Release,
     RunVerdict, Withdraw, Withdrawal, guarded, has, still_there,

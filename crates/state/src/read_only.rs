@@ -61,6 +61,7 @@ impl Op {
             Self::Put(_)
             | Self::DeleteRange(_)
             | Self::Txn(_)
+            | Self::Push(_)
             | Self::Compact(_)
             | Self::LeaseGrant(_)
             | Self::ChosenGrant(_)

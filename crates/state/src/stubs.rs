@@ -1,10 +1,13 @@
 //! What the state needs of values that are not loaded yet, which is very little.
 //!
 //! A [stub](Record::is_cold) is enough for puts, deletes, expiry, the quota, counts and the hash.
-//! Only a comparison of values and a put that keeps the old value read one. Digests cannot stand in:
-//! a cold node must decide exactly as a warm one does.
+//! Only a comparison of values, a push and a put that keeps the old value read one.
+//! Digests cannot stand in: a cold node must decide exactly as a warm one does.
 
-use tidewater_wire::pb::{self, compare::CompareTarget, request_op::Request};
+use tidewater_wire::{
+    KeyRange,
+    pb::{self, compare::CompareTarget, request_op::Request},
+};
 
 use crate::{Op, Record, State, range::key_range, tree::Span, validate::requests};
 
@@ -16,6 +19,10 @@ impl State {
             match op {
                 Op::Put(put) => self.note_put(put, &mut spans),
                 Op::Txn(txn) => self.note_txn(txn, &mut spans),
+                Op::Push(push) => {
+                    let keys = push.request.edits.iter().map(|edit| edit.key.clone());
+                    spans.extend(keys.map(|key| self.keys.tree.span(&KeyRange::Key(key))));
+                }
                 Op::Join(join) => {
                     spans.extend(
                         join.possible_keys()

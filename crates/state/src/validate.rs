@@ -44,6 +44,7 @@ pub fn validate(op: &Op, limits: &Limits) -> Result<(), Status> {
         Op::Put(put) => validate_put(put)?,
         Op::DeleteRange(delete) => require_key(&delete.key)?,
         Op::Txn(txn) => return validate_txn(txn, limits),
+        Op::Push(push) => return push.validate(),
         Op::Alarm(request) => _ = alarm_of(request)?,
         _ => {}
     }
@@ -99,7 +100,7 @@ pub fn may_grow(op: &Op) -> bool {
     }
     match op {
         Op::Txn(txn) => puts(txn),
-        op => matches!(op, Op::Put(_) | Op::Join(_)) || op.is_grant(),
+        op => matches!(op, Op::Put(_) | Op::Join(_) | Op::Push(_)) || op.is_grant(),
     }
 }
 
@@ -182,6 +183,7 @@ impl Op {
     ) -> bool {
         let mut fits = match self {
             Op::Join(join) => join.prefix.len() + join.value.len() <= SESSION_KEY_BYTES,
+            Op::Push(_) => false,
             _ => self.asked_ttl().is_none_or(|ttl| ttl <= SESSION_TTL),
         };
         for_each_put(self, |put| {

@@ -7,7 +7,7 @@ use tidewater_client::{Error, wire::errors};
 
 use crate::output::escape;
 
-/// The key does not exist, or the lock is taken.
+/// The key or push does not exist, a condition does not hold, or the lock is taken.
 pub const NOT_THERE: u8 = 3;
 const OUTCOME_UNKNOWN: u8 = 4;
 const COMPACTED: u8 = 5;

@@ -29,8 +29,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 use commands::{
     Admin, access, assign, backup, completions, dev, discover, drain, export, fleet, found,
-    history, keys, kick, limit, lock, locks, member, read_only, register, render, resolver, revoke,
-    rotate_secret, status, takeover, top, vouch, watch,
+    history, keys, kick, limit, lock, locks, member, push, read_only, register, render, resolver,
+    revoke, rotate_secret, status, takeover, top, vouch, watch,
 };
 
 #[global_allocator]
@@ -54,6 +54,14 @@ enum Command {
     Put(keys::PutArgs),
     /// Delete a key, or the keys under a prefix
     Del(keys::DelArgs),
+    /// Make the keys under a prefix like a folder's files, in one revision
+    Apply(push::ApplyArgs),
+    /// List the pushes under a prefix, with who made each and why
+    Log(push::LogArgs),
+    /// Show what a push changed
+    Diff(push::DiffArgs),
+    /// Undo a push, unless its keys have been edited since
+    Revert(push::RevertArgs),
     /// Print every change to a key, or to the keys under a prefix
     Watch(watch::WatchArgs),
     /// Print past changes with their times, and whether keys were deleted, revoked or expired
@@ -139,6 +147,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Get(args) => block_on(keys::get(args)),
         Command::Put(args) => block_on(keys::put(args)),
         Command::Del(args) => block_on(keys::del(args)),
+        Command::Apply(args) => block_on(push::apply(args)),
+        Command::Log(args) => block_on(push::log(args)),
+        Command::Diff(args) => block_on(push::diff(args)),
+        Command::Revert(args) => block_on(push::revert(args)),
         Command::Watch(args) => block_on(watch::run(args)),
         Command::History(args) => block_on(history::run(args)),
         Command::Lock(args) => block_on(lock::lock(args)),

@@ -11,6 +11,7 @@ mod key_range;
 pub mod lengthening;
 mod method;
 pub mod planted;
+pub mod pushes;
 pub mod sharingpb;
 mod status;
 mod url;

@@ -143,6 +143,10 @@ methods! {
         ReadOnlySet = "ReadOnlySet", Unary;
         ReadOnlyGet = "ReadOnlyGet", Unary;
     }
+    "tidewaterpb.Pushes" {
+        Push = "Push", Unary;
+        PushLog = "PushLog", Unary;
+    }
     "tidewaterpb.Sharing" {
         Turn = "Turn", Unary;
         Assign = "Assign", Unary;

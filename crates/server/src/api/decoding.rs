@@ -22,6 +22,7 @@ pub(super) fn list_bytes(
         Method::LimitSet | Method::LimitRemove => {
             vec_bytes::<operatorpb::Limit>(parts(request).count())
         }
+        Method::Push => vec_bytes::<operatorpb::Edit>(parts(request).count()),
         Method::LeaseHolders | Method::DateRevisions => vec_bytes::<i64>(request.len()),
         _ => return Ok(0),
     };

@@ -6,7 +6,7 @@ use futures_util::StreamExt;
 use prost::Message;
 use tidewater_wire::{Code, Method, Status, errors};
 
-use super::{cluster, election, lease, maintenance, operator, queue, sharing};
+use super::{cluster, election, lease, maintenance, operator, pushes, queue, sharing};
 use crate::{
     backend::{Relay, Whole},
     call::{Answer, Call, FullCall, Outbound},
@@ -38,6 +38,8 @@ async fn answer_operator(call: &FullCall<'_>, request: Bytes) -> Result<Answer, 
         Method::MemberRemove => cluster::remove(call, Message::decode(request)?).await,
         Method::MemberUpdate => cluster::update(call, Message::decode(request)?).await,
         Method::MemberPromote => cluster::promote(call, Message::decode(request)?).await,
+        Method::Push => pushes::push(call, Message::decode(request)?).await,
+        Method::PushLog => pushes::log(call, Message::decode(request)?).await,
         Method::Status => maintenance::status(call).await,
         Method::Defragment => maintenance::defragment(call).await,
         Method::Hash => maintenance::hash(call).await,

@@ -13,6 +13,7 @@ mod lapsed;
 mod lease;
 mod maintenance;
 mod operator;
+mod pushes;
 mod queue;
 mod renewing;
 mod sharing;

@@ -115,6 +115,7 @@ impl Call {
     pub fn max_message_bytes(&self) -> usize {
         match self.method {
             Method::LeaseKeepAlive => SHORT_REQUEST / 2,
+            Method::Push => tidewater_wire::pushes::MOST_BYTES,
             _ => self.server().config.limits.max_message_bytes(),
         }
     }
@@ -298,6 +299,7 @@ impl Call {
     pub fn weigh(&self, op: &Op) -> u64 {
         let compared = match op {
             Op::Txn(txn) => self.keys_compared(txn),
+            Op::Push(push) => self.backend().state().count(&push.range()),
             _ => 0,
         };
         let kept = op.kept_bytes(|| self.backend().state());

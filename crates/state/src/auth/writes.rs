@@ -6,7 +6,7 @@ use tidewater_wire::{
 };
 
 use super::Auth;
-use crate::{Caller, Op, range::key_range, validate::both_branches};
+use crate::{Caller, Op, Push, range::key_range, validate::both_branches};
 
 /// Whether the caller may write every key of a lease, which the rules alone cannot tell.
 pub type LeaseCheck<'a> = &'a dyn Fn(LeaseId) -> Result<(), Status>;
@@ -27,6 +27,7 @@ impl Auth {
             Op::DeleteRange(delete) => self.authorize_delete(caller, delete),
             Op::Txn(txn) => self.authorize_txn(caller, txn, lease),
             Op::Join(join) => self.authorize_txn(caller, &join.txn(join.lease_key()), lease),
+            Op::Push(push) => self.authorize_push(caller, push),
             Op::LeaseRevoke(request) => lease(LeaseId(request.id)),
             Op::LeaseGrant(_) | Op::ChosenGrant(_) => Ok(()),
             Op::Alarm(request) if request.action() == AlarmAction::Get => Ok(()),
@@ -83,6 +84,11 @@ impl Auth {
     ) -> Result<(), Status> {
         let range = key_range(&delete.key, &delete.range_end);
         self.authorize_write(caller, &range, delete.prev_kv)
+    }
+
+    /// Its reply tells whether any key under the prefix has changed, so it is a read too.
+    pub(crate) fn authorize_push(&self, caller: &Caller, push: &Push) -> Result<(), Status> {
+        self.authorize_write(caller, &push.range(), true)
     }
 
     fn authorize_write(

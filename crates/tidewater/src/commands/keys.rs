@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use serde_json::json;
 use tidewater_client::{
-    Client, Fence, LeaseId, Operation, Revision, Txn,
+    Client, Condition, Fence, LeaseId, Operation, Revision, Txn,
     wire::pb::{self, response_op::Response},
 };
 
@@ -57,6 +57,8 @@ pub struct PutArgs {
     #[arg(long, value_parser = parse_lease)]
     lease: Option<LeaseId>,
     #[command(flatten)]
+    expected: Expected,
+    #[command(flatten)]
     guard: Guard,
     #[command(flatten)]
     format: Format,
@@ -77,6 +79,28 @@ pub struct DelArgs {
     format: Format,
     #[command(flatten)]
     connect: ConnectArgs,
+}
+
+#[derive(clap::Args)]
+#[group(multiple = false)]
+struct Expected {
+    /// Write only if the key does not exist
+    #[arg(long)]
+    if_absent: bool,
+    /// Write only if the key was last changed at this revision, its mod_revision in `get --json`
+    #[arg(long, value_name = "REV", value_parser = parse_revision)]
+    if_revision: Option<Revision>,
+    /// Write only if the key holds this value
+    #[arg(long, value_name = "VALUE", allow_negative_numbers = true)]
+    if_value: Option<OsString>,
+}
+
+impl Expected {
+    fn condition(&self, key: &[u8]) -> Option<Condition> {
+        (self.if_absent.then(|| Condition::absent(key)))
+            .or_else(|| Some(Condition::modified_at(key, self.if_revision?)))
+            .or_else(|| Some(Condition::holds(key, bytes(self.if_value.as_ref()?))))
+    }
 }
 
 #[derive(clap::Args)]
@@ -153,8 +177,15 @@ fn print_value(value: &[u8]) -> io::Result<()> {
 pub async fn put(args: PutArgs) -> anyhow::Result<ExitCode> {
     let client = args.connect.client()?;
     let value = args.value.as_ref().map(bytes).map_or_else(read_input, Ok)?;
-    let put = Operation::put_leased(bytes(&args.key), value, args.lease.unwrap_or_default());
-    let reply = args.guard.apply(&client, put).await?;
+    let key = bytes(&args.key);
+    let put = Operation::put_leased(&key, value, args.lease.unwrap_or_default());
+    let condition = args.expected.condition(&key).into_iter();
+    let txn = condition.fold(Txn::new().then(put), Txn::when);
+    let reply = args.guard.apply(&client, txn).await?;
+    if !reply.succeeded {
+        eprintln!("not written: {} is not as expected", escape(&key));
+        return Ok(exit::NOT_THERE.into());
+    }
     let revision = reply.header.unwrap_or_default().revision;
     args.format.confirm(
         || format!("written at revision {revision}"),
@@ -186,7 +217,7 @@ pub async fn del(args: DelArgs) -> anyhow::Result<ExitCode> {
         !args.keys.prefix || !args.keys.key.is_empty() || args.everything,
         "an empty prefix would delete every key; add --everything if that is what you want"
     );
-    let delete = Operation::delete(args.keys.range());
+    let delete = Txn::new().then(Operation::delete(args.keys.range()));
     let reply = args.guard.apply(&args.connect.client()?, delete).await?;
     let revision = reply.header.unwrap_or_default().revision;
     let first = reply.responses.first().and_then(|op| op.response.as_ref());
@@ -201,8 +232,7 @@ pub async fn del(args: DelArgs) -> anyhow::Result<ExitCode> {
 }
 
 impl Guard {
-    async fn apply(&self, client: &Client, write: Operation) -> anyhow::Result<pb::TxnResponse> {
-        let txn = Txn::new().then(write);
+    async fn apply(&self, client: &Client, txn: Txn) -> anyhow::Result<pb::TxnResponse> {
         let Some(text) = &self.fence else {
             return Ok(client.txn(txn).await?);
         };

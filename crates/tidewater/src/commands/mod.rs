@@ -23,6 +23,7 @@ pub mod member;
 mod moment;
 mod nodes;
 mod position;
+pub mod push;
 pub mod read_only;
 pub mod register;
 pub mod render;

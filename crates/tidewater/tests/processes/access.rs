@@ -103,6 +103,8 @@ fn table() -> Vec<Row> {
         (ReadLog, "", Root, json!({}), None),
         (ReadOnlySet, "", Root, json!({}), None),
         (ReadOnlyGet, "", Root, json!({}), None),
+        (Push, "", Owner, json!({"prefix": base64("/owner/pushed/"), "edits": [{"key": base64("/owner/pushed/a")}]}), None),
+        (PushLog, "", Owner, json!({"prefix": base64("/owner/")}), None),
         (FindTime, "", Stranger, json!({}), None),
         (DateRevisions, "", Stranger, json!({}), None),
         (HealthCheck, "", Anonymous, json!({}), None),

@@ -27,6 +27,7 @@ mod library;
 mod membership;
 mod migration;
 mod pipelines;
+mod pushes;
 mod queues;
 mod reboots;
 mod render;

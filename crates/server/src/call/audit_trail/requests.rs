@@ -37,7 +37,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | AuthStatus | UserGet | UserList | RoleGet | RoleList
         | Clients | LeaseHolders | Sessions | Locks
         | HealthCheck | HealthWatch
-        | Space | FindTime | DateRevisions | LimitList | ReadOnlyGet => None,
+        | Space | FindTime | DateRevisions | LimitList | ReadOnlyGet | Push | PushLog => None,
     }
 }
 
@@ -145,6 +145,11 @@ fn describe_cluster(method: Method, request: Bytes, line: &mut Line) -> Result<(
                 .text("op", alarm.action().as_str_name())
                 .text("alarm", alarm.alarm().as_str_name())
         }
+        Method::Push => line.bytes("prefix", &operatorpb::PushRequest::decode(request)?.prefix),
+        Method::PushLog => line.bytes(
+            "prefix",
+            &operatorpb::PushLogRequest::decode(request)?.prefix,
+        ),
         Method::ReadOnlySet => {
             let set = operatorpb::ReadOnlySetRequest::decode(request)?;
             line.text("mode", if set.read_only { "on" } else { "off" })

@@ -49,6 +49,9 @@ impl AuditedWrite {
                 Request::RequestDeleteRange(delete.clone())
             }
             Op::Txn(txn) if may_touch(txn, prefixes) => Request::RequestTxn(txn.clone()),
+            Op::Push(push) => {
+                Request::RequestTxn(Some(push.txn()).filter(|txn| may_touch(txn, prefixes))?)
+            }
             _ => return None,
         };
         Some(Box::new(Self {
