@@ -22,6 +22,8 @@ const (
 	// A session that becomes late cuts the patience to the first share of its TTL, if there have been
 	// so many refills since it last did, and otherwise only to longShare.
 	loanShare, refillsPerLoan = 32, 10
+	// The loan also pays for so many hasty dials. Any search has one.
+	hastyPerLoan = 8
 	// While it is late, waits that cost nodes little and those that cost more are at most these shares.
 	shortShare = 16
 	longShare  = 4
@@ -37,11 +39,16 @@ type patience struct {
 	refilled clock.Moment
 	// owed counts the refills until the next loan.
 	owed int
+	// hasty is how many more dials a late session may make without waiting for any sign from the last.
+	hasty int
 	// lateTTL is that of a session that is late, or zero.
 	lateTTL time.Duration
 }
 
 func (p *patience) spend() { p.span = min(2*p.span, mostPatience) }
+
+// spendHaste puts the next loan off by two more answers.
+func (p *patience) spendHaste() { p.hasty, p.owed = p.hasty-1, p.owed+2 }
 
 func (p *patience) refill(answered clock.Moment) {
 	if answered >= p.refilled+clock.Moment(refillGap) {
@@ -55,12 +62,15 @@ func (p *patience) refill(answered clock.Moment) {
 func (p *patience) lend(ttl time.Duration) {
 	limit := ttl / longShare
 	if p.owed == 0 {
-		limit, p.owed = ttl/loanShare, refillsPerLoan
+		limit, p.owed, p.hasty = ttl/loanShare, refillsPerLoan, hastyPerLoan
 	}
 	p.span = max(min(p.span, limit), leastPatience)
 }
 
 func (p *patience) isHurried() bool { return p.lateTTL > 0 }
+
+// stride is the time between hasty dials.
+func (p *patience) stride() time.Duration { return max(p.lateTTL/loanShare, leastPatience) }
 
 func (p *patience) short(span time.Duration) time.Duration { return Hurried(span, p.lateTTL) }
 

@@ -105,7 +105,7 @@ type link struct {
 
 // New takes a random number from 0 to 1.
 func New(random float64) *Pilot {
-	return &Pilot{patience: patience{span: leastPatience, spread: 1 + random/4}, search: search{quickDials: firstQuickDials}}
+	return &Pilot{patience: patience{span: leastPatience, spread: 1 + random/4, hasty: 1}}
 }
 
 // Step returns what is due, and the time after which to call it again. Also call it after any event.
@@ -124,7 +124,7 @@ func (p *Pilot) Step(now clock.Moment, traffic Traffic, lateTTL time.Duration) (
 		p.seek()
 	} else {
 		p.hangUp(func(*Attempt) bool { return true })
-		p.quickDials = firstQuickDials
+		p.hasty = max(p.hasty, 1)
 	}
 	if p.due = 0; p.wait != Never {
 		p.due = now + clock.Moment(p.wait)

@@ -256,7 +256,7 @@ func TestALateSessionPassesTwoSilentNodesWithNoBudgetLeft(t *testing.T) {
 	w := connected(frozen, sound).spent()
 	w.ask(forever)
 	w.after(2*time.Second, func() { w.late = 8 * time.Second })
-	require.Equal(t, "2000 probe, 2250 suspect, 2250 dial, 2750 knock, 3250 dial, 3251 greeted, 3251 hang up", w.run(time.Minute).told())
+	require.Equal(t, "2000 probe, 2250 suspect, 2250 dial, 2500 dial, 2501 greeted, 2501 hang up", w.run(time.Minute).told())
 }
 
 // The lease may expire 6 s after this renewal.
@@ -265,39 +265,46 @@ func TestALateSessionPassesTwoSilentNodesWithItsLoanSpentToo(t *testing.T) {
 	w.owed = refillsPerLoan
 	w.ask(forever)
 	w.after(2*time.Second, func() { w.late = 8 * time.Second })
-	require.Equal(t, "2000 probe, 4000 suspect, 4000 dial, 4500 knock, 5000 dial, 5001 greeted, 5001 hang up", w.run(time.Minute).told())
+	require.Equal(t, "2000 probe, 4000 suspect, 4000 dial, 4250 dial, 4251 greeted, 4251 hang up", w.run(time.Minute).told())
 }
 
 func TestFrozenNodesDoNotKeepALateSessionFromThoseThatHaveRestarted(t *testing.T) {
-	for _, nodes := range [][]node{{frozen, frozen, closed, closed, closed}, {closed, frozen, closed, frozen, closed}} {
+	for _, nodes := range [][]node{
+		{frozen, frozen, closed, closed, closed}, {closed, frozen, closed, frozen, closed}, {frozen, frozen, dark, dark, dark},
+	} {
 		for outage := 30 * time.Second; outage < 45*time.Second; outage += 100 * ms {
 			w := newWorld(slices.Clone(nodes)...)
 			w.late = 8 * time.Second
 			w.run(outage)
 			for i, n := range nodes {
-				if n == closed {
+				if n != frozen {
 					w.nodes[i] = sound
 				}
 			}
-			require.False(t, w.run(2*time.Second+closedPortPause+ms).IsSearching(), outage)
+			require.False(t, w.run(2*time.Second+map[node]time.Duration{closed: closedPortPause, dark: w.pace()}[nodes[4]]+ms).IsSearching(), outage)
 		}
 	}
 }
 
-// The loss of one node is what most often starves the others.
-func TestAClosedPortPaysForOnlyOneQuickDial(t *testing.T) {
-	const rounds = 10
-	w := newWorld(closed, frozen, frozen, frozen, frozen).spent()
-	w.late = 8 * time.Second
-	require.LessOrEqual(t, w.run(rounds * 3 * 2 * mostPatience).counts[Dial], 5*(rounds+1))
+// Nodes that are too starved to answer a probe or a knock in time would get a dial a second from each client.
+func TestALateSessionSoonWaitsAtNodesThatAreOnlyStarved(t *testing.T) {
+	starved := node{greets: forever, knock: 3 * time.Second}
+	for _, nodes := range [][]node{{starved}, {closed, starved, starved, starved, starved}, {frozen, starved, starved, starved, starved}} {
+		w := connected(nodes...).spent()
+		w.ask(forever)
+		w.late = 8 * time.Second
+		early := w.run(20 * time.Second).counts[Dial]
+		require.LessOrEqual(t, early, 22)
+		require.LessOrEqual(t, w.run(10 * time.Minute).counts[Dial]-early, 8)
+	}
 }
 
-// Nodes that are too starved to answer a probe or a knock in time would get a dial a second from each client.
-func TestALateSessionsLoanRunsOut(t *testing.T) {
-	w := connected(frozen).spent()
+// A knock there reaches another node than the dial did. Doubt begins 4.4 s after this renewal.
+func TestALateSessionPassesFrozenNodesBehindABalancer(t *testing.T) {
+	w := connected(append(slices.Repeat([]node{full}, hastyPerLoan), sound)...)
 	w.ask(forever)
-	w.late = 8 * time.Second
-	require.LessOrEqual(t, w.run(time.Minute).counts[Dial], 4+int(time.Minute/(2*mostPatience)))
+	w.after(2*time.Second, func() { w.late = 8 * time.Second })
+	require.False(t, w.run(4*time.Second).IsSearching(), w.told())
 }
 
 func TestASessionThatIsLateAgainAndAgainGetsFewLoans(t *testing.T) {
@@ -325,8 +332,8 @@ func TestAClientThatIsGreetedButKeptInLineLooksForRoom(t *testing.T) {
 
 func TestALateSessionWaitsInTwoLines(t *testing.T) {
 	w := newWorld(full, node{greets: 1800 * ms})
-	w.late = 8 * time.Second
-	require.Equal(t, "0 dial, 100 knock, 2100 dial, 2300 knock, 3900 greeted, 3900 hang up", w.run(time.Minute).told())
+	w.late, w.owed = 8*time.Second, refillsPerLoan
+	require.Equal(t, "0 dial, 100 knock, 250 dial, 2050 greeted, 2050 hang up", w.run(time.Minute).told())
 }
 
 // After a long outage a whole fleet is late, and no line would move if each client gave up its place.
@@ -335,7 +342,7 @@ func TestALateSessionKeepsItsPlaceToo(t *testing.T) {
 	w.late = 8 * time.Second
 	first := w.run(time.Second).dials[0]
 	require.Equal(t, []*Attempt{first}, w.run(time.Minute).dials)
-	require.LessOrEqual(t, w.counts[Dial], 6)
+	require.LessOrEqual(t, w.counts[Dial], 6+hastyPerLoan)
 }
 
 func TestAdviceThatEveryNodeGivesIsSoonTakenOnlySeldom(t *testing.T) {
@@ -361,11 +368,11 @@ func TestASearchOnAdviceEndsByItselfOrWhenThatIsWithdrawn(t *testing.T) {
 
 func TestALateSessionThatActsOnAdviceLooksOncePastANodeThatDoesNotGreet(t *testing.T) {
 	for next, want := range map[node]string{
-		sound: "0 dial, 200 knock, 600 dial, 601 greeted, 601 hang up",
-		full:  "0 dial, 200 knock, 600 dial, 1000 knock, 3000 hang up, 3000 hang up",
+		sound: "0 dial, 200 knock, 250 dial, 251 greeted, 251 hang up",
+		full:  "0 dial, 200 knock, 250 dial, 2250 hang up, 3000 hang up",
 	} {
 		w := connected(full, next)
-		w.late = 8 * time.Second
+		w.late, w.owed = 8*time.Second, refillsPerLoan
 		require.True(t, w.run(0).Advise(w.clock, false))
 		require.Equal(t, want, w.run(time.Minute).told())
 	}

@@ -13,8 +13,6 @@ const (
 	// A client in a live node's line first looks elsewhere after this long, and then whenever its time
 	// there has doubled. A serving node of 0.5.0 greets within 1.8 s of its handshake, however full it is.
 	firstLook = 2 * time.Second
-	// A search begins with one quick dial, and each closed port adds one, up to as many as nodes may be frozen.
-	firstQuickDials, mostQuickDials = 1, 2
 )
 
 // Attempt is one dial, until its node greets.
@@ -26,8 +24,6 @@ type Attempt struct {
 	roundTrip time.Duration
 	// looks counts the dials beside this one that have found no room.
 	looks int
-	// isQuick means that a late session waits only briefly for a sign of life, whatever the patience.
-	isQuick bool
 }
 
 type stage int
@@ -49,16 +45,11 @@ type search struct {
 	pause    time.Duration
 	// closedPorts counts the refused dials since the last greeting.
 	closedPorts int
-	// quickDials is how many more may be quick. If all were, starved nodes would be dialled without rest.
-	quickDials int
 }
 
 // Accepted is for a dial whose TCP connection is open.
 func (p *Pilot) Accepted(now clock.Moment, d *Attempt, roundTrip time.Duration) {
 	d.stage, d.since, d.roundTrip = accepted, now, roundTrip
-	if d.isQuick = p.quickDials > 0; d.isQuick {
-		p.quickDials--
-	}
 }
 
 // Alive is for a dial whose knock has been answered.
@@ -76,7 +67,6 @@ func (p *Pilot) Greeted(now clock.Moment, d *Attempt) {
 // Refused is for a dial that found the port closed, by a client that knows so many nodes.
 func (p *Pilot) Refused(d *Attempt, nodes int) {
 	p.forget(d)
-	p.quickDials = min(p.quickDials+1, mostQuickDials)
 	if p.closedPorts++; p.closedPorts >= nodes {
 		p.pause = p.short(p.spreadOut(closedPortPause))
 	}
@@ -110,18 +100,22 @@ func (p *Pilot) seek() {
 		}
 	}
 	for _, d := range p.dials {
-		if d.stage == accepted && p.hasBeenSilent(d, p.span) {
+		if d.stage == accepted && !p.isLooking() && p.hasBeenSilent(d, p.span) {
 			d.stage, d.since, d.grace = knocked, p.now, p.span
 			p.spend()
 			p.order(Knock, d)
 		}
 	}
-	if !p.isNextDue() || p.pause > 0 && !p.hasPassed(p.lastDial, p.pause) {
+	isDue := p.isNextDue()
+	if !isDue && !p.isHasteDue() || p.pause > 0 && !p.hasPassed(p.lastDial, p.pause) {
 		return
 	}
+	if !isDue {
+		p.spendHaste()
+	}
 	if len(p.dials) == 2 {
-		younger := p.dials[1]
-		p.hangUp(func(d *Attempt) bool { return d == younger })
+		replaced := p.replaceableOf(p.dials[0], p.dials[1])
+		p.hangUp(func(d *Attempt) bool { return d == replaced })
 	}
 	if len(p.dials) == 1 && p.dials[0].stage == connecting {
 		p.spend()
@@ -132,11 +126,23 @@ func (p *Pilot) seek() {
 	p.seek()
 }
 
-func (p *Pilot) hasBeenSilent(d *Attempt, span time.Duration) bool {
-	if d.isQuick {
-		span = max(p.short(span), leastPatience)
+// isHasteDue does not go by knocks. Behind a balancer one reaches another node than the dial did, and a
+// node that is cut off answers it and never greets.
+func (p *Pilot) isHasteDue() bool {
+	return p.isHurried() && p.hasty > 0 && p.hasPassed(p.lastDial, p.stride()+4*p.dials[len(p.dials)-1].roundTrip)
+}
+
+// replaceableOf leaves one dial at a time to a node for the whole patience. So a late session that
+// hurries past nodes which are only starved still hears from one, and then waits there.
+func (p *Pilot) replaceableOf(older, younger *Attempt) *Attempt {
+	if older.stage != alive && time.Duration(p.now-older.since) >= 2*mostPatience {
+		return older
 	}
-	return p.hasPassed(d.since, span+2*d.roundTrip)
+	return younger
+}
+
+func (p *Pilot) hasBeenSilent(d *Attempt, span time.Duration) bool {
+	return p.hasPassed(d.since, max(p.short(span), leastPatience)+2*d.roundTrip)
 }
 
 // needlessOf keeps a waiting client to one connection: the one that has had a place in a live node's
@@ -146,7 +152,7 @@ func (p *Pilot) needlessOf(older, younger *Attempt) *Attempt {
 	case younger.stage == alive && older.stage != alive:
 		return older
 	// The older one has only been slow, and has just shown a sign of life.
-	case (older.stage == accepted || older.stage == alive) && older.since > p.lastDial:
+	case (older.stage == accepted || older.stage == alive) && older.since > p.lastDial && !p.isHurried():
 		return younger
 	case older.stage == alive && p.isLookOver(younger):
 		older.looks++
@@ -159,19 +165,21 @@ func (p *Pilot) needlessOf(older, younger *Attempt) *Attempt {
 // isLookOver gives a late session time for a full node's greeting, since its own node may never send one.
 func (p *Pilot) isLookOver(look *Attempt) bool {
 	if p.isHurried() {
-		return look.stage == alive && p.hasPassed(look.since, p.hurriedLong(firstLook))
+		return p.hasPassed(p.lastDial, p.hurriedLong(firstLook))
 	}
 	return p.hasPassed(look.since, p.span+2*look.roundTrip)
 }
+
+// isLooking is true for a client that has a place in a live node's line, and a dial beside it.
+func (p *Pilot) isLooking() bool { return len(p.dials) == 2 && p.dials[0].stage == alive }
 
 func (p *Pilot) isNextDue() bool {
 	if len(p.dials) == 0 {
 		return true
 	}
 	newest := p.dials[len(p.dials)-1]
-	isLook := len(p.dials) == 2 && p.dials[0].stage == alive
 	switch {
-	case isLook && (newest.stage == alive || !p.isHurried()):
+	case p.isLooking():
 	case newest.stage == connecting:
 		return p.hasPassed(newest.since, p.pace())
 	case newest.stage == knocked:
@@ -179,9 +187,6 @@ func (p *Pilot) isNextDue() bool {
 	// A client that only acts on advice has a node, and can do without looking further.
 	case newest.stage == alive && (p.link == nil || p.link.suspected != 0):
 		return p.hasPassed(newest.since, p.hurriedLong(firstLook)<<newest.looks)
-	// Unless its session is late: a node that is cut off answers knocks, and withholds its greeting.
-	case newest.stage == alive && p.isHurried() && newest.looks == 0:
-		return p.hasPassed(newest.since, p.pace())
 	}
 	return false
 }

@@ -23,7 +23,6 @@ LONGEST_IDLE = 20
 ADDRESSES_LAST = 5
 # Calls in flight to a node, besides urgent ones. Each takes a connection.
 MOST_CALLS = 8
-MOST_QUICK_KNOCKS = 2
 
 
 @dataclass(frozen=True)
@@ -152,8 +151,6 @@ class Nodes:
         self.patience = Patience(random.random())
         self._resolved_at = 0.0
         self._search: asyncio.Task[None] | None = None
-        # Each closed port pays for one. If all were quick, starved nodes would get no rest.
-        self._quick_knocks = 0
 
     def start_threads(self) -> None:
         for name, host in self._hosts.items():
@@ -228,9 +225,7 @@ class Nodes:
         """Calls that fail on the same node move on by one between them."""
         node.close_idle()
         if node is self._order[0]:
-            if is_free:
-                self._note_closed_port()
-            else:
+            if not is_free:
                 self.patience.spend()
                 self.patience.note_move(now())
             self._order.append(self._order.pop(0))
@@ -246,7 +241,7 @@ class Nodes:
 
     def suspect(self, node: Node, owed_since: float) -> None:
         """Finds out, when that is due, whether a node that owes an answer is silent or only busy."""
-        short = self._shortened(self.patience.span, is_quick=self._quick_knocks > 0)
+        short = self._shortened(self.patience.span, is_quick=node.doubted_at > node.heard_at)
         if node.proved_at > owed_since:
             due = node.heard_at + self.patience.long()
         else:
@@ -265,9 +260,6 @@ class Nodes:
         for node in self._order:
             node.close_idle()
             node.until_silent.interrupt()
-
-    def _note_closed_port(self) -> None:
-        self._quick_knocks = min(self._quick_knocks + 1, MOST_QUICK_KNOCKS)
 
     def _shortened(self, wait: float, is_quick: bool) -> float:
         """A late session's loan shortens any wait, and it soon passes over a quick knock."""
@@ -293,20 +285,16 @@ class Nodes:
             ):
                 with suppress(TimeoutError):
                     return await asyncio.wait_for(answered.get(), LEAST / 2)
-            if not answered.empty():
-                return answered.get_nowait()
-            if knocking.done():
-                self._note_closed_port()
-            else:
-                self._quick_knocks = max(self._quick_knocks - 1, 0)
-            return None
+            return None if answered.empty() else answered.get_nowait()
 
         try:
             found, order, knocked = None, list(self._order), 0
             while order and not found and node.heard_at < began and node is self._order[0]:
                 on, knocked = order.pop(0), knocked + 1
-                is_quick = knocked == 2 or self._quick_knocks > 0
-                found = await try_next(on, is_quick, least=LEAST if order else 1)
+                is_quick = knocked > 1 or node.doubted_at > node.heard_at
+                # Nodes that are only starved get this long to answer any of the knocks.
+                last = max(self.patience.hurried(self.patience.span, 4), 1)
+                found = await try_next(on, is_quick, least=LEAST if order else last)
             if found and node.heard_at < began:
                 # The path may be long, or the client itself have stalled.
                 await asyncio.sleep(2 * found[1])
@@ -318,7 +306,6 @@ class Nodes:
             other = found[0]
             log.warning("%s is silent, so the client moves to %s", node, other)
             self.leave(node, is_free=True)
-            self._quick_knocks = 0
             self._order.sort(key=lambda each: each is not other)
             node.until_silent.interrupt()
         finally:

@@ -72,9 +72,6 @@ func (f *freezer) freeze(isFrozen func(port int) bool) {
 func TestRuleOfQuickDials(t *testing.T) {
 	t.Parallel()
 	scenario(t, "second frozen node after a stall", func(t *testing.T, member client) {
-		if member == "rust" || member == "go" {
-			t.Skip("its pilot is tested without I/O")
-		}
 		s := member.site(t)
 		f, endpoints := s.freezer(3)
 		s.joinAt(endpoints, "KEY=instance")

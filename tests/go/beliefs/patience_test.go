@@ -16,9 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// These clients do not keep to a budget yet.
-var withoutBudgets = []client{}
-
 // shortage is how long each scenario's overload lasts.
 const shortage = 10 * time.Second
 
@@ -96,12 +93,7 @@ func setFull(isFull bool, doors ...*door) {
 func TestRuleOfPatience(t *testing.T) {
 	t.Parallel()
 	budgeted := func(name string, play func(s *memberSite)) {
-		scenario(t, name, func(t *testing.T, member client) {
-			if slices.Contains(withoutBudgets, member) {
-				t.Skip("it keeps to no budget")
-			}
-			play(member.site(t))
-		})
+		scenario(t, name, func(t *testing.T, member client) { play(member.site(t)) })
 	}
 	budgeted("waiting client holds one connection", func(s *memberSite) {
 		doors, endpoints, counts := s.doors(3)

@@ -266,7 +266,7 @@ impl Dialler {
     }
 
     fn hang_up(&self, dials: &mut Dials) {
-        self.search().end();
+        self.search().end(&mut self.patience());
         dials.running.clear();
         dials.passed.clear();
         dials.waiting.clear();

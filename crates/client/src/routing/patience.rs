@@ -23,6 +23,11 @@ const REFILL_GAP: Duration = Duration::from_secs(1);
 /// A session that becomes late cuts the span to this share of its TTL, once in so many refills.
 const LOAN_DIVISOR: u32 = 32;
 const REFILLS_PER_LOAN: u32 = 10;
+/// The loan also pays for so many hasty dials, and each adds to the debt. Any search has one.
+const HASTY_PER_LOAN: u32 = 8;
+const REFILLS_PER_HASTY: u32 = 2;
+/// A dial that has shown no sign of life for this long has had the whole patience.
+pub(crate) const LONGEST_SILENCE: Duration = MOST.saturating_mul(2);
 /// While it is late, waits that cost nodes little, and those that cost more, are at most these shares.
 const SHORT_DIVISOR: u32 = 16;
 const LONG_DIVISOR: u32 = 4;
@@ -35,6 +40,8 @@ pub(crate) struct Patience {
     refilled: Option<Instant>,
     /// The refills that are owed for the last loan.
     debt: u32,
+    /// How many more dials a late session may make without waiting for any sign from the last.
+    hasty: u32,
     /// The least TTL among the sessions that have gone half of theirs without an answered renewal.
     late_ttl: Option<Duration>,
 }
@@ -47,6 +54,7 @@ impl Patience {
             spread: 1.0 + random / 4.0,
             refilled: None,
             debt: 0,
+            hasty: 1,
             late_ttl: None,
         }
     }
@@ -70,10 +78,25 @@ impl Patience {
             let mut most = ttl / LONG_DIVISOR;
             if self.debt == 0 {
                 (most, self.debt) = (ttl / LOAN_DIVISOR, REFILLS_PER_LOAN);
+                self.hasty = HASTY_PER_LOAN;
             }
             self.span = LEAST.max(self.span.min(most));
         }
         std::mem::replace(&mut self.late_ttl, ttl) != ttl
+    }
+
+    /// The time from one dial to a hasty one, if the client may make that.
+    pub fn stride(&self, round_trip: Duration) -> Option<Duration> {
+        let ttl = self.late_ttl.filter(|_| self.hasty > 0)?;
+        Some(LEAST.max(ttl / LOAN_DIVISOR) + 4 * round_trip)
+    }
+
+    pub fn spend_haste(&mut self) {
+        (self.hasty, self.debt) = (self.hasty - 1, self.debt + REFILLS_PER_HASTY);
+    }
+
+    pub fn end_search(&mut self) {
+        self.hasty = self.hasty.max(1);
     }
 
     pub fn is_late(&self) -> bool {

@@ -15,18 +15,15 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::routing::patience::Patience;
+use crate::routing::patience::{LONGEST_SILENCE, Patience};
 
 /// Between dials while every port is closed. Those cost a node no handshake.
 const CLOSED_PORT_PAUSE: Duration = Duration::from_millis(160);
 /// A client that has been in a node's line for this long looks elsewhere, and again whenever that
 /// time has doubled.
 const FIRST_LOOK: Duration = Duration::from_secs(2);
-/// Frozen nodes could outlast the lease of a session that has spent its loan, but to hurry every dial
-/// would feed an overload. So a search may hurry one, and one more for each closed port.
-const FIRST_QUICK_DIALS: u32 = 1;
-const MOST_QUICK_DIALS: u32 = 2;
 
+#[derive(Default)]
 pub(crate) struct Search {
     /// The older first.
     dials: Vec<Dial>,
@@ -34,8 +31,6 @@ pub(crate) struct Search {
     last_dial: Option<Instant>,
     /// The next dial comes no sooner than this after the last.
     pause: Duration,
-    /// How many of the next dials to be accepted are quick.
-    quick_dials: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,8 +55,6 @@ struct Dial {
     round_trip: Duration,
     /// How many looks elsewhere have found no room.
     looks: u32,
-    /// Whether a late session hurries its waits for a sign of life.
-    is_quick: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -84,18 +77,9 @@ enum Step {
     /// Hang up the younger, which has found no room.
     EndLook,
     Dial,
-}
-
-impl Default for Search {
-    fn default() -> Self {
-        Self {
-            dials: Vec::new(),
-            count: 0,
-            last_dial: None,
-            pause: Duration::ZERO,
-            quick_dials: FIRST_QUICK_DIALS,
-        }
-    }
+    /// It does not go by knocks. Behind a balancer one reaches another node than the dial did, and a
+    /// node that is cut off answers it and never greets.
+    HastyDial,
 }
 
 impl Search {
@@ -120,7 +104,10 @@ impl Search {
                 patience.spend();
                 Order::HangUp(self.dials.remove(1).id)
             }
-            Step::Dial => {
+            Step::Dial | Step::HastyDial => {
+                if matches!(step, Step::HastyDial) {
+                    patience.spend_haste();
+                }
                 if self
                     .dials
                     .last()
@@ -128,7 +115,9 @@ impl Search {
                 {
                     patience.spend();
                 }
-                let replaced = (self.dials.len() == 2).then(|| self.dials.remove(1).id);
+                let replaced = self
+                    .replaceable(now)
+                    .map(|place| self.dials.remove(place).id);
                 self.count += 1;
                 (self.last_dial, self.pause) = (Some(now), Duration::ZERO);
                 let id = DialId(self.count);
@@ -138,18 +127,26 @@ impl Search {
                     since: now,
                     round_trip: Duration::ZERO,
                     looks: 0,
-                    is_quick: false,
                 });
                 Order::Dial { id, replaced }
             }
         })
     }
 
-    fn next_step(&self, now: Instant, patience: &Patience) -> Option<(Instant, Step)> {
-        let wait_for_life = |dial: &Dial| match dial.is_quick {
-            true => patience.hurried_short(dial.round_trip),
-            false => patience.short(dial.round_trip),
+    /// One dial at a time is left to a node for the whole patience. So a late session that hurries past
+    /// nodes which are only starved still hears from one, and then waits there.
+    fn replaceable(&self, now: Instant) -> Option<usize> {
+        let [older, _] = &self.dials[..] else {
+            return None;
         };
+        let has_answered = matches!(older.stage, Stage::Alive | Stage::Unfit);
+        Some(usize::from(
+            has_answered || now < older.since + LONGEST_SILENCE,
+        ))
+    }
+
+    fn next_step(&self, now: Instant, patience: &Patience) -> Option<(Instant, Step)> {
+        let wait_for_life = |dial: &Dial| patience.hurried_short(dial.round_trip);
         let short = |dial: &Dial| dial.since + wait_for_life(dial);
         let mut steps = Vec::new();
         if let [older, younger] = &self.dials[..] {
@@ -158,25 +155,25 @@ impl Search {
                     steps.push((now, Step::Drop(0)))
                 }
                 // The older was only slow to show life.
-                (Stage::Accepted | Stage::Alive, _) if Some(older.since) > self.last_dial => {
+                (Stage::Accepted | Stage::Alive, _)
+                    if Some(older.since) > self.last_dial && !patience.is_late() =>
+                {
                     steps.push((now, Step::Drop(1)));
                 }
                 (Stage::Alive, _) if !patience.is_late() => {
                     steps.push((short(younger), Step::EndLook));
                 }
                 // A late session gives a full node time to greet, since its own may never do so.
-                (Stage::Alive, Stage::Alive) => {
-                    steps.push((
-                        younger.since + patience.hurried_long(FIRST_LOOK),
-                        Step::EndLook,
-                    ));
+                (Stage::Alive, stage) if stage != Stage::Unfit => {
+                    let dialled = self.last_dial.unwrap_or(now);
+                    steps.push((dialled + patience.hurried_long(FIRST_LOOK), Step::EndLook));
                 }
                 _ => {}
             }
         }
         let is_looking = !steps.is_empty();
-        let accepted =
-            (self.dials.iter().enumerate()).filter(|(_, it)| it.stage == Stage::Accepted);
+        let accepted = (self.dials.iter().enumerate())
+            .filter(|(_, it)| it.stage == Stage::Accepted && !is_looking);
         steps.extend(accepted.map(|(place, dial)| (short(dial), Step::Knock(place))));
         let next_dial = match self.dials.last() {
             None => Some(now),
@@ -192,6 +189,12 @@ impl Search {
         };
         let earliest = self.last_dial.map_or(now, |last| last + self.pause);
         steps.extend(next_dial.map(|at| (at.max(earliest), Step::Dial)));
+        let stride = (self.dials.last()).and_then(|newest| patience.stride(newest.round_trip));
+        let hasty = self
+            .last_dial
+            .zip(stride)
+            .map(|(last, stride)| last + stride);
+        steps.extend(hasty.map(|at| (at.max(earliest), Step::HastyDial)));
         steps.into_iter().min_by_key(|(at, _)| (*at).max(now))
     }
 
@@ -202,8 +205,6 @@ impl Search {
     pub fn handle_accepted(&mut self, id: DialId, now: Instant, round_trip: Duration) {
         if let Some(dial) = self.dials.iter_mut().find(|dial| dial.id == id) {
             (dial.stage, dial.since, dial.round_trip) = (Stage::Accepted, now, round_trip);
-            dial.is_quick = self.quick_dials > 0;
-            self.quick_dials = self.quick_dials.saturating_sub(1);
         }
     }
 
@@ -231,7 +232,6 @@ impl Search {
 
     pub fn handle_closed_port(&mut self, id: DialId, has_tried_all: bool, patience: &Patience) {
         self.forget(id);
-        self.quick_dials = MOST_QUICK_DIALS.min(self.quick_dials + 1);
         if has_tried_all {
             self.pause = patience.hurried(patience.spread(CLOSED_PORT_PAUSE));
         }
@@ -253,9 +253,9 @@ impl Search {
     }
 
     /// One dial has been greeted, or none is wanted any more. The caller hangs up.
-    pub fn end(&mut self) {
+    pub fn end(&mut self, patience: &mut Patience) {
         self.dials.clear();
-        self.quick_dials = FIRST_QUICK_DIALS;
+        patience.end_search();
     }
 
     fn forget(&mut self, id: DialId) {
@@ -265,6 +265,8 @@ impl Search {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     #[derive(Clone, Copy, PartialEq)]
@@ -273,10 +275,12 @@ mod tests {
         Dark,
         Frozen,
         Full,
+        /// It answers a knock after 3 s.
+        Starved,
         Leaderless,
         Free,
     }
-    use Node::{Closed, Dark, Free, Frozen, Full, Leaderless};
+    use Node::{Closed, Dark, Free, Frozen, Full, Leaderless, Starved};
 
     #[derive(Debug, Default)]
     struct Story {
@@ -297,25 +301,33 @@ mod tests {
     fn play_with(nodes: &[Node], mut patience: Patience) -> Story {
         let (mut search, began, mut story) = (Search::default(), Instant::now(), Story::default());
         let node = |id: DialId| nodes[(id.0 as usize - 1) % nodes.len()];
-        let mut now = began;
+        let (mut now, mut answers) = (began, VecDeque::new());
         while now - began < Duration::from_secs(60) {
             match search.poll(now, &mut patience) {
-                None => now = search.due(now, &patience).unwrap(),
+                None => {
+                    now = search.due(now, &patience).unwrap();
+                    if let Some((at, id)) = answers.pop_front_if(|(at, _)| *at <= now) {
+                        now = at;
+                        search.handle_alive(id, now);
+                    }
+                }
                 Some(Order::Dial { id, .. }) => {
                     story.dials.push((now - began).as_millis());
                     let has_tried_all = story.dials.len() >= nodes.len();
                     match node(id) {
                         Closed => search.handle_closed_port(id, has_tried_all, &patience),
                         Dark => {}
-                        Frozen | Full => search.handle_accepted(id, now, Duration::ZERO),
+                        Frozen | Full | Starved => search.handle_accepted(id, now, Duration::ZERO),
                         Leaderless => search.handle_unfit(id, &mut patience),
                         Free => break,
                     }
                 }
                 Some(Order::Knock(id)) => {
                     story.knocks += 1;
-                    if node(id) == Full {
-                        search.handle_alive(id, now);
+                    match node(id) {
+                        Full => search.handle_alive(id, now),
+                        Starved => answers.push_back((now + Duration::from_secs(3), id)),
+                        _ => {}
                     }
                 }
                 Some(Order::HangUp(_)) => {}
@@ -337,9 +349,12 @@ mod tests {
 
     #[test]
     fn a_client_keeps_its_place_among_full_nodes_and_looks_elsewhere_ever_less() {
-        for hurry in [None, LATE] {
+        for (hurry, hasty) in [(None, 0), (LATE, 8)] {
             let story = play(&[Full; 5], hurry);
-            assert!(story.dials.len() <= 6 && story.knocks <= 6, "{story:?}");
+            assert!(
+                story.dials.len() <= 6 + hasty && story.knocks <= 6,
+                "{story:?}"
+            );
             assert_eq!(story.open, [1]);
         }
     }
@@ -352,10 +367,7 @@ mod tests {
     #[test]
     fn a_late_session_keeps_dialling_one_silent_balancer() {
         let story = play(&[Full], LATE);
-        assert!(
-            story.dials.iter().filter(|&&at| at < 5000).count() >= 3,
-            "{story:?}"
-        );
+        assert_eq!(story.dials[..9], Vec::from_iter((0..=2000).step_by(250)));
     }
 
     #[test]
@@ -374,9 +386,21 @@ mod tests {
             first_node.windows(2).map(|at| at[1] - at[0]).max().unwrap()
         };
         assert!(longest_gap(&[Closed, Closed, Closed, Frozen, Frozen]) < 2500);
-        // Nodes that may only be too busy to answer a knock get the whole patience.
-        assert_eq!(longest_gap(&[Frozen, Frozen]), 12800);
-        assert_eq!(longest_gap(&[Closed, Frozen, Frozen, Frozen]), 13960);
+        assert!(longest_gap(&[Dark, Dark, Dark, Frozen, Frozen]) <= 3500);
+    }
+
+    #[test]
+    fn a_late_session_soon_waits_at_nodes_that_are_only_starved() {
+        for nodes in [
+            &[Starved][..],
+            &[Frozen, Starved, Starved, Starved, Starved],
+        ] {
+            let story = play(nodes, LATE);
+            assert!(
+                story.dials.iter().filter(|&&at| at > 15_000).count() <= 3,
+                "{story:?}"
+            );
+        }
     }
 
     #[test]
@@ -384,7 +408,7 @@ mod tests {
         let mut patience = Patience::new(0.0);
         patience.set_late(LATE);
         (0..5).for_each(|_| patience.spend());
-        assert_eq!(play_with(&[Frozen, Free], patience).dials, [0, 1000]);
+        assert_eq!(play_with(&[Frozen, Free], patience).dials, [0, 250]);
     }
 
     #[test]

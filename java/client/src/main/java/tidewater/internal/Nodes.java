@@ -1,9 +1,13 @@
 package tidewater.internal;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** The nodes to dial, in a random order. Each address of a name counts as a node. */
 final class Nodes {
@@ -68,7 +73,7 @@ final class Nodes {
     hasConfirmed.once(scope, () -> whenStillNamed(node, cluster, scope, step));
     if (doubted.add(node)) {
       Loop.CALLBACKS.execute(() -> {
-        var found = lookUp(node.endpoint, respelt(node.endpoint.getHost()));
+        var found = lookUpAfresh(node.endpoint);
         loop.execute(() -> {
           loop.root.after(Time.SECOND, () -> doubted.remove(node));
           if (found.contains(node)) {
@@ -125,6 +130,24 @@ final class Nodes {
       if (!line.contains(node)) {
         line.add(ThreadLocalRandom.current().nextInt(line.size() + 1), node);
       }
+    }
+  }
+
+  /** A JVM that is given a hosts file asks nothing else, and matches only the exact spelling. */
+  private static List<Node> lookUpAfresh(URI endpoint) {
+    String hostsFile = System.getProperty("jdk.net.hosts.file");
+    if (hostsFile == null) {
+      return lookUp(endpoint, respelt(endpoint.getHost()));
+    }
+    try {
+      return Files.readAllLines(Path.of(hostsFile), StandardCharsets.ISO_8859_1).stream()
+          .map(entry -> entry.replaceFirst("#.*", "").trim().split("\\s+"))
+          .filter(words -> Stream.of(words).skip(1).anyMatch(endpoint.getHost()::equalsIgnoreCase))
+          .flatMap(words -> lookUp(endpoint, words[0]).stream())
+          .toList();
+    } catch (IOException unreadable) {
+      Loop.LOG.warning("cannot read the hosts file: " + unreadable);
+      return List.of();
     }
   }
 

@@ -18,6 +18,10 @@ final class Patience {
   private static final long LONGEST_PACE = 800 * Time.MILLISECOND;
   private static final long LONGEST_ROUND_TRIP = 400 * Time.MILLISECOND;
   private static final int REFILLS_PER_LOAN = 10;
+  private static final int HASTY_PER_LOAN = 8;
+  private static final int REFILLS_PER_HASTY = 2;
+  /** A dial that has shown no sign of life for this long has had the whole patience. */
+  static final long LONGEST_SILENCE = 2 * MOST;
 
   /** From 1 to 1.25, so that clients that began to wait together do not act together. */
   private final double spread;
@@ -27,6 +31,8 @@ final class Patience {
   private long refilledAt;
   /** The refills until the next loan. */
   private int owed;
+  /** How many more dials a late session may make without waiting for any sign from the last. */
+  private int hasty;
   /** The quickest answer on the present path, or 0. */
   private long roundTrip;
 
@@ -60,6 +66,7 @@ final class Patience {
   /** Lends patience once. Waits that stayed short would feed the overload that made it late. */
   void beginHurry(long ttl) {
     span = Math.max(Math.min(span, ttl / (owed == 0 ? 32 : 4)), LEAST);
+    hasty = owed == 0 ? HASTY_PER_LOAN : hasty;
     owed = owed == 0 ? REFILLS_PER_LOAN : owed;
     lateTtls.add(ttl);
   }
@@ -70,6 +77,25 @@ final class Patience {
 
   boolean isHurried() {
     return !lateTtls.isEmpty();
+  }
+
+  /** Any search has one hasty dial. */
+  void beginSearch() {
+    hasty = Math.max(hasty, 1);
+  }
+
+  boolean allowsHaste() {
+    return isHurried() && hasty > 0;
+  }
+
+  void spendHaste() {
+    hasty--;
+    owed += REFILLS_PER_HASTY;
+  }
+
+  /** The time from one dial to a hasty one. */
+  long stride() {
+    return Math.max(Collections.min(lateTtls) / 32, LEAST) + 4 * roundTrip;
   }
 
   long span() {
@@ -86,7 +112,7 @@ final class Patience {
     return Math.min(earlier, span) + 2 * roundTrip;
   }
 
-  /** The same for a quick dial, which a late session soon passes over, whatever the patience. */
+  /** The same for a dial, which a late session soon passes over, whatever the patience. */
   long quickWait(long earlier) {
     return shortWait(Math.max(hurried(earlier), LEAST));
   }

@@ -20,7 +20,6 @@ final class Search {
   private static final long BETWEEN_REFUSED_DIALS = 160 * Time.MILLISECOND;
   private static final long FIRST_LOOK = 2 * Time.SECOND;
   private static final long FIRST_LOOK_AFTER_GREETING = 8 * Time.SECOND;
-  private static final int MOST_QUICK_DIALS = 2;
 
   private final Router router;
   private final Patience patience;
@@ -34,8 +33,7 @@ final class Search {
   private long inLineSince;
   private Scope pause;
   private int refusals;
-  /** Each closed port adds one. If all were quick, starved nodes would be dialled without rest. */
-  private int quickDials = 1;
+  private Scope haste;
 
   /** It goes on until its scope ends, and ends that once it is not needed. */
   Search(Router router, Scope scope, BooleanSupplier isNeeded, Consumer<Link> onGreeting) {
@@ -45,6 +43,8 @@ final class Search {
     this.onGreeting = onGreeting;
     patience = router.patience;
     pause = scope.child();
+    haste = scope.child();
+    patience.beginSearch();
   }
 
   void dialAfter(long delay) {
@@ -66,9 +66,35 @@ final class Search {
       node = router.nodes.next();
     }
     if (dials.size() == 2) {
-      dials.get(1).open.end();
+      replaceable().open.end();
     }
     new Dial(node).begin();
+    hastenLater();
+  }
+
+  /**
+   * One dial at a time is left to a node for the whole patience. So a late session that hurries
+   * past nodes which are only starved still hears from one, and then waits there.
+   */
+  private Dial replaceable() {
+    var older = dials.get(0);
+    boolean isGivenUp = older != inLine && Time.since(older.began) >= Patience.LONGEST_SILENCE;
+    return isGivenUp ? older : dials.get(1);
+  }
+
+  /**
+   * This does not go by knocks. Behind a balancer one reaches another node than the dial did, and a
+   * node that is cut off answers it and never greets.
+   */
+  private void hastenLater() {
+    haste.end();
+    haste = router.afterPatience(
+        scope, () -> patience.allowsHaste() ? patience.stride() : LONGEST_DIAL, () -> {
+          if (patience.allowsHaste() && !dials.isEmpty()) {
+            patience.spendHaste();
+            dialNext();
+          }
+        });
   }
 
   private void lookLater() {
@@ -81,7 +107,7 @@ final class Search {
   private final class Dial {
     private final Link link;
     private final Scope open = scope.child();
-    private final boolean isQuick = quickDials > 0;
+    private final long began = Time.now();
 
     Dial(Nodes.Node node) {
       link = new Link(router, node);
@@ -89,7 +115,6 @@ final class Search {
 
     void begin() {
       router.dialledAt = Time.now();
-      quickDials -= isQuick ? 1 : 0;
       dials.add(this);
       open.onEnd(() -> {
         dials.remove(this);
@@ -98,7 +123,8 @@ final class Search {
       });
       open.after(LONGEST_DIAL, () -> fail("the node has not greeted"));
       pause.end();
-      pause = router.afterPatience(open, () -> waitForLife(patience.span()), this::doubt);
+      pause = open.child();
+      router.afterPatience(open, this::waitForGreeting, this::doubt);
       link.dial(() -> {
         boolean hasWaited = inLine == this;
         onGreeting.accept(link);
@@ -108,23 +134,28 @@ final class Search {
       }, this::fail);
     }
 
-    private long waitForLife(long span) {
-      return isQuick ? patience.quickWait(span) : patience.shortWait(span);
+    /** A late session gives a full node time to greet, since its own may never do so. */
+    private long waitForGreeting() {
+      return inLine != null && patience.isHurried()
+          ? patience.hurriedLong(FIRST_LOOK)
+          : patience.quickWait(patience.span());
     }
 
     private void doubt() {
       long grace = patience.span();
       patience.spend();
-      if (inLine != null && !patience.isHurried()) {
+      if (inLine != null) {
         open.end();
         lookLater();
         return;
       }
-      pause = router.afterPatience(open, () -> waitForLife(grace), Search.this::dialNext);
+      if (this == dials.get(dials.size() - 1)) {
+        pause = router.afterPatience(open, () -> patience.quickWait(grace), Search.this::dialNext);
+      }
       Loop.CALLBACKS.execute(() -> {
-        long began = Time.now();
+        long knocked = Time.now();
         if (answersKnock(link.node)) {
-          long taken = Time.since(began);
+          long taken = Time.since(knocked);
           open.execute(() -> provedAlive(taken));
         }
       });
@@ -135,7 +166,9 @@ final class Search {
       if (inLine == null) {
         inLine = this;
         inLineSince = Time.now();
-        List.copyOf(dials).stream().filter(one -> one != this).forEach(one -> one.open.end());
+        List.copyOf(dials).stream()
+            .filter(one -> one != this && (one.began < began || !patience.isHurried()))
+            .forEach(one -> one.open.end());
       }
       lookLater();
     }
@@ -144,9 +177,7 @@ final class Search {
       open.end();
       router.note(link, cause);
       boolean isPortClosed = cause.contains("Connection refused");
-      if (isPortClosed) {
-        quickDials = Math.min(quickDials + (isQuick ? 2 : 1), MOST_QUICK_DIALS);
-      } else {
+      if (!isPortClosed) {
         patience.spend();
       }
       if (isPortClosed && ++refusals < router.nodes.size()) {
