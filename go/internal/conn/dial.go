@@ -2,10 +2,12 @@ package conn
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +22,7 @@ const (
 	// The kernel's own retries of a SYN soon come too seldom to notice a machine that is back.
 	socketTimeout = 2500 * time.Millisecond
 	// A client that hangs up loses its place in a full node's line, so this outlasts a burst.
-	greetingTimeout = time.Minute
+	greetingTimeout = 5 * time.Minute
 	// Fixed windows also spare the node gRPC's ping after each burst of data.
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 16 << 20
@@ -107,11 +109,23 @@ func knockOn(ctx context.Context, host string) bool {
 	return err == nil || err == io.EOF
 }
 
+// introduced tells the node, before it pays for a handshake, whether the client can wait in its line.
+// No server selects either name.
+func (r *Router) introduced(config *tls.Config) *tls.Config {
+	name := "tidewater-session"
+	if r.cluster.Load() == 0 {
+		name = "tidewater-new"
+	}
+	config = config.Clone()
+	config.NextProtos = slices.Concat(config.NextProtos, []string{"h2", name})
+	return config
+}
+
 // dialOptions give gRPC the one socket, and leave it no decisions.
 func (r *Router) dialOptions(link *Link) []grpc.DialOption {
 	security := insecure.NewCredentials()
 	if r.TLS != nil {
-		security = credentials.NewTLS(r.TLS())
+		security = credentials.NewTLS(r.introduced(r.TLS()))
 	}
 	unused := make(chan net.Conn, 1)
 	unused <- link.socket

@@ -220,6 +220,8 @@ func (h *helm) knock(attempt *pilot.Attempt) {
 	go func() {
 		if knockOn(d.ctx, d.host) {
 			h.tell(d, func() { h.pilot.Alive(clock.Now(), attempt) })
+		} else {
+			h.tell(d, func() { h.pilot.Rebuffed(attempt) })
 		}
 	}()
 }

@@ -207,9 +207,10 @@ func (p *Pilot) isProbeDue(l *link, traffic Traffic) bool {
 // Advise is for a node that is alive, but does not serve the client or calls itself slow. It reports
 // whether a search begins. Advice that is not taken is forgotten, since a lasting cause repeats it.
 //
+// A client that has yet to be served may spend its whole budget on it.
 // A late session leaves a node that has no leader sooner, since a majority may be up elsewhere.
 func (p *Pilot) Advise(now clock.Moment, hasNoLeader bool) bool {
-	hasBudget, rest := p.span <= eagerPatience, p.long()
+	hasBudget, rest := p.span <= eagerPatience || p.refilled == 0 && p.span < mostPatience, p.long()
 	if hasNoLeader && p.isHurried() {
 		hasBudget, rest = p.span < mostPatience, p.hurriedLong(longTimes*p.span)
 	}

@@ -23,7 +23,7 @@ const (
 // node says how long a dial takes to be accepted, and from then to be greeted, and how long a knock takes.
 type node struct {
 	accepts, greets, knock time.Duration
-	isClosed               bool
+	isClosed, resetsKnocks bool
 }
 
 var (
@@ -103,7 +103,13 @@ func (w *world) obey(order Order) {
 	case HangUp:
 		delete(w.open, d)
 	case Knock:
-		ifOpen(w.open[d].knock+1, func() { w.Alive(w.clock, d) })
+		ifOpen(w.open[d].knock+1, func() {
+			if w.open[d].resetsKnocks {
+				w.Rebuffed(d)
+			} else {
+				w.Alive(w.clock, d)
+			}
+		})
 	case Dial:
 		n := w.nodes[(w.counts[Dial]-1)%len(w.nodes)]
 		w.open[d] = n
@@ -163,6 +169,7 @@ func TestAFirstConnection(t *testing.T) {
 		"a late greeting":  {[]node{{greets: 1800 * ms}}, "0 dial, 100 knock, 1800 greeted"},
 		"frozen, and full": {[]node{frozen, {greets: 1800 * ms}}, "0 dial, 100 knock, 200 dial, 400 knock, 400 hang up, 2000 greeted"},
 		"room elsewhere":   {[]node{full, sound}, "0 dial, 100 knock, 2100 dial, 2101 greeted, 2101 hang up"},
+		"a reset knock":    {[]node{{greets: forever, resetsKnocks: true}, sound}, "0 dial, 100 knock, 100 dial, 101 greeted, 101 hang up"},
 		"a starved node":   {[]node{starved}, "0 dial, 100 knock, 200 dial, 350 hang up, 1500 greeted"},
 		"a long path":      {[]node{far}, "0 dial, 100 dial, 300 hang up, 900 greeted"},
 	} {
@@ -347,6 +354,7 @@ func TestALateSessionKeepsItsPlaceToo(t *testing.T) {
 
 func TestAdviceThatEveryNodeGivesIsSoonTakenOnlySeldom(t *testing.T) {
 	w := connected(sound)
+	w.refilled = 1
 	var taken []time.Duration
 	for range 600 {
 		if w.Advise(w.clock, false) {

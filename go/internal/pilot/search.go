@@ -23,7 +23,8 @@ type Attempt struct {
 	grace     time.Duration
 	roundTrip time.Duration
 	// looks counts the dials beside this one that have found no room.
-	looks int
+	looks      int
+	isRebuffed bool
 }
 
 type stage int
@@ -54,6 +55,9 @@ func (p *Pilot) Accepted(now clock.Moment, d *Attempt, roundTrip time.Duration) 
 
 // Alive is for a dial whose knock has been answered.
 func (p *Pilot) Alive(now clock.Moment, d *Attempt) { d.stage, d.since = alive, now }
+
+// Rebuffed is for a dial whose knock has been reset, as by a node that knows of room elsewhere.
+func (p *Pilot) Rebuffed(d *Attempt) { d.isRebuffed = true }
 
 // Greeted makes a connection the link. The dial is nil if the caller made it of its own accord.
 func (p *Pilot) Greeted(now clock.Moment, d *Attempt) {
@@ -183,7 +187,7 @@ func (p *Pilot) isNextDue() bool {
 	case newest.stage == connecting:
 		return p.hasPassed(newest.since, p.pace())
 	case newest.stage == knocked:
-		return p.hasBeenSilent(newest, min(newest.grace, p.span))
+		return newest.isRebuffed || p.hasBeenSilent(newest, min(newest.grace, p.span))
 	// A client that only acts on advice has a node, and can do without looking further.
 	case newest.stage == alive && (p.link == nil || p.link.suspected != 0):
 		return p.hasPassed(newest.since, p.hurriedLong(firstLook)<<newest.looks)

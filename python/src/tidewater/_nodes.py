@@ -88,11 +88,11 @@ class Node:
             self.idle.pop()[0].close()
         return False
 
-    async def connect(self, spare: int = 0) -> Connection:
+    async def connect(self, was_served: bool, spare: int = 0) -> Connection:
         """Dials, unless it has more idle connections than it is to spare."""
         if self.has_connection() and len(self.idle) > spare:
             return self.idle.pop()[0]
-        tls = self.endpoint.tls.context() if self.endpoint.tls else None
+        tls = self.endpoint.tls.context(was_served) if self.endpoint.tls else None
         async with self.until_silent.block():
             return await Connection.open(self.address, self.endpoint.port, self.endpoint.host, tls)
 

@@ -34,6 +34,9 @@ class Patience:
             self.span, self._refilled_at = max(self.span * 0.9, LEAST), now
             self._owed = max(self._owed - 1, 0)
 
+    def was_served(self) -> bool:
+        return self._refilled_at > float("-inf")
+
     def begin_hurry(self, session: object, ttl: float) -> None:
         """Lends patience once. Waits that stayed short would feed the overload that made it late."""
         self.span = max(min(self.span, ttl / (4 if self._owed else 32)), LEAST)
@@ -65,4 +68,7 @@ class Patience:
         """Tells whether to leave a live node that does not serve."""
         if has_no_leader and self._late_ttls:
             return self.span < MOST or now >= self._moved_at + self.hurried(self.long(), 4)
+        # A client that has yet to be served may spend its whole budget.
+        if not self.was_served() and self.span < MOST:
+            return True
         return self.span <= EAGER or now >= self._moved_at + self.long()

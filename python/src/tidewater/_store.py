@@ -173,7 +173,8 @@ class Store:
         try:
             async with self._login(node, USUAL_TIMEOUT) as token, node.until_left.block():
                 # Each response shows its cluster, so a vetted connection is better left to calls.
-                connection = await node.connect(spare=1 if node.is_of_name else 0)
+                spare = 1 if node.is_of_name else 0
+                connection = await node.connect(self.patience.was_served(), spare)
                 status, headers = await self._post(
                     node, connection, "watch", body, token, is_patient
                 )
@@ -319,7 +320,7 @@ class Store:
         timer = loop.call_later(call.wait + LEAST, look)
         try:
             async with asyncio.timeout(None) as deadline:
-                connection = await node.connect()
+                connection = await node.connect(self.patience.was_served())
                 ask = partial(self._ask, node, connection, token, note_data)
                 if not connection.is_vetted and self._lineage.doubts(node) and path not in HARMLESS:
                     try:

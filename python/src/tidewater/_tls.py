@@ -26,19 +26,27 @@ class Tls:
         except OSError as error:
             raise ValueError(f"cannot load the TLS files {self._files}: {error}") from error
 
-    def context(self) -> ssl.SSLContext:
-        """Returns the settings from the last set of files that could be loaded."""
+    def context(self, was_served: bool = False) -> ssl.SSLContext:
+        """Returns the settings from the last set of files that could be loaded.
+
+        A client that was served before says so in its first packet, and passes a node's line.
+        """
         try:
             if (versions := self._read_versions()) != self._versions:
                 self._versions, self._loaded = versions, self._load()
         except OSError as error:
             log.warning("cannot load %s, so the earlier files stay in use: %s", self._files, error)
-        return self._loaded
+        return self._loaded[was_served]
 
     def _read_versions(self) -> list[tuple[int, int, int]]:
         return [(stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in map(os.stat, self._files)]
 
-    def _load(self) -> ssl.SSLContext:
+    def _load(self) -> tuple[ssl.SSLContext, ssl.SSLContext]:
+        returning = self._load_one()
+        returning.set_alpn_protocols(["http/1.1", "tidewater-session"])
+        return self._load_one(), returning
+
+    def _load_one(self) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         if self._ca is None:
             context.load_default_certs()

@@ -151,6 +151,22 @@ func TestRuleOfNames(t *testing.T) {
 			require.True(t, s.hasKeys(stranger))
 		})
 	}
+	t.Run("java/name in a hosts file of its own", func(t *testing.T) {
+		s := site(t, "java", 1)
+		own, stranger := s.Nodes()[0], cluster.StartT(t, cluster.Config{Size: 1}).Nodes()[0]
+		hosts := filepath.Join(t.TempDir(), "hosts")
+		name := func(node *cluster.Node) {
+			require.NoError(t, os.WriteFile(hosts, []byte(addressOf(node).Addr().String()+" other store.test # moves\n"), 0o644))
+		}
+		name(own)
+		endpoint := strings.Replace(own.ClientURL, addressOf(own).Addr().String(), "store.test", 1)
+		s.joinAt(endpoint, "JAVA_TOOL_OPTIONS=-Dsun.net.inetaddr.ttl=1 -Djdk.net.hosts.file="+hosts)
+		s.untilDone("get")
+		name(stranger)
+		own.Kill()
+		s.untilDone("put")
+		require.True(t, s.hasKeys(stranger))
+	})
 	checking("stranger that rejects the login", func(t *testing.T, member client) {
 		s := site(t, member, 1)
 		other := &rig{cluster.StartT(t, cluster.Config{Size: 1}), t, s.ctx}

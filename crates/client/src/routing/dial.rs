@@ -35,6 +35,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(120);
 /// A handshake that took longer than this is put down to load, and not to distance.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// With this among its protocols a client passes a node's line of newcomers. No server selects it.
+const WAS_SERVED: &[u8] = b"tidewater-session";
 const LEAST_STALL: Duration = Duration::from_millis(10);
 const LONGEST_STALL: Duration = Duration::from_millis(3200);
 
@@ -101,6 +103,7 @@ enum Report {
     MoreAddresses(Vec<Target>),
     Accepted(SocketAddr, Duration),
     Alive,
+    Rebuffed,
     Unfit,
     Ended(io::Result<Found>),
 }
@@ -324,6 +327,7 @@ impl Dialler {
                     self.search().handle_accepted(id, now, round_trip);
                 }
                 Report::Alive => self.search().handle_alive(id, now),
+                Report::Rebuffed => self.search().handle_rebuff(id),
                 Report::Unfit => {
                     running.is_unfit = true;
                     blame(dials, id, &UNFIT.message);
@@ -386,9 +390,11 @@ impl Dialler {
         {
             let address = *address;
             tasks.push(Task::spawn(async move {
-                if knock(address, bind).await {
-                    _ = reporter.send((id, Report::Alive));
-                }
+                let report = match knock(address, bind).await {
+                    true => Report::Alive,
+                    false => Report::Rebuffed,
+                };
+                _ = reporter.send((id, report));
             }));
         }
     }
@@ -406,10 +412,14 @@ impl Dialler {
     }
 
     fn errand(&self, left: Option<SocketAddr>) -> Errand {
+        let (mut options, cluster) = (self.options.clone(), self.cluster.load(Relaxed));
+        if let Some(tls) = options.tls.as_mut().filter(|_| cluster != 0) {
+            Arc::make_mut(tls).alpn_protocols.push(WAS_SERVED.to_vec());
+        }
         Errand {
-            options: self.options.clone(),
+            options,
             generation: self.generation.clone(),
-            cluster: self.cluster.load(Relaxed),
+            cluster,
             left,
         }
     }

@@ -143,6 +143,8 @@ impl Patience {
             true => {
                 self.span < MOST || since_last_dial >= self.hurried_long(self.span * LONG_TIMES)
             }
+            // A client that has yet to be served may spend its whole budget.
+            false if self.refilled.is_none() && self.span < MOST => true,
             false => self.span <= EAGER || since_last_dial >= self.long(),
         }
     }

@@ -217,6 +217,15 @@ impl Search {
         }
     }
 
+    /// Its knock has been reset, as by a node that knows of room elsewhere.
+    pub fn handle_rebuff(&mut self, id: DialId) {
+        let is_knocked =
+            |dial: &&mut Dial| dial.id == id && matches!(dial.stage, Stage::Knocked(_));
+        if let Some(dial) = self.dials.iter_mut().find(is_knocked) {
+            dial.stage = Stage::Knocked(Duration::ZERO);
+        }
+    }
+
     pub fn handle_unfit(&mut self, id: DialId, patience: &mut Patience) {
         if let Some(dial) = self.dials.iter_mut().find(|dial| dial.id == id) {
             dial.stage = Stage::Unfit;

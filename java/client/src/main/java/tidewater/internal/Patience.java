@@ -29,6 +29,7 @@ final class Patience {
   private final List<Long> lateTtls = new ArrayList<>();
   private long span = LEAST;
   private long refilledAt;
+  private boolean wasServed;
   /** The refills until the next loan. */
   private int owed;
   /** How many more dials a late session may make without waiting for any sign from the last. */
@@ -48,6 +49,7 @@ final class Patience {
 
   /** At most once a second, since a move brings many answers and must not pay for itself. */
   void refill(long now) {
+    wasServed = true;
     if (now - refilledAt >= Time.SECOND) {
       span = Math.max(span - span / 10, LEAST);
       refilledAt = now;
@@ -145,6 +147,7 @@ final class Patience {
     if (hasNoLeader && isHurried()) {
       return span < MOST || sinceLastDial >= hurriedLong(10 * span);
     }
-    return span <= EAGER || sinceLastDial >= longWait();
+    // A client that has yet to be served may spend its whole budget.
+    return span <= EAGER || !wasServed && span < MOST || sinceLastDial >= longWait();
   }
 }

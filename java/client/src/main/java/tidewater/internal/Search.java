@@ -157,8 +157,17 @@ final class Search {
         if (answersKnock(link.node)) {
           long taken = Time.since(knocked);
           open.execute(() -> provedAlive(taken));
+        } else {
+          open.execute(this::rebuffed);
         }
       });
+    }
+
+    /** A node that knows of room elsewhere resets the knock. */
+    private void rebuffed() {
+      if (this == dials.get(dials.size() - 1) && inLine == null) {
+        dialAfter(0);
+      }
     }
 
     private void provedAlive(long knockTook) {
