@@ -27,7 +27,8 @@ import (
 
 // gate is a proxy for gRPC and JSON alike, at which a test meddles with calls. A call's kind is
 // "grant", "keepalive", "txn", "range", "put", "watch", "health" or "authenticate".
-// Each renewal counts as a call, even if it shares a stream with others.
+// Each renewal counts as a call, even if it shares a stream with others. To keep the calls apart,
+// a gate lacks "attach", as etcd does, until that is set to passed.
 type gate struct {
 	*httptest.Server
 	// showsItself adds a Via header to the answers.
@@ -63,7 +64,7 @@ func (r *rig) gateForOneConnection() (g *gate, widen func()) {
 }
 
 func (r *rig) unstartedGate(streams int) *gate {
-	g := &gate{node: r.Nodes()[0], faults: map[string]fault{}, seen: map[string]int{}}
+	g := &gate{node: r.Nodes()[0], faults: map[string]fault{"attach": unimplemented}, seen: map[string]int{}}
 	grpc, both := new(http.Protocols), new(http.Protocols)
 	grpc.SetUnencryptedHTTP2(true)
 	both.SetUnencryptedHTTP2(true)
@@ -175,6 +176,10 @@ func unanswered(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
 
 func badGateway(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 	w.WriteHeader(http.StatusBadGateway)
+}
+
+func unimplemented(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	maps.Copy(w.Header(), http.Header{"Content-Type": {"application/grpc"}, "Grpc-Status": {"12"}})
 }
 
 // answerLost has a call carried out, and then breaks it off.
