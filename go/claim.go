@@ -63,9 +63,13 @@ func newPlace(ahead []*mvccpb.KeyValue, from feed.Origin, before *run) *place {
 // newClaim picks a key that no other claim has, so two goroutines of one session queue like strangers.
 // The key's suffix tells the store with whom the claim shares the name, and is empty for nobody.
 func (s *Session) newClaim(name, suffix, value string) *claim {
-	c := s.claimOf(fmt.Sprintf("%s/%x-%d%s", name, int64(s.id), s.claims.Add(1)-1, suffix))
+	c := s.claimOf(s.claimKey(name, suffix))
 	c.queue, c.value, c.isShared = name+"/", value, suffix != ""
 	return c
+}
+
+func (s *Session) claimKey(name, suffix string) string {
+	return fmt.Sprintf("%s/%x-%d%s", name, int64(s.id), s.claims.Add(1)-1, suffix)
 }
 
 func (s *Session) claimOf(key string) *claim {
@@ -87,14 +91,14 @@ func (c *claim) lose() {
 
 // creation creates the key once, however often it is sent, and reads those ahead of it: the nearest,
 // or all of them if one has no lease.
-func (c *claim) creation() clientv3.Op {
+func (c *claim) creation(lease clientv3.LeaseID) clientv3.Op {
 	newestFirst := clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortDescend)
 	look := clientv3.OpTxn(
 		[]clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(c.queue), "!=", clientv3.NoLease).WithPrefix()},
 		[]clientv3.Op{clientv3.OpGet(c.queue, clientv3.WithLastCreate()...)},
 		[]clientv3.Op{clientv3.OpGet(c.queue, clientv3.WithPrefix(), newestFirst)},
 	)
-	put := clientv3.OpPut(c.key, c.value, clientv3.WithLease(c.session.id))
+	put := clientv3.OpPut(c.key, c.value, clientv3.WithLease(lease))
 	if c.isTry {
 		put = when(clientv3.Compare(clientv3.CreateRevision(c.queue), "=", 0).WithPrefix(), put)
 	}
@@ -128,7 +132,7 @@ func (s *Session) enter(ctx context.Context, name, suffix, value string, mayQueu
 		defer func() { <-s.roomForClaim }()
 		call, before := s.client.router.Insist(), s.run.Load()
 		call.HearOut = s.ctx
-		answers, err := s.transact(ctx, call, 1, func(int) clientv3.Op { return c.creation() })
+		answers, err := s.transact(ctx, call, 1, func(int) clientv3.Op { return c.creation(s.id) })
 		if err == nil {
 			c.created(call, answers[0], before)
 		} else if c.mayReturn = call.Unanswered; c.mayReturn {

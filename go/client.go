@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"tidewater/internal/attach"
 	"tidewater/internal/conn"
 	"tidewater/internal/feed"
 )
@@ -36,7 +37,9 @@ type Client struct {
 	feed   *feed.Feed
 	// patientFeed has the views whose changes may wait.
 	patientFeed *feed.Feed
-	staleAfter  time.Duration
+	// streams does the work of both feeds, and the renewals, where a node has the call Attach.
+	streams    *attach.Streams
+	staleAfter time.Duration
 	// confirmEvery differs a little between clients, so that those which start together drift apart.
 	confirmEvery time.Duration
 	log          *slog.Logger
@@ -54,6 +57,7 @@ func New(config Config) (*Client, error) {
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.router, c.confirmEvery = conn.NewRouter(c.ctx, options), c.staleAfter/2-rand.N(c.staleAfter/16)
 	c.feed, c.patientFeed = c.newFeed(c.ctx, conn.Vital), c.newFeed(patiently(c.ctx), conn.Vital)
+	c.streams = attach.New(c.ctx, c.confirmEvery)
 	c.KV = conn.KV(c.Conn())
 	return c, nil
 }

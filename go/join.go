@@ -35,7 +35,8 @@ type Instance struct {
 	removal atomic.Pointer[wake.Outcome]
 }
 
-// Join starts an instance, and waits for the store until ctx ends. It takes three round trips:
+// Join starts an instance, and waits for the store until ctx ends. On Tidewater that takes one round
+// trip. On etcd, or for a very large plan, it takes three:
 //
 //  1. It opens a session, and reads all the ranges at one revision.
 //  2. It puts the keys, enters the elections and creates the watches. Join then returns.
@@ -60,7 +61,9 @@ func (c *Client) Join(ctx context.Context, plan Plan) (*Instance, error) {
 		steps = append(steps, i.registrar.announced.Next())
 		i.registrar.start()
 	}
-	go i.set.run()
+	if plan.Standby || plan.TTL == 0 {
+		i.set.start(nil)
+	}
 	waiting := ctx
 	if hasSavedViews {
 		var stop context.CancelFunc
@@ -94,7 +97,7 @@ func (c *Client) newInstance(plan Plan) *Instance {
 	for name, value := range plan.Elections {
 		i.candidacies[name] = &Candidacy{instance: i, name: name, value: value, turn: make(chan struct{}, 1)}
 	}
-	i.registrar = newRegistrar(c, plan, slices.Collect(maps.Values(i.candidacies)), i.set.listed)
+	i.registrar = newRegistrar(c, plan, slices.Collect(maps.Values(i.candidacies)), i.set)
 	return i
 }
 

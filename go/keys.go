@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"tidewater/internal/attach"
 	"tidewater/internal/clock"
 	"tidewater/internal/feed"
 	"tidewater/internal/wake"
@@ -24,6 +25,56 @@ func (s *Session) awaitChange(
 	watching, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer s.enrol(&rollEntry{keys, matters, proof, func() { stop(errSeen) }})()
+	err := s.viewKeys(watching, from, proof, keys, matters)
+	if err == attach.ErrDeclined {
+		err = s.watchKeys(watching, from, proof, keys, matters)
+	}
+	if watching.Err() == nil && err != errSeen && err != feed.ErrGap && !errors.Is(err, ErrCompacted) {
+		s.client.rejected(ctx, "cannot watch keys", err)
+	}
+	return err == errSeen
+}
+
+// viewKeys is awaitChange over a stream of Attach that is open already. Its answers prove the keys.
+func (s *Session) viewKeys(
+	ctx context.Context, from feed.Origin, proof *clock.Latest, keys []string, matters func(key string, kv *mvccpb.KeyValue) bool,
+) error {
+	stream := s.client.streams.Serving(from.Link)
+	if stream == nil {
+		return attach.ErrDeclined
+	}
+	group, hasBegun := &attach.Group{Cluster: from.Cluster}, false
+	for _, key := range keys {
+		group.Views = append(group.Views, &attach.View{Key: key, Known: from.Revision})
+	}
+	group.Deliver = func(cluster uint64, revision int64, confirmed clock.Moment) error {
+		if cluster != from.Cluster || revision < from.Revision {
+			return attach.ErrDeclined
+		}
+		for _, view := range group.Views {
+			change := view.Change
+			isGone := len(change.Put)+len(change.Known) == 0 && (!hasBegun || len(change.Removed) > 0)
+			if isGone && matters(view.Key, nil) || len(change.Put) > 0 && matters(view.Key, change.Put[0]) {
+				return errSeen
+			}
+		}
+		hasBegun = true
+		proof.Raise(confirmed)
+		return nil
+	}
+	err := stream.Follow(ctx, group)
+	if err == errSeen || err == attach.ErrDeclined {
+		return err
+	}
+	return feed.ErrGap
+}
+
+// watchKeys is awaitChange over etcd's API.
+func (s *Session) watchKeys(
+	ctx context.Context, from feed.Origin, proof *clock.Latest, keys []string, matters func(key string, kv *mvccpb.KeyValue) bool,
+) error {
+	watching, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	deliver := func(events []*mvccpb.Event, _ int64) {
 		for _, event := range events {
 			kv := event.Kv
@@ -39,11 +90,7 @@ func (s *Session) awaitChange(
 	for _, key := range keys {
 		group.Watches = append(group.Watches, &feed.Watch{Key: key, Deliver: deliver})
 	}
-	err := s.client.feed.Follow(watching, group)
-	if watching.Err() == nil && err != feed.ErrGap && !errors.Is(err, ErrCompacted) {
-		s.client.rejected(ctx, "cannot watch keys", err)
-	}
-	return err == errSeen
+	return s.client.feed.Follow(watching, group)
 }
 
 // rejected logs the failure of background work, and waits before it is tried again.

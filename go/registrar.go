@@ -29,8 +29,7 @@ type registrar struct {
 	drains map[string]string
 	// records has the key of the record for each of those.
 	records map[string]string
-	// viewsListed holds the keys back, so that nobody is sent to an instance that knows nothing yet.
-	viewsListed *wake.Outcome
+	views   *viewSet
 
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
@@ -40,6 +39,10 @@ type registrar struct {
 	// These belong to the goroutine, until stop returns.
 	session   *Session
 	mayReturn bool
+	// ghosts counts the joins that went unanswered. Each may have been made, or be made yet, under a
+	// lease that nobody renews. strays are their candidacies, until those have been deleted.
+	ghosts int
+	strays []string
 	// seen is the revision of the last look at the keys.
 	seen int64
 	// settled is the session under which they were last as they should be, and theirs are those
@@ -62,11 +65,11 @@ type reading struct {
 	drains []string
 }
 
-func newRegistrar(c *Client, plan Plan, candidacies []*Candidacy, viewsListed *wake.Outcome) *registrar {
+func newRegistrar(c *Client, plan Plan, candidacies []*Candidacy, views *viewSet) *registrar {
 	values, drains := plan.allKeys()
 	r := &registrar{
 		client: c, ttl: plan.TTL, keys: slices.Sorted(maps.Keys(values)), values: values, drains: drains,
-		records: plan.records(), candidacies: candidacies, viewsListed: viewsListed,
+		records: plan.records(), candidacies: candidacies, views: views,
 	}
 	r.ctx, r.cancel = context.WithCancelCause(c.ctx)
 	return r
@@ -131,67 +134,6 @@ func (r *registrar) run() {
 	}
 }
 
-// announce opens a session, and then puts the keys and enters the elections in one step.
-func (r *registrar) announce() (*reading, error) {
-	for {
-		session, err := r.client.NewSession(r.ctx, r.ttl)
-		if err != nil {
-			return nil, err
-		}
-		r.session = session
-		if err := r.viewsListed.Wait(r.ctx); err != nil {
-			return nil, err
-		}
-		first, err := r.putAll()
-		if err = session.explain(err); !errors.Is(err, ErrSessionLost) || r.ctx.Err() != nil {
-			return first, err
-		}
-	}
-}
-
-func (r *registrar) putAll() (first *reading, err error) {
-	session := r.session
-	ctx, cancel := wake.Either(r.ctx, session.ctx)
-	defer cancel()
-	standing := slices.DeleteFunc(slices.Clone(r.candidacies), func(c *Candidacy) bool { return !c.stands() })
-	var claims []*claim
-	for _, candidacy := range standing {
-		claims = append(claims, session.newClaim(candidacy.name, "", candidacy.value))
-	}
-	call, before := r.client.router.Insist(), session.run.Load()
-	answers, err := session.transact(ctx, call, len(r.keys)+len(claims), func(i int) clientv3.Op {
-		if i >= len(r.keys) {
-			return claims[i-len(r.keys)].creation()
-		}
-		// A copy that arrives late must not undo a newer instance's put.
-		isOlder := clientv3.Compare(clientv3.ModRevision(r.keys[i]), "<", session.grantedAt+1)
-		return clientv3.OpTxn(r.unlessDrained(r.keys[i], isOlder), []clientv3.Op{r.put(r.keys[i])}, []clientv3.Op{clientv3.OpGet(r.keys[i])})
-	})
-	if r.mayReturn = mayHavePutUnseen(call, err); err != nil {
-		return nil, err
-	}
-	r.noteLook(answers)
-	isTheirs := func(put answer) bool {
-		return !put.GetResponseTxn().GetSucceeded() && !session.owns(keyIn(put.ResponseOp))
-	}
-	switch {
-	case len(r.keys) == 0:
-		first = &reading{run: before}
-	case !slices.ContainsFunc(answers[:len(r.keys)], isTheirs):
-		first = &reading{from: answers[0].from, run: before.forKeys(answers[0].from.Sent)}
-	default:
-		// Whoever put it came before this instance, unless an earlier attempt was applied.
-		if first, err = r.mend(ctx, func(*mvccpb.KeyValue) bool { return !call.Unanswered }); err != nil {
-			return nil, err
-		}
-	}
-	for i, claim := range claims {
-		claim.created(call, answers[len(r.keys)+i], before)
-		standing[i].setEntered(claim)
-	}
-	return first, nil
-}
-
 // mayHavePutUnseen is true after a failure too, since a part of the keys may have been put by then.
 func mayHavePutUnseen(call *conn.Call, err error) bool { return call.Unanswered || err != nil }
 
@@ -201,8 +143,8 @@ func (r *registrar) noteLook(answers []answer) {
 	}
 }
 
-func (r *registrar) put(key string) clientv3.Op {
-	return clientv3.OpPut(key, r.values[key], clientv3.WithLease(r.session.id))
+func (r *registrar) put(key string, lease clientv3.LeaseID) clientv3.Op {
+	return clientv3.OpPut(key, r.values[key], clientv3.WithLease(lease))
 }
 
 // unlessDrained adds to a put's condition that the key is not drained, if it can be.
@@ -282,7 +224,16 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 		if len(answers) > 0 {
 			found.from, found.run = answers[0].from, before.forKeys(answers[0].from.Sent)
 		}
-		isFree := func(kv *mvccpb.KeyValue) bool { return kv == nil || r.session.owns(kv) || isFirst && mayTake(kv) }
+		hasMetGhost := false
+		isFree := func(kv *mvccpb.KeyValue) bool {
+			if kv == nil || r.session.owns(kv) || isFirst && mayTake(kv) {
+				return true
+			}
+			// A twin with the same values is taken for one too, but only as often as there may be any.
+			isGhost := r.ghosts > 0 && string(kv.Value) == r.values[string(kv.Key)]
+			hasMetGhost = hasMetGhost || isGhost
+			return isGhost
+		}
 		var puts []clientv3.Op
 		for i, key := range r.keys {
 			drain, isDrainable := r.drains[key]
@@ -293,10 +244,13 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 			// A listing belongs to whoever has its record.
 			case isFree(kv) && (!isDrainable || isFree(keyIn(answers[slices.Index(keys, r.records[key])].ResponseOp))):
 				isAsRead := clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision())
-				puts = append(puts, clientv3.OpTxn(r.unlessDrained(key, isAsRead), []clientv3.Op{r.put(key)}, nil))
+				puts = append(puts, clientv3.OpTxn(r.unlessDrained(key, isAsRead), []clientv3.Op{r.put(key, r.session.id)}, nil))
 			default:
 				found.theirs = append(found.theirs, key)
 			}
+		}
+		if hasMetGhost {
+			r.ghosts--
 		}
 		// It was a restore that took them, and so perhaps no other process.
 		if len(found.theirs) > 0 && found.from.Cluster != r.session.cluster.Load() {

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"tidewater/internal/attach"
 	"tidewater/internal/clock"
 	"tidewater/internal/conn"
 	"tidewater/internal/wake"
@@ -144,15 +145,14 @@ func (s *Session) hurryWhenLate() (calm func()) {
 
 // renewOn renews on one stream, until that breaks or the session ends.
 func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) error {
-	// On a new connection it renews at once, which also shows the node that this client is no newcomer.
-	if s.run.Load().link == link {
-		select {
-		case <-time.After(s.untilRenewal()):
-		case <-link.Left():
-			return nil
-		case <-s.ctx.Done():
-			return nil
-		}
+	if s.client.streams.Serving(link) == nil && !s.awaitTurn(link) {
+		return nil
+	}
+	if err := s.renewAttached(s.client.streams.On(link, *retry), renewed); err != attach.ErrDeclined {
+		return err
+	}
+	if !s.awaitTurn(link) {
+		return nil
 	}
 	open := func() (*renewalStream, error) {
 		return conn.Open[pb.LeaseKeepAliveResponse](s.ctx, link, retry, conn.Vital, pb.Lease_LeaseKeepAlive_FullMethodName)
@@ -170,12 +170,9 @@ func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) er
 		if stream = first.stream; first.reply == nil {
 			return stream.Err()
 		}
-		if first.reply.TTL <= 0 {
-			s.lose()
+		if !s.heed(link, first.sent, first.reply.Header.GetClusterId(), first.reply.TTL) {
 			return nil
 		}
-		s.cluster.Store(first.reply.Header.GetClusterId())
-		s.noteRenewal(link, term{first.sent, time.Duration(min(first.reply.TTL, mostLengthening*int64(s.ttl/time.Second))) * time.Second})
 		renewed()
 		select {
 		case <-time.After(s.untilRenewal()):
@@ -185,6 +182,32 @@ func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) er
 			}
 		}
 	}
+}
+
+// awaitTurn fails if the link or the session ends before a renewal is due. On a new connection one is
+// due at once, which also shows the node that this client is no newcomer.
+func (s *Session) awaitTurn(link *conn.Link) bool {
+	if s.run.Load().link != link {
+		return true
+	}
+	select {
+	case <-time.After(s.untilRenewal()):
+		return true
+	case <-link.Left():
+	case <-s.ctx.Done():
+	}
+	return false
+}
+
+// heed takes the answer to a renewal, and reports whether the session lives.
+func (s *Session) heed(link *conn.Link, sent clock.Moment, cluster uint64, seconds int64) bool {
+	if seconds <= 0 {
+		s.lose()
+		return false
+	}
+	s.cluster.Store(cluster)
+	s.noteRenewal(link, term{sent, time.Duration(min(seconds, mostLengthening*int64(s.ttl/time.Second))) * time.Second})
+	return true
 }
 
 type renewalStream = conn.Stream[pb.LeaseKeepAliveResponse]

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidewater/internal/conn"
+	"tidewater/internal/feed"
 	"tidewater/internal/wake"
 )
 
@@ -51,8 +52,10 @@ type Session struct {
 	gone *wake.Outcome
 
 	// told is the latest answer. It belongs to the goroutine that renews.
-	told   term
-	run    atomic.Pointer[run]
+	told term
+	run  atomic.Pointer[run]
+	// first is the run that began with the grant.
+	first  *run
 	newRun wake.Signal
 	roll   roll
 
@@ -69,27 +72,34 @@ func (c *Client) NewSession(ctx context.Context, ttl time.Duration) (*Session, e
 	}
 	// A grant whose reply is lost makes a lease that nobody uses, and that expires by itself.
 	call := c.router.Insist()
-	granted, err := pb.NewLeaseClient(call).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64((ttl-1)/time.Second + 1)})
+	granted, err := pb.NewLeaseClient(call).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: secondsOf(ttl)})
 	if err != nil {
 		return nil, err
 	}
+	return c.sessionOf(granted.ID, granted.TTL, feed.OriginOf(call, granted.Header)), nil
+}
+
+func secondsOf(ttl time.Duration) int64 { return int64((ttl-1)/time.Second + 1) }
+
+// sessionOf takes over a lease that has just been granted.
+func (c *Client) sessionOf(lease, seconds int64, grant feed.Origin) *Session {
 	s := &Session{
-		client: c, id: clientv3.LeaseID(granted.ID), ttl: time.Duration(granted.TTL) * time.Second,
-		log:       c.log.With("lease", fmt.Sprintf("%x", granted.ID)),
-		grantedAt: granted.Header.GetRevision(), roll: roll{entries: map[*rollEntry]bool{}},
+		client: c, id: clientv3.LeaseID(lease), ttl: time.Duration(seconds) * time.Second,
+		log:       c.log.With("lease", fmt.Sprintf("%x", lease)),
+		grantedAt: grant.Revision, roll: roll{entries: map[*rollEntry]bool{}},
 		holders: holders{claims: map[*claim]bool{}},
 		gone:    wake.NewOutcome(), roomForClaim: make(chan struct{}, claimsInFlight),
 	}
-	s.cluster.Store(granted.Header.GetClusterId())
+	s.cluster.Store(grant.Cluster)
 	s.ctx, s.end = context.WithCancelCause(c.ctx)
 	s.tidying, s.stopTidying = context.WithCancel(c.ctx)
-	s.told = term{call.Sent, s.ttl}
-	s.run.Store(newRun(s.ttl, call.Link, call.Sent))
+	s.told, s.first = term{grant.Sent, s.ttl}, newRun(s.ttl, grant.Link, grant.Sent)
+	s.run.Store(s.first)
 	go func() {
 		s.keepRenewing()
 		s.finish()
 	}()
-	return s, nil
+	return s
 }
 
 func checkTTL(ttl time.Duration) error {

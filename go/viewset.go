@@ -6,10 +6,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"tidewater/internal/attach"
 	"tidewater/internal/clock"
 	"tidewater/internal/feed"
 	"tidewater/internal/wake"
@@ -21,8 +23,9 @@ type viewSet struct {
 	ctx    context.Context
 	views  []*View
 	// listed is set by the first list, and watched by the first watches.
-	listed  *wake.Outcome
-	watched wake.Attempts
+	listed     *wake.Outcome
+	watched    wake.Attempts
+	hasStarted atomic.Bool
 
 	mu sync.Mutex
 	// Every change committed before confirmed is in the views.
@@ -37,24 +40,43 @@ func (s *viewSet) isStale() bool {
 	return s.listing == nil || s.isOld(s.confirmed)
 }
 
+func (s *viewSet) isListed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listing != nil
+}
+
 func (s *viewSet) isOld(confirmed clock.Moment) bool {
 	return confirmed.Elapsed() >= s.client.staleAfter
 }
 
-func (s *viewSet) run() {
+// start keeps the views current from now on, unless that has begun. It takes the group that a join has
+// made for them, or nil.
+func (s *viewSet) start(joined *attach.Group) {
+	if !s.hasStarted.Swap(true) {
+		go s.run(joined)
+	}
+}
+
+func (s *viewSet) run(joined *attach.Group) {
 	if len(s.views) == 0 {
 		s.listed.Set(nil)
 		s.watched.Finish(nil)
 		return
 	}
-	for list := s.listWhole; s.ctx.Err() == nil; {
+	for mayResume := true; s.ctx.Err() == nil; joined = nil {
+		outdone := s.stream(joined, mayResume)
+		list := s.listWhole
+		if mayResume && s.isListed() {
+			list = s.listChanges
+		}
 		lists, from, err := list()
 		if err == nil {
 			current := s.fill(lists, from)
 			s.listed.Set(nil)
-			err = current.follow(s.ctx)
-			if list = s.listChanges; errors.Is(err, ErrReplaced) {
-				list = s.listWhole
+			err = current.follow(s.ctx, outdone)
+			if mayResume = !errors.Is(err, ErrReplaced); err == nil {
+				continue
 			}
 		}
 		if errors.Is(err, ErrCompacted) || errors.Is(err, ErrReplaced) || errors.Is(err, feed.ErrMute) {
@@ -70,7 +92,8 @@ func (s *viewSet) run() {
 	s.watched.Finish(ErrClosed)
 }
 
-// following is the watches that carry on from one list: a group on each feed that the views use.
+// following is the watches that carry on from one list: a group on each feed that the views use. It
+// has none while they are on Attach.
 type following struct {
 	groups map[*feed.Feed]*feed.Group
 	// These are guarded by the set's lock. The first has each group's confirmation.
@@ -78,15 +101,20 @@ type following struct {
 	created   map[*feed.Group]bool
 }
 
-// follow returns when any group has ended.
-func (f *following) follow(ctx context.Context) error {
+// follow returns when any group has ended, or nil once outdone is closed.
+func (f *following) follow(ctx context.Context, outdone <-chan struct{}) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ended := make(chan error, len(f.groups))
 	for feed, group := range f.groups {
 		go func() { ended <- feed.Follow(ctx, group) }()
 	}
-	return <-ended
+	select {
+	case err := <-ended:
+		return err
+	case <-outdone:
+		return nil
+	}
 }
 
 // fill gives each view its list, and returns the watches that carry on from there.
@@ -94,10 +122,7 @@ func (s *viewSet) fill(lists [][]*mvccpb.KeyValue, from feed.Origin) *following 
 	f := &following{map[*feed.Feed]*feed.Group{}, map[*feed.Group]clock.Moment{}, map[*feed.Group]bool{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.cluster != 0 && (s.cluster != from.Cluster || s.views[0].revision > from.Revision) {
-		s.client.log.Warn("the views were of another cluster, or from before a restore")
-	}
-	s.listing, s.cluster = f, from.Cluster
+	s.adopt(f, from.Cluster, from.Revision)
 	for i, view := range s.views {
 		view.replace(lists[i], from.Revision)
 		if f.groups[view.feed] == nil {
@@ -111,6 +136,14 @@ func (s *viewSet) fill(lists [][]*mvccpb.KeyValue, from feed.Origin) *following 
 	}
 	s.confirm(from.Sent)
 	return f
+}
+
+// adopt comes before the views are given the keys of a revision.
+func (s *viewSet) adopt(f *following, cluster uint64, revision int64) {
+	if s.cluster != 0 && (s.cluster != cluster || s.views[0].revision > revision) {
+		s.client.log.Warn("the views were of another cluster, or from before a restore")
+	}
+	s.listing, s.cluster = f, cluster
 }
 
 func (s *viewSet) newGroup(f *following, from feed.Origin) *feed.Group {

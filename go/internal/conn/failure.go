@@ -79,6 +79,18 @@ func (f *failure) mayBeApplied() bool {
 	return f.replyTooLong || (f.kind == broken || f.kind == unanswered) && !f.unsent
 }
 
+// MayBeApplied is false if a stream's error shows that its unanswered requests were not.
+func MayBeApplied(err error) bool {
+	f, isFailure := errors.AsType[*failure](err)
+	return !isFailure || f.mayBeApplied()
+}
+
+// IsRejection reports whether a stream's error is about what it was asked, and not the node's state.
+func IsRejection(err error) bool {
+	f, isFailure := errors.AsType[*failure](err)
+	return !isFailure || f.kind == final || f.kind == limited || f.kind == loginExpired && f.token == nil
+}
+
 // isReplyTooLong is true if the reply was too long for the node, or for this client.
 func isReplyTooLong(err error) bool {
 	text := rpctypes.ErrorDesc(err)

@@ -2,6 +2,7 @@ package conn
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
@@ -67,6 +68,9 @@ func newLink(r *Router, address, host string, socket net.Conn) *Link {
 
 // Usable reports whether the client is still on this link.
 func (l *Link) Usable() bool { return l.ctx.Err() == nil }
+
+// Log is the client's.
+func (l *Link) Log() *slog.Logger { return l.router.Log }
 
 // Gather has the requests of the next moment share a packet.
 func (l *Link) Gather() { l.socket.Gather() }

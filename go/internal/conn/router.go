@@ -53,6 +53,8 @@ type Router struct {
 	late   lateSessions
 	// answers has each address's last answer.
 	answers sync.Map
+	// proxies has the addresses that have shown an HTTP proxy.
+	proxies sync.Map
 	// returnInterval is shorter in tests.
 	returnInterval time.Duration
 	// generation is shared by all links, so that the next one knows what the last one saw.

@@ -39,19 +39,34 @@ func (l *Link) noteHeader(header metadata.MD) {
 		l.router.generation.learnFrom(header)
 	}
 	if len(header.Get("server"))+len(header.Get("via")) > 0 {
+		l.router.proxies.Store(l.address, true)
 		l.isProxied.Store(true)
 	}
 }
 
 // noteReply is for any that is not an error.
 func (l *Link) noteReply(reply any) {
+	var cluster uint64
+	if headed, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); ok {
+		cluster = headed.GetHeader().GetClusterId()
+	}
+	l.NoteAnswer(cluster)
+}
+
+// NoteAnswer is for a request that has succeeded. The cluster is zero if the answer names none.
+func (l *Link) NoteAnswer(cluster uint64) {
 	if !l.isTrusted.Load() {
 		return
 	}
-	l.noteSuccess()
-	if headed, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); ok && headed.GetHeader().GetClusterId() != 0 && l.Usable() {
-		l.router.cluster.Store(headed.GetHeader().GetClusterId())
+	if l.noteSuccess(); cluster != 0 && l.Usable() {
+		l.router.cluster.Store(cluster)
 	}
+}
+
+// MayBeProxied is also true if an earlier link to the same address was.
+func (l *Link) MayBeProxied() bool {
+	_, was := l.router.proxies.Load(l.address)
+	return was
 }
 
 // IsProxied reports whether the replies have shown an HTTP proxy.

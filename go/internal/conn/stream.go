@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"tidewater/internal/wake"
 )
@@ -70,8 +71,7 @@ func (s *Stream[Reply]) receive(ctx context.Context, replies chan<- *Reply) {
 			f.token, s.err = s.token, f
 			return
 		}
-		// An event answers no request, and a stream that is refused inside its replies is no success.
-		if watch, isWatch := any(reply).(*pb.WatchResponse); !isWatch || len(watch.Events) == 0 && !watch.Canceled {
+		if isSuccess(reply) {
 			s.link.noteReply(reply)
 		}
 		select {
@@ -84,6 +84,18 @@ func (s *Stream[Reply]) receive(ctx context.Context, replies chan<- *Reply) {
 			return
 		}
 	}
+}
+
+// isSuccess is false for an event, which answers no request, and for a refusal inside a reply. Whoever
+// decodes a reply itself calls NoteAnswer.
+func isSuccess(reply any) bool {
+	switch reply := reply.(type) {
+	case *pb.WatchResponse:
+		return len(reply.Events) == 0 && !reply.Canceled
+	case *emptypb.Empty:
+		return false
+	}
+	return true
 }
 
 func (l *Link) open(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, *token, error) {

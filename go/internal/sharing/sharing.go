@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"tidewater/internal/conn"
+	"tidewater/internal/wire"
 )
 
 // Standing is what the store says of a claim.
@@ -56,9 +57,9 @@ type Assignment struct {
 // Turn asks whether a claim holds its name. The node may put off the answer Waiting for the wait.
 // If the caller gives up, the node deletes the claim before that answer, so that no try takes it for a holder.
 func Turn(ctx context.Context, call *conn.Call, claim Claim, wait time.Duration, givesUp bool) (*Reply, error) {
-	var request message
+	var request wire.Message
 	if givesUp {
-		request = request.withNumber(3, 1)
+		request = request.WithNumber(3, 1)
 	}
 	return invoke(ctx, call, "Turn", claim, wait, request)
 }
@@ -66,20 +67,20 @@ func Turn(ctx context.Context, call *conn.Call, claim Claim, wait time.Duration,
 // Assign takes the partitions that are a worker's due, and lists all that it has. The node may put
 // off an answer with the known digest for the wait.
 func Assign(ctx context.Context, call *conn.Call, claim Claim, wait time.Duration, a Assignment) (*Reply, error) {
-	request := message{}.withNumber(3, a.KnownDigest).withNumber(4, a.Gather.Milliseconds()).withBytes(5, []byte(a.Value))
+	request := wire.Message{}.WithNumber(3, a.KnownDigest).WithNumber(4, a.Gather.Milliseconds()).WithBytes(5, []byte(a.Value))
 	return invoke(ctx, call, "Assign", claim, wait, request)
 }
 
-func invoke(ctx context.Context, call *conn.Call, method string, claim Claim, wait time.Duration, rest message) (*Reply, error) {
-	encoded := message{}.withBytes(1, []byte(claim.Key)).withNumber(2, claim.Token).withNumber(3, claim.Lease)
-	var request, reply emptypb.Empty
-	request.ProtoReflect().SetUnknown([]byte(rest.withBytes(1, encoded).withNumber(2, wait.Milliseconds())))
-	err := call.Invoke(ctx, "/tidewaterpb.Sharing/"+method, &request, &reply, conn.LongPoll{Wait: wait})
+func invoke(ctx context.Context, call *conn.Call, method string, claim Claim, wait time.Duration, rest wire.Message) (*Reply, error) {
+	encoded := wire.Message{}.WithBytes(1, []byte(claim.Key)).WithNumber(2, claim.Token).WithNumber(3, claim.Lease)
+	var reply emptypb.Empty
+	request := rest.WithBytes(1, encoded).WithNumber(2, wait.Milliseconds()).Proto()
+	err := call.Invoke(ctx, "/tidewaterpb.Sharing/"+method, request, &reply, conn.LongPoll{Wait: wait})
 	if status.Code(err) == codes.Unimplemented {
 		return nil, fmt.Errorf("tidewater: semaphores, read locks and partitions need Tidewater 0.4 on every node: %w", err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return parseReply(reply.ProtoReflect().GetUnknown())
+	return parseReply(wire.Of(&reply))
 }

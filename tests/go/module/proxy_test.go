@@ -2,6 +2,7 @@ package module
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"sync"
@@ -28,6 +29,10 @@ type proxy struct {
 	address string
 	// node takes the calls that begin from now on.
 	node atomic.Pointer[grpc.ClientConn]
+	// Unless it hasAttach it lacks that call, as etcd does, and so keeps the others apart.
+	hasAttach atomic.Bool
+	// onAttach, if set, gets the next stream of Attach and its first request, in place of the node.
+	onAttach atomic.Pointer[func(client grpc.ServerStream, forward func() *emptypb.Empty) error]
 	// dropWatchEvents makes it look like a node that has fallen behind.
 	dropWatchEvents atomic.Bool
 	// holdWatchReplies sends them to held, for the test to pass on.
@@ -42,6 +47,7 @@ type proxy struct {
 
 	mu       sync.Mutex
 	requests map[string]int
+	sockets  []net.Conn
 }
 
 type heldReply struct {
@@ -73,7 +79,23 @@ func (s *site) proxy(meddle func(*proxy, call) error, options ...grpc.ServerOpti
 		node := p.node.Load()
 		method, _ := grpc.MethodFromServerStream(client)
 		kind := method[strings.LastIndex(method, "/")+1:]
-		if kind == "Watch" || kind == "LeaseKeepAlive" {
+		if kind == "Attach" && !p.hasAttach.Load() {
+			return status.Error(codes.Unimplemented, "unknown service")
+		}
+		if kind == "Attach" {
+			if meddle := p.onAttach.Swap(nil); meddle != nil {
+				var request emptypb.Empty
+				if err := client.RecvMsg(&request); err != nil {
+					return err
+				}
+				return (*meddle)(client, func() (reply *emptypb.Empty) {
+					server := must(node.NewStream(s.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method))
+					reply = &emptypb.Empty{}
+					return must(reply, errors.Join(server.SendMsg(&request), server.RecvMsg(reply)))
+				})
+			}
+		}
+		if kind == "Watch" || kind == "LeaseKeepAlive" || kind == "Attach" {
 			return p.relay(client, node, method, kind)
 		}
 		// An empty message carries any other as unknown fields.
@@ -97,9 +119,33 @@ func (s *site) proxy(meddle func(*proxy, call) error, options ...grpc.ServerOpti
 		}
 		return client.SendMsg(&reply)
 	}))...)
-	go server.Serve(listener)
+	go server.Serve(noting{listener, p})
 	s.Cleanup(server.Stop)
 	return p
+}
+
+// noting keeps a proxy's connections for hangUp.
+type noting struct {
+	net.Listener
+	*proxy
+}
+
+func (n noting) Accept() (net.Conn, error) {
+	socket, err := n.Listener.Accept()
+	if err == nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.sockets = append(n.sockets, socket)
+	}
+	return socket, err
+}
+
+func (p *proxy) hangUp() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, socket := range p.sockets {
+		socket.Close()
+	}
 }
 
 func forward(_ *proxy, c call) error { return c.forward() }
