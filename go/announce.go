@@ -91,16 +91,16 @@ func (r *registrar) joinAtOnce() (*reading, error) {
 		}
 	}
 	for retry := (conn.Retry{Patient: true}); ; {
+		link, err := r.client.router.Link(r.ctx)
+		if err != nil {
+			return nil, err
+		}
 		// The lease's id is not known yet.
 		attempt := rand.Uint64() >> 1
 		e := r.newEntry(attach.NewLease, attach.NewLease, func(name string) string { return fmt.Sprintf("%s/%x-0", name, attempt) })
 		txn, err := encodeTxn(e.ops)
 		if err != nil || len(e.ops) > maxBatch || len(txn) > mostJoinBytes || len(r.views.views) > maxBatch {
 			return nil, attach.ErrDeclined
-		}
-		link, err := r.client.router.Link(r.ctx)
-		if err != nil {
-			return nil, err
 		}
 		joined, err := r.sendJoin(r.client.streams.On(link, retry), attach.Join{TTL: secondsOf(r.ttl), Txn: txn})
 		switch {

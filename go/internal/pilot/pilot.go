@@ -214,8 +214,15 @@ func (p *Pilot) Advise(now clock.Moment, hasNoLeader bool) bool {
 	if hasNoLeader && p.isHurried() {
 		hasBudget, rest = p.span < mostPatience, p.hurriedLong(longTimes*p.span)
 	}
-	if p.IsSearching() || !hasBudget && time.Duration(now-p.lastDial) < rest {
+	if p.IsSearching() {
 		return false
+	}
+	if !hasBudget && time.Duration(now-p.lastDial) < rest {
+		// What is left of a late session's loan pays for it.
+		if !p.isHurried() || p.hasty <= 1 {
+			return false
+		}
+		p.spendHaste()
 	}
 	p.link.advised, p.link.adviceLasts = now, adviceLasts
 	p.spend()

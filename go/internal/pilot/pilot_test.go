@@ -365,6 +365,21 @@ func TestAdviceThatEveryNodeGivesIsSoonTakenOnlySeldom(t *testing.T) {
 	require.Equal(t, []time.Duration{0, 100 * ms, 200 * ms, 8200 * ms, 24200 * ms, 56200 * ms}, taken)
 }
 
+// Nodes that are cut off greet for a moment longer, so a client can meet several.
+func TestALateSessionsLoanPaysForSomeAdvice(t *testing.T) {
+	w := connected(sound)
+	w.late, w.lastDial = 8*time.Second, epoch
+	w.run(0).spent()
+	taken := 0
+	for range 100 {
+		if w.Advise(w.clock, false) {
+			taken++
+		}
+		w.run(10 * ms)
+	}
+	require.Equal(t, hastyPerLoan-1, taken)
+}
+
 func TestASearchOnAdviceEndsByItselfOrWhenThatIsWithdrawn(t *testing.T) {
 	w := connected(full)
 	require.True(t, w.Advise(w.clock, false))

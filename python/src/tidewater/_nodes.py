@@ -236,7 +236,7 @@ class Nodes:
 
     def advise(self, node: Node, has_no_leader: bool = False) -> None:
         """Leaves a live node that does not serve, if the budget covers that."""
-        if self.patience.allows_move(now(), has_no_leader):
+        if self.patience.allows_move(now(), has_no_leader) or self.patience.borrow_move():
             self.leave(node)
 
     def suspect(self, node: Node, owed_since: float) -> None:

@@ -10,6 +10,7 @@ EAGER = 0.4
 LONGEST_PACE = 0.8
 REFILLS_PER_LOAN = 10
 RESCUES_PER_LOAN = 5
+MOVES_PER_LOAN, REFILLS_PER_MOVE = 7, 2
 
 
 class Patience:
@@ -19,8 +20,8 @@ class Patience:
         self._refilled_at = self._moved_at = float("-inf")
         # The TTL of each session that has gone unrenewed for half of it.
         self._late_ttls: dict[object, float] = {}
-        # The refills until the next loan, and the extra renewals that are left of the last.
-        self._owed = self._rescues = 0
+        # The refills until the next loan, and the extra renewals and moves that are left of the last.
+        self._owed = self._rescues = self._moves = 0
 
     def spend(self) -> None:
         self.span = min(2 * self.span, MOST)
@@ -42,12 +43,20 @@ class Patience:
         self.span = max(min(self.span, ttl / (4 if self._owed else 32)), LEAST)
         if not self._owed:
             self._owed, self._rescues = REFILLS_PER_LOAN, RESCUES_PER_LOAN
+            self._moves = MOVES_PER_LOAN
         self._late_ttls[session] = ttl
 
     def take_rescue(self) -> bool:
         """Pays for a renewal beside a late one, since a TCP proxy looks like a live node."""
         self._rescues -= 1
         return self._rescues >= 0
+
+    def borrow_move(self) -> bool:
+        """Pays for a move from what is left of a late session's loan, if it can."""
+        if not self._late_ttls or not self._moves:
+            return False
+        self._moves, self._owed = self._moves - 1, self._owed + REFILLS_PER_MOVE
+        return True
 
     def end_hurry(self, session: object) -> None:
         self._late_ttls.pop(session, None)

@@ -53,7 +53,8 @@ func TestViewsAndWatchesCarryOnFromAnotherNode(t *testing.T) {
 func TestAViewListsAgainAfterCompaction(t *testing.T) {
 	s := start(t, 1)
 	s.put("/config/gone", "1")
-	path := tidewatertest.NewPath(t, s.Endpoints())
+	// A view on Attach needs no history.
+	path := tidewatertest.NewPath(t, []string{s.proxy(forward).address})
 	book, log := s.newLog()
 	settings := path.Config()
 	settings.Logger = log

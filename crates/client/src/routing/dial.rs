@@ -214,12 +214,7 @@ impl Dialler {
     /// Pays for leaving a node that is alive, if the budget allows that.
     pub fn take_advice(&self, is_leaderless: bool) -> bool {
         let since_last_dial = self.search().since_last_dial(Instant::now());
-        let mut patience = self.patience();
-        let takes_it = patience.takes_advice(since_last_dial, is_leaderless);
-        if takes_it {
-            patience.spend();
-        }
-        takes_it
+        self.patience().take_advice(since_last_dial, is_leaderless)
     }
 
     /// Connects to one local endpoint, and keeps that as the spare if it serves.

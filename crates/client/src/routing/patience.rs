@@ -138,7 +138,7 @@ impl Patience {
 
     /// Whether the client may leave a node that is alive. A late session leaves one that `is_leaderless`
     /// sooner, since a majority may be up elsewhere.
-    pub fn takes_advice(&self, since_last_dial: Duration, is_leaderless: bool) -> bool {
+    fn takes_advice(&self, since_last_dial: Duration, is_leaderless: bool) -> bool {
         match is_leaderless && self.is_late() {
             true => {
                 self.span < MOST || since_last_dial >= self.hurried_long(self.span * LONG_TIMES)
@@ -147,6 +147,18 @@ impl Patience {
             false if self.refilled.is_none() && self.span < MOST => true,
             false => self.span <= EAGER || since_last_dial >= self.long(),
         }
+    }
+
+    /// Pays for leaving a node that is alive, if the budget or what is left of a late session's loan can.
+    pub fn take_advice(&mut self, since_last_dial: Duration, is_leaderless: bool) -> bool {
+        if !self.takes_advice(since_last_dial, is_leaderless) {
+            if !self.is_late() || self.hasty <= 1 {
+                return false;
+            }
+            self.spend_haste();
+        }
+        self.spend();
+        true
     }
 
     /// When to probe a node that owes an answer. What it owed when it last answered a probe is excused.
@@ -215,6 +227,16 @@ mod tests {
         patience.spend();
         assert!(!patience.takes_advice(ttl / 3, false));
         assert!(patience.takes_advice(ttl / 3, true));
+    }
+
+    #[test]
+    fn a_loan_pays_for_some_advice() {
+        let mut patience = Patience::new(0.0);
+        patience.refill(Instant::now());
+        patience.set_late(Some(Duration::from_secs(8)));
+        (0..9).for_each(|_| patience.spend());
+        let moves = (0..100).filter(|_| patience.take_advice(Duration::ZERO, false));
+        assert_eq!(moves.count(), HASTY_PER_LOAN as usize - 1);
     }
 
     #[test]

@@ -95,6 +95,15 @@ final class Patience {
     owed += REFILLS_PER_HASTY;
   }
 
+  /** Pays for a move from what is left of a late session's loan, if it can. */
+  boolean borrowMove() {
+    if (!isHurried() || hasty <= 1) {
+      return false;
+    }
+    spendHaste();
+    return true;
+  }
+
   /** The time from one dial to a hasty one. */
   long stride() {
     return Math.max(Collections.min(lateTtls) / 32, LEAST) + 4 * roundTrip;

@@ -90,7 +90,7 @@ public final class Router {
   /** For a live node that does not serve. Advice that the budget does not cover is forgotten. */
   void advise(Link link, String cause, Scope work, boolean hasNoLeader) {
     if (link == current && searching == null
-        && patience.allowsMove(Time.since(dialledAt), hasNoLeader)) {
+        && (patience.allowsMove(Time.since(dialledAt), hasNoLeader) || patience.borrowMove())) {
       patience.spend();
       lookFor(ADVICE_LASTS, link, cause, () -> !work.hasEnded());
     }
