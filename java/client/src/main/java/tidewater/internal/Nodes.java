@@ -140,7 +140,8 @@ final class Nodes {
       return lookUp(endpoint, respelt(endpoint.getHost()));
     }
     try {
-      return Files.readAllLines(Path.of(hostsFile), StandardCharsets.ISO_8859_1).stream()
+      return Files.readAllLines(Path.of(hostsFile), StandardCharsets.ISO_8859_1)
+          .stream()
           .map(entry -> entry.replaceFirst("#.*", "").trim().split("\\s+"))
           .filter(words -> Stream.of(words).skip(1).anyMatch(endpoint.getHost()::equalsIgnoreCase))
           .flatMap(words -> lookUp(endpoint, words[0]).stream())

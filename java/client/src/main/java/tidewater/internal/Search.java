@@ -136,9 +136,8 @@ final class Search {
 
     /** A late session gives a full node time to greet, since its own may never do so. */
     private long waitForGreeting() {
-      return inLine != null && patience.isHurried()
-          ? patience.hurriedLong(FIRST_LOOK)
-          : patience.quickWait(patience.span());
+      return inLine != null && patience.isHurried() ? patience.hurriedLong(FIRST_LOOK)
+                                                    : patience.quickWait(patience.span());
     }
 
     private void doubt() {
@@ -175,7 +174,8 @@ final class Search {
       if (inLine == null) {
         inLine = this;
         inLineSince = Time.now();
-        List.copyOf(dials).stream()
+        List.copyOf(dials)
+            .stream()
             .filter(one -> one != this && (one.began < began || !patience.isHurried()))
             .forEach(one -> one.open.end());
       }
