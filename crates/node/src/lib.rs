@@ -7,6 +7,7 @@ mod apply_pool;
 mod backup;
 mod config;
 mod data_dir;
+mod edges;
 mod error;
 mod founding;
 pub mod machine;
@@ -24,12 +25,13 @@ pub use backup::{
     BACKUP_MAGIC, Backup, BackupChunks, BackupContents, BackupError, BackupHeader, read_backup,
 };
 pub use config::{NodeConfig, PeerCheck, PeerTls, Retention};
+pub use edges::{EdgeLink, LinkReader, LinkWriter};
 pub use error::{Fatal, StartError};
 pub use founding::Founding;
 pub use machine::Applied;
 pub use node::Node;
 pub use priority::Priority;
-pub use runtime::{ChangeListener, HailListener, WAKE_ALL_INTERVAL};
+pub use runtime::{ChangeListener, ChangeListeners, HailListener, WAKE_ALL_INTERVAL};
 pub use runtime::{Despite, TakeoverError, VouchError, take_over, vouch};
 pub use status::{Health, NodeStatus};
 pub use tidewater_consensus::{FORMAT, Listing, QUIET_LAG, Role, Shedding, Topology};

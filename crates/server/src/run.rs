@@ -1,5 +1,7 @@
 //! The life of a `tidewater serve` process, from its flags to its exit.
 
+mod edge;
+
 use std::{
     env,
     ffi::{CStr, OsStr},
@@ -27,6 +29,7 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
+    backend::Edges,
     config::{Config, ConfigError, ServeArgs, Url},
     guard::Guard,
     listener::Listener,
@@ -45,8 +48,8 @@ use crate::{
 const MAX_EARLY_CLIENTS: u64 = 65_535;
 
 /// Runs a node until it is told to stop, or fails.
-pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
-    let outcome = configure_and_run(&args);
+pub fn serve(args: ServeArgs, edges: &dyn Edges) -> anyhow::Result<()> {
+    let outcome = configure_and_run(&args, edges);
     let fatal = (outcome.as_ref().err()).and_then(|error| error.downcast_ref::<Arc<Fatal>>());
     if fatal.is_some_and(|it| restarts_after(it)) {
         logging::finish(false);
@@ -84,7 +87,7 @@ fn restart_in_place() -> anyhow::Result<()> {
     Err(error).context("cannot restart for the takeover: start this node again")
 }
 
-fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
+fn configure_and_run(args: &ServeArgs, edges: &dyn Edges) -> anyhow::Result<()> {
     let config = Config::load(args)?;
     // The usual soft limit of 1,024 would not hold a tenth of a node's clients. Reserving the
     // descriptors is quickest before the log's thread starts.
@@ -94,7 +97,7 @@ fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
         warn!("{notice}");
     }
     if let Some(url) = &config.auth.exposed_url {
-        if founds_alone(&config.node) {
+        if config.edge_of.is_empty() && founds_alone(&config.node) {
             return Err(ConfigError::OpenClientPort(url.clone()).into());
         }
         warn!(
@@ -109,10 +112,19 @@ fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
         .enable_all()
         .build()?;
     let stop = runtime.block_on(async { StopSignals::listen() })?;
-    runtime.block_on(run(config, stop, StopDeadline::arm()?))
+    let deadline = StopDeadline::arm()?;
+    match config.edge_of.is_empty() {
+        true => runtime.block_on(run(config, stop, deadline, edges)),
+        false => runtime.block_on(edge::run(config, stop, deadline, edges)),
+    }
 }
 
-async fn run(config: Config, mut stop: StopSignals, deadline: StopDeadline) -> anyhow::Result<()> {
+async fn run(
+    config: Config,
+    mut stop: StopSignals,
+    deadline: StopDeadline,
+    edges: &dyn Edges,
+) -> anyhow::Result<()> {
     tokio::spawn(reopen_logs(signal(SignalKind::hangup())?));
     // Everything that can be wrong with the flags shows before the data folder is touched.
     let node_config = NodeConfig {
@@ -133,6 +145,7 @@ async fn run(config: Config, mut stop: StopSignals, deadline: StopDeadline) -> a
     let server = Arc::new(Server::new(Arc::new(node.clone()), config)?);
     let _last_records = server.audit.closing();
     let front = Front::start(&server, ports.clients)?;
+    edges.feed(&node, Arc::clone(&server.relays), Arc::clone(&server.edges));
     for (listener, tls) in ports.monitoring {
         tokio::spawn(web::monitoring_port::serve(
             Arc::clone(&server),
@@ -141,7 +154,7 @@ async fn run(config: Config, mut stop: StopSignals, deadline: StopDeadline) -> a
         ));
     }
     if let Some(guard) = guard {
-        tokio::spawn(guard.supervise(Arc::clone(&server), node.clone()));
+        tokio::spawn(guard.supervise(Arc::clone(&server), Some(node.clone())));
     }
     tokio::spawn(Arc::clone(&server).extend_used_tokens());
     tokio::spawn(memory_limit::follow(Arc::clone(&server), node.clone()));

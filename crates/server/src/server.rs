@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use crate::{
     audit::Audit,
     auth::{Passwords, TokenUses},
-    backend::Backend,
+    backend::{Backend, FedEdges, Relays},
     config::{self, Config},
     generation::OwnGeneration,
     resources::{
@@ -36,6 +36,8 @@ const LIST_CACHE_BYTES: usize = 96 << 20;
 pub(crate) struct Server {
     pub backend: Arc<dyn Backend>,
     pub config: Config,
+    pub relays: Arc<Relays>,
+    pub edges: Arc<FedEdges>,
     pub generation: OwnGeneration,
     pub audit: Arc<Audit>,
     pub passwords: Passwords,
@@ -81,6 +83,8 @@ impl Server {
             generation: OwnGeneration::new(backend.generation()),
             backend,
             config,
+            relays: Arc::default(),
+            edges: Arc::default(),
             passwords: Passwords::start()?,
             token_uses: TokenUses::default(),
             lists: ListCache::new(LIST_CACHE_BYTES),

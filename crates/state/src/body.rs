@@ -309,7 +309,16 @@ impl Body {
         body
     }
 
-    pub(crate) fn shared(bytes: Bytes) -> Self {
+    /// Fields that are already encoded.
+    pub fn copy_of(encoded: &[u8]) -> Self {
+        Self {
+            len: encoded.len(),
+            tail: encoded.to_vec(),
+            ..Self::default()
+        }
+    }
+
+    pub fn shared(bytes: Bytes) -> Self {
         Self {
             len: bytes.len(),
             pieces: [Piece::Bytes(bytes)].into(),

@@ -35,6 +35,7 @@ mod checkpoint;
 mod chosen;
 mod chronicle;
 mod command;
+pub mod coverage;
 mod deletions;
 mod epoch;
 mod expiry;
@@ -75,7 +76,7 @@ pub use auth::Auth;
 pub use body::Body;
 pub use builder::Builder;
 pub use certificates::{Certificates, ShownCertificate};
-pub use checkpoint::{Assembly, CheckpointError, Chunk, IndexEncoder};
+pub use checkpoint::{Assembly, CheckpointError, Chunk, IndexEncoder, RulesMark};
 pub use chosen::{ChosenGrant, GRANT_LAPSED};
 pub use chronicle::{Bounds, Cause, Chronicle};
 pub use command::{

@@ -99,12 +99,17 @@ impl QuietSpans {
         }
     }
 
-    pub(crate) fn save(&self) -> Vec<QuietSpan> {
+    pub fn save(&self) -> Vec<QuietSpan> {
         let all = self.0.iter();
         Vec::from_iter(all.map(|(&(id, after), &through)| QuietSpan::new(id, after, through)))
     }
 
-    pub(crate) fn load(saved: &[QuietSpan]) -> Self {
+    /// Whether neither has changed since one was cloned from the other.
+    pub fn is_clone_of(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0) || (self.0.is_empty() && other.0.is_empty())
+    }
+
+    pub fn load(saved: &[QuietSpan]) -> Self {
         let mut spans = Self::default();
         saved.iter().for_each(|span| spans.add(span));
         spans

@@ -17,6 +17,7 @@ pub struct Reply {
 
 pub(crate) enum Content {
     Ready(Body),
+    FailedTxn(Body),
     Range(Box<DeferredRange>),
     Txn {
         succeeded: bool,
@@ -42,6 +43,15 @@ impl Reply {
         }
     }
 
+    /// One that a full node has finished, for an edge. `succeeded` is that node's [`Reply::succeeded`].
+    pub fn finished(revision: Revision, body: Body, succeeded: bool) -> Self {
+        let content = match succeeded {
+            true => Content::Ready(body),
+            false => Content::FailedTxn(body),
+        };
+        Self { revision, content }
+    }
+
     pub(crate) fn of(revision: Revision, message: &impl Message) -> Self {
         Self::ready(revision, Body::of(message))
     }
@@ -50,7 +60,7 @@ impl Reply {
     /// holds a snapshot and belongs on a thread that may block.
     pub fn is_cheap(&self) -> bool {
         match &self.content {
-            Content::Ready(_) => true,
+            Content::Ready(_) | Content::FailedTxn(_) => true,
             Content::Range(_) => false,
             Content::Txn { responses, .. } => responses.iter().all(|(_, reply)| reply.is_cheap()),
         }
@@ -63,7 +73,7 @@ impl Reply {
             Content::Txn {
                 succeeded: false,
                 ..
-            }
+            } | Content::FailedTxn(_)
         )
     }
 
@@ -96,7 +106,7 @@ impl Reply {
     /// The caller must load [`Body::cold`] before it takes any byte.
     pub fn into_body(self, past: &dyn Past) -> Result<Body, Status> {
         match self.content {
-            Content::Ready(body) => Ok(body),
+            Content::Ready(body) | Content::FailedTxn(body) => Ok(body),
             Content::Range(range) => range.finish(past),
             Content::Txn {
                 succeeded,

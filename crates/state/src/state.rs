@@ -72,6 +72,8 @@ pub struct State {
     pub(crate) empty_candidates: crate::queue::EmptyCandidates,
     /// Neither hashed nor saved.
     pub(crate) effort: Effort,
+    /// Only an edge's state has one. It lacks the keys of all other ranges.
+    pub(crate) coverage: Option<crate::coverage::Coverage>,
 }
 
 /// The work of commands that neither their length nor the number of their changes shows.
@@ -110,6 +112,7 @@ impl Default for State {
             withdrawals_forgotten_at: Revision(0),
             empty_candidates: Default::default(),
             effort: Effort::default(),
+            coverage: None,
         }
     }
 }
@@ -295,6 +298,7 @@ impl State {
             let range = key_range(&request.key, &request.range_end);
             self.auth.may_read(caller, &range)?;
         }
+        self.check_held(&request.key, &request.range_end)?;
         self.check_readable(request.revision)?;
         self.check_waiter_is_not_lost(request)
     }

@@ -109,6 +109,7 @@ impl State {
         caller: &Caller,
         txn: &pb::TxnRequest,
     ) -> Result<Reply, Status> {
+        self.check_txn_is_held(txn)?;
         // A snapshot may have been installed since they were loaded.
         require(self.cold_for_txn(txn).is_empty(), errors::TIMED_OUT)?;
         self.read_plan(

@@ -139,7 +139,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Serve(args) => {
             small_node::restart_with_fewer_arenas();
-            tidewater_server::serve(args).map(|()| ExitCode::SUCCESS)
+            tidewater_server::serve(args, &tidewater_edge::Edges).map(|()| ExitCode::SUCCESS)
         }
         Command::Init(args) => found::init(&args),
         Command::Drill(args) => tidewater_drill::run(*args),

@@ -31,6 +31,14 @@ pub enum Bug {
     UnloggedLengthening,
     /// A punctual holder gets no grace, however lately it renewed.
     WithheldGrace,
+    /// An edge's source answers before it has sent what the answer covers.
+    EarlyAnswer,
+    /// An edge takes a range that it has just begun to follow for one whose past it has.
+    BackdatedRange,
+    /// An edge's source sends changed access rules after the changes that follow them.
+    LateRules,
+    /// An edge sends a write again after its link has broken.
+    RepeatedWrite,
 }
 
 impl Bug {
@@ -68,6 +76,10 @@ mod switch {
                 "unchecked-history" => Bug::UncheckedHistory,
                 "unlogged-lengthening" => Bug::UnloggedLengthening,
                 "withheld-grace" => Bug::WithheldGrace,
+                "early-answer" => Bug::EarlyAnswer,
+                "backdated-range" => Bug::BackdatedRange,
+                "late-rules" => Bug::LateRules,
+                "repeated-write" => Bug::RepeatedWrite,
                 other => panic!("TIDEWATER_PLANTED_BUG names no bug: {other}"),
             },
         )

@@ -14,7 +14,7 @@ import (
 // random sequences steer around, so that the list stays true as either server changes.
 func TestDeliberateDifferences(t *testing.T) {
 	t.Parallel()
-	p := newPair(t, 0)
+	p := newPair(t, 0, 0)
 	p.call("Lease/LeaseGrant", &pb.LeaseGrantRequest{ID: 7, TTL: longTTL}, &pb.LeaseGrantResponse{})
 	for _, key := range []string{"c", "b", "a", "a"} {
 		p.call("KV/Put", &pb.PutRequest{Key: []byte(key), Lease: 7}, &pb.PutResponse{})
@@ -91,7 +91,7 @@ func TestDeliberateDifferences(t *testing.T) {
 
 func TestAFailedLoginDoesNotRevealAUserWithoutPassword(t *testing.T) {
 	t.Parallel()
-	p := newPair(t, 0)
+	p := newPair(t, 0, 0)
 	p.addUser("robot", true)
 	p.addUsers()
 	login := &pb.AuthenticateRequest{Name: "robot", Password: "guess"}

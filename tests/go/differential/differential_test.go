@@ -46,11 +46,15 @@ func runWithEtcd(m *testing.M) error {
 	return nil
 }
 
-func TestRandomCallsGetEtcdsAnswers(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+func TestRandomCallsGetEtcdsAnswers(t *testing.T) { compareRandomCalls(t, *seeds, 0) }
+
+func TestRandomCallsThroughEdgesGetEtcdsAnswers(t *testing.T) { compareRandomCalls(t, (*seeds+1)/2, 2) }
+
+func compareRandomCalls(t *testing.T, seeds uint64, edges int) {
+	for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			p := newPair(t, seed)
+			p := newPair(t, seed, edges)
 
 			watches := newWatches(p)
 			for range *steps {

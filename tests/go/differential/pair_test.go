@@ -51,24 +51,34 @@ type answer struct {
 	err      error
 }
 
-func newPair(t *testing.T, seed uint64) *pair {
+// newPair starts both servers. With edges, our side is called only through so many.
+func newPair(t *testing.T, seed uint64, edges int) *pair {
 	const cheapPasswords = "--bcrypt-cost=4"
 	return &pair{
 		Rand: rand.New(rand.NewPCG(seed, 0)),
 		t:    t,
 		etcd: newSide(t, cluster.Config{
 			Size: 1, Command: cluster.Command(etcdBinary), Flags: []string{cheapPasswords, "--unsafe-no-fsync"},
-		}),
-		ours:      newSide(t, cluster.Config{Size: 3, Flags: []string{cheapPasswords}}),
+		}, 0),
+		ours:      newSide(t, cluster.Config{Size: 3, Flags: []string{cheapPasswords}}, edges),
 		revision:  1,
 		passwords: map[string]string{},
 		outcomes:  map[string]int{},
 	}
 }
 
-func newSide(t *testing.T, config cluster.Config) *side {
+func newSide(t *testing.T, config cluster.Config, edges int) *side {
 	s := &side{tokens: map[string]string{}}
-	for _, url := range cluster.StartT(t, config).Endpoints() {
+	c := cluster.StartT(t, config)
+	voters := c.Nodes()
+	for range edges {
+		c.StartEdgeT(t, voters)
+	}
+	called := voters
+	if edges > 0 {
+		called = cluster.Except(c.Nodes(), voters...)
+	}
+	for _, url := range cluster.Endpoints(called) {
 		conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })

@@ -21,7 +21,12 @@ import (
 
 // A permission comes and goes while one node lags and restarts. A call that lies wholly between a
 // withdrawal and the next grant must fail, and no read or event shows what is written only then.
-func TestWithdrawnPermissionHoldsOnEveryNode(t *testing.T) {
+func TestWithdrawnPermissionHoldsOnEveryNode(t *testing.T) { withdrawPermissions(t, 0) }
+
+// The same, but the users are on two edges, and the one that lags and restarts is an edge.
+func TestWithdrawnPermissionHoldsOnEdges(t *testing.T) { withdrawPermissions(t, 2) }
+
+func withdrawPermissions(t *testing.T, edges int) {
 	const key, secret = "/guarded", "secret"
 	t.Parallel()
 	c := cluster.StartT(t, cluster.Config{Size: 3, Flags: []string{"--bcrypt-cost=4"}})
@@ -30,6 +35,12 @@ func TestWithdrawnPermissionHoldsOnEveryNode(t *testing.T) {
 	must := func(_ any, err error) { t.Helper(); require.NoError(t, err) }
 	leader, err := c.Leader(ctx)
 	require.NoError(t, err)
+	voters := c.Nodes()
+	used := voters
+	for range edges {
+		c.StartEdgeT(t, voters)
+		used = cluster.Except(c.Nodes(), voters...)
+	}
 	logIn := func(node *cluster.Node, user string) *clientv3.Client {
 		client, err := clientv3.New(clientv3.Config{Endpoints: []string{node.ClientURL}, Username: user, Password: user, Logger: zap.NewNop()})
 		require.NoError(t, err)
@@ -50,7 +61,7 @@ func TestWithdrawnPermissionHoldsOnEveryNode(t *testing.T) {
 	var users sync.WaitGroup
 	defer users.Wait()
 	defer cancel()
-	for _, node := range c.Nodes() {
+	for _, node := range used {
 		user := logIn(node, "user")
 		for _, op := range []clientv3.Op{clientv3.OpGet(key), clientv3.OpGet(key, clientv3.WithSerializable()), clientv3.OpPut(key, "")} {
 			users.Go(func() {
@@ -85,7 +96,7 @@ func TestWithdrawnPermissionHoldsOnEveryNode(t *testing.T) {
 		})
 	}
 
-	laggard := cluster.Except(c.Nodes(), leader)[0]
+	laggard := cluster.Except(used, leader)[0]
 	c.Delay(100*time.Millisecond, laggard)
 	for round := range sized(6, 30) {
 		must(root.RoleGrantPermission(ctx, "user", key, "", clientv3.PermissionType(clientv3.PermReadWrite)))

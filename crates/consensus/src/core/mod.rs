@@ -9,6 +9,7 @@ mod checkup;
 mod delivery;
 mod divergence;
 mod durability;
+mod edges;
 mod election;
 mod gossip;
 mod grants;

@@ -43,7 +43,7 @@ impl CertificateBar {
     ) -> Result<(), &'static str> {
         match lane {
             Lane::Control | Lane::Calls => Ok(()),
-            Lane::Bulk | Lane::Answers => self.check_for_data(chain, member, own),
+            Lane::Bulk | Lane::Answers | Lane::Edge => self.check_for_data(chain, member, own),
         }
     }
 

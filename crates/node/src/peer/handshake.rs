@@ -46,6 +46,8 @@ pub enum Lane {
     Calls = 2,
     /// The same, dialled by the end that answers.
     Answers = 3,
+    /// The feed of an edge, which belongs to no cluster until its source has told it of one.
+    Edge = 4,
 }
 
 #[derive(Clone, prost::Message)]
@@ -74,7 +76,10 @@ struct Hello {
 
 impl Hello {
     fn is_looking(&self) -> bool {
-        self.cluster == 0 && self.lane == i32::from(Lane::Calls)
+        self.cluster == 0
+            && [Lane::Calls, Lane::Edge]
+                .map(i32::from)
+                .contains(&self.lane)
     }
 }
 

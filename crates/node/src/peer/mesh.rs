@@ -347,7 +347,9 @@ impl Tasks {
                         let connection = tasks.greet(socket, address, secure).await;
                         drop(place);
                         match connection {
-                            Some(call) if call.lane == Lane::Calls => (tasks.answer_calls)(call),
+                            Some(call) if matches!(call.lane, Lane::Calls | Lane::Edge) => {
+                                (tasks.answer_calls)(call);
+                            }
                             Some(call) if call.lane == Lane::Answers => {
                                 tasks.directory.callbacks.deliver(call);
                             }

@@ -23,7 +23,8 @@ mod socket;
 mod unverified;
 
 pub use call::{Caller, answer_calls};
-pub use handshake::{CONNECT_TIMEOUT, Connection, Credentials, Lane};
+pub use certificate_trust::CertificateTrust;
+pub use handshake::{AsyncStream, CONNECT_TIMEOUT, Connection, Credentials, Lane, Stream};
 pub use listener::{Listener, new_runtime};
 pub use lobby::Lobby;
 pub use mesh::{Arrival, Mesh, SLOWEST_REDIAL};

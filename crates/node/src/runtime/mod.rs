@@ -43,7 +43,7 @@ mod suspends;
 mod takeover;
 mod vouching;
 
-pub use change_listeners::{ChangeListener, WAKE_ALL_INTERVAL};
+pub use change_listeners::{ChangeListener, ChangeListeners, WAKE_ALL_INTERVAL};
 pub use hails::HailListener;
 pub use shared::{Answer, Input, Shared};
 pub use start::{Threads, start};

@@ -64,6 +64,8 @@ pub enum Input {
     VouchDespiteLaterRun,
     /// The operator has accepted the loss of any write that no voter has.
     AcceptLoss,
+    /// An edge's id, its lag, and whether it has clients.
+    EdgeLoad(NodeId, Duration, bool),
     /// Something changed that the thread would otherwise notice only at its next deadline.
     Wake,
 }
@@ -85,6 +87,7 @@ pub struct Shared {
     pub(super) undialled: Mutex<UndialledPeers>,
     pub admission: Arc<WriteAdmission>,
     pub peers: Caller,
+    pub feed_edge: std::sync::OnceLock<Box<dyn Fn(crate::EdgeLink) + Send + Sync>>,
     inputs: mpsc::Sender<Input>,
     /// What the consensus threads wait on.
     pub(super) poller: Arc<Poller>,
@@ -123,6 +126,7 @@ impl Shared {
             inputs,
             poller,
             fetches: Default::default(),
+            feed_edge: Default::default(),
             metrics: Default::default(),
             health: Default::default(),
             change_listeners: Default::default(),

@@ -382,6 +382,10 @@ fn call_answerer(
 ) -> impl Fn(Connection) + Send + Sync + use<> {
     let shared = shared.clone();
     move |connection| {
+        if connection.lane == peer::Lane::Edge {
+            let link = crate::EdgeLink(connection);
+            return shared.feed_edge.get().map_or((), |feed| feed(link));
+        }
         let Ok(slot) = slots.clone().try_acquire_owned() else {
             return;
         };

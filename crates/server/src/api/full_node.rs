@@ -8,6 +8,7 @@ use tidewater_wire::{Code, Method, Status, errors};
 
 use super::{cluster, election, lease, maintenance, operator, pushes, queue, sharing};
 use crate::{
+    API_VERSION,
     backend::{Relay, Whole},
     call::{Answer, Call, FullCall, Outbound},
 };
@@ -15,7 +16,9 @@ use crate::{
 pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
     let call = &match call.backend().whole() {
         Whole::Here(node) => FullCall::new(call, node),
+        Whole::Elsewhere(relay) if call.method == Method::Status => return status(call, relay),
         Whole::Elsewhere(relay) => {
+            call.require_timely()?;
             let mut replies = relay.relay(call.method, call.caller()?, request);
             let reply = async { replies.next().await.unwrap_or(Err(errors::TIMED_OUT)) };
             return call.proposing(reply).await.map(Answer::encoded);
@@ -29,6 +32,17 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         Method::Resign => election::resign(call, Message::decode(request)?).await,
         _ => Box::pin(answer_operator(call, request)).await,
     }
+}
+
+fn status(call: &Call, relay: &dyn Relay) -> Result<Answer, Status> {
+    call.backend().auth().require_user(&call.caller()?)?;
+    let (server, mut status) = (call.server(), relay.status());
+    (status.version, status.storage_version) = (API_VERSION.into(), API_VERSION.into());
+    let node = status.node.get_or_insert_default();
+    node.connections = server.connection_limit.taken() as u64;
+    node.watches = server.load.sum(|shard| &shard.watches);
+    node.lagging_watches = server.metrics.lagging_watches.get() as u64;
+    Ok(status.into())
 }
 
 async fn answer_operator(call: &FullCall<'_>, request: Bytes) -> Result<Answer, Status> {
@@ -77,8 +91,11 @@ async fn relay_at_length(
     request: Bytes,
     outbound: &Outbound,
 ) -> Result<(), Status> {
+    call.require_timely()?;
     let mut replies = relay.relay(call.method, call.caller()?, request);
     while let Some(reply) = replies.next().await {
+        // Only this front end knows whether its client needs authentication to be on.
+        call.caller()?;
         outbound.send(Answer::encoded(reply?)).await?;
     }
     Ok(())

@@ -64,8 +64,8 @@ pub(super) async fn range(
 ) -> Result<Answer, Status> {
     allow_for_staleness(call, outbound, request.serializable)?;
     validate_range(&request)?;
-    if let Some(found) = call.read_elsewhere(Read::Range(&request)) {
-        return Ok(answer(call, found.await?));
+    if let Some(found) = call.read_elsewhere(Read::Range(&request)).await? {
+        return Ok(answer(call, found));
     }
     let mut lapsed_token = None;
     let found = call.read_reply(request.serializable, |state, caller| {
@@ -106,10 +106,7 @@ pub(super) async fn range_stream(
         return Err(UNSTREAMABLE_FILTER);
     }
     let read = |state: &State, caller: &Caller| state.range(caller, &request);
-    let (revision, mut body) = match call.read_elsewhere(Read::Range(&request)) {
-        Some(found) => found.await?,
-        None => call.read_reply(request.serializable, read).await?,
-    };
+    let (revision, mut body) = call.read_reply(request.serializable, read).await?;
     let header = call.shard().header(revision);
     let _memory = refusal::reply_permit(&call.connection, body.len(), body.held_bytes())?;
     let mut review = call.reviewer();
@@ -152,8 +149,8 @@ pub(super) async fn txn(
         return call.commit(Op::Txn(request)).await;
     }
     validate_txn(&request, &call.server().config.limits.requests)?;
-    if let Some(found) = call.read_elsewhere(Read::Txn(&request)) {
-        return Ok(answer(call, found.await?));
+    if let Some(found) = call.read_elsewhere(Read::Txn(&request)).await? {
+        return Ok(answer(call, found));
     }
     if call.backend().is_loading() {
         Box::pin(

@@ -416,7 +416,9 @@ async fn lasting_on_one_request(
 
 async fn answer_at_length(call: &Call, request: Bytes, outbound: &Outbound) -> Result<(), Status> {
     match call.method {
-        Method::RangeStream => kv::range_stream(call, Message::decode(request)?, outbound).await,
+        Method::RangeStream if call.backend().full_node().is_some() => {
+            kv::range_stream(call, Message::decode(request)?, outbound).await
+        }
         Method::HealthWatch => health::watch(call, Message::decode(request)?, outbound).await,
         _ => full_node::answer_at_length(call, request, outbound).await,
     }

@@ -64,6 +64,8 @@ pub(crate) struct Credentials {
     /// The latest good token, so that most calls cost a comparison and not a signature.
     checked: RefCell<Option<Box<CheckedToken>>>,
     is_report_due: Cell<bool>,
+    /// Whom an edge has found to be calling.
+    relayed_for: Option<Box<Caller>>,
 }
 
 struct CheckedToken {
@@ -123,7 +125,22 @@ impl Credentials {
             token_slide: config.token_ttl * u32::from(config.tokens_slide),
             checked: RefCell::new(None),
             is_report_due: Cell::new(false),
+            relayed_for: None,
         }
+    }
+
+    /// For a call from an edge, which has proved itself on the peer port and guards its own client port.
+    pub fn relayed(config: &AuthConfig, address: SocketAddr, caller: Caller) -> Self {
+        Self {
+            lacks_certificate: false,
+            exposed: false,
+            relayed_for: Some(Box::new(caller)),
+            ..Self::new(config, address, &[])
+        }
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.relayed_for.is_some()
     }
 
     /// Fails if no password or token can let this client in.
@@ -143,6 +160,9 @@ impl Credentials {
     ) -> Result<Caller, Status> {
         self.require_certificate()?;
         self.require_protection(auth)?;
+        if let Some(caller) = &self.relayed_for {
+            return Ok(Caller::clone(caller));
+        }
         match (shown.token, &self.certificate_user) {
             (Some(token), _) if auth.enabled() => self.check(token, auth, Instant::now(), time),
             (_, Some(_)) if shown.on_gateway && auth.enabled() => Err(CERTIFICATE_ON_GATEWAY),

@@ -16,6 +16,7 @@
 //!
 //! Futures are boxed, so each is asked for once in a round or on a rare path, never for each call.
 
+mod edges;
 mod node;
 
 use std::{any::Any, sync::Arc, time::Duration};
@@ -27,11 +28,13 @@ use parking_lot::RwLockReadGuard;
 use tidewater_flow::{credit::Grant, renewals::LeaseTerm};
 use tidewater_node::{Applied, ChangeListener, Health, Node, Topology};
 use tidewater_state::{Auth, Body, Caller, Op, Proposal, Record, State};
-use tidewater_storage::History;
+use tidewater_storage::{History, Page, Query};
 use tidewater_wire::{
     ClusterId, Generation, KeyRange, LeaseId, Method, NodeId, Revision, Status, pb,
 };
 use tokio::sync::{oneshot, watch};
+
+pub use self::edges::{EdgeConfig, Edges, FedEdges, RelayedCall, Relays, StartedEdge};
 
 /// A thread with nothing else to do should sleep, and leave its core to apply.
 const YIELDS_BEFORE_BLOCKING: usize = 3;
@@ -70,13 +73,13 @@ pub trait Backend: Send + Sync {
     /// Resolves when the state holds everything that was committed before the call. It is on behalf
     /// of so many `reads`.
     fn confirm(&self, reads: usize) -> Pending<'static, ()>;
-    /// `None` if the state and the history can answer `read`. Otherwise the revision and the reply,
-    /// without its header, as a full node gives them to that caller.
+    /// `None`, now or in the end, if the state and the history can answer `read`. Otherwise the revision
+    /// and the reply, without its header, as a full node gives them to that caller.
     fn read_elsewhere<'a>(
         &'a self,
         read: Read<'a>,
         caller: &dyn Fn() -> Result<Caller, Status>,
-    ) -> Option<Pending<'a, (Revision, Body)>>;
+    ) -> Option<Pending<'a, Option<(Revision, Body)>>>;
     /// Resolves when these records of the state have their values.
     fn load(&self, records: Vec<Record>) -> Pending<'_, ()>;
 
@@ -87,9 +90,11 @@ pub trait Backend: Send + Sync {
     /// Wakes `listener` after changes that it cares about, and after any change to the access rules.
     fn add_change_listener(&self, listener: Arc<dyn ChangeListener>);
     /// `None` if the history has every change to `range` that the cluster retains, and always will.
-    /// Otherwise it resolves once that is so from `start`, or from now, for as long as the result is kept.
+    /// Otherwise it resolves once the history gets each new change, for as long as the result is kept.
     /// Nothing is done until it is polled.
-    fn follow(&self, range: &KeyRange, start: Option<Revision>) -> Option<Pending<'_, Following>>;
+    fn follow(&self, range: &KeyRange) -> Option<Pending<'_, Following>>;
+    /// `None` if the history can answer `query`. Otherwise a full node's page, or its "compacted".
+    fn history_elsewhere(&self, query: &Query) -> Option<Pending<'_, Page>>;
     /// Where the cluster's history would start under half of its retention. It may block.
     fn half_retention(&self) -> Option<Revision>;
 
@@ -125,6 +130,8 @@ pub enum Whole<'a> {
 }
 
 pub trait Relay: Sync {
+    /// Its own answer to Status, but for what only the front end knows.
+    fn status(&self) -> pb::StatusResponse;
     /// Makes a call of one request on the caller's behalf, and returns its encoded replies. Dropping
     /// them cancels the call. Once it may have had an effect, no error may be a refusal.
     fn relay(

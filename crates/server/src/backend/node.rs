@@ -7,7 +7,7 @@ use parking_lot::RwLockReadGuard;
 use tidewater_flow::{credit::Grant, renewals::LeaseTerm};
 use tidewater_node::{Applied, ChangeListener, Health, Node, Topology};
 use tidewater_state::{Auth, Body, Caller, Op, Proposal, Record, Rules, State};
-use tidewater_storage::History;
+use tidewater_storage::{History, Page, Query};
 use tidewater_wire::{ClusterId, Generation, KeyRange, LeaseId, NodeId, Revision, Status, pb};
 use tokio::sync::watch;
 
@@ -100,7 +100,7 @@ impl Backend for Node {
         &'a self,
         _: Read<'a>,
         _: &dyn Fn() -> Result<Caller, Status>,
-    ) -> Option<Pending<'a, (Revision, Body)>> {
+    ) -> Option<Pending<'a, Option<(Revision, Body)>>> {
         None
     }
 
@@ -116,7 +116,11 @@ impl Backend for Node {
         self.add_change_listener(listener);
     }
 
-    fn follow(&self, _: &KeyRange, _: Option<Revision>) -> Option<Pending<'_, Following>> {
+    fn follow(&self, _: &KeyRange) -> Option<Pending<'_, Following>> {
+        None
+    }
+
+    fn history_elsewhere(&self, _: &Query) -> Option<Pending<'_, Page>> {
         None
     }
 

@@ -58,6 +58,7 @@ impl Backend for Partial {
         fn propose(proposal: Proposal, patience: Option<Patience>) -> Pending<'static, Applied>;
         fn may_renew<'a>(caller: &'a Caller, lease: LeaseId) -> Pending<'a, ()>;
         fn lease_terms<'a>(leases: &'a [LeaseId]) -> Pending<'a, Vec<Option<LeaseTerm>>>;
+        fn history_elsewhere(query: &Query) -> Option<Pending<'_, Page>>;
         fn chosen_grant(request: pb::LeaseGrantRequest) -> Pending<'_, Op>;
     }
 
@@ -65,16 +66,16 @@ impl Backend for Partial {
         &'a self,
         read: Read<'a>,
         _: &dyn Fn() -> Result<Caller, Status>,
-    ) -> Option<Pending<'a, (Revision, Body)>> {
+    ) -> Option<Pending<'a, Option<(Revision, Body)>>> {
         let reply = Body::of(&pb::RangeResponse {
             count: 41,
             ..Default::default()
         });
         let is_far = matches!(read, Read::Range(range) if range.key == "far");
-        is_far.then(|| Box::pin(async { Ok((Revision(42), reply)) }) as _)
+        is_far.then(|| Box::pin(async { Ok(Some((Revision(42), reply))) }) as _)
     }
 
-    fn follow(&self, range: &KeyRange, _: Option<Revision>) -> Option<Pending<'_, Following>> {
+    fn follow(&self, range: &KeyRange) -> Option<Pending<'_, Following>> {
         let range = Arc::new(range.clone());
         Some(Box::pin(async move {
             *self.followed.lock() = Arc::downgrade(&range);
@@ -88,6 +89,10 @@ impl Backend for Partial {
 }
 
 impl Relay for Partial {
+    fn status(&self) -> pb::StatusResponse {
+        pb::StatusResponse::default()
+    }
+
     fn relay(
         &self,
         method: Method,

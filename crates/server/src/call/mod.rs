@@ -36,7 +36,7 @@ pub(crate) use unencoded::{InHand, Piped, Unencoded};
 use self::audit_trail::{AuditedWrite, Trail};
 use crate::{
     auth::{Shown, backup_role, cluster_time},
-    backend::{Backend, Pending, Read},
+    backend::{Backend, Read},
     front::{
         client_profile::ClientProfile,
         connection::{Connection, request_body::SHORT_REQUEST},
@@ -252,8 +252,12 @@ impl Call {
     }
 
     /// The answer to a `read` that this backend's state cannot give.
-    pub fn read_elsewhere<'a>(&'a self, read: Read<'a>) -> Option<Pending<'a, (Revision, Body)>> {
-        self.backend().read_elsewhere(read, &|| self.caller())
+    pub async fn read_elsewhere(&self, read: Read<'_>) -> Result<Option<(Revision, Body)>, Status> {
+        let pending = self.backend().read_elsewhere(read, &|| self.caller());
+        match pending {
+            Some(found) => found.await,
+            None => Ok(None),
+        }
     }
 
     async fn catch_up(&self, serializable: bool) -> Result<(), Status> {

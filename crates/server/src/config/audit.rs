@@ -37,6 +37,7 @@ impl AuditConfig {
             Some("stdout") => AuditOutput::Stdout,
             Some("stderr") => AuditOutput::Stderr,
             Some("none") => AuditOutput::Off,
+            None if settings.origin("edge-of").is_some() => AuditOutput::Stderr,
             named => AuditOutput::Folder {
                 path: named.map_or_else(|| data_dir.join("audit"), PathBuf::from),
                 is_named: named.is_some(),

@@ -70,6 +70,8 @@ const USED: &[(Group, &[Row])] = &[
         // cannot be rolled back, and waiting is worse than that risk. See journal/bare-majority.md.
         ("trust-disk", SWITCH, "After a reboot, go on with a bare majority after three election timeouts. One faulty disk can then lose a write"),
         ("replica-of", "PEER_URLS", "Run as a non-voting replica fed by these nodes"),
+        ("edge-of", "PEER_URLS", "Run as an edge fed by these nodes. It has no data folder, and keeps only what its clients use"),
+        ("edge-memory-bytes", "BYTES", "How much of the store an edge keeps [default: a quarter of its memory]"),
         ("leader-sites", "NAMES", "The sites that should have the leader, best first. Give every voter the same list"),
         ("heartbeat-interval", "MS", "Time between the leader's heartbeats [default: 100]"),
         ("election-timeout", "MS", "Silence after which a leader is replaced [default: 325 to 1000, by recent delays]"),
@@ -237,6 +239,8 @@ impl Flag {
                 | "member-moved"
                 | "ignore-successor"
                 | "replica-of"
+                | "edge-of"
+                | "edge-memory-bytes"
                 | "history-budget-bytes"
                 | "freeze-guard"
                 | "runtime-dir"

@@ -47,6 +47,9 @@ pub struct Config {
     pub advertise_client_urls: Vec<Url>,
     pub listen_metrics_urls: Vec<Url>,
     pub freeze_guard: bool,
+    /// Empty unless this is an edge.
+    pub edge_of: Vec<Url>,
+    pub edge_bytes: Option<u64>,
     pub limits: Limits,
     pub client_tls: Option<TlsConfig>,
     pub peer_tls: Option<TlsConfig>,
@@ -149,6 +152,8 @@ impl Config {
             listen_metrics_urls: wildcards::widen(&settings, &listen_metrics_urls)?,
             peer_tls: TlsConfig::for_peers(&settings, &peers)?,
             freeze_guard: settings.switch("freeze-guard")?.unwrap_or(true),
+            edge_bytes: settings.number("edge-memory-bytes", 4 << 20..=1 << 50)?,
+            edge_of: peers.edge_of,
             limits: Limits::read(&settings)?,
             client_tls,
             auth,

@@ -21,10 +21,17 @@ pub struct PeerUrls {
     advertise: Vec<Url>,
     members: Vec<(String, Vec<Url>)>,
     replica_of: Vec<Url>,
+    pub edge_of: Vec<Url>,
 }
 
 impl PeerUrls {
     pub fn read(settings: &Settings) -> Result<Self, ConfigError> {
+        if let Some(origin) = settings.origin("edge-of") {
+            return Self::of_edge(settings, origin);
+        }
+        if let Some(origin) = settings.origin("edge-memory-bytes") {
+            return Err(ConfigError::Conflict(format!("{origin} needs --edge-of")));
+        }
         let listen = listen_urls(settings, "listen-peer-urls", Some(2380))?;
         let advertise = advertised_urls(settings, "initial-advertise-peer-urls", &listen)?;
         let replica_of: Vec<Url> = settings.list("replica-of")?;
@@ -58,6 +65,36 @@ impl PeerUrls {
             advertise,
             members,
             replica_of,
+            edge_of: Vec::new(),
+        })
+    }
+
+    fn of_edge(settings: &Settings, origin: &str) -> Result<Self, ConfigError> {
+        let of_full_nodes = [
+            "initial-cluster",
+            "replica-of",
+            "data-dir",
+            "wal-dir",
+            "listen-peer-urls",
+            "initial-advertise-peer-urls",
+        ];
+        if let Some(other) = of_full_nodes.iter().find_map(|it| settings.origin(it)) {
+            return Err(ConfigError::Conflict(format!(
+                "an edge is no member, and has no folder or peer port: give {origin} or {other}, not both"
+            )));
+        }
+        let edge_of: Vec<Url> = settings.list("edge-of")?;
+        if edge_of.is_empty() {
+            return Err(ConfigError::Conflict(format!(
+                "{origin} names no peer: give the members' peer URLs, or leave it out"
+            )));
+        }
+        Ok(Self {
+            listen: Vec::new(),
+            advertise: Vec::new(),
+            members: Vec::new(),
+            replica_of: Vec::new(),
+            edge_of,
         })
     }
 
@@ -67,6 +104,7 @@ impl PeerUrls {
             .iter()
             .chain(&self.advertise)
             .chain(&self.replica_of)
+            .chain(&self.edge_of)
             .chain(members)
     }
 }

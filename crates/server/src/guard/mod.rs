@@ -67,10 +67,10 @@ impl Guard {
 
     /// Keeps the guard armed while clients have other nodes to go to, and logs what it has done. It too
     /// must run on the main thread, whose state a new guard samples.
-    pub async fn supervise(mut self, server: Arc<Server>, node: Node) {
-        let is_replica = !server.config.node.replica_of.is_empty();
+    pub async fn supervise(mut self, server: Arc<Server>, node: Option<Node>) {
+        let is_replica = node.is_none() || !server.config.node.replica_of.is_empty();
         while self.keep_running() {
-            if let Some(members) = node.try_members() {
+            if let Some(members) = node.as_ref().map_or(Some(Vec::new()), Node::try_members) {
                 let voters = members.iter().filter(|member| !member.is_learner).count();
                 let is_armed = is_replica || voters >= MIN_VOTERS;
                 self.page.is_armed.store(is_armed, Relaxed);

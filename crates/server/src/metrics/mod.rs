@@ -20,6 +20,7 @@ use tidewater_flow::{Gauges, long_work::Lane};
 use tidewater_node::{Node, Role};
 
 use crate::{
+    backend::Whole,
     gauge::Gauge,
     logging,
     resources::{call_metrics::Calls, load::ShardLoad},
@@ -61,8 +62,9 @@ pub(crate) async fn measure_expiry_lag(server: Arc<Server>) {
 /// Prometheus's text format. Counting open files takes milliseconds, so keep this off a shard.
 pub(crate) fn render(server: &Server, summary: &Summary, names_tenants: bool) -> String {
     let mut readings = Readings(Registry::default());
-    if let Some(node) = server.backend.full_node() {
-        readings.of_node(node, server, summary);
+    match server.backend.whole() {
+        Whole::Here(node) => readings.of_node(node, server, summary),
+        Whole::Elsewhere(relay) => readings.of_edge(&relay.status(), server),
     }
     readings.of_front_end(server);
     readings.of_scheduling(server);
@@ -86,7 +88,19 @@ struct Readings(Registry);
 
 #[rustfmt::skip]
 impl Readings {
+    fn of_edge(&mut self, status: &tidewater_wire::pb::StatusResponse, server: &Server) {
+        let health = *server.backend.health().borrow();
+        self.flag("etcd_server_has_leader", "Whether this node knows of a leader", health.has_leader);
+        self.flag("tidewater_serving", "Whether this node is current and answers clients", health.serving);
+        self.flag("tidewater_cut_off", "Whether this node has lost its leader, and answers only serializable reads", health.cut_off);
+        self.gauge("tidewater_revision", "The latest revision applied here", server.backend.revision().0 as u64);
+        self.gauge("tidewater_edge_keys", "Keys that this edge holds", status.node.as_ref().map_or(0, |it| it.keys));
+        self.gauge("tidewater_edge_bytes", "Bytes of the keys that this edge holds", status.db_size as u64);
+        self.gauge("tidewater_edge_limit_bytes", "Most bytes of keys that this edge keeps", status.db_size_quota as u64);
+    }
+
     fn of_node(&mut self, node: &Node, server: &Server, summary: &Summary) {
+        self.gauge("tidewater_edges", "Edges that this node feeds", server.edges.lock().len() as u64);
         let status = node.status();
         let role = status.health.role;
         self.flag("etcd_server_has_leader", "Whether this node knows of a leader", status.health.has_leader);

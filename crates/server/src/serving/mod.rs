@@ -9,6 +9,7 @@ mod greeting;
 mod grpc;
 mod handshake;
 mod hello;
+mod relayed;
 mod shard_thread;
 mod shedding;
 
@@ -48,7 +49,9 @@ impl Front {
         }
         tasks.spawn(report_load(Arc::clone(server)));
         tasks.spawn(Arc::clone(server).rebalance_sessions());
-        tasks.spawn(Arc::clone(server).track_replicas());
+        if server.backend.full_node().is_some() {
+            tasks.spawn(Arc::clone(server).track_replicas());
+        }
         Ok(Self {
             server: Arc::clone(server),
             tasks,

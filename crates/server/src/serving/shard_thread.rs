@@ -62,6 +62,10 @@ pub(super) fn spawn(
                 Rc::clone(&clients),
                 queue,
             ));
+            spawn_local(super::relayed::serve(
+                Rc::clone(&shard),
+                Rc::clone(&clients),
+            ));
             spawn_local(progress_notify::run(Rc::clone(&shard)));
             spawn_local(beat(Rc::clone(&shard)));
             spawn_local(watch_pauses(Rc::clone(&shard)));

@@ -90,6 +90,13 @@ pub(super) async fn read(
     pacer: Pacer,
 ) -> Result<Fetched, Failure> {
     let shard = &connection.shard;
+    if let Some(page) = shard.backend().history_elsewhere(&fetch.query) {
+        let page = (page.await)
+            .map_err(|it| (it.oldest_revision).map_or(Failure::Other(it), Failure::Compacted))?;
+        let mut claim = Claim::new(&shard.server.memory, Use::Events);
+        claim.resize(page.memory_bytes());
+        return Ok(Fetched::Page(page, claim));
+    }
     let length = match fetch.first {
         true => Length::Unknown,
         false => Length::Long,

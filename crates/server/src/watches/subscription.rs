@@ -140,7 +140,7 @@ impl Subscription {
     /// result to [`Subscription::create`].
     pub async fn follow(&self, spec: &WatchSpec) -> Result<Option<Following>, Status> {
         let backend = self.shard().backend();
-        let Some(following) = backend.follow(&spec.range, spec.start) else {
+        let Some(following) = backend.follow(&spec.range) else {
             return Ok(None);
         };
         let credentials = &self.connection.credentials;
@@ -180,6 +180,10 @@ impl Subscription {
         let backend = self.shard().backend();
         let auth = backend.auth();
         (self.connection.credentials).may_read(caller, &spec.range, &auth)?;
+        // The right was granted after the range would have been followed.
+        if following.is_none() && backend.follow(&spec.range).is_some() {
+            return Err(tidewater_wire::errors::PERMISSION_DENIED);
+        }
         let is_exempt = spec.is_unlimited && auth.require_root(caller).is_ok();
         let permit = match is_limited && !is_exempt && !auth.limits().is_empty() {
             true => (self.shard().server.tenants).admit_watch(backend, caller, &spec.range),

@@ -15,6 +15,7 @@
 
 mod assembly;
 mod index;
+mod partial;
 
 use std::sync::Arc;
 
@@ -24,7 +25,7 @@ use prost::{
 };
 use tidewater_wire::{LeaseId, Revision, authpb, operatorpb::Limit, pb};
 
-pub use self::{assembly::Assembly, index::IndexEncoder};
+pub use self::{assembly::Assembly, index::IndexEncoder, partial::RulesMark};
 use crate::{
     Record, State,
     auth::{AuthSettings, User},

@@ -24,6 +24,7 @@ mod indexing;
 mod key_index;
 mod page;
 mod pairs;
+mod partial;
 mod read;
 mod remains;
 mod retention;
@@ -110,6 +111,8 @@ pub struct History {
     repayment: Mutex<Option<Repayment>>,
     shelf: Shelf,
     options: HistoryOptions,
+    /// Only a [partial](Self::partial) history has one.
+    coverage: Option<Arc<ArcSwap<tidewater_state::coverage::Coverage>>>,
 }
 
 #[derive(Clone)]
@@ -234,6 +237,7 @@ impl History {
             repayment: Mutex::default(),
             shelf,
             options,
+            coverage: None,
         })
     }
 

@@ -97,7 +97,7 @@ impl History {
         let mut pager = Pager::hurried(query, self.head());
         if query.after < pager.through() {
             let view = self.view.load();
-            if query.after.max(EMPTY_STORE) < view.tail.after() {
+            if query.after.max(EMPTY_STORE) < view.tail.after() || !self.covers(query) {
                 return None;
             }
             view.tail.read(&mut pager);
@@ -155,6 +155,9 @@ impl History {
             let mut pager = begin(head);
             let query = pager.query;
             let mut reached = query.after.max(EMPTY_STORE);
+            if reached < pager.through() && !self.covers(query) {
+                return Err(Failure::Absent(reached));
+            }
             let in_memory = view.tail.after();
             for segment in segment::segments_after(&view.segments, reached) {
                 if reached >= in_memory || segment.after > reached || !pager.reach(reached.next()) {

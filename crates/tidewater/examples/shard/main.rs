@@ -55,7 +55,10 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     if env::args().nth(1).is_some_and(|first| first == "serve") {
-        return tidewater_server::serve(ServeArgs::parse(env::args().skip(2))?);
+        return tidewater_server::serve(
+            ServeArgs::parse(env::args().skip(2))?,
+            &tidewater_edge::Edges,
+        );
     }
     let args = Args::parse();
     let mut cluster = Cluster::create(Spec {
@@ -82,7 +85,7 @@ fn main() -> anyhow::Result<()> {
     let (stop, mut stopped) = tokio::sync::oneshot::channel();
     thread::spawn(move || {
         pin_this_thread(&first).expect("these cores are allowed");
-        drop(stop.send(tidewater_server::serve(flags)));
+        drop(stop.send(tidewater_server::serve(flags, &tidewater_edge::Edges)));
     });
     let runtime = Builder::new_current_thread()
         .enable_all()

@@ -269,13 +269,29 @@ func (c *Cluster) NewReplica(upstreams []*Node) (*Node, error) {
 	return node, nil
 }
 
-// Follow says which nodes a replica pulls from, from its next start.
-func (n *Node) Follow(upstreams []*Node) {
-	var urls []string
-	for _, upstream := range upstreams {
-		urls = append(urls, upstream.PeerURL)
+// NewEdge lays out an edge that the given nodes may feed. The caller starts it.
+func (c *Cluster) NewEdge(sources []*Node) (*Node, error) {
+	node, err := c.newNode()
+	if err != nil {
+		return nil, err
 	}
-	n.SetFlag("--replica-of", strings.Join(urls, ","))
+	node.Flags = slices.DeleteFunc(node.Flags, func(flag string) bool {
+		name, _, _ := strings.Cut(flag, "=")
+		return slices.Contains([]string{"--data-dir", "--listen-peer-urls", "--initial-advertise-peer-urls"}, name)
+	})
+	node.SetFlag("--edge-of", peerURLs(sources))
+	return node, nil
+}
+
+// Follow says which nodes a replica pulls from, from its next start.
+func (n *Node) Follow(upstreams []*Node) { n.SetFlag("--replica-of", peerURLs(upstreams)) }
+
+func peerURLs(nodes []*Node) string {
+	var urls []string
+	for _, node := range nodes {
+		urls = append(urls, node.PeerURL)
+	}
+	return strings.Join(urls, ",")
 }
 
 // Install changes the server's binary for the nodes that are laid out from now on.

@@ -17,6 +17,24 @@ func DialT(t testing.TB, endpoints ...string) *clientv3.Client {
 	return client
 }
 
+// StartEdgeT starts an edge with these further flags, and waits until it serves.
+func (c *Cluster) StartEdgeT(t testing.TB, sources []*Node, flags ...string) *Node {
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	edge, err := c.NewEdge(sources)
+	if err == nil {
+		edge.Flags = append(edge.Flags, flags...)
+		err = edge.Start()
+	}
+	if err == nil {
+		err = edge.WaitReady(ctx)
+	}
+	if err != nil {
+		t.Fatalf("start an edge: %v", err)
+	}
+	return edge
+}
+
 // SecureT restarts the nodes with mutual TLS.
 func (c *Cluster) SecureT(t testing.TB) Credentials {
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)

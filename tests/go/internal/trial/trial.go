@@ -40,7 +40,10 @@ type Config struct {
 	// Voters defaults to five.
 	Voters   int
 	Replicas int
+	Edges    int
 	Flags    []string
+	// EdgeFlags are for the edges alone.
+	EdgeFlags []string
 	// BallastMiB is how much unchanging data the store starts with.
 	BallastMiB int
 	// Direct leaves out the peers' proxies, so no link can be cut. They run in this process, and
@@ -63,8 +66,8 @@ type Trial struct {
 	*cluster.Cluster
 	Load   *load.Load
 	Random *rand.Rand
-	// Voters and Replicas are the present members.
-	Voters, Replicas []*cluster.Node
+	// Voters, Replicas and Edges are the present members.
+	Voters, Replicas, Edges []*cluster.Node
 
 	config  Config
 	disks   map[*cluster.Node]*disk.Disk
@@ -113,6 +116,16 @@ func (t *Trial) startReplicasAndLoad() error {
 			return err
 		}
 	}
+	for range t.config.Edges {
+		edge, err := t.NewEdge(t.Voters)
+		if err != nil {
+			return err
+		}
+		t.Edges, edge.Flags = append(t.Edges, edge), append(edge.Flags, t.config.EdgeFlags...)
+		if err := edge.Start(); err != nil {
+			return err
+		}
+	}
 	if err := t.AwaitHealthy(); err != nil {
 		return err
 	}
@@ -133,8 +146,8 @@ func Deadline() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), Patience)
 }
 
-// Members returns the voters, then the replicas.
-func (t *Trial) Members() []*cluster.Node { return slices.Concat(t.Voters, t.Replicas) }
+// Members returns the voters, then the replicas, then the edges.
+func (t *Trial) Members() []*cluster.Node { return slices.Concat(t.Voters, t.Replicas, t.Edges) }
 
 // On returns the recording client of one node.
 func (t *Trial) On(node *cluster.Node) *load.Client { return t.Load.On(node.ClientURL) }

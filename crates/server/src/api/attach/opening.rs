@@ -112,7 +112,7 @@ async fn guard(
     range: &KeyRange,
 ) -> Result<Option<Box<dyn Any>>, Status> {
     let permit = viewer.admit(range)?;
-    let following = match call.backend().follow(range, None) {
+    let following = match call.backend().follow(range) {
         Some(following) => Some(following.await?),
         None => None,
     };

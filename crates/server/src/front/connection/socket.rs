@@ -243,7 +243,7 @@ impl Drop for Socket {
 impl Connection {
     /// Whether the kernel has seen the connection's end, even if the shard has yet to read that far.
     pub fn has_hung_up(&self) -> bool {
-        (self.descriptor.get()).is_none_or(tcp_state::has_ended)
+        !self.credentials.is_relayed() && (self.descriptor.get()).is_none_or(tcp_state::has_ended)
     }
 
     pub(super) fn is_host_dead(&self) -> bool {

@@ -1,0 +1,187 @@
+//! The calls that an edge passes on whole, and its own answer to Status.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use tidewater_feed::proto::{self, answer::Outcome, question::Ask};
+use tidewater_host::uptime;
+use tidewater_node::FORMAT;
+use tidewater_server::backend::{Backend, Relay};
+use tidewater_state::Caller;
+use tidewater_wire::{Code, Method, Status, errors, frame::PREFIX_LEN, pb};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use crate::{
+    CALL_WINDOW,
+    backend::Edge,
+    shared::{Shared, Waiter},
+};
+
+const TOO_LONG: Status = Status::constant(
+    Code::OutOfRange,
+    "tidewater: the reply is more than this edge has memory for; read it in pages, with RangeStream, or from a member",
+);
+
+impl Relay for Edge {
+    fn status(&self) -> pb::StatusResponse {
+        let (shared, health) = (&self.0, *self.0.health.borrow());
+        let ((keys, bytes), revision) = (shared.mirror.size(), self.history().head());
+        let state = self.state();
+        let alarms = state.alarms().iter().map(|it| {
+            format!(
+                "memberID:{} alarm:{}",
+                it.member_id,
+                it.alarm().as_str_name()
+            )
+        });
+        let problems = [
+            (!health.has_leader).then(|| errors::NO_LEADER.message.into_owned()),
+            (!health.serving)
+                .then(|| "tidewater: this edge has no source that confirms its reads".into()),
+        ];
+        pb::StatusResponse {
+            header: Some(self.header(revision)),
+            // `etcdctl endpoint status` divides by the size.
+            db_size: bytes.max(1) as i64,
+            db_size_in_use: bytes.max(1) as i64,
+            db_size_quota: shared.key_bytes() as i64,
+            leader: health.leader.unwrap_or_default().0,
+            raft_term: shared.term.load(Relaxed),
+            errors: problems.into_iter().flatten().chain(alarms).collect(),
+            downgrade_info: Some(pb::DowngradeInfo::default()),
+            node: Some(pb::NodeStatus {
+                name: shared.config.node.name.clone(),
+                site: shared.config.node.site.clone(),
+                is_replica: true,
+                is_edge: true,
+                source: shared.source.lock().clone(),
+                keys,
+                oldest_revision: self.history().oldest().0,
+                grants_held_seconds: state.grants_held().as_secs_f64().ceil() as u64,
+                read_only: state.is_read_only(),
+                version: env!("CARGO_PKG_VERSION").into(),
+                format: FORMAT.into(),
+                ..Default::default()
+            }),
+            ..Default::default()
+        }
+    }
+
+    fn relay(
+        &self,
+        method: Method,
+        caller: Caller,
+        request: Bytes,
+    ) -> BoxStream<'static, Result<Bytes, Status>> {
+        call(&self.0, method, &caller, request)
+    }
+}
+
+pub fn call(
+    shared: &Arc<Shared>,
+    method: Method,
+    caller: &Caller,
+    request: Bytes,
+) -> BoxStream<'static, Result<Bytes, Status>> {
+    let ask = Ask::Call(proto::Call {
+        method: method.path().into(),
+        caller: Some(caller.into()),
+        request,
+    });
+    let (sender, parts) = mpsc::unbounded_channel();
+    let call = Call {
+        id: shared.send(|outbox| outbox.questions.ask(ask, uptime(), Waiter::Call(sender))),
+        shared: Arc::clone(shared),
+        parts,
+        input: BytesMut::new(),
+        window: CALL_WINDOW,
+    };
+    let next = async |mut call: Call| Ok(call.next().await?.map(|reply| (reply, call)));
+    stream::try_unfold(call, next).boxed()
+}
+
+struct Call {
+    shared: Arc<Shared>,
+    id: u64,
+    parts: mpsc::UnboundedReceiver<Result<Outcome, Status>>,
+    input: BytesMut,
+    /// What the source may still send, with what waits in `parts`.
+    window: usize,
+}
+
+/// A long reply, with its share of the edge's memory.
+struct Counted {
+    reply: Bytes,
+    _room: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.reply
+    }
+}
+
+impl Call {
+    async fn next(&mut self) -> Result<Option<Bytes>, Status> {
+        if !self.receive(PREFIX_LEN).await? {
+            return Ok(None);
+        }
+        let len = self.input.split_to(PREFIX_LEN).split_off(1).get_u32() as usize;
+        let room = match len {
+            ..=CALL_WINDOW => None,
+            _ if len > self.shared.longest_reply() => return Err(TOO_LONG),
+            _ => {
+                let room = Arc::clone(&self.shared.reply_room);
+                room.acquire_many_owned(len.div_ceil(1 << 10) as u32)
+                    .await
+                    .ok()
+            }
+        };
+        if !self.receive(len).await? {
+            return Err(errors::TIMED_OUT);
+        }
+        let reply = self.input.split_to(len).freeze();
+        // Or the rest would keep the long reply's memory.
+        self.input = self.input[..].into();
+        Ok(Some(match room {
+            Some(_room) => Bytes::from_owner(Counted { reply, _room }),
+            None => reply,
+        }))
+    }
+
+    /// Waits until `len` bytes are there. False if the call ends well before that.
+    async fn receive(&mut self, len: usize) -> Result<bool, Status> {
+        let missing = len.saturating_sub(self.input.len());
+        self.input.reserve(missing);
+        if self.window < missing + CALL_WINDOW / 2 {
+            let bytes = missing + CALL_WINDOW - self.window;
+            self.window += bytes;
+            let (call, bytes) = (self.id, bytes as u64);
+            (self.shared).send(|outbox| outbox.next.windows.push(proto::Window { call, bytes }));
+        }
+        while self.input.len() < len {
+            match self.parts.recv().await.unwrap_or(Err(errors::TIMED_OUT))? {
+                Outcome::Part(part) => {
+                    self.window = self.window.saturating_sub(part.len());
+                    self.input.extend_from_slice(&part);
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let mut outbox = self.shared.outbox.lock();
+        if outbox.questions.remove(self.id).is_some() {
+            outbox.next.cancelled_calls.push(self.id);
+            self.shared.has_output.notify_one();
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! Answers an edge's questions from the node.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use bytes::Bytes;
+use prost::Message;
+use tidewater_feed::{
+    changes,
+    proto::{self, Answer, answer::Outcome, question::Ask},
+};
+use tidewater_server::backend::{Backend, RelayedCall};
+use tidewater_state::{Caller, Proposal, Reply};
+use tidewater_storage::{Long, Query};
+use tidewater_wire::{Code, LeaseId, Method, MethodKind, Status, errors};
+use tokio::{
+    sync::{Notify, mpsc, oneshot},
+    task::{spawn_blocking, spawn_local},
+};
+
+use super::{QUEUED_BYTES, Session};
+use crate::{CALL_WINDOW, micros};
+
+/// A call's replies leave in parts of at most this size.
+const PART_BYTES: usize = 64 << 10;
+/// The most that one answer may have of a round's replies, or of one revision's changes.
+const LONGEST_ANSWER_BYTES: usize = 96 << 20;
+/// An edge's client has given up on a call that is this old, and may have gone on elsewhere.
+const OLDEST_CALL: Duration = Duration::from_secs(7);
+
+const UNKNOWN: Status = Status::constant(
+    Code::Unimplemented,
+    "tidewater: this edge's source does not know that request; upgrade the members first",
+);
+const REVISION_TOO_LONG: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: a revision is too large for an edge; watch it on a member or a replica",
+);
+
+/// The bytes that a call may still send.
+pub struct Window {
+    bytes: Cell<usize>,
+    widened: Notify,
+}
+
+/// What an answer takes of its session's queue.
+pub fn queued_bytes(answer: &Answer) -> usize {
+    match &answer.outcome {
+        Some(Outcome::Part(bytes) | Outcome::Page(proto::Page { changes: bytes, .. })) => {
+            bytes.len().min(QUEUED_BYTES)
+        }
+        _ => 0,
+    }
+}
+
+impl Session {
+    pub(super) fn take(self: &Rc<Self>, question: proto::Question) {
+        let (id, node, session) = (question.id, self.node(), Rc::clone(self));
+        let since = Duration::from_micros(question.since);
+        let done = |()| Outcome::Done(true);
+        match question.ask {
+            Some(Ask::Raise(raise)) => self.feeder.borrow_mut().raise(id, raise),
+            Some(Ask::Lower(cover)) => self.feeder.borrow_mut().lower(id, cover),
+            Some(Ask::Confirm(reads)) => {
+                let confirmed = node.confirm_for(reads as usize);
+                return self.answer_later(id, async move { confirmed.await.map(done) });
+            }
+            Some(Ask::Propose(propose)) => return self.propose(id, propose.proposal, since),
+            Some(Ask::MayRenew(asked)) => {
+                let caller = asked.caller.unwrap_or_default().into();
+                let allowed = async move {
+                    session.await_confirmation().await?;
+                    Backend::may_renew(session.node(), &caller, LeaseId(asked.lease)).await
+                };
+                return self.answer_later(id, async move { allowed.await.map(done) });
+            }
+            Some(Ask::LeaseTerms(leases)) => {
+                return self.answer_later(id, async move { session.lease_terms(leases).await });
+            }
+            Some(Ask::ChosenGrant(request)) => {
+                return self.answer_later(id, async move {
+                    session.await_confirmation().await?;
+                    let op =
+                        Backend::chosen_grant(session.node(), Message::decode(request)?).await?;
+                    Ok(Outcome::Proposal(
+                        Proposal::of(Caller::Anonymous, [op]).encode(),
+                    ))
+                });
+            }
+            Some(Ask::Page(query)) => {
+                return self.answer_later(id, async move { session.page(query.into()).await });
+            }
+            Some(Ask::Call(call)) => return self.start_call(id, call, since),
+            None => return self.answer(Answer::new(id, Err(UNKNOWN))),
+        }
+        self.wake.notify_one();
+    }
+
+    fn answer(&self, answer: Answer) {
+        self.feeder.borrow_mut().answer(answer);
+        self.wake.notify_one();
+    }
+
+    /// The same, once the link has room for it.
+    async fn queue(&self, answer: Answer) {
+        let room = self
+            .queue_room
+            .acquire_many(queued_bytes(&answer) as u32)
+            .await;
+        room.expect("it is never closed").forget();
+        self.answer(answer);
+    }
+
+    fn answer_later(
+        self: &Rc<Self>,
+        id: u64,
+        outcome: impl Future<Output = Result<Outcome, Status>> + 'static,
+    ) {
+        let session = Rc::clone(self);
+        spawn_local(async move {
+            let answer = Answer::new(id, outcome.await);
+            match queued_bytes(&answer) {
+                // Not behind those that wait for room.
+                0 => session.answer(answer),
+                _ => session.queue(answer).await,
+            }
+        });
+    }
+
+    /// On a new link, this node may lack what the edge's last source had applied.
+    async fn await_confirmation(&self) -> Result<(), Status> {
+        match self.is_confirmed.get() {
+            true => Ok(()),
+            false => self.node().confirm().await,
+        }
+    }
+
+    fn propose(self: &Rc<Self>, id: u64, proposal: Bytes, since: Duration) {
+        let Ok(proposal) = Proposal::decode(proposal) else {
+            return self.answer(Answer::new(id, Err(UNKNOWN)));
+        };
+        let (overdue, timed_out) = oneshot::channel();
+        let (node, session) = (self.node(), Rc::clone(self));
+        let written = node.write_patiently(proposal, since.min(node.write_clock()), overdue);
+        self.answer_later(id, async move {
+            let applied = tokio::select! {
+                applied = written => applied?,
+                Ok(()) = timed_out => return Err(errors::TIMED_OUT),
+            };
+            let (mut replies, mut room) = (Vec::new(), LONGEST_ANSWER_BYTES);
+            for reply in applied.replies {
+                let finished = session.finish(reply, &mut room).await;
+                replies.push(finished.unwrap_or_else(|status| proto::Reply {
+                    failure: Some(status.into()),
+                    ..Default::default()
+                }));
+            }
+            Ok(Outcome::Applied(proto::Applied {
+                ttls: applied.ttls,
+                replies,
+                revision: applied.revision.0,
+                lease_clock: micros(applied.lease_clock),
+            }))
+        });
+    }
+
+    async fn finish(
+        &self,
+        reply: Result<Reply, Status>,
+        room: &mut usize,
+    ) -> Result<proto::Reply, Status> {
+        let (reply, node) = (reply?, self.node());
+        let (revision, has_failed_comparison) = (reply.revision.0, !reply.succeeded());
+        let body = if reply.is_cheap() {
+            reply.into_body(&**node.history())?
+        } else {
+            let (_turn, history) = (self.disk_reads.acquire().await, node.history().clone());
+            let finished = spawn_blocking(move || reply.into_body(&*history)).await;
+            finished.unwrap_or(Err(errors::TIMED_OUT))?
+        };
+        *room = (room.checked_sub(body.len())).ok_or(errors::APPLIED_BUT_TOO_LONG)?;
+        if let cold @ [_, ..] = &body.cold()[..] {
+            (node.load(cold.to_vec()).await).map_err(|_| errors::TIMED_OUT)?;
+        }
+        Ok(proto::Reply {
+            failure: None,
+            revision,
+            body: body.into_bytes(),
+            has_failed_comparison,
+        })
+    }
+
+    async fn lease_terms(&self, leases: proto::Leases) -> Result<Outcome, Status> {
+        self.await_confirmation().await?;
+        let leases = Vec::from_iter(leases.ids.into_iter().map(LeaseId));
+        let terms = Backend::lease_terms(self.node(), &leases)
+            .await?
+            .into_iter();
+        let (ttls, deadlines) = terms
+            .map(|it| it.map_or((0, 0), |it| (it.ttl, micros(it.deadline))))
+            .unzip();
+        Ok(Outcome::LeaseTerms(proto::LeaseTerms { ttls, deadlines }))
+    }
+
+    async fn page(&self, query: Query) -> Result<Outcome, Status> {
+        self.await_confirmation().await?;
+        let (history, after) = (self.node().history().clone(), query.after);
+        let is_empty = query.after >= query.through;
+        // Held until the link has room, so that few pages wait for it.
+        let _turn = self.disk_reads.acquire().await;
+        let page = match history.read_recent(&query) {
+            Some(page) => page,
+            None => {
+                let long = Long {
+                    changes: usize::MAX,
+                    memory_bytes: LONGEST_ANSWER_BYTES,
+                };
+                let read = spawn_blocking(move || history.read_until(&query, long)).await;
+                read.map_err(|_| errors::TIMED_OUT)??
+            }
+        };
+        if page.through <= after && !is_empty {
+            return Err(REVISION_TOO_LONG);
+        }
+        let mut out = Vec::new();
+        (page.changes.iter())
+            .for_each(|it| changes::encode(&it.record, it.prev.as_ref(), &mut out));
+        drop(
+            self.queue_room
+                .acquire_many(out.len().min(QUEUED_BYTES) as u32)
+                .await,
+        );
+        Ok(Outcome::Page(proto::Page {
+            changes: out.into(),
+            through: page.through.0,
+        }))
+    }
+
+    fn start_call(self: &Rc<Self>, id: u64, call: proto::Call, since: Duration) {
+        let method = Method::from_path(&call.method).filter(|it| it.kind() != MethodKind::Bidi);
+        let age = self.node().write_clock().saturating_sub(since);
+        let Some(method) = method.filter(|_| age < OLDEST_CALL) else {
+            let status = method.map_or(UNKNOWN, |_| errors::REFUSED);
+            return self.answer(Answer::new(id, Err(status)));
+        };
+        let (replies, chunks) = mpsc::channel(1);
+        let call = RelayedCall {
+            method,
+            caller: call.caller.unwrap_or_default().into(),
+            address: self.address,
+            // A call may last, and must not keep the link's buffer.
+            request: Bytes::copy_from_slice(&call.request),
+            age,
+            replies,
+        };
+        let window = Rc::new(Window {
+            bytes: Cell::new(CALL_WINDOW),
+            widened: Notify::new(),
+        });
+        let (session, own_window) = (Rc::clone(self), Rc::clone(&window));
+        let task = spawn_local(async move {
+            let outcome = session.run_call(id, call, chunks, &own_window).await;
+            session.calls.borrow_mut().remove(&id);
+            session.answer(Answer::new(id, outcome));
+        });
+        (self.calls.borrow_mut()).insert(id, (task.abort_handle(), window));
+    }
+
+    async fn run_call(
+        &self,
+        id: u64,
+        call: RelayedCall,
+        mut chunks: mpsc::Receiver<Result<Bytes, Status>>,
+        window: &Window,
+    ) -> Result<Outcome, Status> {
+        (self.await_confirmation().await).map_err(|_| errors::REFUSED)?;
+        self.source.relays.start(call);
+        while let Some(mut chunk) = chunks.recv().await.transpose()? {
+            while !chunk.is_empty() {
+                let len = chunk.len().min(window.bytes.get()).min(PART_BYTES);
+                if len == 0 {
+                    window.widened.notified().await;
+                    continue;
+                }
+                window.bytes.update(|bytes| bytes - len);
+                self.queue(Answer::new(id, Ok(Outcome::Part(chunk.split_to(len)))))
+                    .await;
+            }
+        }
+        Ok(Outcome::Done(true))
+    }
+
+    pub(super) fn widen(&self, by: &proto::Window) {
+        if let Some((_, window)) = self.calls.borrow().get(&by.call) {
+            (window.bytes).update(|bytes| bytes.saturating_add(by.bytes as usize));
+            window.widened.notify_one();
+        }
+    }
+
+    pub(super) fn cancel(&self, id: u64) {
+        if let Some((task, _)) = self.calls.borrow_mut().remove(&id) {
+            task.abort();
+        }
+    }
+}

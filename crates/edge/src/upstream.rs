@@ -1,0 +1,333 @@
+//! An edge's own thread. It keeps a link to one source, applies the feed, and judges the edge's health.
+
+use std::{
+    cell::Cell,
+    convert::Infallible,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use prost::Message;
+use tidewater_feed::{
+    Asked,
+    proto::{self, answer::Outcome, question::Ask},
+};
+use tidewater_host::uptime;
+use tidewater_node::{Health, LinkReader, LinkWriter, Priority, Role};
+use tidewater_server::backend::{EdgeConfig, StartedEdge};
+use tidewater_wire::{NodeId, Status, Term};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    BEAT,
+    backend::Edge,
+    choice::{self, Source},
+    invalid, micros,
+    shared::{CURRENT_FOR, Shared, Waiter},
+};
+
+/// A source that says nothing for this long is left. So is the link of an edge that was paused for
+/// this long, unread: a lock's grant in it may be out of date.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// So is one that confirms nothing for this long. It outlasts an election. If the next source is no
+/// better, it gets twice as long, up to the second figure.
+const STALL: Duration = Duration::from_secs(2);
+const LONGEST_STALL: Duration = Duration::from_secs(8);
+const PROBE_EVERY: Duration = Duration::from_millis(200);
+const TICK: Duration = Duration::from_millis(25);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// Of questions, in one message.
+const MESSAGE_BYTES: usize = 1 << 20;
+
+pub async fn start(config: EdgeConfig) -> anyhow::Result<StartedEdge> {
+    let shared = Arc::new(Shared::new(config));
+    let (fail, failed) = oneshot::channel();
+    let for_thread = Arc::clone(&shared);
+    crate::spawn("upstream", Priority::Commit, async move || {
+        let upstream = Upstream::new(&for_thread);
+        let error = tokio::select! {
+            error = upstream.keep_linked() => error,
+            never = upstream.keep_house() => match never {},
+        };
+        for_thread.health.send_replace(Health::default());
+        drop(fail.send(error));
+    })?;
+    let history = Arc::clone(&shared.mirror.history);
+    crate::spawn("history", Priority::Upkeep, async move || {
+        loop {
+            sleep(TICK).await;
+            history.index(uptime());
+            history.free_retired();
+        }
+    })?;
+    let mut failed = Box::pin(async { failed.await.unwrap_or_else(Into::into) });
+    let mut health = shared.health.subscribe();
+    tokio::select! {
+        _ = health.wait_for(|health| health.serving) => {}
+        error = &mut failed => return Err(error),
+    }
+    let backend = Arc::new(Edge(shared));
+    Ok(StartedEdge { backend, failed })
+}
+
+struct Upstream<'a> {
+    shared: &'a Shared,
+    /// When the edge's own confirmation was asked for, while it is out.
+    probing_since: Cell<Option<Duration>>,
+    last_probe_took: Cell<Duration>,
+    /// How long the present source may confirm nothing.
+    patience: Cell<Duration>,
+    has_state: Cell<bool>,
+}
+
+/// One link's times, by the edge's clock.
+struct Link {
+    opened_at: Duration,
+    heard_at: Cell<Duration>,
+    /// The source's clock in its last message, and when that was read. The source's was no earlier then.
+    clocks: Cell<Option<(Duration, Duration)>>,
+    has_clocks: Notify,
+}
+
+impl<'a> Upstream<'a> {
+    fn new(shared: &'a Shared) -> Self {
+        Self {
+            shared,
+            probing_since: Cell::new(None),
+            last_probe_took: Cell::new(Duration::ZERO),
+            patience: Cell::new(STALL),
+            has_state: Cell::new(false),
+        }
+    }
+
+    /// Returns only if the edge can never serve again.
+    async fn keep_linked(&self) -> anyhow::Error {
+        let (shared, mut left) = (self.shared, None);
+        loop {
+            let source = match choice::choose(shared, left.as_ref()).await {
+                Ok(source) => source,
+                Err(error) => return error,
+            };
+            let (url, name) = (source.url.clone(), source.offer.name.clone());
+            shared
+                .cluster
+                .get_or_init(|| source.offer.cluster.unwrap_or_default());
+            tracing::info!(source = name, address = %url, "is fed by a source");
+            shared.source.lock().clone_from(&name);
+            let opened_at = uptime();
+            let Err(error) = self.run(source).await;
+            tracing::warn!(source = name, %error, "has left its source");
+            let lost = shared.outbox.lock().questions.note_broken_link();
+            self.fail(lost);
+            left = Some(url);
+            sleep(BEAT.saturating_sub(uptime() - opened_at)).await;
+        }
+    }
+
+    async fn run(&self, mut source: Source) -> io::Result<Infallible> {
+        let link = Link {
+            opened_at: uptime(),
+            heard_at: Cell::new(uptime()),
+            clocks: Cell::new(None),
+            has_clocks: Notify::new(),
+        };
+        tokio::select! {
+            failure = self.read(&link, &mut source.reader) => failure,
+            failure = self.write(&link, &mut source.writer) => failure,
+        }
+    }
+
+    async fn write(&self, link: &Link, writer: &mut LinkWriter) -> io::Result<Infallible> {
+        let (shared, node) = (self.shared, &self.shared.config.node);
+        let mut hello = proto::Hello {
+            id: shared.id.0,
+            name: node.name.clone(),
+            client_urls: node.advertise_client_urls.clone(),
+            ..Default::default()
+        };
+        if self.has_state.get() {
+            hello = shared.mirror.resume(hello);
+        }
+        let first = proto::Up {
+            hello: Some(hello),
+            ..Default::default()
+        };
+        writer.write(&first).await?;
+        link.has_clocks.notified().await;
+        let mut written_at = uptime();
+        loop {
+            let (theirs, ours) = link.clocks.get().expect("the source has spoken");
+            let up = {
+                let mut outbox = shared.outbox.lock();
+                let source_time = |time: Duration| (theirs + time).saturating_sub(ours);
+                proto::Up {
+                    questions: outbox.questions.take_unsent(MESSAGE_BYTES, source_time),
+                    ..std::mem::take(&mut outbox.next)
+                }
+            };
+            if up.encoded_len() > 0 || uptime() >= written_at + BEAT {
+                writer.write(&up).await?;
+                written_at = uptime();
+            } else {
+                let _ = timeout(BEAT, shared.has_output.notified()).await;
+            }
+        }
+    }
+
+    async fn read(&self, link: &Link, reader: &mut LinkReader) -> io::Result<Infallible> {
+        let mut checked_at = uptime();
+        loop {
+            let read = timeout(BEAT, reader.read()).await;
+            let now = uptime();
+            if now >= link.heard_at.get() + SILENCE {
+                return Err(io::Error::other("it has been silent, or this edge paused"));
+            }
+            if let Ok(read) = read {
+                if let Some(message) = read? {
+                    self.take(link, proto::Down::decode(message).map_err(invalid)?, now)?;
+                }
+                link.heard_at.set(now);
+            }
+            if now >= checked_at + BEAT {
+                checked_at = now;
+                reader.check_trust()?;
+                self.check_stall(link, now)?;
+            }
+            // The writer and the ticks share this thread.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn check_stall(&self, link: &Link, now: Duration) -> io::Result<()> {
+        let (patience, since) = (self.patience.get(), now - self.shared.staleness().min(now));
+        if now >= since.max(link.opened_at) + patience && self.shared.config.sources.len() > 1 {
+            self.patience.set((2 * patience).min(LONGEST_STALL));
+            return Err(io::Error::other("it confirms no reads"));
+        }
+        if now >= link.opened_at + 2 * LONGEST_STALL {
+            self.patience.set(STALL);
+        }
+        Ok(())
+    }
+
+    fn take(&self, link: &Link, down: proto::Down, now: Duration) -> io::Result<()> {
+        let (shared, standing) = (self.shared, down.standing.unwrap_or_default());
+        if (link.clocks)
+            .replace(Some((Duration::from_micros(standing.clock), now)))
+            .is_none()
+        {
+            link.has_clocks.notify_one();
+        }
+        if let Some(update) = down.update {
+            let (history, is_reset) = (&shared.mirror.history, update.is_reset);
+            let (before, wakes_all) = (history.head(), is_reset || update.rules.is_some());
+            shared.mirror.apply(update).map_err(invalid)?;
+            if is_reset && self.has_state.replace(true) {
+                tracing::warn!("has missed changes, and so fetches its keys again");
+                shared.want(|wants, _| wants.note_reset());
+            }
+            if wakes_all {
+                shared.listeners.wake_all();
+            } else if history.head() > before {
+                shared.listeners.announce(history, before);
+            }
+        }
+        shared.term.fetch_max(standing.term, Relaxed);
+        *shared.standing.lock() = standing;
+        for answer in down.answers {
+            let (id, outcome) = (answer.id, answer.into_result());
+            let mut outbox = shared.outbox.lock();
+            if let (Ok(Outcome::Part(_)), Some(Waiter::Call(call))) =
+                (&outcome, outbox.questions.waiter(id))
+            {
+                drop(call.send(outcome));
+            } else if let Some(asked) = outbox.questions.remove(id) {
+                drop(outbox);
+                self.finish(asked, outcome);
+            }
+        }
+        self.judge_health();
+        match standing.is_serving {
+            true => Ok(()),
+            false => Err(io::Error::other("it has stopped serving")),
+        }
+    }
+
+    fn fail(&self, failed: Vec<(Asked<Waiter>, Status)>) {
+        (failed.into_iter()).for_each(|(asked, status)| self.finish(asked, Err(status)));
+    }
+
+    fn finish(&self, asked: Asked<Waiter>, outcome: Result<Outcome, Status>) {
+        let shared = self.shared;
+        if matches!(asked.ask, Ask::Confirm(_)) && outcome.is_ok() {
+            shared.complete_at.fetch_max(micros(asked.since), Relaxed);
+        }
+        // A send fails only if its caller has gone.
+        match asked.waiter {
+            Waiter::One(waiter) => drop(waiter.send(outcome)),
+            Waiter::Call(call) => drop(call.send(outcome)),
+            Waiter::Wants => {
+                let waiters =
+                    shared.want(|wants, now| wants.settle(&asked.ask, outcome.is_ok(), now));
+                waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+            }
+            Waiter::Probe => {
+                self.probing_since.set(None);
+                // One that waited out an election says nothing about the next.
+                let took = uptime() - asked.since;
+                let usual = took.min(self.last_probe_took.replace(took));
+                shared.round_trip.store(micros(usual), Relaxed);
+            }
+        }
+    }
+
+    async fn keep_house(&self) -> Infallible {
+        let shared = self.shared;
+        let (mut probed_at, mut swept_at, mut expired_at) = Default::default();
+        loop {
+            let now = uptime();
+            let is_due = |last: &mut Duration, every| {
+                let is_due = now >= *last + every;
+                *last = if is_due { now } else { *last };
+                is_due
+            };
+            if self.probing_since.get().is_none() && is_due(&mut probed_at, PROBE_EVERY) {
+                self.probing_since.set(Some(now));
+                shared.send(|outbox| outbox.questions.ask(Ask::Confirm(1), now, Waiter::Probe));
+            }
+            if is_due(&mut expired_at, 2 * BEAT) {
+                let expired = shared.outbox.lock().questions.expire(now);
+                self.fail(expired);
+            }
+            let (_, bytes) = shared.mirror.size();
+            shared.want(|wants, now| {
+                if wants.note_held(bytes) || is_due(&mut swept_at, SWEEP_EVERY) {
+                    wants.sweep(&shared.mirror.coverage(), now);
+                }
+            });
+            self.judge_health();
+            sleep(TICK).await;
+        }
+    }
+
+    fn judge_health(&self) {
+        let (shared, standing) = (self.shared, *self.shared.standing.lock());
+        let has_served = shared.complete_at.load(Relaxed) > 0;
+        let serving = has_served && shared.staleness() < CURRENT_FOR;
+        let leader = Some(NodeId(standing.leader)).filter(|id| serving && id.0 != 0);
+        let health = Health {
+            leader,
+            leader_term: leader.map(|_| Term(standing.term)),
+            role: Role::Replica,
+            serving,
+            cut_off: has_served && !serving,
+            has_leader: leader.is_some(),
+            ..Health::default()
+        };
+        (shared.health).send_if_modified(|old| std::mem::replace(old, health) != health);
+    }
+}

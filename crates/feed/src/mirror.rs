@@ -1,0 +1,141 @@
+//! An edge's state and history, as its feed leaves them.
+
+use std::sync::Arc;
+
+use arc_swap::{ArcSwap, Guard};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use prost::Message;
+use tidewater_state::{
+    Auth, QuietSpanList, QuietSpans, Record, State,
+    coverage::{Coverage, Level},
+};
+use tidewater_storage::History;
+use tidewater_wire::{KeyRange, Revision, planted::Bug};
+
+use crate::{Malformed, changes, convert::range_of, feeder::RECORD_OVERHEAD_BYTES, proto};
+
+/// One thread applies updates, and any may read.
+pub struct Mirror {
+    pub state: RwLock<State>,
+    pub history: Arc<History>,
+    auth: ArcSwap<Auth>,
+    coverage: Arc<ArcSwap<Coverage>>,
+}
+
+impl Mirror {
+    /// It keeps the last `history_bytes` of changes, and up to half as much again.
+    pub fn new(history_bytes: u64) -> Self {
+        let coverage = Arc::<ArcSwap<Coverage>>::default();
+        Self {
+            state: RwLock::new(State::partial()),
+            history: Arc::new(History::partial(history_bytes, Arc::clone(&coverage))),
+            auth: ArcSwap::default(),
+            coverage,
+        }
+    }
+
+    pub fn auth(&self) -> Guard<Arc<Auth>> {
+        self.auth.load()
+    }
+
+    pub fn coverage(&self) -> Guard<Arc<Coverage>> {
+        self.coverage.load()
+    }
+
+    /// The keys held, and about the memory that they take.
+    pub fn size(&self) -> (u64, u64) {
+        let state = self.state.read();
+        let keys = state.key_count();
+        (
+            keys as u64,
+            state.live_bytes() + (keys * RECORD_OVERHEAD_BYTES) as u64,
+        )
+    }
+
+    /// Where a new link is to go on from.
+    pub fn resume(&self, hello: proto::Hello) -> proto::Hello {
+        let covered = self.coverage().covered();
+        proto::Hello {
+            revision: self.history.head().0,
+            covers: Vec::from_iter(
+                covered
+                    .iter()
+                    .map(|(it, level)| proto::Cover::new(it, *level)),
+            ),
+            ..hello
+        }
+    }
+
+    /// Changes nothing if it fails.
+    pub fn apply(&self, update: proto::Update) -> Result<(), Malformed> {
+        let (head, revision) = (self.history.head(), Revision(update.revision));
+        let mut changes = changes::decode(&update.changes)?;
+        let revisions = changes.iter().map(|it| it.record.mod_revision());
+        let is_ordered = revisions.clone().is_sorted()
+            && revisions.clone().all(|it| head < it && it <= revision)
+            && head <= revision
+            && (changes.is_empty() || !update.is_reset);
+        if !is_ordered {
+            return Err(Malformed("its revisions are out of order"));
+        }
+        let rules = (update.rules.as_deref().map(State::decode_rules).transpose())
+            .map_err(|_| Malformed("its access rules are unreadable"))?;
+        let spans = (update.quiet_spans.map(QuietSpanList::decode).transpose())
+            .map_err(|_| Malformed("its quiet spans are unreadable"))?
+            .map(|list| QuietSpans::load(&list.spans));
+        let covers = update.covers.iter().map(|cover| {
+            let records = cover.records.iter().map(|wire| Record::from_wire(wire));
+            let records = (records.collect::<Result<Vec<_>, _>>())
+                .map_err(|_| Malformed("a record is unreadable"))?;
+            Ok((range_of(&cover.range), Level::from(cover.level()), records))
+        });
+        let covers = covers.collect::<Result<Vec<_>, _>>()?;
+
+        let (mut coverage, mut forgotten) = (Coverage::clone(&self.coverage()), Vec::new());
+        let mut state = self.state.write();
+        if let Some(rules) = rules {
+            self.auth.store(Arc::new(rules.auth().clone()));
+            state.take_rules(rules);
+        }
+        if let Some(spans) = spans {
+            state.take_quiet_spans(spans);
+        }
+        if update.is_reset {
+            forgotten.push(state.forget_keys(&KeyRange::From(Bytes::new())));
+            for (range, _) in coverage.covered() {
+                coverage.set(&range, Level::Changes, revision);
+            }
+            self.history.jump(revision);
+        }
+        for change in &mut changes {
+            if coverage.level_of(change.record.key()) == Level::Keys {
+                *change = state.take_record(change.record.clone());
+            }
+        }
+        if !changes.is_empty() {
+            self.history.append(changes);
+        }
+        self.history.pass_to(revision);
+        state.take_position(revision, Revision(update.compacted), update.lease_clock_ms);
+        self.history.compact(state.oldest_start());
+
+        if update.is_reset || !covers.is_empty() {
+            let since = match Bug::BackdatedRange.is_planted() {
+                true => Revision(0),
+                false => revision,
+            };
+            for (range, level, records) in covers {
+                forgotten.push(state.forget_keys(&range));
+                records
+                    .into_iter()
+                    .for_each(|it| drop(state.take_record(it)));
+                coverage.set(&range, level, since);
+            }
+            state.take_coverage(coverage.clone());
+            self.coverage.store(Arc::new(coverage));
+        }
+        drop(state);
+        Ok(())
+    }
+}

@@ -1,0 +1,406 @@
+//! Which ranges an edge asks for, and when it lets them go. `W` is whoever waits for one.
+//!
+//! A watch needs only its range's changes. Keys are held for reads, and may go at any time, which is
+//! what bounds an edge's memory. Once many children of one directory are wanted, the whole directory
+//! is, and further ones cost no round trip.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tidewater_state::coverage::{Coverage, Level, bounds};
+use tidewater_wire::{KeyRange, Revision};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    convert::range_of,
+    proto::{self, question::Ask},
+};
+
+/// Deeper directories are never merged into.
+const MAX_DEPTH: usize = 8;
+/// A range whose bounds are longer is read from the source.
+const MAX_HELD_BOUND_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// For the keys that are held.
+    pub key_bytes: u64,
+    /// So many children make a directory wanted.
+    pub merge_at: usize,
+    /// A range is kept for this long after its last use. One that did not fit is not asked for meanwhile.
+    pub linger: Duration,
+    /// Past this many ranges, none lingers, and reads of new ones are passed on.
+    pub most_ranges: usize,
+}
+
+impl Tuning {
+    pub fn within(key_bytes: u64) -> Self {
+        Self {
+            key_bytes,
+            merge_at: 16,
+            linger: Duration::from_secs(30),
+            most_ranges: 32_768,
+        }
+    }
+}
+
+pub struct Wants<W> {
+    tuning: Tuning,
+    wants: BTreeMap<KeyRange, Want<W>>,
+    /// Hashes of the children that have lately been asked for, by directory.
+    children: BTreeMap<(Level, Bytes), BTreeSet<u64>>,
+    children_cleared_at: Duration,
+    asks: Vec<Ask>,
+    held_bytes: u64,
+    /// The coverage may be more than is wanted.
+    has_excess: bool,
+    /// Requests to lower it that are unanswered.
+    lowering: usize,
+}
+
+struct Want<W> {
+    changes: Part<W>,
+    keys: Part<W>,
+    watches: usize,
+}
+
+struct Part<W> {
+    stage: Stage,
+    used_at: Duration,
+    waiters: Vec<W>,
+    /// Raises that are unanswered. Only the last one's answer counts.
+    asked: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Unwanted,
+    Asked,
+    Covered,
+    /// It did not fit.
+    Barred {
+        until: Duration,
+    },
+}
+
+/// How a read is to be answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reading {
+    Here,
+    /// Its waiter is handed back when the keys have come, or will not.
+    Soon,
+    Elsewhere,
+}
+
+impl<W> Default for Want<W> {
+    fn default() -> Self {
+        let part = || Part {
+            stage: Stage::Unwanted,
+            used_at: Duration::ZERO,
+            waiters: Vec::new(),
+            asked: 0,
+        };
+        Self {
+            changes: part(),
+            keys: part(),
+            watches: 0,
+        }
+    }
+}
+
+impl<W> Want<W> {
+    fn part(&mut self, level: Level) -> &mut Part<W> {
+        match level {
+            Level::Keys => &mut self.keys,
+            _ => &mut self.changes,
+        }
+    }
+
+    fn level(&self) -> Level {
+        match (self.keys.is_wanted(), self.changes.is_wanted()) {
+            (true, _) => Level::Keys,
+            (false, true) => Level::Changes,
+            (false, false) => Level::Nothing,
+        }
+    }
+}
+
+impl<W> Part<W> {
+    fn is_wanted(&self) -> bool {
+        matches!(self.stage, Stage::Asked | Stage::Covered)
+    }
+}
+
+impl<W> Wants<W> {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            wants: BTreeMap::new(),
+            children: BTreeMap::new(),
+            children_cleared_at: Duration::ZERO,
+            asks: Vec::new(),
+            held_bytes: 0,
+            has_excess: false,
+            lowering: 0,
+        }
+    }
+
+    /// What to ask the source, in order. Give each one's answer to [`Wants::settle`].
+    pub fn take_asks(&mut self) -> Vec<Ask> {
+        std::mem::take(&mut self.asks)
+    }
+
+    /// Keeps the changes of `range` coming until the result is given to [`Wants::unwatch`]. If they do
+    /// not come yet, it makes a `waiter`, which is handed back when they do.
+    pub fn watch(
+        &mut self,
+        range: &KeyRange,
+        now: Duration,
+        waiter: impl FnOnce() -> W,
+    ) -> KeyRange {
+        let pinned = self.covering(range, Level::Changes).unwrap_or_else(|| {
+            let range = canonical(range);
+            let stage = self.wants.get(&range).map(|want| want.changes.stage);
+            if stage != Some(Stage::Asked) {
+                self.ask(&range, Level::Changes, None, now);
+                self.count_child(&range, Level::Changes, now);
+            }
+            range
+        });
+        let want = self.wants.get_mut(&pinned).expect("it is wanted");
+        want.watches += 1;
+        // Keys bring their changes.
+        if want.keys.stage == Stage::Covered {
+            want.changes.stage = Stage::Covered;
+        }
+        if want.changes.stage != Stage::Covered {
+            want.changes.waiters.push(waiter());
+        }
+        pinned
+    }
+
+    pub fn unwatch(&mut self, pinned: &KeyRange, now: Duration) {
+        let want = self.wants.get_mut(pinned).expect("a watch keeps its range");
+        want.watches -= 1;
+        want.changes.used_at = now;
+    }
+
+    /// `may_hold` says whether the read is worth fetching all of its range for.
+    pub fn read(
+        &mut self,
+        range: &KeyRange,
+        may_hold: bool,
+        now: Duration,
+        waiter: impl FnOnce() -> W,
+    ) -> Reading {
+        if let Some(held) = self.covering(range, Level::Keys) {
+            self.wants
+                .get_mut(&held)
+                .expect("it is wanted")
+                .keys
+                .used_at = now;
+            return Reading::Here;
+        }
+        let range = canonical(range);
+        let has_room =
+            self.wants.len() < self.tuning.most_ranges && range.byte_len() <= MAX_HELD_BOUND_BYTES;
+        match self.wants.get(&range).map(|want| want.keys.stage) {
+            Some(Stage::Asked) => {}
+            None | Some(Stage::Unwanted) if may_hold && has_room => {
+                self.ask(&range, Level::Keys, Some(self.room()), now);
+                self.count_child(&range, Level::Keys, now);
+            }
+            _ => return Reading::Elsewhere,
+        }
+        let keys = &mut self.wants.get_mut(&range).expect("it is wanted").keys;
+        keys.used_at = now;
+        keys.waiters.push(waiter());
+        Reading::Soon
+    }
+
+    /// The widest want whose `level` covers `range`, so that narrower ones fall out of use.
+    fn covering(&self, range: &KeyRange, level: Level) -> Option<KeyRange> {
+        let mut candidates = directories(range)
+            .map(KeyRange::prefix)
+            .chain([canonical(range)]);
+        let covers = |want: &Want<W>| {
+            want.keys.stage == Stage::Covered
+                || (level < Level::Keys && want.changes.stage == Stage::Covered)
+        };
+        candidates.find(|it| self.wants.get(it).is_some_and(covers))
+    }
+
+    /// The most that one range may take.
+    fn room(&self) -> u64 {
+        (self.tuning.key_bytes.saturating_sub(self.held_bytes)).min(self.tuning.key_bytes / 2)
+    }
+
+    fn ask(&mut self, range: &KeyRange, level: Level, most_bytes: Option<u64>, now: Duration) {
+        let part = self.wants.entry(range.clone()).or_default().part(level);
+        (part.stage, part.used_at) = (Stage::Asked, now);
+        part.asked += 1;
+        self.asks.push(Ask::Raise(proto::Raise {
+            range: Some(range.into()),
+            level: proto::Level::from(level).into(),
+            most_bytes,
+        }));
+    }
+
+    fn count_child(&mut self, range: &KeyRange, level: Level, now: Duration) {
+        if self.children.len() >= self.tuning.most_ranges {
+            self.children.clear();
+        }
+        // The root would bring every change of the store.
+        for directory in directories(range).filter(|it| it.len() > 1) {
+            let below = range.start()[directory.len()..]
+                .split(|&byte| byte == b'/')
+                .next();
+            let children = self.children.entry((level, directory.clone())).or_default();
+            children.insert(xxh3_64(below.unwrap_or_default()));
+            if children.len() < self.tuning.merge_at {
+                continue;
+            }
+            children.clear();
+            let whole = KeyRange::prefix(directory);
+            if (self.wants.get_mut(&whole)).is_none_or(|it| it.part(level).stage == Stage::Unwanted)
+            {
+                self.ask(&whole, level, Some(self.room()), now);
+            }
+        }
+    }
+
+    /// Takes the answer to one of [`Wants::take_asks`], and returns those who have waited for it.
+    pub fn settle(&mut self, ask: &Ask, is_done: bool, now: Duration) -> Vec<W> {
+        let Ask::Raise(raise) = ask else {
+            self.lowering -= 1;
+            return Vec::new();
+        };
+        let (range, level) = (range_of(&raise.range), Level::from(raise.level()));
+        let want = self
+            .wants
+            .get_mut(&range)
+            .expect("it is kept while it is asked for");
+        let (is_watched, part) = (want.watches > 0, want.part(level));
+        part.asked -= 1;
+        if part.asked > 0 {
+            return Vec::new();
+        }
+        if part.stage == Stage::Asked && !is_done && level == Level::Changes && is_watched {
+            // A merge did not fit, and meanwhile a client has come to watch that very directory.
+            self.ask(&range, level, None, now);
+            return Vec::new();
+        }
+        let until = now + self.tuning.linger;
+        part.stage = match (part.stage, is_done) {
+            (Stage::Asked, true) => Stage::Covered,
+            (Stage::Asked, false) => Stage::Barred { until },
+            (other, _) => other,
+        };
+        self.has_excess |= part.stage != Stage::Covered;
+        std::mem::take(&mut part.waiters)
+    }
+
+    /// The source has dropped all keys. Those that are still asked for will be sent, or refused.
+    pub fn note_reset(&mut self) {
+        for want in self.wants.values_mut() {
+            if want.keys.stage == Stage::Covered {
+                want.keys.stage = Stage::Unwanted;
+            }
+        }
+        self.has_excess = true;
+    }
+
+    /// Whether to [`sweep`](Wants::sweep) now, and not only every second.
+    pub fn note_held(&mut self, bytes: u64) -> bool {
+        self.held_bytes = bytes;
+        bytes > self.tuning.key_bytes && self.lowering == 0
+    }
+
+    /// Lets go of what is unused, or does not fit.
+    pub fn sweep(&mut self, coverage: &Coverage, now: Duration) {
+        if self.note_held(self.held_bytes) {
+            self.bar_least_read(now);
+        }
+        if now >= self.children_cleared_at + self.tuning.linger {
+            (self.children, self.children_cleared_at) = (BTreeMap::new(), now);
+        }
+        let linger = self.tuning.linger * u32::from(self.wants.len() <= self.tuning.most_ranges);
+        self.wants.retain(|_, want| {
+            let (before, is_watched) = (want.level(), want.watches > 0);
+            for (part, is_kept) in [(&mut want.keys, false), (&mut want.changes, is_watched)] {
+                let ends_at = match part.stage {
+                    Stage::Covered if !is_kept => part.used_at + linger,
+                    Stage::Barred { until } => until,
+                    _ => continue,
+                };
+                if now >= ends_at {
+                    part.stage = Stage::Unwanted;
+                }
+            }
+            self.has_excess |= want.level() < before;
+            let is_needed = |part: &Part<W>| part.stage != Stage::Unwanted || part.asked > 0;
+            is_watched || is_needed(&want.keys) || is_needed(&want.changes)
+        });
+        if std::mem::take(&mut self.has_excess) {
+            self.lower_excess(coverage);
+        }
+    }
+
+    /// Gives up the keys of half of the ranges.
+    fn bar_least_read(&mut self, now: Duration) {
+        let keys = self.wants.values_mut().map(|want| &mut want.keys);
+        let mut held = Vec::from_iter(keys.filter(|keys| keys.is_wanted()));
+        held.sort_by_key(|keys| keys.used_at);
+        let (half, until) = (held.len().div_ceil(2), now + self.tuning.linger);
+        held[..half]
+            .iter_mut()
+            .for_each(|keys| keys.stage = Stage::Barred { until });
+        self.has_excess = true;
+    }
+
+    fn lower_excess(&mut self, coverage: &Coverage) {
+        let mut wanted = Coverage::default();
+        for (range, want) in &self.wants {
+            wanted.raise(range, want.level(), Revision(0));
+        }
+        for (range, level) in coverage.covered() {
+            for (part, less) in wanted
+                .parts(&range)
+                .into_iter()
+                .filter(|(_, it)| *it < level)
+            {
+                self.lowering += 1;
+                self.asks.push(Ask::Lower(proto::Cover::new(&part, less)));
+            }
+        }
+    }
+}
+
+/// A copy of `range`, in the form in which it comes back in a question.
+fn canonical(range: &KeyRange) -> KeyRange {
+    match range {
+        KeyRange::Key(_) => range.detached(),
+        _ => range_of(&Some((&range.detached()).into())),
+    }
+}
+
+/// The prefixes that end with `/` and hold all of `range` and more, from the widest.
+fn directories(range: &KeyRange) -> impl Iterator<Item = Bytes> {
+    let start = &range.start()[..range.start().len().min(MAX_HELD_BOUND_BYTES)];
+    let ends = (1..=start.len()).filter(|&end| start[end - 1] == b'/');
+    let holds_more = move |directory: &Bytes| match range {
+        KeyRange::Key(_) => true,
+        KeyRange::Between(_, end) => {
+            let whole = KeyRange::prefix(directory.clone());
+            whole != *range && bounds(&whole).1.is_none_or(|last| *end <= last)
+        }
+        KeyRange::From(_) => false,
+    };
+    (ends
+        .take(MAX_DEPTH)
+        .map(|end| Bytes::copy_from_slice(&start[..end])))
+    .filter(holds_more)
+}

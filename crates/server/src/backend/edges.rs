@@ -1,0 +1,76 @@
+//! Where the program plugs edges in: the backend of one, and the feed that a full node gives them.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tidewater_node::{Node, NodeConfig};
+use tidewater_state::Caller;
+use tidewater_wire::{Method, Status, Url, pb};
+use tokio::sync::mpsc;
+
+use super::Backend;
+
+pub trait Edges {
+    /// Resolves once a source has given the edge its first state.
+    fn start(&self, config: EdgeConfig) -> BoxFuture<'static, anyhow::Result<StartedEdge>>;
+    /// Has `node` feed the edges that dial it.
+    fn feed(&self, node: &Node, relays: Arc<Relays>, listed: Arc<FedEdges>);
+}
+
+pub struct EdgeConfig {
+    /// The peer URLs of the nodes that may feed it.
+    pub sources: Vec<Url>,
+    /// Only its name, its client URLs and how it dials peers.
+    pub node: NodeConfig,
+    /// For all that it keeps of the store.
+    pub memory_bytes: u64,
+}
+
+pub struct StartedEdge {
+    pub backend: Arc<dyn Backend>,
+    /// Resolves if it can never serve again.
+    pub failed: BoxFuture<'static, anyhow::Error>,
+}
+
+/// The edges that a node feeds, by a number for each link.
+pub type FedEdges = Mutex<BTreeMap<u64, pb::EdgeStatus>>;
+
+/// A call that an edge passes on, for a caller whom it has identified.
+pub struct RelayedCall {
+    pub method: Method,
+    pub caller: Caller,
+    /// The edge's.
+    pub address: SocketAddr,
+    pub request: Bytes,
+    /// How long ago the edge took it.
+    pub age: Duration,
+    /// Gets gRPC-framed bytes, and then an error or its end. Dropping the receiver cancels the call.
+    pub replies: mpsc::Sender<Result<Bytes, Status>>,
+}
+
+/// The way to the shards' handlers for relayed calls.
+#[derive(Default)]
+pub struct Relays(Mutex<Vec<mpsc::UnboundedSender<RelayedCall>>>);
+
+impl Relays {
+    /// Runs the call on any shard.
+    pub fn start(&self, call: RelayedCall) {
+        let shards = self.0.lock();
+        let shard = shards.get(rand::random_range(0..shards.len().max(1)));
+        let refused = match shard {
+            Some(shard) => shard.send(call).err().map(|it| it.0),
+            None => Some(call),
+        };
+        if let Some(call) = refused {
+            drop(call.replies.try_send(Err(tidewater_wire::errors::REFUSED)));
+        }
+    }
+
+    pub(crate) fn add_shard(&self) -> mpsc::UnboundedReceiver<RelayedCall> {
+        let (sender, calls) = mpsc::unbounded_channel();
+        self.0.lock().push(sender);
+        calls
+    }
+}
