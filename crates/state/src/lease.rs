@@ -76,7 +76,7 @@ impl Leases {
 
     /// Whether it holds anything that older formats do not hash.
     pub fn needs_format_7(&self) -> bool {
-        self.grace.total_ms > 0 || self.iter().any(|(_, it)| it.habit != Habit::default())
+        self.grace != Grace::default() || self.iter().any(|(_, it)| it.habit != Habit::default())
     }
 
     /// The lease clock, which stands still during grace.
@@ -95,20 +95,22 @@ impl Leases {
         lease.ttl.min(seconds as i64)
     }
 
-    /// Lets time pass, and puts off the leases that have come due and are owed grace. No other lease is
+    /// Lets time pass, and puts off the leases that have come due and get [`grace`]. No other lease is
     /// touched, so the cost follows the expiries and not the fleet.
     pub fn pass_time(&mut self, advance_ms: u64, grace_ms: u64) {
         self.grace.give(grace_ms, self.now_ms());
         self.clock_ms = (self.clock_ms.saturating_add(advance_ms)).saturating_add(grace_ms);
-        if self.grace.total_ms == 0 {
+        if self.grace == Grace::default() {
             return;
         }
-        let due = self.by_deadline.before(self.clock_ms, is_live(&self.by_id));
-        let is_owed = |&(deadline_ms, id): &Item| {
-            (self.get(id)).is_some_and(|lease| lease.graced_deadline_ms(&self.grace) > deadline_ms)
+        let (grace, clock_ms) = (self.grace, self.clock_ms);
+        let put_off = |(deadline_ms, id)| {
+            let later_ms = self.get(id)?.put_off_ms(&grace, clock_ms);
+            (later_ms > deadline_ms).then_some((id, later_ms))
         };
-        for (_, id) in Vec::from_iter(due.filter(is_owed)) {
-            self.change(id, |_| {});
+        let due = self.by_deadline.before(clock_ms, is_live(&self.by_id));
+        for (id, later_ms) in Vec::from_iter(due.filter_map(put_off)) {
+            self.change(id, |lease| lease.deadline_ms = later_ms);
         }
     }
 
@@ -192,12 +194,14 @@ impl Leases {
     /// was acknowledged too.
     pub fn renew(&mut self, id: LeaseId, terms: Terms) -> Option<i64> {
         let (clock_ms, now_ms, mut told) = (self.clock_ms, self.now_ms(), None);
+        let mut is_back = false;
         self.change(id, |lease| {
             let ttl = match terms.lengthens {
                 true => lengthened_seconds(lease.ttl),
                 false => lease.ttl,
             };
             told = Some(ttl);
+            is_back = terms.lengthens && lease.habit.has_lapsed(now_ms, lease.ttl_ms());
             if terms.rules >= Rules::Format7 {
                 lease.habit.hear(now_ms, lease.ttl_ms(), ttl > lease.ttl);
             }
@@ -207,6 +211,9 @@ impl Leases {
             };
             lease.deadline_ms = (lease.deadline_ms).max(deadline_ms(clock_ms, ttl, terms.slack));
         });
+        if is_back {
+            self.grace.begin_reprieve(now_ms);
+        }
         told
     }
 
@@ -294,6 +301,19 @@ impl Lease {
 
     fn graced_deadline_ms(&self, grace: &Grace) -> u64 {
         (self.deadline_ms).saturating_add(grace.owed_ms(self.habit, self.ttl_ms()))
+    }
+
+    /// The deadline of a lease that has come due, with any grace and reprieve.
+    fn put_off_ms(&self, grace: &Grace, clock_ms: u64) -> u64 {
+        let mut deadline_ms = self.graced_deadline_ms(grace);
+        while deadline_ms < clock_ms {
+            let end_ms = deadline_ms.saturating_sub(grace.total_ms);
+            match grace.reprieve_ms(self.habit, self.ttl_ms(), end_ms) {
+                0 => break,
+                reprieve_ms => deadline_ms += reprieve_ms,
+            }
+        }
+        deadline_ms
     }
 
     fn digest(&self, id: LeaseId) -> u64 {

@@ -431,7 +431,7 @@ impl State {
         if !self.keys.owners.is_empty() {
             hasher.update(&self.keys.owners.digest().to_le_bytes());
         }
-        if self.leases.grace.total_ms > 0 {
+        if self.leases.grace != Default::default() {
             hasher.update(&self.leases.grace.encode_length_delimited_to_vec());
         }
         if self.read_only_switches > 0 {

@@ -35,6 +35,37 @@ func TestLateFirstRenewalSurvivesAPausedLeader(t *testing.T) {
 	require.Equal(t, history.OK, outcome, "the lease got no grace")
 }
 
+// Two holders renew on time, and one of them dies. The leader dies well after that.
+func TestOnlyAHolderThatHadLapsedGetsNoGrace(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	leader, followers := s.roles()
+	via := s.On(followers[0])
+	dead, live := s.abandon(followers[0]).Lease, s.abandon(followers[0]).Lease
+	renewedAt := map[int64]time.Time{}
+	for _, leases := range [][]int64{{dead, live}, {live}, {live}, {live}} {
+		time.Sleep(sessionTTL / 4)
+		for _, lease := range leases {
+			renewedAt[lease] = time.Now()
+			require.Equal(t, history.OK, via.Renew(s.ctx, lease))
+		}
+	}
+	s.Kill(leader)
+
+	life := func(lease int64) time.Duration {
+		s.await(trial.Patience, "the lease to go", func() bool {
+			return via.Inspect(s.ctx, lease).Outcome == history.NoLease
+		})
+		return time.Since(renewedAt[lease])
+	}
+	deadLife, liveLife := life(dead), life(live)
+	t.Logf("the dead holder's lease lasted %v, and the other %v", deadLife, liveLife)
+	require.Greater(t, deadLife, sessionTTL)
+	require.Greater(t, liveLife, sessionTTL+time.Second, "a live holder got no grace")
+	// Both waited for the same election, so only the second of grace is between them.
+	require.Greater(t, liveLife-deadLife, 500*time.Millisecond, "a dead holder got grace")
+}
+
 func TestEarlierChangesOfLeaderDoNotDelayANewLease(t *testing.T) {
 	t.Parallel()
 	const ttl, allowedDelay = 3 * time.Second, 2 * time.Second

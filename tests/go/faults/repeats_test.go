@@ -68,10 +68,11 @@ func TestRepeatedRenewalOfAReusedIDLastsItsTTLFromTheReply(t *testing.T) {
 		granted <- err
 	}()
 	s.await(time.Minute, "the second grant", exists)
-	require.EqualValues(t, ttlSeconds, renew(slow, id))
+	told := time.Duration(renew(slow, id)) * time.Second
 	answered := time.Now()
+	require.GreaterOrEqual(t, told, ttlSeconds*time.Second)
 	s.must(<-granted)
 
 	s.await(time.Minute, "the lease to end", func() bool { return !exists() })
-	require.GreaterOrEqual(t, time.Since(answered), ttlSeconds*time.Second)
+	require.GreaterOrEqual(t, time.Since(answered), told)
 }

@@ -320,7 +320,7 @@ impl State {
             skipped_earlier_to: self.skipped_earlier.end.0,
             epoch_micros: self.epoch_micros,
             clock_ms: self.leases.clock_ms,
-            grace: Some(self.leases.grace).filter(|grace| grace.total_ms > 0),
+            grace: Some(self.leases.grace).filter(|grace| *grace != Grace::default()),
             last_picked_lease: self.leases.last_picked.0,
             grants_from_ms: self.grants_from_ms,
             inherited_ttl_ms: self.inherited_ttl_ms,

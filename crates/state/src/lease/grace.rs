@@ -1,4 +1,4 @@
-//! Which leases get the time that holders need to leave a failed node.
+//! Which leases get more time, because their holders may be alive and unable to renew.
 //!
 //! After a fault the leader logs some time as *grace*. A lease that comes due is put off by all the
 //! grace since its last renewal, unless its holder had *lapsed* before the fault: it used to renew
@@ -12,13 +12,23 @@
 //! ```
 //!
 //! So no holder that keeps to its own habit, whatever that is, loses any grace.
+//!
+//! Under strain a holder is safe once one renewal has got through, since that is for longer. One that
+//! had lapsed and gets through shows that others may still be trying. That brings a *reprieve*: for a
+//! few seconds no lease ends, unless it has had all the time that such a renewal would have given it.
+//! A fleet that has died brings none, however its successor strains the nodes.
 
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, time::Duration};
 
-use tidewater_wire::planted::Bug;
+use tidewater_wire::{lengthening::lengthened, planted::Bug};
+
+use super::millis_up;
 
 /// Covers a repeated renewal, and the time that the leader takes to notice a fault.
 const MARGIN_MS: u64 = 1000;
+/// A reprieve lasts this long, and puts leases off by half as much at a time. Put off to its end, they
+/// would all end in one entry.
+const REPRIEVE_MS: u64 = 4000;
 
 /// All the grace so far. Times are by the lease clock, which leaves grace out.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
@@ -30,12 +40,14 @@ pub(crate) struct Grace {
     pub spell_began_ms: u64,
     #[prost(uint64, tag = "3")]
     pub before_spell_ms: u64,
+    #[prost(uint64, tag = "4")]
+    pub reprieve_ends_ms: u64,
 }
 
 /// What the log has shown of a lease's holder. It stays at its default below format 7.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Habit {
-    /// The last grant or renewal.
+    /// A millisecond after the last grant or renewal.
     pub heard_ms: Option<NonZeroU64>,
     pub is_punctual: bool,
     /// How much of all grace the lease's deadline has dealt with.
@@ -52,19 +64,36 @@ impl Grace {
 
     /// How far a lease of `ttl_ms` is to be put off. Only the latest spell can be withheld.
     pub fn owed_ms(&self, habit: Habit, ttl_ms: u64) -> u64 {
-        let silent_ms = |heard: NonZeroU64| self.spell_began_ms.saturating_sub(heard.get());
-        let had_lapsed = habit.is_punctual
-            && (habit.heard_ms.map_or(0, silent_ms) > ttl_ms / 2 + MARGIN_MS
-                || Bug::WithheldGrace.is_planted());
+        let had_lapsed = habit.has_lapsed(self.spell_began_ms, ttl_ms)
+            || (habit.is_punctual && Bug::WithheldGrace.is_planted());
         let earned_ms = match had_lapsed {
             true => self.before_spell_ms,
             false => self.total_ms,
         };
         earned_ms.saturating_sub(habit.settled_ms)
     }
+
+    pub fn begin_reprieve(&mut self, now_ms: u64) {
+        self.reprieve_ends_ms = now_ms.saturating_add(REPRIEVE_MS);
+    }
+
+    /// How far a reprieve puts off a lease that would end at `end_ms`.
+    pub fn reprieve_ms(&self, habit: Habit, ttl_ms: u64, end_ms: u64) -> u64 {
+        let Some(heard_ms) = habit.heard_ms.filter(|_| end_ms < self.reprieve_ends_ms) else {
+            return 0;
+        };
+        let longest_ms = millis_up(lengthened(Duration::from_millis(ttl_ms)));
+        let latest_ms = (heard_ms.get() - 1).saturating_add(longest_ms);
+        latest_ms.saturating_sub(end_ms).min(REPRIEVE_MS / 2)
+    }
 }
 
 impl Habit {
+    pub fn has_lapsed(self, now_ms: u64, ttl_ms: u64) -> bool {
+        let silent_ms = (self.heard_ms).map_or(0, |heard| now_ms.saturating_sub(heard.get()));
+        self.is_punctual && silent_ms > ttl_ms / 2 + MARGIN_MS
+    }
+
     /// Notes a grant or a renewal. The holder of a lengthened lease may take its time.
     pub fn hear(&mut self, now_ms: u64, ttl_ms: u64, is_lengthened: bool) {
         let last = self

@@ -135,6 +135,46 @@ fn grace_before_a_renewal_does_not_count_after_it() {
     assert_eq!(holder.life_left_ms(), 8000);
 }
 
+/// How long a lease of 8 s lasts beside others, of which one is renewed each second from the sixth on.
+fn life_beside(others: i64, were_punctual: bool, is_strained: bool) -> u64 {
+    let mut store = Holder::new(Rules::Format7, 8).0;
+    let others = Vec::from_iter((2..2 + others).map(LeaseId));
+    for other in &others {
+        store.grant(other.0, 8).unwrap();
+    }
+    store.pass(2000);
+    for &lease in [LEASE].iter().chain(&others) {
+        if were_punctual || lease == LEASE {
+            store.state.renew(lease, store.terms);
+        }
+    }
+    store.terms.lengthens = is_strained;
+    let mut others = others.into_iter();
+    let is_over = |second: &u64| {
+        store.state = reload(&store.state);
+        store.pass(1);
+        let is_over = store.state.lease_ttl(LEASE).is_none();
+        if let Some(other) = (*second >= 5).then(|| others.next()).flatten() {
+            store.pass(100);
+            store.state.renew(other, store.terms);
+            store.pass(899);
+        } else {
+            store.pass(999);
+        }
+        is_over
+    };
+    (0..).find(is_over).unwrap()
+}
+
+#[test]
+fn while_lapsed_holders_get_through_under_strain_no_lease_ends_within_three_ttls() {
+    assert_eq!(life_beside(1, true, true), 10);
+    assert_eq!(life_beside(8, true, true), 18);
+    assert_eq!(life_beside(40, true, true), 24);
+    assert_eq!(life_beside(40, true, false), 8, "no strain");
+    assert_eq!(life_beside(40, false, true), 8, "nobody had lapsed");
+}
+
 #[test]
 fn below_format_7_a_lease_is_hashed_without_its_holders_habit() {
     let hash_after = |rules, gaps_ms: [u64; 2]| {
