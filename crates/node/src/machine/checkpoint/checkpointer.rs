@@ -540,6 +540,11 @@ impl Checkpointer {
         Ok(run.copied().filter(is_possible))
     }
 
+    fn room_for_runs(&self) -> Result<u64, StorageError> {
+        let free = self.store.disks.data.available_bytes()?;
+        Ok(free.saturating_sub(self.store.needs().left_by_puts()))
+    }
+
     /// Begins a merge of the runs of `state`, which is the newest checkpoint's, if one is due.
     fn begin_merge(
         &mut self,
@@ -547,9 +552,10 @@ impl Checkpointer {
         runs: &Runs,
         now: Duration,
     ) -> Result<(), StorageError> {
-        let (store, is_pressing) = (&self.store.clone(), runs.is_overgrown());
+        let (store, free) = (&self.store.clone(), self.room_for_runs()?);
+        let is_pressing = runs.is_overgrown(free);
         let parts = runs
-            .due_for_merge()
+            .due_for_merge(free)
             .filter(|_| is_pressing || !self.schedule.flooded);
         if let Some(parts) = parts.filter(|_| !store.is_short_of_space()) {
             self.merger = Merger::begin(store, state, parts, is_pressing)?;
@@ -772,8 +778,9 @@ impl Checkpointer {
         };
         self.whole_live_bytes = is_whole.then(|| walk.state.live_bytes());
         self.last_written = Some(walk.state.live_bytes());
+        let free = self.room_for_runs()?;
         if let Some(merger) = &mut self.merger {
-            merger.is_pressing |= runs.is_overgrown();
+            merger.is_pressing |= runs.is_overgrown(free);
         } else if is_warm && self.merged.is_none() {
             self.begin_merge(&walk.state, &runs, now)?;
         }
