@@ -46,6 +46,7 @@ mod web;
 
 pub use config::{ServeArgs, memory::available as available_memory};
 pub use logging::Outlet;
+pub use resources::memory_limit::RETURN_OLD_MEMORY;
 pub use run::{serve, started_as};
 pub use tls::peer_tls_for;
 

@@ -1,13 +1,23 @@
-//! Makes jemalloc give up the freed pages that it would keep for two minutes.
+//! Makes jemalloc give up freed pages.
 
-use std::ptr::null_mut;
+use std::{ffi::CStr, ptr::null_mut};
 
-#[allow(unsafe_code, reason = "jemalloc has only this C interface for it")]
+/// At once, where it would keep them for two minutes.
 pub fn return_to_system() {
     // 4096 stands for every arena.
-    let name = c"arena.4096.purge".as_ptr();
-    // SAFETY: the name is a C string, and this control neither reads nor writes a value.
-    unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+    control(c"arena.4096.purge");
+}
+
+/// Those that have had their time. An arena looks only while its threads allocate, so a quiet node
+/// would keep them for good.
+pub fn return_old() {
+    control(c"arena.4096.decay");
+}
+
+#[allow(unsafe_code, reason = "jemalloc has only this C interface for it")]
+fn control(name: &CStr) {
+    // SAFETY: the name is a C string, and no value is read or written.
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }
 
 #[cfg(test)]

@@ -24,7 +24,7 @@ mod progress;
 mod small_node;
 mod static_names;
 
-use std::process::ExitCode;
+use std::{env, ffi::OsString, path::Path, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 use commands::{
@@ -130,9 +130,20 @@ fn main() -> ExitCode {
     libc_arenas::fit_address_space();
     static_names::use_only_built_in_sources();
     tidewater_node::RETURN_FREED_MEMORY.get_or_init(|| freed_memory::return_to_system);
-    let code = run(Command::parse()).unwrap_or_else(|error| exit::report(&error));
+    tidewater_server::RETURN_OLD_MEMORY.get_or_init(|| freed_memory::return_old);
+    let code = run(Command::parse_from(arguments())).unwrap_or_else(|error| exit::report(&error));
     output::drain();
     code
+}
+
+/// Under the name `etcd` the program is `tidewater serve`, so that etcd's manifests start it.
+fn arguments() -> Vec<OsString> {
+    let mut arguments = Vec::from_iter(env::args_os());
+    let name = arguments.first().and_then(|it| Path::new(it).file_name());
+    if name.is_some_and(|name| name == "etcd") {
+        arguments.insert(1, "serve".into());
+    }
+    arguments
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

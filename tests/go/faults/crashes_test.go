@@ -83,7 +83,7 @@ func TestKnown20WipedMemberRejoinsSafely(t *testing.T) {
 func TestKnown21FollowerCatchesUpOverSlowLink(t *testing.T) {
 	const valueBytes, writers = 32 << 10, 30
 	dataBytes, linkBytes, putsPerSecond := sized(32<<20, 2<<30), sized(4<<20, 50<<20), sized(300, 3000)
-	s := start(t, trial.Config{Voters: 3, PlainDisks: true, Flags: sized(frequentCheckpoints, []string{"--snapshot-count=10000"})})
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true, Flags: sized(frequentCheckpoints, []string{"--snapshot-count=9999"})})
 	leader, followers := s.roles()
 	laggard := followers[0]
 	s.Kill(laggard)

@@ -62,6 +62,7 @@ const USED: &[(Group, &[Row])] = &[
     (Group::Cluster, &[
         ("initial-cluster", "NAME=URL,...", "Every member's peer URL [default: this node alone]"),
         ("initial-cluster-state", "STATE", "new, or existing for a node added by `member add` [default: new on loopback; a founder on a network needs `tidewater init`]"),
+        ("found-before", "TIME", "Counts as --initial-cluster-state new in the day before this time in UTC, unless that flag is given"),
         ("initial-cluster-token", "TEXT", "Tells this cluster from others [default: etcd-cluster]"),
         ("member-moved", SWITCH, "Start at new peer URLs before `member update`, though most other voters are down"),
         ("ignore-successor", "CLUSTER_ID", "Start although this cluster, which was restored from the node's, has superseded it"),
@@ -80,10 +81,10 @@ const USED: &[(Group, &[Row])] = &[
         ("auto-compaction-mode", "MODE", "periodic or revision [default: periodic]"),
         ("auto-compaction-retention", "AMOUNT", "History to keep: hours, a duration such as 30m, or a number of revisions; 0 for no limit [default: 4h]"),
         ("history-budget-bytes", "BYTES", "Disk that history may use before the oldest goes; at most half of the room that it has [default: 32 GiB]"),
-        ("snapshot-count", "ENTRIES", "Log entries between checkpoints [default: chosen by size]"),
+        ("snapshot-count", "ENTRIES", "Log entries between checkpoints, if under 10000 [default: chosen by size]"),
     ]),
     (Group::Limits, &[
-        ("quota-backend-bytes", "BYTES", "Most live data; history does not count [default: what fits in memory, up to 8 GiB]"),
+        ("quota-backend-bytes", "BYTES", "Most live data; history does not count [default: what fits in memory]"),
         ("max-request-bytes", "BYTES", "Largest request [default: 1572864]"),
         ("max-txn-ops", "COUNT", "Most operations in a transaction [default: 128]"),
         ("max-concurrent-streams", "COUNT", "Most calls open on one connection"),
@@ -236,6 +237,7 @@ impl Flag {
         matches!(
             self.name,
             "allow-unauthenticated"
+                | "found-before"
                 | "member-moved"
                 | "ignore-successor"
                 | "replica-of"

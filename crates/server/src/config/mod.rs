@@ -7,6 +7,7 @@ mod args;
 mod audit;
 pub(crate) mod file;
 mod flags;
+mod founding;
 pub(crate) mod memory;
 mod node;
 mod security;

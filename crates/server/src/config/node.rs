@@ -1,6 +1,10 @@
 //! Settings of the node beneath the front end: its place in the cluster, and its storage.
 
-use std::{path::PathBuf, str::FromStr, time::Duration};
+use std::{
+    path::PathBuf,
+    str::FromStr,
+    time::{Duration, SystemTime},
+};
 
 use tidewater_node::{NodeConfig, Retention};
 use tidewater_wire::ClusterId;
@@ -14,6 +18,10 @@ use super::{
 const MAX_ELECTION_MS: u64 = 50_000;
 /// With fewer heartbeats in an election timeout, one lost packet could depose a leader.
 const MIN_HEARTBEATS_PER_ELECTION: u32 = 5;
+/// etcd's default, which kubeadm also sets. Here it would have each value written many times over.
+const USUAL_SNAPSHOT_COUNT: u64 = 10_000;
+/// The most that the API can report.
+const NO_QUOTA: u64 = i64::MAX as u64;
 
 /// Every peer URL that the settings mention.
 pub struct PeerUrls {
@@ -131,13 +139,14 @@ pub fn read(
     // As in etcd, zero is the default and a negative quota is none.
     let quota = (settings.number("quota-backend-bytes", -1..=i64::MAX)?)
         .filter(|&bytes| bytes != 0)
-        .map(|bytes| bytes.try_into().unwrap_or(i64::MAX as u64));
+        .map(|bytes| bytes.try_into().unwrap_or(NO_QUOTA));
     let data_dir = data_dir(settings)?;
     let texts = |urls: &[Url]| urls.iter().map(Url::to_string).collect();
     let exists = settings.choice(
         "initial-cluster-state",
         &[("new", false), ("existing", true)],
     )?;
+    let may_found_now = super::founding::is_allowed(settings, SystemTime::now())?;
     let (site, leader_sites) = super::sites::read(settings)?;
     let config = NodeConfig {
         name: name(settings).to_owned(),
@@ -157,7 +166,7 @@ pub fn read(
             .map(|(name, urls)| (name.clone(), texts(urls)))
             .collect(),
         cluster_state_existing: exists == Some(true),
-        cluster_state_new: exists == Some(false),
+        cluster_state_new: exists.map_or(may_found_now, |exists| !exists),
         has_moved: settings.is_on("member-moved")?,
         ignore_successor: settings.get("ignore-successor", |text| {
             let id = u64::from_str_radix(text, 16).map(ClusterId);
@@ -169,13 +178,13 @@ pub fn read(
         heartbeat,
         election_timeout,
         is_election_timeout_fixed: fixed_timeout.is_some(),
-        quota_bytes: quota.unwrap_or(defaults.quota_bytes),
+        quota_bytes: quota.unwrap_or(NO_QUOTA),
         data_memory_bytes: quota
             .is_none()
             .then(|| memory::for_data(memory::available())),
         snapshot_count: settings
             .number("snapshot-count", 0..=u64::MAX)?
-            .filter(|&count| count > 0),
+            .filter(|count| (1..USUAL_SNAPSHOT_COUNT).contains(count)),
         replica_of: texts(&peers.replica_of),
         same_user_peers: settings.path("peer-trusted-ca-file").is_none()
             && !settings.is_on("allow-unauthenticated")?,

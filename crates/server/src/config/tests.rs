@@ -363,6 +363,44 @@ fn a_replica_that_names_no_source_founds_no_cluster() {
 }
 
 #[test]
+fn leave_to_found_holds_for_a_day_at_most_and_never_for_a_joining_member() {
+    let founds = |hours: i32, flags| {
+        let (now, span) = (
+            std::time::SystemTime::now(),
+            Duration::from_hours(hours.unsigned_abs().into()),
+        );
+        let end =
+            humantime::format_rfc3339_seconds(if hours < 0 { now - span } else { now + span });
+        let config = load(flags, &[("ETCD_FOUND_BEFORE", &end.to_string())]);
+        config.unwrap().node.cluster_state_new
+    };
+    assert_eq!(
+        [-1, 1, 23, 25].map(|hours| founds(hours, "")),
+        [false, true, true, false]
+    );
+    assert!(!founds(1, "--initial-cluster-state existing"));
+    let error = load("--found-before tomorrow", &[]).unwrap_err();
+    assert!(
+        error.contains("--found-before") && error.contains("UTC"),
+        "{error}"
+    );
+}
+
+#[test]
+fn kubeadms_snapshot_count_asks_for_no_more_checkpoints() {
+    let count = |flags| load(flags, &[]).unwrap().node.snapshot_count;
+    assert_eq!(count("--snapshot-count 10000"), None);
+    assert_eq!(count("--snapshot-count 100"), Some(100));
+}
+
+#[test]
+fn the_default_quota_follows_memory_past_32_gigabytes() {
+    let mut node = load("", &[]).unwrap().node;
+    node.data_memory_bytes = Some(memory::for_data(72 << 30));
+    assert!(node.quota_with(3_200_000) > 32 << 30);
+}
+
+#[test]
 fn the_shipped_unit_and_manifests_found_no_cluster_unless_told_to() {
     for (text, prefix) in [
         (

@@ -1,6 +1,9 @@
 //! Follows the node's memory limit, which changes when a pod is resized in place, and its use.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use tidewater_node::{Node, RETURN_FREED_MEMORY};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -9,6 +12,9 @@ use crate::{config::memory, metrics::process::resident_bytes, server::Server};
 
 const READ_EVERY: Duration = Duration::from_secs(2);
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
+
+/// Set by a program whose allocator must be reminded of the pages that it has long had free.
+pub static RETURN_OLD_MEMORY: OnceLock<fn()> = OnceLock::new();
 
 /// Keeps the default quota, and the limits on connections and watches, within the node's memory.
 pub(crate) async fn follow(server: Arc<Server>, node: Node) {
@@ -32,6 +38,9 @@ async fn follow_limit(server: &Server, node: &Node) {
                     "the memory limit has changed"
                 );
             }
+        }
+        if let Some(&give_back) = RETURN_OLD_MEMORY.get() {
+            _ = spawn_blocking(give_back).await;
         }
         sleep(READ_EVERY).await;
     }
