@@ -15,12 +15,21 @@
 //!
 //! The [`Grant`] says what part of the budget and of the rate a node has. That follows its
 //! [demand](crate::demand), and replicas that write little take nothing from one that writes much.
+//!
+//! Writes on their way along a long path stand ahead of nothing. So the share grows by as much again
+//! for each 25 ms of the path, within the budget.
+//!
+//! While the node's fast [`readers`] of events are outrun, its rate is its part of the least that
+//! such a reader takes.
+
+pub mod readers;
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
+use self::readers::Readers;
 use crate::fair_queue::{FairQueue, Waiter};
 
 /// What applying a write, or a round of them, costs.
@@ -48,7 +57,7 @@ pub fn weight(bytes: usize, keys_compared: usize) -> u64 {
 pub struct Tuning {
     /// Half of what the leader can queue, which leaves room for reserves, overdrafts and renewals.
     pub budget: u64,
-    /// About 4,000 small puts, or 25 ms of apply.
+    /// About 4,000 small puts, or 25 ms of apply. A long path adds to it.
     pub largest_share: u64,
     /// The reserve and the heaviest round are this part of the share, and the least window is this
     /// part of that. Were it enough to make a queue, the queue would pass for the baseline.
@@ -68,6 +77,11 @@ impl Tuning {
         longest_pause: Duration::from_secs(1),
     }
     .checked();
+
+    /// About what a share takes to apply. Fast readers are judged this often.
+    pub fn part_time(&self) -> Duration {
+        self.tolerated / self.parts as u32
+    }
 
     pub const fn checked(self) -> Self {
         assert!(self.largest_share <= self.budget && self.parts >= 2);
@@ -100,11 +114,16 @@ pub struct Credit {
     line: VecDeque<usize>,
     /// How many writes each shard has out on the window.
     writes_out: BTreeMap<usize, usize>,
+    /// Each shard's.
+    readers: BTreeMap<usize, Readers>,
+    are_readers_outrun: bool,
     /// When a write that outweighs any share may next leave. `None` while one is out.
     next_outsize: Option<Instant>,
     /// The trip of a write that stands in no queue of this node's making. It is raised only at the
     /// least window, or a node whose first write came in a flood would take the flood for normal.
     baseline: Duration,
+    /// How long it takes to hear from a majority, with none of this node's writes in the way.
+    path: Duration,
     /// Since when trips have been timed for the next change of the window, and the quickest.
     period: (Instant, Duration),
 }
@@ -139,7 +158,7 @@ enum Source {
 pub struct Gauges {
     pub window: u64,
     pub lent: u64,
-    /// This node's part of the grant's.
+    /// This node's part of the grant's, or of what its readers allow.
     pub rate: Option<u64>,
     pub baseline: Duration,
 }
@@ -158,14 +177,31 @@ impl Credit {
             window_parts: tuning.parts as f64,
             line: VecDeque::new(),
             writes_out: BTreeMap::new(),
+            readers: BTreeMap::new(),
+            are_readers_outrun: false,
             next_outsize: Some(now),
             baseline: Duration::ZERO,
+            path: Duration::ZERO,
             period: (now, Duration::MAX),
         }
     }
 
     pub fn set_grant(&mut self, grant: Grant) {
         self.grant = grant;
+    }
+
+    /// A longer `round_trip` counts only while nothing is lent, or a queue would widen the window.
+    pub fn note_path(&mut self, round_trip: Duration) {
+        if self.window.lent == 0 || self.path.is_zero() || round_trip < self.path {
+            self.path = round_trip;
+        }
+    }
+
+    /// Returns whether that has changed who may write.
+    pub fn set_readers(&mut self, shard: usize, readers: Readers) -> bool {
+        self.readers.insert(shard, readers);
+        let are_outrun = self.readers.values().copied().sum::<Readers>().are_outrun();
+        std::mem::replace(&mut self.are_readers_outrun, are_outrun) != are_outrun
     }
 
     /// Takes the next round from a shard's queue, in order of arrival. If there is no credit, try
@@ -185,7 +221,7 @@ impl Credit {
         if self
             .writes_out
             .get(&shard)
-            .is_some_and(|out| out + ROUND_WRITES > SHARD_WRITES)
+            .is_some_and(|out| out + ROUND_WRITES > SHARD_WRITES * self.stretch() as usize)
         {
             self.line.retain(|&other| other != shard);
         } else if has_turn || queue.is_empty() {
@@ -269,7 +305,7 @@ impl Credit {
 
     fn resize(&mut self, quickest: Duration) {
         let parts = self.tuning.parts as f64;
-        if quickest <= self.baseline + self.tuning.tolerated {
+        if quickest <= self.baseline.max(self.path) + self.tuning.tolerated {
             self.window_parts = (self.window_parts + self.window_parts.min(1.0)).min(parts);
         } else if self.window_parts > 1.0 / parts {
             self.window_parts = (self.window_parts / 2.0).max(1.0 / parts);
@@ -303,8 +339,13 @@ impl Credit {
         let fleet_size =
             (self.grant.fleet_size).clamp(BUDGET_FLEET_SIZE, BUDGET_FLEET_SIZE * 3 / 2);
         let budget = self.tuning.budget.saturating_mul(fleet_size) / BUDGET_FLEET_SIZE;
-        let share = (budget / self.nodes()).min(self.tuning.largest_share);
+        let share = (budget / self.nodes()).min(self.tuning.largest_share * self.stretch());
         (share / self.tuning.parts).max(COMMAND_WEIGHT)
+    }
+
+    /// How many shares' worth of applying the path lasts, and one more.
+    fn stretch(&self) -> u64 {
+        1 + self.path.div_duration_f64(self.tuning.part_time()) as u64
     }
 
     fn window_size(&self) -> u64 {
@@ -316,7 +357,10 @@ impl Credit {
     }
 
     fn rate(&self) -> Option<u64> {
-        self.grant.rate.map(|rate| rate / self.nodes())
+        let for_sealing = self.grant.rate.map(|rate| rate / self.nodes());
+        let fast = self.tuning.largest_share as f64 / self.tuning.longest_pause.as_secs_f64();
+        let for_readers = self.are_readers_outrun.then(|| fast as u64 / self.nodes());
+        for_sealing.into_iter().chain(for_readers).min()
     }
 
     fn time_for(&self, weight: u64) -> Duration {
@@ -326,7 +370,7 @@ impl Credit {
 
     /// When the rate allows a round to a shard with so many others ahead of it.
     fn turn_at(&self, ahead: u64) -> Option<Instant> {
-        (self.grant.rate).map(|_| self.window.paid_at + self.time_for(ahead * self.part()))
+        (self.rate()).map(|_| self.window.paid_at + self.time_for(ahead * self.part()))
     }
 }
 

@@ -246,6 +246,11 @@ impl<B: Buf> ResponseStream<B> {
         self.0.with(|session, id| session.window_left(id))
     }
 
+    /// Says that the response is a lasting flow, for which a wide window matters more than a quick one.
+    pub fn mark_as_flow(&self) {
+        self.0.with(|session, id| session.mark_as_flow(id));
+    }
+
     /// Ends a response that has begun.
     pub fn finish(&self, end: End) {
         self.0.with(|session, id| session.send_end(id, end));

@@ -9,13 +9,14 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::{DecodeError, Message};
 use tidewater_wire::frame::{field_len, open_field};
 
-use crate::{Record, State, list_cache::BlockRef};
+use crate::{Record, State, list_cache::BlockRef, prefetch::ahead};
 
 const LONG_BLOCK_BYTES: usize = 64 << 10;
 /// The most that the numbers after a list take.
 const TRAILER_BYTES: usize = 16;
 /// Of a list's records, about this many are looked up to tell what it shares with the store.
 const SAMPLED_RECORDS: usize = 64;
+const PREFETCHED_RECORDS: usize = 16;
 
 /// The fields of a response after its header. Taking bytes from the front consumes them.
 #[derive(Clone, Debug, Default)]
@@ -60,9 +61,12 @@ fn sample<T>(
 }
 
 fn marks(records: &[Record]) -> Marks {
-    let sizes = records.iter().rev().map(Record::memory_bytes);
+    marks_of_sizes(records.iter().map(Record::memory_bytes))
+}
+
+fn marks_of_sizes(sizes: impl DoubleEndedIterator<Item = usize> + Clone) -> Marks {
     let step = sizes.clone().sum::<usize>() / SAMPLED_RECORDS;
-    sample(sizes.enumerate(), step).collect()
+    sample(sizes.rev().enumerate(), step).collect()
 }
 
 impl Piece {
@@ -213,6 +217,7 @@ impl Body {
                 }
                 Piece::Records(field, records, _) if records.len() > 0 => {
                     let record = records.next().expect("a record remains");
+                    (records.as_slice().get(PREFETCHED_RECORDS)).inspect(|it| it.prefetch());
                     let len = field.len(&record);
                     if len <= room {
                         field.encode(&record, out);
@@ -274,28 +279,6 @@ impl Body {
         M::decode(self.into_bytes())
     }
 
-    /// Splits about `max` bytes of whole records off a `RangeResponse`, as one chunk of a
-    /// `RangeStream`. `None` means that the rest, with `count` and `more`, is the last chunk.
-    pub fn split_records(&mut self, max: usize) -> Option<Self> {
-        let Some(Piece::Records(field, records, _)) = self.pieces.front_mut() else {
-            return None;
-        };
-        if self.len <= max || records.len() <= 1 {
-            return None;
-        }
-        let mut chunk = Self::default();
-        let mut taken = Vec::new();
-        while chunk.len < max && records.len() > 1 {
-            let record = records.next()?;
-            chunk.len += field.len(&record);
-            taken.push(record);
-        }
-        let piece = Piece::of_records(*field, taken);
-        chunk.pieces.push_back(piece);
-        self.len -= chunk.len;
-        Some(chunk)
-    }
-
     pub fn of(message: &impl Message) -> Self {
         let mut body = Self::default();
         body.push_message_fields(message);
@@ -348,23 +331,27 @@ impl Body {
         records: impl Iterator<Item = &'a Record> + Clone,
         copy_budget: &mut usize,
     ) {
-        let (mut len, mut has_stubs) = (0, false);
-        for record in records.clone() {
-            len += field.len(record);
-            has_stubs |= record.is_cold() && !field.keys_only;
-        }
-        self.len += len;
-        self.has_stubs |= has_stubs;
-        if len <= *copy_budget && !has_stubs {
+        let is_stub = |record: &Record| record.is_cold() && !field.keys_only;
+        let copied = records.clone().try_fold(0, |len, record| {
+            Some(len + field.len(record)).filter(|len| len <= copy_budget && !is_stub(record))
+        });
+        if let Some(len) = copied {
             *copy_budget -= len;
+            self.len += len;
             self.tail.reserve(len + TRAILER_BYTES);
-            records.for_each(|record| field.encode(record, &mut self.tail));
-        } else {
-            self.seal_tail();
-            let records: Vec<_> = records.cloned().collect();
-            let piece = Piece::of_records(field, records);
-            self.pieces.push_back(piece);
+            return records.for_each(|record| field.encode(record, &mut self.tail));
         }
+        // Each record is a cache miss, so it is asked for early and looked at once.
+        let (held, sizes): (Vec<_>, Vec<_>) = ahead(records, |record| record.prefetch())
+            .map(|record| {
+                self.len += field.len(record);
+                self.has_stubs |= is_stub(record);
+                (record.clone(), record.memory_bytes())
+            })
+            .unzip();
+        self.seal_tail();
+        let marks = marks_of_sizes(sizes.iter().copied());
+        (self.pieces).push_back(Piece::Records(field, held.into_iter(), marks));
     }
 
     /// Adds the tag and length of a nested message, whose `len` bytes must be added next.

@@ -94,6 +94,7 @@ pub use queue::{
     RunVerdict, Withdraw, Withdrawal, guarded, has, still_there,
 };
 pub use quiet_spans::{QuietSpan, QuietSpanList, QuietSpans, WatchedId};
+pub use range::{ListPage, Listing, UnreadPage};
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use sessions::renamed_lease;

@@ -3,6 +3,7 @@
 //! A read that touches few keys is answered at once. Any other takes a snapshot of the tree and
 //! is finished later, so that no read holds up apply for longer than [`Budget`] allows.
 
+mod listing;
 mod rewind;
 
 use std::{cmp::Ordering, iter, ops::RangeInclusive};
@@ -17,6 +18,7 @@ use tidewater_wire::{
     },
 };
 
+pub use self::listing::{ListPage, Listing, UnreadPage};
 use self::rewind::Rewind;
 use crate::{
     Body, Past, Record, Reply,
@@ -258,7 +260,9 @@ impl Query {
             (false, false) => usize::MAX,
         };
         let mut chosen = SmallVec::<[_; 4]>::with_capacity(needed.min(count));
-        chosen.extend(records.filter(|record| self.passes(record)).take(needed));
+        // Each look at a record is a cache miss.
+        let filters = self.filters();
+        chosen.extend((records.filter(|record| !filters || self.passes(record))).take(needed));
         let more = chosen.len() > self.limit;
         if !in_order && chosen.len() > 1 {
             chosen = self.sort(&chosen, self.limit).into();

@@ -26,8 +26,8 @@ pub use files::{
     write_small_file_for,
 };
 pub use history::{
-    Backfill, Backlog, Bookmark, Gap, History, HistoryError, HistoryOptions, Long, Page, Query,
-    RunBoth,
+    Backfill, Backlog, Bookmark, Gap, History, HistoryError, HistoryOptions, Hold, Long, Page,
+    Query, RunBoth,
 };
 pub use log::{
     DamagedLog, Entry, HardState, Log, LogGap, LogKeeper, LogOptions, LogReader, Position,

@@ -141,6 +141,41 @@ func TestLaggingNodeDeniesNoGrantedRight(t *testing.T) {
 	}
 }
 
+// etcd's Go client asks for a watch only when the last has been created.
+func TestBurstOfWatchesSharesItsRoundTrips(t *testing.T) {
+	const watches, delay = 100, 100 * time.Millisecond
+	s := newSecured(t, 3)
+	_, stream := s.streams(s.connect(s.first))
+	s.Delay(delay, cluster.Except(s.Nodes(), s.first)...)
+	began := time.Now()
+	for range watches {
+		s.must(watchOn(stream))
+	}
+	require.Less(t, time.Since(began), watches*delay/2)
+}
+
+func TestWatchInABurstGetsNoEventOnAWithdrawnRight(t *testing.T) {
+	s := newSecured(t, 3)
+	s.leaseWithKey()
+	node := cluster.Except(s.Nodes(), s.first)[0]
+	_, stream := s.streams(s.connect(node))
+	s.must(watchOn(stream))
+	s.SetLinks(cluster.Except(s.Nodes(), node), []*cluster.Node{node}, cluster.Link{Cut: true})
+	s.setRole(false)
+	past := &pb.WatchCreateRequest{Key: []byte("line-key"), StartRevision: 1}
+	s.must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: past}}))
+	time.Sleep(300 * time.Millisecond) // Time in which to answer wrongly.
+	s.Heal()
+	for {
+		reply, err := stream.Recv()
+		if err != nil {
+			require.ErrorContains(t, err, "Unavailable")
+			return
+		}
+		require.Empty(t, reply.Events)
+	}
+}
+
 func TestCutOffNodeAnswersNoReadAndSaysSo(t *testing.T) {
 	s := newSecured(t, 3)
 	conn := s.connect(s.first)

@@ -327,3 +327,36 @@ fn the_budget_grows_with_a_vast_fleet_but_stays_within_the_leaders_queue() {
         [16, 16, 20, 24]
     );
 }
+
+/// What one flooder writes in the last of five seconds, when a write takes `trip`.
+fn written(trip: Duration, readers: Readers) -> u64 {
+    let start = Instant::now();
+    let (mut credit, flooder) = (Credit::new(Tuning::DEFAULT, start), Flow::default());
+    let (mut queue, mut out) = (Queue::new(fair_queue::Tuning::DEFAULT), VecDeque::new());
+    credit.set_readers(1, readers);
+    let mut written = 0;
+    for now in (0..5000).map(|ms| start + ms * MS) {
+        while let Some((_, loan)) = out.pop_front_if(|(due, _)| *due <= now) {
+            credit.repay(loan, now);
+        }
+        while queue.push(&flooder, None, 100_000, now).is_ok() {}
+        credit.note_path(trip);
+        while let Some((loan, _)) = credit.take_round(0, &mut queue, now) {
+            written += loan.weight * u64::from(now >= start + 4000 * MS);
+            out.push_back((now + trip, loan));
+        }
+    }
+    written
+}
+
+#[test]
+fn a_long_path_gets_a_window_to_match() {
+    assert!(written(300 * MS, Readers::default()) > 40 * MIB);
+}
+
+#[test]
+fn outrun_readers_hold_a_flood_to_what_they_can_take() {
+    let outrun = |outrun| written(2 * MS, Readers { fast: 2, outrun });
+    assert!(outrun(1) > 100 * MIB);
+    assert!((MIB..3 * MIB).contains(&outrun(2)), "{}", outrun(2));
+}

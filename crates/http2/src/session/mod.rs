@@ -110,6 +110,8 @@ struct Stream<B> {
     times_shut: u16,
     /// Its head is not gRPC's.
     is_plain: bool,
+    /// See [`BandwidthProbe::note_flow`].
+    is_flow: bool,
     writer: Option<Waker>,
 }
 

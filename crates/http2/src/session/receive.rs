@@ -286,6 +286,7 @@ impl<B: Buf> Session<B> {
             is_in_line: false,
             times_shut: 0,
             is_plain: false,
+            is_flow: false,
             writer: None,
         };
         match block {

@@ -70,6 +70,7 @@ impl<B: Buf> Session<B> {
         }
         stream.send_window -= left as i64;
         self.send_window -= left as i64;
+        self.probe.note_flow(left * usize::from(stream.is_flow));
         if !std::mem::replace(&mut stream.has_head, true) {
             self.encoder.put_grpc_head(&mut self.owed, id);
         }
@@ -102,6 +103,12 @@ impl<B: Buf> Session<B> {
             self.wake_driver();
         } else {
             stream.end = Some(end);
+        }
+    }
+
+    pub fn mark_as_flow(&mut self, id: u32) {
+        if let Some(stream) = self.streams.get_mut(&id) {
+            stream.is_flow = true;
         }
     }
 
@@ -202,6 +209,7 @@ impl<B: Buf> Session<B> {
         stream.queued_bytes -= len;
         stream.send_window -= len as i64;
         self.send_window -= len as i64;
+        self.probe.note_flow(len * usize::from(stream.is_flow));
         let end = stream.end.take_if(|_| stream.queued_bytes == 0);
         let flags = match end {
             Some(End::Plain) => flag::END_STREAM,

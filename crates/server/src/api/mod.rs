@@ -15,9 +15,11 @@ mod maintenance;
 mod operator;
 mod pushes;
 mod queue;
+mod range_stream;
 mod renewing;
 mod sharing;
 mod watch;
+mod watch_rights;
 
 use std::{
     borrow::Borrow,
@@ -130,6 +132,9 @@ async fn serve<O: Borrow<Outbound>>(
     {
         outbound.borrow().refuse_stream();
     }
+    if outbound.borrow().is_mid_message() && status.code == Code::Unavailable {
+        call.connection.log_cut_reply(&status.message);
+    }
     outbound.borrow().finish(&status);
     calls.handled(call.method, status.code, started.elapsed());
 }
@@ -203,7 +208,9 @@ async fn admit(call: &Call) -> Result<(), Status> {
     if is_cut_off && call.follows_login() {
         call.connection.leave_rotation();
     }
-    if lacks_required_leader(call) {
+    // A stream outlasts an election, and so does one that is reopened during it.
+    let is_electing = shard.service() == Service::Open && !is_cut_off;
+    if lacks_required_leader(call) && !(is_electing && call.method.kind() != MethodKind::Unary) {
         return Err(errors::NO_LEADER);
     }
     let start = &call.connection.start;
@@ -417,7 +424,7 @@ async fn lasting_on_one_request(
 async fn answer_at_length(call: &Call, request: Bytes, outbound: &Outbound) -> Result<(), Status> {
     match call.method {
         Method::RangeStream if call.backend().full_node().is_some() => {
-            kv::range_stream(call, Message::decode(request)?, outbound).await
+            range_stream::range_stream(call, Message::decode(request)?, outbound).await
         }
         Method::HealthWatch => health::watch(call, Message::decode(request)?, outbound).await,
         _ => full_node::answer_at_length(call, request, outbound).await,

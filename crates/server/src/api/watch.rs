@@ -9,7 +9,7 @@ use tidewater_watch::{Output, WatchSpec};
 use tidewater_wire::{Status, pb, pb::watch_request::RequestUnion};
 use tokio::time::{Sleep, sleep};
 
-use super::NOT_CURRENT;
+use super::watch_rights::Rights;
 use crate::{
     call::{Call, InHand, Inbound, Outbound},
     front::{
@@ -50,17 +50,23 @@ pub(super) async fn watch(
         reading: true,
     };
     let outlet = stream.subscription.outlet(outbound);
+    outbound.mark_as_flow();
     let mut moved = std::pin::pin!(call.connection.moved.notified());
+    let mut rights = Rights::new(call);
     loop {
-        stream.subscription.rest(&outlet);
+        let is_confirmed = rights.are_confirmed();
+        if is_confirmed {
+            stream.subscription.rest(&outlet);
+        }
         let (mut message, mut notice_due) = (None, false);
         tokio::select! {
             biased;
             () = &mut moved => return Err(MOVED),
+            confirmed = rights.wait() => { confirmed?; Box::pin(rights.settle()).await? }
             next = inbound.next(), if stream.reading => message = Some(next?),
-            Some(()) = OptionFuture::from(stream.progress_timer.as_mut()) => notice_due = true,
+            Some(()) = OptionFuture::from(stream.progress_timer.as_mut()), if is_confirmed => notice_due = true,
             // Room comes first, so that no page of history is read for a client that takes nothing.
-            ready = async { outbound.room().await; stream.subscription.ready().await } => ready?,
+            ready = async { outbound.room().await; stream.subscription.ready().await }, if is_confirmed => ready?,
         }
         let mut requests = Vec::new();
         if !outbound.has_room() {
@@ -83,24 +89,31 @@ pub(super) async fn watch(
             }
         }
         let mut out = outlet.close();
-        let creates = |it: &pb::WatchRequest| {
-            matches!(it.request_union, Some(RequestUnion::CreateRequest(_)))
-        };
-        if requests.iter().any(creates) {
-            // A watch that is refused is not asked for again, but a stream that fails is.
-            call.confirm_rules().await.map_err(|_| NOT_CURRENT)?;
+        let mut creations = requests
+            .iter()
+            .filter_map(|it| match &it.request_union {
+                Some(RequestUnion::CreateRequest(create)) => Some(create),
+                _ => None,
+            })
+            .peekable();
+        if creations.peek().is_some() {
+            outlet.reader.borrow_mut().excuse();
+            rights.check(creations).await?;
         }
         let handled = requests.len();
         for request in requests {
             stream.handle(request, &mut out).await?;
         }
-        stream.subscription.fill(&mut out);
+        if rights.are_confirmed() {
+            stream.subscription.fill(&mut out);
+        }
         if notice_due {
             stream.subscription.notify_idle(&mut out);
             stream.start_progress_timer();
         }
         stream.subscription.require_no_withdrawal()?;
         if let Some(long) = outlet.send(out) {
+            outlet.count_taken(long.len());
             Box::pin(inbound.attend_during(memory, send_long(call, *long, outbound))).await??;
         }
         if handled == REQUESTS_PER_TURN {

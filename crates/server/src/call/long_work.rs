@@ -3,11 +3,12 @@
 use std::{
     pin::pin,
     rc::Rc,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use tidewater_flow::long_work::{Lane, Path, Tenure, is_quick, patience};
-use tidewater_state::{Body, Caller, Reply, State};
+use tidewater_state::{Body, Caller, ListPage, Listing, Reply, State};
 use tidewater_wire::{Revision, Status, errors};
 use tokio::{
     sync::SemaphorePermit,
@@ -66,12 +67,35 @@ impl Call {
 
     /// Take the job's snapshot only after this, or it would keep every value that is replaced meanwhile.
     async fn turn_at_workers(&self) -> Result<WorkerTurn<'_>, Status> {
+        self.in_time(async |left| self.wait_for_workers(left).await)
+            .await
+    }
+
+    async fn wait_for_workers(&self, time_left: Duration) -> WorkerTurn<'_> {
         let (connection, gate) = (&self.connection, &self.server().long_reads);
-        self.in_time(async |left| WorkerTurn {
+        WorkerTurn {
             _of_connection: connection.heavy_reads.acquire().await.ok(),
-            place: gate.enter(&connection.to_workers, 1, left).await,
-        })
-        .await
+            place: gate.enter(&connection.to_workers, 1, time_left).await,
+        }
+    }
+
+    /// Reads about `bytes` of a list on a worker. One that has begun is not refused.
+    pub async fn read_page(
+        &self,
+        listing: &Listing,
+        bytes: usize,
+        is_first: bool,
+    ) -> Result<ListPage, Status> {
+        let turn = match is_first {
+            true => self.turn_at_workers().await?,
+            false => (self.wait_for_workers(self.time_left().unwrap_or(Duration::MAX))).await,
+        };
+        let unread = self.read_now(|state, caller| state.next_page(caller, listing));
+        let (unread, history) = (unread.await?, Arc::clone(self.backend().history()));
+        let job = move || unread.read(bytes, &*history);
+        let page = self.server().workers.run(Length::Short, job).await??;
+        turn.finish();
+        Ok(page)
     }
 
     /// As [`Call::read`], for a reply that may be left to a worker. It is then read again at its turn.

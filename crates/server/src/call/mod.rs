@@ -353,6 +353,9 @@ impl Call {
             // Here a value that is still on disk delays this call. In apply it delays all.
             Box::pin(self.backend().prefetch(|state| state.cold_for([&op]))).await?;
         }
+        if self.connection.is_outrun.get() {
+            Box::pin(self.wait_for_own_watches()).await;
+        }
         let weight = self.weigh(&op);
         let since = self.require_timely()?;
         self.trail.note_begun();
@@ -363,6 +366,15 @@ impl Call {
         let reply = self.proposing(written).await;
         AuditedWrite::end(audited, &reply);
         reply.inspect_err(|status| self.note_refusal(status))
+    }
+
+    /// Slows a client that writes faster than it reads the events.
+    async fn wait_for_own_watches(&self) {
+        let tuning = credit::Tuning::DEFAULT;
+        let until = Instant::now() + tuning.longest_pause;
+        while self.connection.is_outrun.get() && Instant::now() < until {
+            tokio::time::sleep(tuning.part_time()).await;
+        }
     }
 
     fn authorize(&self, op: &Op) -> Result<Caller, Status> {
@@ -390,7 +402,7 @@ impl Call {
         self.loaded(body).await
     }
 
-    async fn loaded(&self, body: Body) -> Result<Body, Status> {
+    pub async fn loaded(&self, body: Body) -> Result<Body, Status> {
         let cold = body.cold();
         if !cold.is_empty() {
             self.backend().load(cold).await?;

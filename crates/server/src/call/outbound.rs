@@ -321,6 +321,32 @@ impl Outbound {
         }
     }
 
+    /// Queues all of a message at once, so that the call cannot end inside it. Wait for
+    /// [`Outbound::room`] first.
+    pub fn send_whole(&self, mut answer: Answer) -> Result<(), Status> {
+        let len = answer.len();
+        u32::try_from(len).map_err(|_| TOO_LONG)?;
+        let mut whole = BytesMut::with_capacity(frame::PREFIX_LEN + len);
+        for part in [&frame::prefix(len)[..], &answer.head, &answer.block] {
+            whole.put_slice(part);
+        }
+        answer.body.write_next(&mut whole, usize::MAX);
+        self.queue(whole, Bytes::new());
+        Ok(())
+    }
+
+    /// See [`ResponseStream::mark_as_flow`].
+    pub fn mark_as_flow(&self) {
+        if let Sink::Grpc(stream) = &self.sink {
+            stream.mark_as_flow();
+        }
+    }
+
+    /// Whether the bytes sent so far may end inside a message.
+    pub fn is_mid_message(&self) -> bool {
+        self.is_mid_message.get()
+    }
+
     /// Records whether the bytes sent so far may end inside a message. See [`Outbound::finish`].
     pub fn set_mid_message(&self, is_mid_message: bool) {
         self.is_mid_message.set(is_mid_message);

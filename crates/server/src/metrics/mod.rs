@@ -178,7 +178,7 @@ impl Readings {
         let credit = server.credit.gauges();
         self.gauge("tidewater_write_window_bytes", "The weight of writes that this node may have unapplied", credit.window);
         self.gauge("tidewater_write_credit_used_bytes", "The weight of this node's unapplied writes", credit.lent);
-        self.gauge("tidewater_write_rate_limit_bytes", "What this node may write a second while sealing is behind; otherwise 0", credit.rate.map_or(0, |rate| rate.max(1)));
+        self.gauge("tidewater_write_rate_limit_bytes", "What this node may write a second while sealing or its watches are behind; otherwise 0", credit.rate.map_or(0, |rate| rate.max(1)));
         self.millis("tidewater_write_baseline_seconds", "How long a write is taken to need with no queue, if that is long", credit.baseline.as_millis() as u64);
     }
 

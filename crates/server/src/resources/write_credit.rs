@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_flow::credit::{self, Credit, Gauges};
+use tidewater_flow::credit::{self, Credit, Gauges, readers::Readers};
 use tokio::sync::Notify;
 
 /// The node's credit, which all of its shards draw on.
@@ -18,6 +18,12 @@ impl SharedCredit {
         Self {
             credit: Mutex::new(Credit::new(credit::Tuning::DEFAULT, Instant::now())),
             changed: Notify::new(),
+        }
+    }
+
+    pub fn set_readers(&self, shard: usize, readers: Readers) {
+        if self.credit.lock().set_readers(shard, readers) {
+            self.changed.notify_waiters();
         }
     }
 

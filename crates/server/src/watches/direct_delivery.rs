@@ -3,9 +3,13 @@
 //! Most deliveries are a few copies and one write, which cost less than waking the handler would.
 //! Anything else is left to it: a client without room, changed access rules, a long message, the disk.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::{Rc, Weak},
+};
 
 use bytes::{Bytes, BytesMut};
+use tidewater_flow::credit::readers::Reader;
 use tidewater_state::{Auth, prefetch::prefetch};
 use tidewater_watch::{Output, StreamId};
 use tidewater_wire::Revision;
@@ -21,9 +25,11 @@ const SPARE_BYTES: usize = 256 << 10;
 pub(super) type RulesVersion = (bool, u64);
 
 pub(crate) struct Outlet {
-    connection: Rc<Connection>,
-    outbound: Rc<Outbound>,
-    stream: StreamId,
+    pub(super) itself: Weak<Self>,
+    pub(super) connection: Rc<Connection>,
+    pub(super) outbound: Rc<Outbound>,
+    pub(super) stream: StreamId,
+    pub reader: RefCell<Reader>,
     /// While the handler rests, the access rules that it checked the watches against.
     open_under: Cell<Option<RulesVersion>>,
     /// Messages for the handler to send before any other.
@@ -31,14 +37,16 @@ pub(crate) struct Outlet {
 }
 
 impl Outlet {
-    pub fn new(connection: &Rc<Connection>, outbound: &Rc<Outbound>, stream: StreamId) -> Self {
-        Self {
+    pub fn new(connection: &Rc<Connection>, outbound: &Rc<Outbound>, stream: StreamId) -> Rc<Self> {
+        Rc::new_cyclic(|itself| Self {
+            itself: itself.clone(),
+            reader: RefCell::default(),
             connection: Rc::clone(connection),
             outbound: Rc::clone(outbound),
             stream,
             open_under: Cell::new(None),
             unsent: Cell::new(None),
-        }
+        })
     }
 
     /// The handler has sent all that it has written.
@@ -63,6 +71,7 @@ impl Outlet {
         let Some(bytes) = out.encoded() else {
             return Some(out);
         };
+        self.count_taken(bytes.len());
         if !bytes.is_empty() && !self.outbound.write_framed(&[bytes]) {
             self.outbound
                 .send_framed(BytesMut::from(bytes), Bytes::new());

@@ -2,6 +2,7 @@
 
 pub(crate) mod direct_delivery;
 pub(crate) mod fan_out;
+mod fast_readers;
 pub(crate) mod history_reads;
 pub(crate) mod progress_notify;
 pub(crate) mod subscription;

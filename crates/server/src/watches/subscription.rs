@@ -117,7 +117,7 @@ impl Subscription {
 
     /// From now on the shard may fill the stream by itself, after each [`Subscription::rest`].
     pub fn outlet(&self, outbound: &Rc<Outbound>) -> Rc<Outlet> {
-        let outlet = Rc::new(Outlet::new(&self.connection, outbound, self.id));
+        let outlet = Outlet::new(&self.connection, outbound, self.id);
         self.due.outlet.replace(Some(Rc::clone(&outlet) as _));
         outlet
     }

@@ -13,10 +13,10 @@ use super::{Budget, Query};
 use crate::{Body, Past, Record, tree::Tree};
 
 /// A batch has at most this many live keys, and as many changed ones.
-const MAX_BATCH_KEYS: usize = 4096;
+pub(super) const MAX_BATCH_KEYS: usize = 4096;
 
 /// Records, each with whether it came from history.
-type Batch<'a> = dyn Iterator<Item = (&'a Record, bool)> + 'a;
+pub(super) type Batch<'a> = dyn Iterator<Item = (&'a Record, bool)> + 'a;
 
 /// The keys as of `wanted`.
 pub(super) struct Rewind<'a> {
@@ -30,7 +30,7 @@ pub(super) struct Rewind<'a> {
 impl Rewind<'_> {
     /// Gives `visit` the records of `range` in key order, a batch at a time, until it breaks. The
     /// first batch has about `size` keys, and each later one twice as many.
-    fn walk(
+    pub fn walk(
         &self,
         range: &KeyRange,
         mut size: usize,
@@ -60,15 +60,14 @@ impl Rewind<'_> {
             (false, SortTarget::Key, true) => self.choose_from_the_end(query, &mut chosen)?,
             (false, ..) => self.choose(query, &query.range, &mut chosen)?,
         };
-        let count = match seen {
-            Some(count) => count,
-            None => {
-                let growth = (self.past).growth(&query.range, self.wanted, self.current)?;
-                let live = self.keys.span(&query.range).len();
-                live.saturating_add_signed(-growth as isize)
-            }
-        };
+        let count = seen.map_or_else(|| self.count(&query.range), Ok)?;
         query.load_and_select(chosen.iter(), count, budget, self.past)
+    }
+
+    pub fn count(&self, range: &KeyRange) -> Result<usize, Status> {
+        let growth = self.past.growth(range, self.wanted, self.current)?;
+        let live = self.keys.span(range).len();
+        Ok(live.saturating_add_signed(-growth as isize))
     }
 
     /// Adds, in key order, the records of `range` that can be in the answer, and one more if there

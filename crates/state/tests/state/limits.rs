@@ -173,19 +173,62 @@ fn a_long_list_keeps_its_revision_and_streams_in_whole_records() {
     assert!(!reply.is_cheap());
     store.apply(Op::DeleteRange(delete("k", "l"))).unwrap();
 
-    let mut body = reply.finish(&store).unwrap();
-    let mut kvs = Vec::new();
-    while let Some(chunk) = body.split_records(10_000) {
-        assert!(chunk.len() < 10_200);
-        let chunk: pb::RangeResponse = chunk.decode().unwrap();
-        assert_eq!(chunk.count, 0);
-        kvs.extend(chunk.kvs);
-    }
-    assert!(body.len() < 10_200);
-    let last: pb::RangeResponse = body.decode().unwrap();
-    kvs.extend(last.kvs);
+    let last: pb::RangeResponse = reply.finish(&store).unwrap().decode().unwrap();
+    let kvs = last.kvs;
     assert_eq!((kvs.len(), last.count), (KEYS, KEYS as i64));
     assert!(kvs.is_sorted_by(|a, b| a.key < b.key));
+}
+
+#[test]
+fn the_pages_of_a_listing_make_the_list_whatever_changes_between_them() {
+    let name = |number: usize| format!("k{:03}", number % 300);
+    for (limit, keys_only, age) in [
+        (0, false, 0),
+        (0, true, 0),
+        (0, false, 50),
+        (57, false, 0),
+        (300, false, 0),
+    ] {
+        for page_bytes in [1, 1000, 1 << 20] {
+            let mut store = Store::default();
+            for number in 0..300 {
+                let write = put(&name(number * 7), &"v".repeat(number), 0);
+                store.apply(Op::Put(write)).unwrap();
+            }
+            let request = pb::RangeRequest {
+                limit,
+                keys_only,
+                revision: if age == 0 {
+                    0
+                } else {
+                    store.state.revision().0 - age
+                },
+                ..range("k", "l")
+            };
+            let caller = &Caller::Anonymous;
+            let whole: pb::RangeResponse =
+                store.decode(store.state.range(caller, &request).unwrap());
+            let mut rest = Some(store.state.listing(caller, &request).unwrap());
+            let mut merged = pb::RangeResponse::default();
+            while let Some(listing) = rest {
+                let turn = merged.kvs.len();
+                let gone = pb::DeleteRangeRequest {
+                    key: name(turn * 11).into(),
+                    ..Default::default()
+                };
+                store.apply(Op::DeleteRange(gone)).unwrap();
+                for key in [name(turn * 13), name(turn * 17) + "new"] {
+                    store.apply(Op::Put(put(&key, "later", 0))).unwrap();
+                }
+                let unread = store.state.next_page(caller, &listing).unwrap();
+                let page = unread.read(page_bytes, &store).unwrap();
+                assert!(page.body.len() < page_bytes + 400);
+                prost::Message::merge(&mut merged, page.body.into_bytes()).unwrap();
+                rest = page.rest;
+            }
+            assert_eq!(merged, whole);
+        }
+    }
 }
 
 #[test]

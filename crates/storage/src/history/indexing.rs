@@ -19,6 +19,14 @@ const LOOSE_CHUNKS_PER_GROWTH: usize = 8;
 /// Readers scan the chunk that is being filled, even after the rush has passed.
 const MAX_CHUNK_GROWTH: usize = 16;
 
+/// How much had been appended one grace ago, or up to two.
+#[derive(Default)]
+pub(super) struct Aging {
+    since: Duration,
+    noted: u64,
+    aged: u64,
+}
+
 impl History {
     /// From now on [`maintain`](Self::maintain) leaves [`index`](Self::index) and
     /// [`free_retired`](Self::free_retired) to other threads, which must each call one of them.
@@ -34,6 +42,11 @@ impl History {
         let in_chunk_time = changes * CHUNK_TIME.div_duration_f64(elapsed.max(CHUNK_TIME));
         self.changes_per_chunk_time
             .store(in_chunk_time as usize, Relaxed);
+        let mut aging = self.aging.lock();
+        if now.saturating_sub(aging.since) >= self.options.compaction_grace {
+            (aging.since, aging.aged, aging.noted) = (now, aging.noted, self.appended_weight());
+        }
+        drop(aging);
         self.index_chunks();
     }
 
@@ -72,9 +85,10 @@ impl History {
 
         let view = self.view.load_full();
         let sealed = unsealed(&view, Revision::MAX).map_or(Revision::MAX, |span| span.after);
-        let old_weight = self
-            .appended_weight()
-            .saturating_sub(self.options.recent_bytes);
+        let (recent, aged) = (self.options.recent_bytes, self.aging.lock().aged);
+        // On a quiet node nothing would ever push a vast deletion out.
+        let outsize = view.tail.end_of_outsize(recent, aged).unwrap_or(0);
+        let old_weight = self.appended_weight().saturating_sub(recent).max(outsize);
         let (old, kept) = (view.tail.runs).split_at(view.tail.runs_ending_by(sealed, old_weight));
         if !old.is_empty() {
             self.retired.lock().extend_from_slice(old);

@@ -20,6 +20,7 @@
 mod borrowing;
 mod cut;
 mod holdings;
+mod holds;
 mod indexing;
 mod key_index;
 mod page;
@@ -38,7 +39,7 @@ mod upkeep;
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
@@ -58,6 +59,7 @@ use self::{
     upkeep::{Condemned, Upkeep},
 };
 pub use self::{
+    holds::Hold,
     page::{Long, Page, Query},
     pairs::RunBoth,
     read::HistoryError,
@@ -91,6 +93,7 @@ pub struct History {
     filling: Mutex<Arc<Chunk>>,
     /// Held while the tail's runs are rebuilt or dropped.
     indexing: Mutex<()>,
+    aging: Mutex<indexing::Aging>,
     /// Keeps dropped runs until their readers are gone, so that freeing a run never falls to a
     /// reader or to the apply thread.
     retired: Mutex<Vec<Arc<tail::Run>>>,
@@ -104,6 +107,8 @@ pub struct History {
     upkeep: Mutex<Upkeep>,
     /// Damaged or replaced, and no longer read. Each file goes once its span is not a gap.
     condemned: Mutex<Vec<Condemned>>,
+    /// See [`hold`](Self::hold).
+    holds: Mutex<Vec<Weak<Revision>>>,
     timeline: Mutex<Timeline>,
     values: Values,
     kept: Mutex<Kept>,
@@ -224,6 +229,7 @@ impl History {
             }),
             filling: Mutex::new(chunk),
             indexing: Mutex::default(),
+            aging: Mutex::default(),
             retired: Mutex::default(),
             is_tail_delegated: false.into(),
             changes_per_chunk_time: 0.into(),
@@ -231,6 +237,7 @@ impl History {
             changes_since_rate: 0.into(),
             upkeep: Mutex::new(upkeep),
             condemned: Mutex::new(condemned),
+            holds: Mutex::default(),
             timeline,
             values: Values::default(),
             kept: Mutex::default(),

@@ -504,6 +504,12 @@ impl Tail {
         Some((runs.into(), taken))
     }
 
+    /// The weight at the end of the newest run that is heavier than `usual`, and ends by `weight`.
+    pub fn end_of_outsize(&self, usual: u64, weight: u64) -> Option<u64> {
+        let outsize = self.runs.iter().rev().filter(|run| run.weight > usual);
+        (outsize.map(|run| run.chunks[0].weight_before + run.weight)).find(|&end| end <= weight)
+    }
+
     /// How many of the oldest runs end by `revision` and by `weight`.
     pub fn runs_ending_by(&self, revision: Revision, weight: u64) -> usize {
         self.runs.partition_point(|run| {

@@ -384,8 +384,10 @@ impl History {
             upkeep.in_grace.push_back((now, floor));
         }
         let is_urgent = !upkeep.in_grace.is_empty() && self.is_tight();
-        let grace = self.options.compaction_grace;
-        let is_over = |(since, _): &mut _| is_urgent || has_passed(grace, *since, now);
+        let may_go = self.grace_rule();
+        let is_over = |&mut (since, floor): &mut (Duration, Revision)| {
+            is_urgent || may_go(floor, now.saturating_sub(since))
+        };
         while let Some((_, floor)) = upkeep.in_grace.pop_front_if(is_over) {
             upkeep.released = floor;
             self.skip_through(floor);

@@ -242,6 +242,54 @@ fn compaction_unlinks_after_a_grace_and_keeps_the_oldest_revision_whole() {
 }
 
 #[test]
+fn a_hold_keeps_compacted_changes_until_it_is_dropped_but_not_for_ever() {
+    for is_dropped in [true, false] {
+        let mut model = Model::new(1, 300);
+        let (disk, history) = sealed(&mut model, 2000);
+        let (before, hold) = (disk.used_bytes(), history.hold(START));
+        history.compact(history.head());
+        let grace = OPTIONS.compaction_grace.as_secs();
+        let pass = |graces: std::ops::Range<u64>| {
+            (graces.start * grace..graces.end * grace)
+                .for_each(|now| history.maintain(seconds(now as _)).unwrap());
+        };
+        pass(0..20);
+        assert_complete(&history, &model);
+        let _kept = (!is_dropped).then_some(hold);
+        pass(if is_dropped { 20..30 } else { 20..50 });
+        assert!(disk.used_bytes() < before / 3);
+    }
+}
+
+#[test]
+fn a_revision_that_outweighs_recent_history_leaves_memory_on_a_quiet_node() {
+    let (disk, value) = (
+        MemDisk::new(),
+        vec![7; 2 * OPTIONS.recent_bytes.max(OPTIONS.segment_bytes) as usize],
+    );
+    let history = open(&disk, OPTIONS, START);
+    for (number, value) in [&value[..], b"next"].into_iter().enumerate() {
+        let at = Revision(START.0 + 1 + number as i64);
+        let record =
+            tidewater_state::Record::new(&[number as u8 + 1], value, at, at, 1, Default::default());
+        history.append(vec![tidewater_state::Change { record, prev: None }]);
+    }
+    let is_in_memory = || history.feed(START, 1, |_, _| ()).is_some();
+    let grace = OPTIONS.compaction_grace;
+    history.maintain(grace).unwrap();
+    history.maintain(grace).unwrap();
+    assert!(is_in_memory());
+    history.maintain(2 * grace).unwrap();
+    assert!(!is_in_memory());
+    assert_eq!(
+        history.read(&query(all_keys(), START)).unwrap().changes[0]
+            .record
+            .value(),
+        value
+    );
+}
+
+#[test]
 fn age_survives_a_restart_and_a_backfill_whatever_the_clock_reads() {
     let (mut model, disk) = (Model::new(1, 300), MemDisk::new());
     let history = open(&disk, OPTIONS, START);

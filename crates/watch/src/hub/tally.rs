@@ -2,7 +2,7 @@
 
 use tidewater_wire::Revision;
 
-use super::{Hub, Position, Stream};
+use super::{Hub, Position, Stream, StreamId};
 
 /// One stream's watches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +36,12 @@ impl<T> Hub<T> {
             };
             (&stream.owner, self.tally(stream, owed))
         })
+    }
+
+    /// The stream's owner, and whether any of its watches has yet to be sent everything up to `revision`.
+    pub fn lags(&self, stream: StreamId, revision: Revision) -> (&T, bool) {
+        let stream = &self.streams[stream.0];
+        (&stream.owner, self.tally(stream, revision).lagging > 0)
     }
 
     fn tally(&self, stream: &Stream<T>, revision: Revision) -> Tally {

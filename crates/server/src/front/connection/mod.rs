@@ -12,6 +12,7 @@
 //! its own expiry, which is millions of events.
 
 pub(crate) mod client_identity;
+mod cut_replies;
 pub(crate) mod http2_session;
 pub(crate) mod lease_holders;
 mod parting;
@@ -82,6 +83,8 @@ pub(crate) struct Connection {
     /// Its driver has asked to read in this turn, and will be woken for it.
     pub(super) awaits_read: Cell<bool>,
     pub writes: Flow,
+    /// It reads events fast, and yet falls behind them. Its own writes then wait.
+    pub is_outrun: Cell<bool>,
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
     pub to_workers: Approach,
@@ -150,6 +153,7 @@ impl Connection {
             read_in_turn: Cell::new(0),
             awaits_read: Cell::new(false),
             writes: Flow::default(),
+            is_outrun: Cell::new(false),
             backlogs: Backlogs::new(&memory),
             heavy_reads: Semaphore::new(HEAVY_READS),
             to_workers: Approach::default(),
@@ -280,6 +284,7 @@ impl Connection {
     fn check_memory(&self) {
         if self.memory.has_overstayed(Instant::now()) {
             self.shard.load().slow_clients_closed.add(1);
+            self.log_cut_reply("its client reads nothing");
             self.give(Order::Close);
         } else {
             self.end_stalled_streams();
@@ -306,6 +311,9 @@ impl Connection {
                 || (patience.iter())
                     .any(|&(purpose, most)| purpose == chunk.purpose() && shut_for >= Some(most));
             (self.shard.load().slow_clients_closed).add(has_overstayed.into());
+            if has_overstayed {
+                self.log_cut_reply("its client does not read it");
+            }
             has_overstayed
         };
         (link.http2).end_slow_streams(|| errors::TIMED_OUT.to_trailers(), must_end);

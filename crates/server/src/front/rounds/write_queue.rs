@@ -69,6 +69,7 @@ impl<I, O: 'static> WriteQueue<I, O> {
         R: IntoIterator<Item = Result<O, Status>>,
     {
         let queue = &mut *self.queue.borrow_mut();
+        let path = (backend.delays().round_trip).saturating_sub(backend.network_queue());
         loop {
             let (now, grant) = (Instant::now(), backend.credit());
             while let Some((_, reply)) = queue.pop_refused(now) {
@@ -76,6 +77,7 @@ impl<I, O: 'static> WriteQueue<I, O> {
             }
             let mut credit = self.credit.credit.lock();
             credit.set_grant(grant);
+            credit.note_path(path);
             let Some((loan, writes)) = credit.take_round(self.shard, queue, now) else {
                 let overdue_at = queue.overdue_at()?;
                 return Some(
