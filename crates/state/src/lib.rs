@@ -2,7 +2,7 @@
 //!
 //! [`State`] is a pure function of the log. It has no I/O, clock or randomness, and the one thread
 //! that applies entries is its only writer. For each entry that thread calls
-//! [`State::advance_clock`], then [`State::renew`] and [`State::apply`] for what the entry's
+//! [`State::pass_time`], then [`State::renew`] and [`State::apply`] for what the entry's
 //! proposals hold, then [`State::expire_some`] until nothing is due. A node makes the last two calls
 //! through a [`ParallelWriter`], which gives the same results.
 //!

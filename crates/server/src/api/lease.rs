@@ -172,7 +172,7 @@ pub(super) async fn keep_alive(
 /// Notes a grant or a renewal, unless it found the lease gone.
 pub(super) fn note_holder(call: &Call, lease: LeaseId, ttl: i64) {
     if ttl > 0 {
-        call.connection.usage.note_lease(lease);
+        call.connection.usage.note_lease(lease, ttl);
         call.shard().load().note_holder(ttl);
     }
 }

@@ -241,7 +241,7 @@ impl Attendants {
         };
         let reply = call.write(Op::LeaseGrant(request)).await?.value;
         let pb::LeaseGrantResponse { id, .. } = call.body(reply).await?.decode()?;
-        call.connection.usage.note_lease(LeaseId(id));
+        call.connection.usage.note_lease(LeaseId(id), DEFAULT_TTL);
         let (connection, granted) = (Rc::clone(&call.connection), self.hire());
         spawn_local(async move {
             if granted.await.is_err() {

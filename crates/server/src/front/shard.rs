@@ -68,10 +68,11 @@ impl Shard {
             Arc::clone(&server.credit),
             Arc::clone(&server),
         );
-        let note_round = move |delay: Duration, looked_up: usize| {
+        let note_round = move |delay: Duration, looked_up: usize, lengthened: usize| {
             let load = &shared.load.shards[index];
             load.renewal_delay_ms.set(delay.as_millis() as u64);
             load.renewals_looked_up.add(looked_up as u64);
+            load.renewals_lengthened.add(lengthened as u64);
         };
         let kept_bytes =
             (KEPT_CHANGES_BYTES / server.load.shards.len()).min(KEPT_CHANGES_BYTES / 4);

@@ -158,6 +158,7 @@ impl Readings {
         self.gauge("tidewater_catch_up_backlog", "Long reads that wait for a thread", (server.workers.backlog() + server.long_reads.waiting()) as u64);
         self.gauge("tidewater_long_replies_waiting", "Connections in line to be sent a long reply", server.long_replies(Lane::Usual).waiting() as u64);
         self.millis("tidewater_renewal_delay_seconds", "How long the latest round of renewals took", load.max(|shard| &shard.renewal_delay_ms));
+        self.counter("tidewater_renewals_lengthened", "Renewals that asked for a longer TTL, because the node was under strain", sum(|shard| &shard.renewals_lengthened));
         self.counter("tidewater_renewals_looked_up", "Repeated renewals that were answered without being logged", sum(|shard| &shard.renewals_looked_up));
         self.0.register("tidewater_network_queue_seconds", "How much longer than usual round trips to peers take", ConstGauge::new(server.backend.network_queue().as_secs_f64()));
         self.millis("tidewater_front_end_lag_seconds", "How far behind the slowest client thread is", load.lag().as_millis() as u64);

@@ -37,6 +37,8 @@ pub(crate) struct ShardLoad {
     pub renewal_delay_ms: Gauge,
     /// Repeated renewals that were answered from the state, and not logged.
     pub renewals_looked_up: Gauge,
+    /// Those that were logged under strain.
+    pub renewals_lengthened: Gauge,
     pub refusals: Gauge,
     pub slow_clients_closed: Gauge,
     pub events_sent: Gauge,

@@ -29,7 +29,7 @@ pub(super) async fn list(call: &Call) -> Result<Answer, Status> {
         let backend = Arc::clone(&backend);
         async move {
             let mut sessions = Vec::new();
-            let visit = |lease, ttl, holder: &Holder| sessions.push(session(lease, ttl, holder));
+            let visit = |lease, holder: &Holder| sessions.push(session(lease, holder));
             let is_whole = clients.leases.sweep(&*backend, visit).await.is_ok();
             (sessions, !is_whole || clients.leases.is_full())
         }
@@ -56,10 +56,10 @@ fn may_monitor(auth: &Auth, caller: &Caller) -> Result<(), Status> {
     auth.require_root(caller)
 }
 
-fn session(lease: LeaseId, ttl: i64, Holder { client, seen }: &Holder) -> Session {
+fn session(lease: LeaseId, Holder { client, seen, ttl }: &Holder) -> Session {
     Session {
         lease: lease.0,
-        ttl,
+        ttl: *ttl,
         idle_ms: seen.elapsed().as_millis() as u64,
         has_hung_up: !(client.is_connected.get()
             || client.uses_gateway.get()

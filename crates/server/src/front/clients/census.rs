@@ -81,7 +81,7 @@ impl Clients {
         .await;
         measurement.finished.set(usize::MAX);
         let visit =
-            |lease, _, holder: &Holder| measurement.add(&holder.client, holding(lease, holder));
+            |lease, holder: &Holder| measurement.add(&holder.client, holding(lease, holder));
         // Leases that cannot be looked up are left out.
         _ = self.leases.sweep(self.shard.backend(), visit).await;
         let mut census = measurement.census.replace(Census::new(by_connection));

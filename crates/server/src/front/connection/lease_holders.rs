@@ -32,14 +32,16 @@ pub(crate) struct LeaseHolders(RefCell<BTreeMap<LeaseId, Holder>>);
 pub(crate) struct Holder {
     pub client: Rc<Client>,
     pub seen: Instant,
+    /// The TTL that it was then told, in seconds, by which it times its next renewal.
+    pub ttl: i64,
 }
 
 impl LeaseHolders {
-    pub fn note(&self, lease: LeaseId, client: &Rc<Client>) {
+    pub fn note(&self, lease: LeaseId, ttl: i64, client: &Rc<Client>) {
         let mut holders = self.0.borrow_mut();
         if holders.len() < MAX_LEASES || holders.contains_key(&lease) {
             let (client, seen) = (Rc::clone(client), Instant::now());
-            holders.insert(lease, Holder { client, seen });
+            holders.insert(lease, Holder { client, seen, ttl });
         }
     }
 
@@ -51,11 +53,11 @@ impl LeaseHolders {
         self.0.borrow().get(&lease).cloned()
     }
 
-    /// Visits the leases that live, each with its TTL in seconds, and forgets the others.
+    /// Visits the leases that live, and forgets the others.
     pub async fn sweep(
         &self,
         backend: &dyn Backend,
-        mut visit: impl FnMut(LeaseId, i64, &Holder),
+        mut visit: impl FnMut(LeaseId, &Holder),
     ) -> Result<(), Status> {
         let mut from = Bound::Unbounded;
         loop {
@@ -71,7 +73,7 @@ impl LeaseHolders {
             for (&lease, term) in slice.iter().zip(terms) {
                 let mut holders = self.0.borrow_mut();
                 match term.zip(holders.get(&lease)) {
-                    Some((term, holder)) => visit(lease, term.ttl, holder),
+                    Some((_, holder)) => visit(lease, holder),
                     None => drop(holders.remove(&lease)),
                 }
             }
@@ -83,7 +85,7 @@ impl LeaseHolders {
         loop {
             sleep(SWEEP_EVERY).await;
             // What one sweep misses, the next finds.
-            _ = self.sweep(&*backend, |_, _, _| {}).await;
+            _ = self.sweep(&*backend, |_, _| {}).await;
         }
     }
 }

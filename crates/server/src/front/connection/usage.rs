@@ -57,8 +57,8 @@ impl Usage {
         }
     }
 
-    /// The client has been granted `lease`, or has renewed it.
-    pub fn note_lease(&self, lease: LeaseId) {
-        self.leases.note(lease, &self.client);
+    /// The client has been granted `lease`, or has renewed it, and was told `ttl`.
+    pub fn note_lease(&self, lease: LeaseId, ttl: i64) {
+        self.leases.note(lease, ttl, &self.client);
     }
 }

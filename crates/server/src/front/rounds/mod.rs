@@ -69,12 +69,13 @@ struct Write {
 pub(crate) type LateReply = oneshot::Sender<Reply>;
 
 impl Rounds {
-    /// `note_round` is told how long each round of renewals took, and how many it answered unlogged.
+    /// `note_round` is told how long each round of renewals took, how many it answered unlogged, and how
+    /// many it lengthened.
     pub fn start(
         backend: Arc<dyn Backend>,
         credit: Arc<SharedCredit>,
         shard: usize,
-        note_round: impl Fn(Duration, usize) + Clone + 'static,
+        note_round: impl Fn(Duration, usize, usize) + Clone + 'static,
     ) -> Rc<Self> {
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
         let next_round = Instant::now() + rest_of_period(date, RENEWALS.spacing);

@@ -82,14 +82,16 @@ impl Rounds {
     pub(super) async fn renewal_round(
         self: Rc<Self>,
         leases: Vec<LeaseId>,
-        note_round: impl Fn(Duration, usize),
+        note_round: impl Fn(Duration, usize, usize),
     ) -> Outcome {
         let window = self.begin_round();
         let round_time = self.slack.borrow().slowest(window.proposed);
         let plan = |lease| self.repeats.borrow_mut().plan(lease, window, round_time);
         let mut round = Round::begin(leases, window, plan);
+        let (lengthens, mut lengthened) = (self.strain.borrow().lengthens(window.proposed), 0);
         let entries = round.entries(NO_LEASE).into_iter();
-        for (entry, applied) in try_join_all(entries.map(|entry| self.log(entry))).await? {
+        for (entry, applied) in try_join_all(entries.map(|it| self.log(it, lengthens))).await? {
+            lengthened += entry.leases.len() * usize::from(lengthens);
             round.note_applied(&entry, &applied.ttls, applied.lease_clock);
         }
         let looked_up = round.to_look_up();
@@ -101,7 +103,7 @@ impl Rounds {
         }
         let answered = looked_up.iter().filter_map(|&lease| round.answer(lease));
         let now = uptime();
-        note_round(now - window.proposed, answered.count());
+        note_round(now - window.proposed, answered.count(), lengthened);
         (self.strain.borrow_mut()).note_round(now - window.proposed, now);
         self.currency.borrow_mut().note_applied(window);
         let revision = self.backend.revision();
@@ -110,12 +112,16 @@ impl Rounds {
     }
 
     /// Returns the entry with the window of the proposal that was applied.
-    async fn log(&self, mut entry: Entry<LeaseId>) -> Result<(Entry<LeaseId>, Applied), Status> {
+    async fn log(
+        &self,
+        mut entry: Entry<LeaseId>,
+        lengthens: bool,
+    ) -> Result<(Entry<LeaseId>, Applied), Status> {
         let propose = |entry: &Entry<LeaseId>| {
             let proposal = Proposal {
                 renewals: entry.leases.clone(),
                 slack: entry.window.slack,
-                lengthens: self.strain.borrow().lengthens(entry.window.proposed),
+                lengthens,
                 ..Proposal::default()
             };
             self.backend.propose(proposal, None)
