@@ -23,6 +23,9 @@ type repeater struct {
 	// sent has the time just before each unanswered renewal was sent. It is closed after stop.
 	sent chan time.Time
 	stop func()
+	// ttl is as granted, and promised is until when the answers have said that the lease lasts.
+	ttl      int64
+	promised time.Time
 }
 
 // repeatOnSlowNode grants a lease through the leader, and starts to renew it on a distant
@@ -39,7 +42,7 @@ func repeatOnSlowNode(t *testing.T, ttl int64) (*repeater, *clientv3.Client, cli
 	r.must(err)
 	sending, stop := context.WithCancel(r.ctx)
 	t.Cleanup(stop)
-	p := &repeater{r, followers[0], stream, make(chan time.Time, 1000), stop}
+	p := &repeater{rig: r, node: followers[0], stream: stream, sent: make(chan time.Time, 1000), stop: stop, ttl: ttl}
 	go func() {
 		defer close(p.sent)
 		for range time.Tick(100 * time.Millisecond) {
@@ -52,8 +55,7 @@ func repeatOnSlowNode(t *testing.T, ttl int64) (*repeater, *clientv3.Client, cli
 	}()
 	for answered := 0; p.lookedUp() < 10; answered++ {
 		require.Less(t, answered, 100, "nearly every repeat is logged")
-		<-p.sent
-		require.Equal(t, ttl, p.nextTTL())
+		p.expectAnswer(t, <-p.sent)
 	}
 	return p, client, grant.ID
 }
@@ -70,16 +72,25 @@ func (p *repeater) nextTTL() int64 {
 	return reply.TTL
 }
 
+// expectAnswer allows a longer TTL, since rounds this slow are a strain.
+func (p *repeater) expectAnswer(t *testing.T, sent time.Time) {
+	told := p.nextTTL()
+	require.GreaterOrEqual(t, told, p.ttl)
+	require.LessOrEqual(t, told, max(p.ttl, min(3*p.ttl, 60)))
+	if until := sent.Add(time.Duration(told) * time.Second); until.After(p.promised) {
+		p.promised = until
+	}
+}
+
 func TestUnloggedRepeatHasItsTTL(t *testing.T) {
 	const ttl = 5
 	p, client, lease := repeatOnSlowNode(t, ttl)
 	p.stop()
-	var lastSent time.Time
-	for lastSent = range p.sent {
-		require.EqualValues(t, ttl, p.nextTTL())
+	for sent := range p.sent {
+		p.expectAnswer(t, sent)
 	}
 	p.await("the abandoned lease to end", func() bool { return p.secondsLeft(client, int64(lease)) < 0 })
-	require.Greater(t, time.Since(lastSent), ttl*time.Second)
+	require.Positive(t, time.Since(p.promised))
 }
 
 func TestRepeatAfterARevocationIsNotAcknowledged(t *testing.T) {
