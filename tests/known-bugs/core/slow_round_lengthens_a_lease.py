@@ -1,6 +1,6 @@
 """A lease of 8 s is renewed as one sync takes 1.2 s on every voter. A voter then keeps pausing.
 
-Abandoned, it should end within 13.3 s of that answer. Control: the sync is quick.
+Abandoned, it outlasts the 13.3 s of a lease with the usual slack. Control: the sync is quick.
 """
 
 import signal
