@@ -45,6 +45,8 @@ pub(super) struct Window {
     resent: f64,
     /// When a queue last stood on the link, if that was lately. Pings are lost too.
     queue_seen: Option<Instant>,
+    /// The same for too many losses.
+    loss_seen: Option<Instant>,
 }
 
 impl Window {
@@ -57,6 +59,7 @@ impl Window {
             sent: 0.0,
             resent: 0.0,
             queue_seen: None,
+            loss_seen: None,
         }
     }
 
@@ -89,12 +92,11 @@ impl Window {
         ended: usize,
     ) {
         let room = self.observe(now, passed, delays, used);
-        let (tuning, has_room) = (&self.tuning, room.overall >= 1.0);
+        let (tuning, has_room) = (&self.tuning, room >= 1.0);
         let change = match has_room {
-            true => ended as f64 / STARTS_PER_SLOT * (1.0 - room.overall.recip()),
+            true => ended as f64 / STARTS_PER_SLOT * (1.0 - room.recip()),
             false => {
                 let kept = room
-                    .overall
                     .max(0.5)
                     .powf(passed.div_duration_f64(tuning.memory));
                 self.size * (kept - 1.0)
@@ -102,7 +104,7 @@ impl Window {
         };
         let gain = match self.queue_seen {
             // Sessions end once the same renewal is lost several times in a row.
-            _ if room.for_losses < 1.0 => 0,
+            _ if self.loss_seen.is_some() => 0,
             // In an election no start ends, and a line forms before a node that has nothing to do.
             None if has_room => 2 * tuning.usual_window,
             _ => tuning.least_window,
@@ -113,14 +115,19 @@ impl Window {
         self.size = (self.size + change + gain).clamp(1.0, most);
     }
 
-    fn observe(&mut self, now: Instant, passed: Duration, delays: Delays, used: usize) -> Room {
+    /// Returns the room.
+    fn observe(&mut self, now: Instant, passed: Duration, delays: Delays, used: usize) -> f64 {
         let (tuning, link) = (&self.tuning, delays.link);
         let (fading, has_queue) = (tuning.fading(passed), link > tuning.tolerated);
-        self.queue_seen = match has_queue {
+        let seen = |at: Option<Instant>, is_seen: bool| match is_seen {
             true => Some(now),
-            false => self.queue_seen.filter(|&at| now < at + tuning.stale_after),
+            false => at.filter(|&at| now < at + tuning.stale_after),
         };
-        if used <= tuning.least_window || link < self.background {
+        self.queue_seen = seen(self.queue_seen, has_queue);
+        if self.loss_seen.is_some() {
+            // That queue is full, whoever has filled it.
+            self.background = Duration::ZERO;
+        } else if used <= tuning.least_window || link < self.background {
             let seen = link.min(tuning.crowded_link);
             self.background = self.background.mul_f64(fading) + seen.mul_f64(1.0 - fading);
         }
@@ -137,15 +144,7 @@ impl Window {
         };
         (self.sent, self.resent) = (self.sent * fading, self.resent * fading);
         let for_link = (tuning.crowded_link + self.background).div_duration_f64(link);
-        let overall = for_losses.min(for_link).min(work.recip());
-        Room {
-            overall,
-            for_losses,
-        }
+        self.loss_seen = seen(self.loss_seen, for_losses < 1.0);
+        for_losses.min(for_link).min(work.recip())
     }
-}
-
-struct Room {
-    overall: f64,
-    for_losses: f64,
 }
