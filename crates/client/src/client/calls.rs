@@ -11,6 +11,7 @@ use crate::{
     clock::Moment,
     error::{Error, Result},
     routing::{
+        attachment::Attachment,
         failure::Failure,
         link::LinkId,
         login::Credentials,
@@ -47,6 +48,8 @@ pub struct Client {
     pub(crate) has_patient_watches: bool,
     /// Set if its watches share a stream, which only the library's own tasks may do.
     pub(crate) trunks: Option<Arc<Trunks>>,
+    /// Set for an instance, whose renewals and views share an Attach stream where they can.
+    pub(crate) attachment: Option<Arc<Attachment>>,
 }
 
 /// How to reach a cluster.
@@ -145,6 +148,7 @@ impl Client {
             renewals_per_ttl: RENEWALS_PER_TTL,
             has_patient_watches: false,
             trunks: None,
+            attachment: None,
         })
     }
 
@@ -197,6 +201,14 @@ impl Client {
         Self {
             trunks: Some(Arc::default()),
             ..self.clone()
+        }
+    }
+
+    /// The same client and connection, for one instance.
+    pub(crate) fn for_instance(&self) -> Self {
+        Self {
+            attachment: Some(Arc::default()),
+            ..self.sharing_watches()
         }
     }
 

@@ -1,5 +1,7 @@
 //! Starting an instance in one call, and stopping it in order.
 //!
+//! It takes [one round trip](super::at_once) where it can. Over etcd's API it takes these:
+//!
 //! ```text
 //! 1. the grant          beside  one read of all ranges
 //! 2. one write of the keys and candidacies, which also reads who is ahead
@@ -21,14 +23,18 @@ use crate::{
     KeyRange,
     client::calls::Client,
     error::{Error, Result},
-    join::{plan::Plan, presence::Presence},
+    join::{
+        at_once::{self, Start},
+        plan::Plan,
+        presence::Presence,
+    },
     recipes::grant::{Grant, GrantState},
     registry::{keys::prefix_of, registration::RegistrationState, service::Service},
     routing::{connection::ConnectionState, retry::Rejections},
     session::handle::{Session, Sessions},
     task::Task,
     watch::{
-        board::{Board, Stage},
+        board::{Board, Scribe, Stage},
         view::View,
         view_file::ViewFile,
     },
@@ -72,7 +78,7 @@ impl Client {
     /// second whatever the cluster's state, and the start goes on in the background.
     pub async fn join(&self, plan: Plan) -> Result<Joined> {
         plan.check()?;
-        let (client, plan) = (self.sharing_watches(), Arc::new(plan));
+        let (client, plan) = (self.for_instance(), Arc::new(plan));
         let ranges: Arc<[_]> = plan.ranges.iter().cloned().collect();
         let view_file = plan.view_file.clone().map(|(path, max_age)| ViewFile {
             path,
@@ -89,8 +95,8 @@ impl Client {
             Some(file) => file.load(&ranges).await,
             None => None,
         };
-        let board = Board::start(&client, ranges, saved.as_ref());
-        let joined = Joined::start(client, plan, board, view_file);
+        let (board, scribe) = Board::start(&client, ranges, saved.as_ref());
+        let joined = Joined::start(client, plan, (board, scribe), view_file);
         tokio::select! {
             biased;
             started = joined.started() => started?,
@@ -112,7 +118,12 @@ impl Client {
 }
 
 impl Joined {
-    fn start(client: Client, plan: Arc<Plan>, board: Board, view_file: Option<ViewFile>) -> Self {
+    fn start(
+        client: Client,
+        plan: Arc<Plan>,
+        (board, scribe): (Board, Scribe),
+        view_file: Option<ViewFile>,
+    ) -> Self {
         let sessions = Sessions::new(&client, plan.ttl, None);
         let phase = watch::Sender::new(if plan.is_standby {
             Phase::Standby
@@ -123,13 +134,34 @@ impl Joined {
         let registrar = {
             let (client, sessions, plan) = (client.clone(), sessions.clone(), plan.clone());
             let (board, mut phase) = (board.clone(), phase.subscribe());
+            let scribe = Some(scribe).filter(|_| !plan.is_standby);
             async move {
                 let _ = phase.wait_for(|&phase| phase == Phase::Active).await;
+                let (mut made, orphans) = match scribe {
+                    Some(scribe) => match at_once::start(&client, &plan, scribe).await {
+                        Start::Made(made) => (Some(made), Vec::new()),
+                        Start::Failed(orphans) => (None, orphans),
+                    },
+                    None => (None, Vec::new()),
+                };
                 let mut rejections = Rejections::default();
                 loop {
                     // Nobody is sent to an instance that cannot read its config.
                     let listed = board.reached(Stage::Listed);
-                    let outcome = Presence::establish(&client, &sessions, &plan, listed).await;
+                    let outcome = match made.take() {
+                        Some(made) => {
+                            match Presence::adopt(&client, &sessions, &plan, made).await {
+                                Err(Error::SessionLost) => {
+                                    sessions.latest().inspect(|lost| lost.lease().close());
+                                    continue;
+                                }
+                                outcome => outcome,
+                            }
+                        }
+                        None => {
+                            Presence::establish(&client, &sessions, &plan, &orphans, listed).await
+                        }
+                    };
                     let outcome = outcome.map(Arc::new);
                     registered.send_replace(Some(outcome.clone()));
                     match outcome {

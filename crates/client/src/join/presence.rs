@@ -3,12 +3,14 @@
 use std::{collections::BTreeMap, future::poll_fn, sync::Arc, task::Poll};
 
 use bytes::Bytes;
+use tidewater_wire::pb::response_op::Response;
 use tokio::sync::Mutex;
 
 use crate::{
-    client::calls::Client,
+    KeyRange, Revision,
+    client::calls::{Attempts, Client},
     error::{Error, Result},
-    join::plan::Plan,
+    join::{at_once::Made, plan::Plan},
     kv::batches::Batches,
     recipes::{
         grant::{Candidate, Grant},
@@ -21,6 +23,7 @@ use crate::{
     routing::retry::Rejections,
     session::{
         handle::{Session, Sessions},
+        lease::Renewal,
         state::SessionState,
     },
     txn::{Operation, Txn, entries_in},
@@ -40,17 +43,30 @@ struct Candidacy {
     candidate: Mutex<Option<Candidate>>,
 }
 
+/// The write of a plan's keys and candidacies.
+struct Written {
+    /// The renewal that it came after.
+    before: Renewal,
+    announcers: Vec<Announcer>,
+    claims: Vec<Claim>,
+    /// For each of those.
+    replies: Vec<(Revision, Response)>,
+    attempts: Attempts,
+}
+
 impl Presence {
     /// Opens a session, and once `may_write` is ready, puts the keys and then enters the elections.
+    /// It deletes the candidacies that an earlier start may have left as `orphans`.
     pub async fn establish(
         client: &Client,
         sessions: &Arc<Sessions>,
         plan: &Plan,
+        orphans: &[Bytes],
         may_write: impl Future<Output = Result<()>>,
     ) -> Result<Self> {
         let (mut session, ()) = tokio::try_join!(sessions.live(), may_write)?;
         loop {
-            match Self::write(client, sessions, &session, plan).await {
+            match Self::write(client, sessions, &session, plan, orphans).await {
                 Err(Error::SessionLost) => session = sessions.after(&session).await?,
                 outcome => return outcome,
             }
@@ -62,22 +78,14 @@ impl Presence {
         sessions: &Arc<Sessions>,
         session: &Session,
         plan: &Plan,
+        orphans: &[Bytes],
     ) -> Result<Self> {
         let before = session.lease().renewal().ok_or(Error::SessionLost)?;
         // The registrations of an attempt that failed may have left them as strays of this very session.
         for key in plan.keys.keys() {
             session.lease().strays.reclaim(key);
         }
-        let announcer = |(key, value): (&Bytes, &Bytes)| Announcer {
-            client: client.clone(),
-            sessions: sessions.clone(),
-            key: key.clone(),
-            value: value.clone(),
-            drain: plan.drains.get(key).cloned(),
-            record: plan.records.get(key).cloned(),
-            trail: Arc::default(),
-        };
-        let announcers: Vec<_> = plan.keys.iter().map(announcer).collect();
+        let announcers = announcers(client, sessions, plan);
         let claims: Vec<_> = plan
             .elections
             .keys()
@@ -88,17 +96,65 @@ impl Presence {
             .map(|announcer| announcer.put(session, session.lease().granted_at, Txn::new()));
         let entries = claims.iter().zip(plan.elections.values());
         let entries = entries.map(|(claim, value)| claim.entry(value.clone(), true));
-        let mut batches = Batches::new(&client.patient(), puts.chain(entries).map(Operation::txn));
+        let tidy = (orphans.iter()).map(|key| Operation::delete(KeyRange::Key(key.clone())));
+        let operations = tidy.chain(puts.chain(entries).map(Operation::txn));
+        let mut batches = Batches::new(&client.patient(), operations);
         let replies = batches.finish().await;
-        let mut replies = replies
-            .map_err(|error| batches.attempts.doubt(error).in_session())?
-            .into_iter();
+        let mut replies = replies.map_err(|error| batches.attempts.doubt(error).in_session())?;
+        let written = Written {
+            before,
+            announcers,
+            claims,
+            replies: replies.split_off(orphans.len().min(replies.len())),
+            attempts: batches.attempts,
+        };
+        Self::settle(client, sessions, session, plan, written).await
+    }
 
+    /// Takes over a start that was made in one round trip.
+    pub async fn adopt(
+        client: &Client,
+        sessions: &Arc<Sessions>,
+        plan: &Plan,
+        made: Made,
+    ) -> Result<Self> {
+        let claim = |(name, key): (&Bytes, _)| Claim::with_key(&made.session, name, key);
+        let written = Written {
+            before: made.before,
+            announcers: announcers(client, sessions, plan),
+            claims: plan
+                .elections
+                .keys()
+                .zip(made.claim_keys)
+                .map(claim)
+                .collect(),
+            replies: made.replies,
+            attempts: Attempts::new(),
+        };
+        let session = sessions.adopt(made.session)?;
+        Self::settle(client, sessions, &session, plan, written).await
+    }
+
+    async fn settle(
+        client: &Client,
+        sessions: &Arc<Sessions>,
+        session: &Session,
+        plan: &Plan,
+        written: Written,
+    ) -> Result<Self> {
+        let Written {
+            before,
+            announcers,
+            claims,
+            replies,
+            attempts,
+        } = written;
+        let mut replies = replies.into_iter();
         let mut registrations = Vec::new();
         for (announcer, (revision, reply)) in announcers.into_iter().zip(&mut replies) {
             let entry = announcer.entry(session, before, revision, entries_in(reply));
             let entry = announcer
-                .prevail(&client.patient(), session, entry, &batches.attempts)
+                .prevail(&client.patient(), session, entry, &attempts)
                 .await?;
             registrations.push(Registration::keep(announcer, session.clone(), entry));
         }
@@ -106,7 +162,7 @@ impl Presence {
         for (((name, value), mut claim), (revision, reply)) in
             plan.elections.iter().zip(claims).zip(replies)
         {
-            claim.may_reappear = batches.attempts.any_unanswered;
+            claim.may_reappear = attempts.any_unanswered;
             let seen = claim.entered(revision, entries_in(reply));
             let mut candidate = Candidate::new(claim);
             let placed = match seen {
@@ -226,6 +282,19 @@ impl Presence {
             .filter_map(Registration::last_owned);
         delete_restored(client, owned.collect()).await
     }
+}
+
+fn announcers(client: &Client, sessions: &Arc<Sessions>, plan: &Plan) -> Vec<Announcer> {
+    let announcer = |(key, value): (&Bytes, &Bytes)| Announcer {
+        client: client.clone(),
+        sessions: sessions.clone(),
+        key: key.clone(),
+        value: value.clone(),
+        drain: plan.drains.get(key).cloned(),
+        record: plan.records.get(key).cloned(),
+        trail: Arc::default(),
+    };
+    plan.keys.iter().map(announcer).collect()
 }
 
 fn summary(mut states: impl Iterator<Item = RegistrationState>) -> RegistrationState {

@@ -63,10 +63,15 @@ pub(crate) fn keys_of(name: &[u8]) -> KeyRange {
 impl Claim {
     /// A claim that has yet to be sent.
     pub fn new(session: &Session, name: &[u8]) -> Self {
+        Self::with_key(session, name, session.key_for_claim(name))
+    }
+
+    /// As [`Self::new`], under a `key` that no other claim has.
+    pub fn with_key(session: &Session, name: &[u8], key: Bytes) -> Self {
         Self {
             session: session.clone(),
             fence: Fence {
-                key: session.key_for_claim(name),
+                key,
                 token: Revision::default(),
             },
             queue: keys_of(name),
@@ -120,13 +125,10 @@ impl Claim {
         let look = looks.then(|| self.look_ahead());
         let mut put = Operation::put_leased(key, value, self.session.id());
         if self.is_try {
-            let is_empty = self.for_whole_queue(Condition::absent);
+            let is_empty = for_whole(&self.queue, Condition::absent);
             put = Operation::txn(Txn::new().when(is_empty).then(put));
         }
-        look.into_iter()
-            .fold(Txn::new().when(Condition::absent(key)), Txn::then)
-            .then(put)
-            .otherwise(Operation::get(KeyRange::Key(key.clone())))
+        unless_entered(key, look, put)
     }
 
     /// Takes what an [`Self::entry`] that looked has `found`. It shows the claim's place, unless an
@@ -206,26 +208,8 @@ impl Claim {
         self.place_behind(entries_read(reply), revision)
     }
 
-    /// Before the key exists, everyone is ahead. After that it reads the key too, and with it any
-    /// that was created in the same revision.
     fn look_ahead(&self) -> Operation {
-        let all_ahead = pb::RangeRequest {
-            max_create_revision: self.fence.token.0,
-            sort_target: SortTarget::Create.into(),
-            sort_order: SortOrder::Descend.into(),
-            ..range_request(self.queue.clone())
-        };
-        let mut look = Operation(Request::RequestRange(pb::RangeRequest {
-            limit: 2,
-            ..all_ahead.clone()
-        }));
-        // Nothing can come in ahead later, so the whole queue is examined only once.
-        if !self.has_seen_queue {
-            let otherwise = Operation(Request::RequestRange(all_ahead));
-            let txn = Txn::new().when(self.all_are_leased());
-            look = Operation::txn(txn.then(look).otherwise(otherwise));
-        }
-        look
+        look_ahead(&self.queue, self.fence.token, self.has_seen_queue)
     }
 
     fn place_behind(&mut self, mut ahead: Vec<KeyValue>, revision: Revision) -> Result<Place> {
@@ -242,25 +226,60 @@ impl Claim {
         })
     }
 
-    fn all_are_leased(&self) -> Condition {
-        let mut condition = self.for_whole_queue(|key| Condition::leased_to(key, LeaseId(0)));
-        condition.0.result = CompareResult::NotEqual.into();
-        condition
-    }
-
-    fn for_whole_queue(&self, condition: impl FnOnce(Bytes) -> Condition) -> Condition {
-        let (key, range_end) = self.queue.clone().into_wire();
-        Condition(pb::Compare {
-            range_end,
-            ..condition(key).0
-        })
-    }
-
     pub async fn withdraw(mut self) -> Result<()> {
         delete_claim(&self.session.lease().client, self.fence.key.clone()).await?;
         self.exists = false;
         Ok(())
     }
+}
+
+/// As [`Claim::entry`] that looks, for a lease that may be still to come.
+pub(crate) fn first_entry(name: &[u8], key: &Bytes, value: Bytes, lease: LeaseId) -> Txn {
+    let look = look_ahead(&keys_of(name), Revision::default(), false);
+    unless_entered(key, Some(look), Operation::put_leased(key, value, lease))
+}
+
+fn unless_entered(key: &Bytes, look: Option<Operation>, put: Operation) -> Txn {
+    look.into_iter()
+        .fold(Txn::new().when(Condition::absent(key)), Txn::then)
+        .then(put)
+        .otherwise(Operation::get(KeyRange::Key(key.clone())))
+}
+
+/// Before the key exists, everyone is ahead. After that it reads the key too, and with it any
+/// that was created in the same revision.
+fn look_ahead(queue: &KeyRange, token: Revision, has_seen_queue: bool) -> Operation {
+    let all_ahead = pb::RangeRequest {
+        max_create_revision: token.0,
+        sort_target: SortTarget::Create.into(),
+        sort_order: SortOrder::Descend.into(),
+        ..range_request(queue.clone())
+    };
+    let mut look = Operation(Request::RequestRange(pb::RangeRequest {
+        limit: 2,
+        ..all_ahead.clone()
+    }));
+    // Nothing can come in ahead later, so the whole queue is examined only once.
+    if !has_seen_queue {
+        let otherwise = Operation(Request::RequestRange(all_ahead));
+        let txn = Txn::new().when(all_are_leased(queue));
+        look = Operation::txn(txn.then(look).otherwise(otherwise));
+    }
+    look
+}
+
+fn all_are_leased(queue: &KeyRange) -> Condition {
+    let mut condition = for_whole(queue, |key| Condition::leased_to(key, LeaseId(0)));
+    condition.0.result = CompareResult::NotEqual.into();
+    condition
+}
+
+fn for_whole(queue: &KeyRange, condition: impl FnOnce(Bytes) -> Condition) -> Condition {
+    let (key, range_end) = queue.clone().into_wire();
+    Condition(pb::Compare {
+        range_end,
+        ..condition(key).0
+    })
 }
 
 impl Drop for Claim {

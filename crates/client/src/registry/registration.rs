@@ -126,17 +126,8 @@ impl Announcer {
     /// It replaces only what was there by revision `known`. Otherwise an attempt that lands late would
     /// undo a replacement of this instance.
     pub fn put(&self, session: &Session, known: Revision, txn: Txn) -> Txn {
-        let get = Operation::get(self.range());
-        let txn = match &self.drain {
-            Some(drain) => txn
-                .when(Condition::absent(drain))
-                .otherwise(Operation::get(KeyRange::Key(drain.clone()))),
-            None => txn,
-        };
-        txn.when(Condition::not_put_since(&self.key, known))
-            .then(Operation::put_leased(&self.key, &self.value, session.id()))
-            .then(get.clone())
-            .otherwise(get)
+        let pair = (&self.key, &self.value);
+        put_unless_newer(pair, self.drain.as_ref(), session.id(), known, txn)
     }
 
     /// Takes the key, once, from whoever put it while this instance was starting. That one came
@@ -353,10 +344,27 @@ impl Announcer {
             }
         }
     }
+}
 
-    fn range(&self) -> KeyRange {
-        KeyRange::Key(self.key.clone())
-    }
+/// As [`Announcer::put`], for a lease that may be still to come.
+pub(crate) fn put_unless_newer(
+    (key, value): (&Bytes, &Bytes),
+    drain: Option<&Bytes>,
+    lease: LeaseId,
+    known: Revision,
+    txn: Txn,
+) -> Txn {
+    let get = Operation::get(KeyRange::Key(key.clone()));
+    let txn = match drain {
+        Some(drain) => txn
+            .when(Condition::absent(drain))
+            .otherwise(Operation::get(KeyRange::Key(drain.clone()))),
+        None => txn,
+    };
+    txn.when(Condition::not_put_since(key, known))
+        .then(Operation::put_leased(key, value, lease))
+        .then(get.clone())
+        .otherwise(get)
 }
 
 fn show_failure(

@@ -1,6 +1,7 @@
 //! Which node a client talks to, when it leaves that node, and when it tries again.
 
 pub(crate) mod answers;
+pub(crate) mod attachment;
 pub(crate) mod beat;
 pub(crate) mod connection;
 pub(crate) mod dial;

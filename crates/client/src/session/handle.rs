@@ -17,7 +17,7 @@ use tokio::{
 
 use crate::{
     LeaseId, Revision,
-    client::calls::Client,
+    client::calls::{Attempts, Client},
     error::{Error, Result},
     routing::retry::Rejections,
     session::{lease::Lease, state::SessionState},
@@ -80,7 +80,11 @@ impl Sessions {
             (Some(session), _) if session.state() != SessionState::Lost => return Ok(session),
             _ => {}
         }
-        let session = self.client.wait_for_session(self.ttl).await?;
+        self.adopt(self.client.wait_for_session(self.ttl).await?)
+    }
+
+    /// Makes `session` the latest, unless they are closed.
+    pub fn adopt(&self, session: Session) -> Result<Session> {
         match &mut *self.state.lock().unwrap() {
             (latest, true) => Ok(latest.insert(session).clone()),
             (_, false) => Err(Error::SessionLost),
@@ -140,18 +144,19 @@ impl Client {
         };
         // A grant whose reply is lost makes a lease that nobody uses, and that expires by itself.
         let (granted, attempts) = through.read_traced(Method::LeaseGrant, &request).await?;
-        Ok(Session::over(Lease::start(
-            self.clone(),
-            &granted,
-            &attempts,
-        )))
+        Ok(Session::of_grant(self.clone(), &granted, &attempts))
     }
 }
 
 impl Session {
-    fn over(lease: Lease) -> Self {
+    /// Takes over a lease that the last of `attempts` was granted.
+    pub(crate) fn of_grant(
+        client: Client,
+        granted: &pb::LeaseGrantResponse,
+        attempts: &Attempts,
+    ) -> Self {
         Self(Arc::new(Handle {
-            lease,
+            lease: Lease::start(client, granted, attempts),
             claims: AtomicU64::new(0),
             claims_in_flight: Semaphore::new(CLAIMS_IN_FLIGHT),
         }))
@@ -244,7 +249,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        client::calls::{Attempts, Config},
+        client::calls::Config,
         join::{plan::Plan, presence::Presence},
     };
 
@@ -258,7 +263,7 @@ mod tests {
             ttl: 600,
             ..Default::default()
         };
-        let session = Session::over(Lease::start(client.clone(), &granted, &Attempts::new()));
+        let session = Session::of_grant(client.clone(), &granted, &Attempts::new());
         let keys = ["planned", "put", "abandoned"];
         keys.iter()
             .for_each(|&key| session.lease().strays.add(key.into()));
@@ -266,7 +271,7 @@ mod tests {
         let sessions = Sessions::new(&client, session.ttl(), Some(session.clone()));
         let plan = Plan::new(session.ttl()).key("planned", "");
         let writes = async {
-            let join = Presence::establish(&client, &sessions, &plan, ready(Ok(())));
+            let join = Presence::establish(&client, &sessions, &plan, &[], ready(Ok(())));
             tokio::join!(join, session.put("put", ""))
         };
         assert!(timeout(Duration::from_secs(1), writes).await.is_err());

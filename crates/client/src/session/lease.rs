@@ -113,24 +113,31 @@ pub(crate) enum Standing {
     Ended(Result<()>),
 }
 
+impl Renewal {
+    pub fn of_grant(granted: &pb::LeaseGrantResponse, attempts: &Attempts) -> Self {
+        let ttl = Duration::from_secs(granted.ttl.unsigned_abs());
+        Self {
+            sent: attempts.last_sent,
+            ttl,
+            lasts: ttl,
+            link: attempts.last_link,
+            run: 0,
+        }
+    }
+}
+
 impl Lease {
     /// Takes over a lease that the last of `attempts` was granted.
     pub fn start(client: Client, granted: &pb::LeaseGrantResponse, attempts: &Attempts) -> Self {
-        let ttl = Duration::from_secs(granted.ttl.unsigned_abs());
+        let grant = Renewal::of_grant(granted, attempts);
         let lease = Self {
             strays: client.strays.open(LeaseId(granted.id)),
             client,
             id: LeaseId(granted.id),
-            ttl,
+            ttl: grant.ttl,
             granted_at: revision_of(granted.header),
             cluster: Arc::new(granted.header.unwrap_or_default().cluster_id.into()),
-            standing: watch::Sender::new(Standing::Renewed(Renewal {
-                sent: attempts.last_sent,
-                ttl,
-                lasts: ttl,
-                link: attempts.last_link,
-                run: 0,
-            })),
+            standing: watch::Sender::new(Standing::Renewed(grant)),
             roll: Arc::default(),
             runtime: Handle::current(),
             grants: watch::Sender::default(),
@@ -395,12 +402,19 @@ impl Lease {
     /// Renews on one stream, until it breaks, the lease is gone or the session is closed.
     async fn renew_on(
         &self,
-        route: &Route,
+        route: &Arc<Route>,
         backoff: &mut Backoff,
     ) -> std::result::Result<(), Status> {
-        let mut stream = RenewalStream::open(route)?;
+        let mut stream = match (self.client.attachment.as_ref()).and_then(|it| it.stream(route)) {
+            Some(stream) => RenewalStream::Attached(stream),
+            None => RenewalStream::open(route)?,
+        };
         while let Some(last) = self.renewal() {
             let interval = match last.ttl > self.ttl {
+                // Only a renewal shows a node that an Attach stream's client is no newcomer.
+                _ if last.link != route.id() && matches!(stream, RenewalStream::Attached(_)) => {
+                    Duration::ZERO
+                }
                 true => last.ttl / RENEWALS_PER_LONGER_TTL,
                 false => last.ttl / self.client.renewals_per_ttl,
             };

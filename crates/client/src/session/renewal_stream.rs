@@ -4,7 +4,7 @@
 //! renewal is repeated on another stream. Each is heard out, since the link may be only slow, unless
 //! there is no room for another and later renewals have overtaken it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tidewater_wire::{Code, Method, Status, pb};
 use tokio::{
@@ -15,15 +15,15 @@ use tokio::{
 use crate::{
     LeaseId,
     clock::Moment,
-    routing::{route::Route, vigil::hurried_patience},
+    routing::{attachment::Stream, route::Route, vigil::hurried_patience},
     transport::{Receiver, Sender},
 };
 
 const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the renewal stream");
 
-pub(crate) struct RenewalStream {
-    requests: Sender,
-    replies: Receiver,
+pub(crate) enum RenewalStream {
+    KeepAlive(Sender, Receiver),
+    Attached(Arc<Stream>),
 }
 
 pub(crate) struct Answer {
@@ -40,12 +40,15 @@ impl RenewalStream {
         let connection = route.connection();
         let (requests, replies) =
             connection.lasting_stream(Method::LeaseKeepAlive, &route.metadata)?;
-        Ok(Self { requests, replies })
+        Ok(Self::KeepAlive(requests, replies))
     }
 
     /// Waits for the stream's end, while nothing is owed on it.
     pub async fn ended(&mut self) -> Status {
-        self.replies.next_raw().await.err().unwrap_or(ENDED)
+        match self {
+            Self::KeepAlive(_, replies) => replies.next_raw().await.err().unwrap_or(ENDED),
+            Self::Attached(stream) => stream.ended().await,
+        }
     }
 
     /// Returns the first answer or failure on any stream, and drops the others.
@@ -89,13 +92,20 @@ impl RenewalStream {
 
     async fn ask(mut self, lease: LeaseId) -> Result<Answer, Status> {
         let sent = Moment::now();
-        self.requests
-            .send(&pb::LeaseKeepAliveRequest { id: lease.0 });
-        let reply: Option<pb::LeaseKeepAliveResponse> = self.replies.next().await?;
-        let reply = reply.ok_or(ENDED)?;
+        let (ttl, header) = match &mut self {
+            Self::KeepAlive(requests, replies) => {
+                requests.send(&pb::LeaseKeepAliveRequest { id: lease.0 });
+                let reply: pb::LeaseKeepAliveResponse = replies.next().await?.ok_or(ENDED)?;
+                (reply.ttl, reply.header)
+            }
+            Self::Attached(stream) => {
+                let (answer, _) = stream.renew(lease.0).await?;
+                (answer.ttl, answer.header)
+            }
+        };
         Ok(Answer {
-            ttl: Duration::from_secs(reply.ttl.max(0).unsigned_abs()),
-            cluster: reply.header.unwrap_or_default().cluster_id,
+            ttl: Duration::from_secs(ttl.max(0).unsigned_abs()),
+            cluster: header.unwrap_or_default().cluster_id,
             stream: self,
             sent,
         })

@@ -71,10 +71,13 @@ impl Ownership {
         }
     }
 
-    /// Waits for a watch from after revision `seen` to show its end.
+    /// Waits for a view, or a watch from after revision `seen`, to show its end.
     pub async fn seen_to_end(&self, client: &Client, seen: Revision) -> Result<()> {
-        let goes_on =
-            |kv: &KeyValue| (kv.create_revision, kv.lease) == (self.created.0, self.lease.0);
+        let life = (self.created.0, self.lease.0);
+        let goes_on = move |kv: &KeyValue| (kv.create_revision, kv.lease) == life;
+        if client.sees_key_end(&self.key, goes_on).await {
+            return Ok(());
+        }
         let ends =
             |event: &Event| event.r#type() == EventType::Delete || !event.kv.iter().any(goes_on);
         let range = KeyRange::Key(self.key.clone());

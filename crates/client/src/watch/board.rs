@@ -12,16 +12,21 @@ use std::{
 };
 
 use bytes::Bytes;
-use tokio::sync::watch;
+use tidewater_wire::attach::{BadUpdate, Edit, Follow, Table};
+use tokio::sync::{oneshot, watch};
 
 use crate::{
     KeyRange, Revision,
     client::calls::Client,
     clock::Moment,
     error::{Error, Result},
-    routing::retry::Rejections,
+    routing::{
+        attachment::{Following, News, Wish},
+        retry::Rejections,
+    },
     task::Task,
     watch::{
+        attached::{self, Follower},
         mirror::{Entries, Mirror, Update, apply, index},
         saved::{Saved, SavedView},
     },
@@ -38,6 +43,14 @@ pub(crate) struct Board {
     _task: Arc<Task<()>>,
 }
 
+/// Writes to the board what an Attach stream brings.
+pub(crate) struct Scribe {
+    ranges: Arc<[KeyRange]>,
+    is_patient: bool,
+    show: watch::Sender<Shown>,
+    hand_over: Option<oneshot::Sender<Following>>,
+}
+
 struct Shown {
     panels: Vec<Panel>,
     cluster: u64,
@@ -45,6 +58,8 @@ struct Shown {
     stage: Stage,
     /// Of the latest attempt to follow the views.
     failure: Option<Error>,
+    /// Rises whenever the views are begun anew. A stream that has been given up may still be speaking.
+    turn: u64,
 }
 
 /// How far the first contact with the cluster has come.
@@ -90,7 +105,13 @@ pub(crate) struct Reader {
 impl Board {
     /// Shows what was `saved` until the ranges have been listed. A file is never resumed from, so
     /// it cannot be spliced onto another history.
-    pub fn start(client: &Client, ranges: Arc<[KeyRange]>, saved: Option<&Saved>) -> Self {
+    ///
+    /// It does nothing until the scribe has been dropped, so that a join can bring the views.
+    pub fn start(
+        client: &Client,
+        ranges: Arc<[KeyRange]>,
+        saved: Option<&Saved>,
+    ) -> (Self, Scribe) {
         let panel = |range| {
             let view = saved.and_then(|saved| saved.view(range));
             view.map_or_else(Panel::default, |view| Panel {
@@ -112,18 +133,35 @@ impl Board {
                 Stage::Starting
             },
             failure: None,
+            turn: 0,
         });
-        let (client, followed) = (client.patient(), ranges.clone());
+        let (hand_over, begun) = oneshot::channel();
+        let mut scribe = Scribe {
+            ranges: ranges.clone(),
+            is_patient: client.has_patient_watches,
+            show,
+            hand_over: None,
+        };
+        let first = Scribe {
+            ranges: ranges.clone(),
+            show: scribe.show.clone(),
+            hand_over: Some(hand_over),
+            ..scribe
+        };
+        let client = client.patient();
         let task = Task::spawn(async move {
-            if !followed.is_empty() {
-                match follow(&client, &followed, &show).await {}
+            if !scribe.ranges.is_empty() {
+                client.follow_attached(&mut scribe, begun.await.ok()).await;
+                next_turn(&scribe.show);
+                match follow(&client, &scribe.ranges, &scribe.show).await {}
             }
         });
-        Self {
+        let board = Self {
             ranges,
             shown,
             _task: Arc::new(task),
-        }
+        };
+        (board, first)
     }
 
     pub async fn reached(&self, stage: Stage) -> Result<()> {
@@ -184,9 +222,13 @@ async fn follow(client: &Client, ranges: &[KeyRange], show: &watch::Sender<Shown
         tracing::error!(%error, "cannot follow the views");
         show.send_modify(|shown| shown.failure = Some(error));
     };
-    let on_listed = || show.send_modify(|shown| shown.stage = Stage::Listed);
+    let on_listed = || show.send_modify(|shown| shown.stage = shown.stage.max(Stage::Listed));
     let (mut mirror, copies) = loop {
-        match Mirror::start(client, ranges, on_listed).await {
+        let earlier = match &*show.borrow() {
+            shown if shown.stage == Stage::Watching => (shown.cluster, shown.copies()),
+            _ => Default::default(),
+        };
+        match Mirror::start_from(client, ranges, earlier, on_listed).await {
             Ok(started) => break started,
             Err(error) => fail(error),
         }
@@ -209,13 +251,92 @@ async fn follow(client: &Client, ranges: &[KeyRange], show: &watch::Sender<Shown
     }
 }
 
+fn next_turn(show: &watch::Sender<Shown>) -> u64 {
+    show.send_if_modified(|shown| {
+        shown.turn += 1;
+        false
+    });
+    show.borrow().turn
+}
+
+impl Scribe {
+    /// Gives the board the views that began with [`Follower::wish`].
+    pub fn hand_over(self, following: Following) {
+        drop(self.hand_over.map(|board| board.send(following)));
+    }
+}
+
+impl Follower for Scribe {
+    fn wish(&mut self) -> Wish {
+        let turn = next_turn(&self.show);
+        let (shown, show) = (self.show.borrow(), self.show.clone());
+        let follow = |(range, panel): (&KeyRange, &Panel)| Follow {
+            known: if shown.stage == Stage::Watching {
+                panel.revision.0
+            } else {
+                0
+            },
+            patient: self.is_patient,
+            ..attached::follow(range.clone())
+        };
+        let (mut tables, count) = (Vec::new(), self.ranges.len());
+        let listener = move |news: News<'_>| {
+            let is_first = tables.is_empty();
+            tables.resize_with(count, Table::default);
+            let hear =
+                |shown: &mut Shown| shown.turn == turn && shown.hear(&news, &mut tables, is_first);
+            count > 0 && show.send_if_modified(hear)
+        };
+        Wish {
+            follows: self.ranges.iter().zip(&shown.panels).map(follow).collect(),
+            cluster: shown.cluster,
+            listener: Box::new(listener),
+        }
+    }
+
+    fn confirmed(&self) -> Option<Moment> {
+        Some(self.show.borrow().currency.since)
+    }
+}
+
 impl Shown {
-    fn take(&mut self, update: Update, mirror: &Mirror) {
+    /// Returns false, having changed nothing, if it cannot follow the news.
+    fn hear(&mut self, news: &News<'_>, tables: &mut [Table], is_first: bool) -> bool {
+        let edit_of = |&(place, update): &(usize, _)| {
+            let known = |key: &[u8]| self.panels[place].entries.get(key).cloned();
+            Ok((place, tables[place].apply(update, known)?))
+        };
+        let edits: std::result::Result<Vec<_>, BadUpdate> =
+            news.updates.iter().map(edit_of).collect();
+        let Some(edits) = edits
+            .ok()
+            .filter(|it| !is_first || it.len() == tables.len())
+        else {
+            return false;
+        };
+        let (cluster, revision) = (news.header.cluster_id, Revision(news.header.revision));
+        self.compare_with_file(cluster, revision);
+        for (place, edit) in edits {
+            self.panels[place].edit(edit, is_first);
+        }
+        self.panels.iter_mut().for_each(|it| it.revision = revision);
+        // An answer to a renewal may overtake one to an earlier request.
+        let is_later = |sent: &Moment| is_first || sent.elapsed() < self.currency.since.elapsed();
+        let confirmed = news.confirms.filter(is_later);
+        self.go_live(cluster, confirmed.unwrap_or(self.currency.since));
+        true
+    }
+
+    fn compare_with_file(&self, cluster: u64, revision: Revision) {
         if self.currency.is_from_file()
-            && (self.cluster != mirror.cluster() || self.panels[0].revision > mirror.revision(0))
+            && (self.cluster != cluster || self.panels[0].revision > revision)
         {
             tracing::warn!("the view file was of another cluster, or of one that has been reset");
         }
+    }
+
+    fn take(&mut self, update: Update, mirror: &Mirror) {
+        self.compare_with_file(mirror.cluster(), mirror.revision(0));
         match update {
             Update::Nothing => {}
             Update::Apply(place, events) => {
@@ -236,11 +357,15 @@ impl Shown {
         for (place, panel) in self.panels.iter_mut().enumerate() {
             panel.revision = mirror.revision(place);
         }
+        self.go_live(mirror.cluster(), mirror.confirmed());
+    }
+
+    fn go_live(&mut self, cluster: u64, confirmed: Moment) {
         self.currency = Currency {
-            since: mirror.confirmed(),
+            since: confirmed,
             age_in_file: None,
         };
-        (self.cluster, self.stage) = (mirror.cluster(), Stage::Watching);
+        (self.cluster, self.stage) = (cluster, Stage::Watching);
         self.failure = None;
     }
 
@@ -259,6 +384,25 @@ impl Shown {
 }
 
 impl Panel {
+    /// A view's first edit `is_whole`.
+    fn edit(&mut self, Edit { mut deleted, put }: Edit, is_whole: bool) {
+        if is_whole {
+            let is_gone = |key: &&Bytes| put.binary_search_by(|it| it.key.cmp(key)).is_err();
+            deleted.extend(self.entries.keys().filter(is_gone).cloned());
+        }
+        for key in deleted {
+            self.entries.remove(&key);
+            self.note(key);
+        }
+        for entry in put {
+            // A map keeps its old key, and with it the old value's memory.
+            if self.entries.remove(&entry.key).as_ref() != Some(&entry) {
+                self.note(entry.key.clone());
+            }
+            self.entries.insert(entry.key.clone(), entry);
+        }
+    }
+
     fn note(&mut self, key: Bytes) {
         self.changes += 1;
         if self.noted.len() >= LEAST_NOTED_KEYS.max(self.entries.len() / 8) {

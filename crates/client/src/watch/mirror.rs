@@ -81,7 +81,7 @@ impl Mirror {
     }
 
     /// As [`Self::start`], with any earlier copies and the id of the cluster that they came from.
-    async fn start_from(
+    pub(crate) async fn start_from(
         client: &Client,
         ranges: &[KeyRange],
         (origin, mut earlier): (u64, Vec<Entries>),

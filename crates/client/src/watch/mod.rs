@@ -1,5 +1,6 @@
 //! Watches and views, and when a view is stale.
 
+pub(crate) mod attached;
 pub(crate) mod board;
 pub(crate) mod landmark;
 pub(crate) mod mirror;

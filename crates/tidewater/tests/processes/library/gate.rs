@@ -13,7 +13,7 @@ use tidewater_client::{
     Client,
     transport::{Connection, Metadata},
     wire::{
-        Method, Status,
+        Code, Method, Status,
         frame::{self, Deframer},
         pb,
     },
@@ -24,7 +24,7 @@ use crate::support::{TestCluster, client_at, eventually};
 
 pub const NGINX_STREAMS: u32 = 128;
 
-/// Health checks and renewals pass freely, and are not shown.
+/// Health checks and renewals pass freely, and are not shown. Like etcd, it usually lacks Attach.
 pub struct Gate {
     pub endpoint: String,
     shared: Arc<Shared>,
@@ -33,6 +33,7 @@ pub struct Gate {
 #[derive(Default)]
 struct Shared {
     is_like_nginx: bool,
+    has_attach: bool,
     /// The requests since the gate last opened, one for each message.
     requests: Mutex<Vec<Method>>,
     /// Every call so far.
@@ -63,6 +64,14 @@ pub enum Fault {
 impl Gate {
     pub async fn to(cluster: &TestCluster) -> Self {
         Self::start(cluster, Shared::default()).await
+    }
+
+    pub async fn with_attach(cluster: &TestCluster) -> Self {
+        let shared = Shared {
+            has_attach: true,
+            ..Shared::default()
+        };
+        Self::start(cluster, shared).await
     }
 
     /// A gate that holds nothing back, names itself in its replies, and allows few streams.
@@ -179,10 +188,8 @@ impl Gate {
         let mut late = std::mem::take(&mut *self.shared.late.lock().unwrap());
         late.retain(|&(_, method, _)| is_wanted(method));
         for (node, method, message) in &late {
-            let metadata = Metadata::default();
-            node.unary_raw(*method, message.clone(), &metadata)
-                .await
-                .unwrap();
+            let replies = node.request(*method, message.clone(), &Metadata::default());
+            replies.unwrap().next_raw().await.unwrap();
         }
         late.len()
     }
@@ -214,6 +221,11 @@ async fn forward(
     shared: Arc<Shared>,
 ) -> Option<()> {
     let method = Method::from_path(request.uri().path())?;
+    if method == Method::Attach && !shared.has_attach {
+        let mut out = respond.send_response(http::Response::new(()), false).ok()?;
+        let unknown = Status::new(Code::Unimplemented, "unknown service");
+        return out.send_trailers(unknown.to_trailers()).ok();
+    }
     let is_held = !matches!(
         method,
         Method::HealthCheck | Method::HealthWatch | Method::LeaseKeepAlive

@@ -13,7 +13,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{gate::Gate, queue_reaches, relay::Relay, revoke};
+use super::{
+    gate::{Fault, Gate},
+    queue_reaches,
+    relay::Relay,
+    revoke,
+};
 use crate::{shortcuts::*, support::*};
 
 fn topic(number: usize) -> KeyRange {
@@ -116,6 +121,88 @@ async fn a_start_whose_replies_are_lost_takes_effect_once() {
         line[1].create_revision,
         "it has kept its place"
     );
+}
+
+#[tokio::test]
+async fn with_attach_one_round_trip_makes_an_instance_ready_and_one_stream_does_the_rest() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
+    direct.put("topic/3/k", "v").await.unwrap();
+    let client = client_behind(&gate);
+    let (joined, ()) = tokio::join!(join(&client, plan("a")), gate.pass(&[(Method::Attach, 1)]));
+    let grant = soon(joined.campaign("e")).await.unwrap();
+    assert_eq!(joined.state(), RegistrationState::Listed);
+    assert_eq!(joined.view(&topic(3)).unwrap().entries().len(), 1);
+    assert_eq!(joined.service("api").unwrap().instances().len(), 1);
+
+    direct.put("topic/4/k", "v").await.unwrap();
+    shows(&mut joined.view(&topic(4)).unwrap(), &["topic/4/k"]).await;
+    direct.delete(prefix("e/")).await.unwrap();
+    soon(grant.gone()).await;
+    let methods = [
+        Method::Attach,
+        Method::Watch,
+        Method::LeaseKeepAlive,
+        Method::Txn,
+    ];
+    assert_eq!(methods.map(|method| gate.calls_of(method)), [1, 0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_join_whose_answer_is_lost_leaves_no_candidate_ahead_of_its_repeat() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
+    let client = client_behind(&gate);
+    let (joined, ()) = tokio::join!(join(&client, plan("a")), async {
+        queue_reaches(&direct, "e", 1).await;
+        gate.open(Some(errors::LEADER_CHANGED));
+        gate.called_again(Method::LeaseGrant, 0).await;
+        gate.open_for_good();
+    });
+    assert!(soon(joined.campaign("e")).await.unwrap().is_held());
+    let (lease, all) = (
+        joined.session().unwrap().id(),
+        direct.list(prefix("")).await,
+    );
+    let leases = Vec::from_iter(all.unwrap().entries.iter().map(|entry| entry.lease));
+    assert_eq!(leases, [lease.0; 4]);
+}
+
+#[tokio::test]
+async fn a_join_that_lands_late_takes_no_leadership_and_its_keys_return() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
+    gate.open_for_good();
+    gate.spoil(Method::Attach, Fault::Late(errors::LEADER_CHANGED));
+    let client = client_behind(&gate);
+    let (joined, ()) = tokio::join!(join(&client, plan("a")), async {
+        eventually(async || gate.has_late_calls()).await;
+        gate.mend(Method::Attach);
+    });
+    let grant = soon(joined.campaign("e")).await.unwrap();
+    gate.land_late_calls().await;
+    grant.put("k", "v").await.unwrap();
+    let line = direct.contenders("e").await.unwrap();
+    let orphan = pb::LeaseRevokeRequest { id: line[1].lease };
+    let _: pb::LeaseRevokeResponse = direct.write(Method::LeaseRevoke, &orphan).await.unwrap();
+    eventually(async || count(&direct, prefix("")).await == 5).await;
+    assert!(grant.is_held());
+}
+
+#[tokio::test]
+async fn views_that_outgrow_attach_are_watched_instead() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let joined = join(&client, plan("a")).await;
+    for key in ["topic/0/a", "topic/0/b", "topic/1/c"] {
+        client.put(key, vec![0; 600_000]).await.unwrap();
+    }
+    shows(
+        &mut joined.view(&topic(0)).unwrap(),
+        &["topic/0/a", "topic/0/b"],
+    )
+    .await;
+    shows(&mut joined.view(&topic(1)).unwrap(), &["topic/1/c"]).await;
 }
 
 #[tokio::test]
