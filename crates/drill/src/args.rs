@@ -342,7 +342,7 @@ impl DrillArgs {
             fleet.go_client.is_some() || fleet.stream_per_watch || fleet.campaign == Campaign::Call;
         ensure!(
             fleet.start == Start::Stock || !plays_other_client,
-            "only the stock start can be played with --go-client, --stream-per-watch or --campaign call"
+            "--start quick cannot be played with --go-client, --stream-per-watch or --campaign call, nor can attach"
         );
         ensure!(
             fleet.start != Start::Attach || workload != Workload::SlowWatchers,

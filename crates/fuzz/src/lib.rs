@@ -8,6 +8,7 @@
 //! part of `cargo test`. `guided/run` uses libFuzzer, and builds with storage's checksums off so
 //! that it reaches the parsers behind them.
 
+mod attach;
 mod backup_segment;
 mod certificate;
 mod files;
@@ -32,6 +33,8 @@ pub const TARGETS: &[Target] = &[
     state::PROPOSAL,
     state::CHUNKS,
     sharing::CLAIMS,
+    attach::UPDATE,
+    attach::VIEWS,
     certificate::CERTIFICATE,
     http2::HTTP2,
     network::GRPC_FRAMES,

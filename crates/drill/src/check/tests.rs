@@ -170,6 +170,23 @@ fn a_session_that_its_client_gave_up_is_lost_but_has_not_expired_early() {
 }
 
 #[test]
+fn a_view_that_skips_states_may_show_no_wrong_or_earlier_one() {
+    let failures_with = |states: &[(i64, &[usize])]| {
+        failures_after(|story| {
+            let sum = |keys: &[usize]| {
+                let digests = keys.iter().map(|&key| story.history[key].0.digest());
+                digests.fold(0, u32::wrapping_add)
+            };
+            story.b.states = states.iter().map(|&(at, keys)| (at, sum(keys))).collect();
+        })
+    };
+    assert!(failures_with(&[(3, &[0]), (6, &[2])]).is_empty());
+    let wrong = ["views were right after every response"];
+    assert_eq!(failures_with(&[(4, &[0]), (6, &[2])]), wrong);
+    assert_eq!(failures_with(&[(6, &[2]), (3, &[0])]), wrong);
+}
+
+#[test]
 fn an_altered_event_is_caught() {
     let failures = failures_after(|story| {
         story.history[2].0.value = b"altered";

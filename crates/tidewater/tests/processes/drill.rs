@@ -91,6 +91,15 @@ fn the_quick_start_passes_the_same_checks_through_a_blip_and_a_failover() {
 }
 
 #[test]
+fn attach_passes_them_too_and_every_state_of_its_views_is_judged() {
+    let report = succeed(&mut drill(
+        "blip failover --nodes 3 --start attach --patient --values json --fault-at 0.2",
+    ));
+    let verdict = "of 20 instances with Attach";
+    assert_eq!(report.matches(verdict).count(), 2, "{report}");
+}
+
+#[test]
 fn an_unusual_fleet_survives_a_silent_blip() {
     let shape = "--campaign call --stream-per-watch --key-style deep --service-skew 1 --waves 2 \
                  --patient --values json";

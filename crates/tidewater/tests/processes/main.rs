@@ -4,6 +4,7 @@
 
 mod access;
 mod admin;
+mod attach;
 mod audit;
 mod calls;
 mod certificates;

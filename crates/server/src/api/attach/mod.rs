@@ -9,7 +9,7 @@ mod opening;
 use std::{collections::VecDeque, pin::pin, rc::Rc, time::Instant};
 
 use futures_util::{
-    FutureExt,
+    FutureExt, TryFutureExt,
     future::{LocalBoxFuture, OptionFuture},
 };
 use prost::Message;
@@ -107,13 +107,14 @@ impl Stream<'_> {
     fn take(&mut self, message: bytes::Bytes) -> Result<(), Status> {
         let (call, viewer, connection) = (self.call, self.viewer, &self.call.connection);
         let held = self.make_room(&message)?;
-        let AttachRequest { id, open, lease } = AttachRequest::decode(message)?;
+        let AttachRequest { id, open, lease } = AttachRequest::decode(message.clone())?;
         connection.usage.count(|it| it.calls += 1);
         if id == 0 {
             return Err(NO_ID);
         }
         if lease == 0 {
             let opening = opening::open(call, viewer, id, open.unwrap_or_default(), held);
+            let opening = opening.inspect_err(move |_| call.trail.note_request(&message));
             self.openings.push_back(opening.boxed_local());
             return Ok(());
         }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use prost::{DecodeError, Message};
 use tidewater_state::{Auth, Caller};
 use tidewater_wire::{
-    KeyRange, LeaseId, Method, NodeId, Url, electionpb, lockpb, operatorpb,
+    KeyRange, LeaseId, Method, NodeId, Url,
+    attach::AttachRequest,
+    electionpb, lockpb, operatorpb,
     pb::{self, request_op::Request},
     sharingpb,
 };
@@ -52,16 +54,15 @@ pub(super) fn describe(call: &Call, request: Bytes, line: &mut Line) -> Result<(
             let delete = pb::DeleteRangeRequest::decode(request)?;
             line.range(&delete.key, &delete.range_end)
         }
-        Method::Txn => {
-            let (txn, caller) = (
-                Message::decode(request)?,
-                call.identify().unwrap_or_default(),
-            );
-            match first_forbidden(&txn, &caller, &call.backend().auth()).map(KeyRange::into_wire) {
-                Some((key, range_end)) => line.range(&key, &range_end),
-                None => line,
+        Method::Txn => forbidden_part(call, &Message::decode(request)?, line),
+        Method::Attach => match AttachRequest::decode(request.clone())?.open {
+            Some(open) => {
+                let txn = open.join.and_then(|join| join.txn);
+                forbidden_part(call, &txn.unwrap_or_default(), line)
             }
-        }
+            // A renewal that is denied is noted in the same form on either call.
+            None => lease(line, pb::LeaseKeepAliveRequest::decode(request)?.id),
+        },
         Method::Compact => {
             line.number("revision", pb::CompactionRequest::decode(request)?.revision)
         }
@@ -81,6 +82,14 @@ pub(super) fn describe(call: &Call, request: Bytes, line: &mut Line) -> Result<(
         _ => return describe_access(call.method, request, line),
     };
     Ok(())
+}
+
+fn forbidden_part<'a>(call: &Call, txn: &pb::TxnRequest, line: &'a mut Line) -> &'a mut Line {
+    let caller = call.identify().unwrap_or_default();
+    match first_forbidden(txn, &caller, &call.backend().auth()).map(KeyRange::into_wire) {
+        Some((key, range_end)) => line.range(&key, &range_end),
+        None => line,
+    }
 }
 
 fn describe_access(method: Method, request: Bytes, line: &mut Line) -> Result<(), DecodeError> {
