@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use prost::Message;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde_json::json;
 use tidewater_client::{
     KeyRange, KeyValue,
@@ -137,12 +138,10 @@ async fn gauge(cluster: &TestCluster, name: &str) -> f64 {
 async fn a_view_resumes_after_a_crash_and_a_compaction_with_only_what_changed() {
     let mut cluster = TestCluster::start(3).await;
     let (client, service) = (cluster.client_of(&[1, 2]), prefix("/s/"));
-    let random = |seed: u64| {
-        Vec::from_iter((0..250).flat_map(|at| {
-            (seed << 32 | at)
-                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
-                .to_be_bytes()
-        }))
+    let random = |seed| {
+        let mut value = vec![0; 2000];
+        SmallRng::seed_from_u64(seed).fill_bytes(&mut value);
+        value
     };
     for number in 0..30 {
         client
@@ -152,7 +151,10 @@ async fn a_view_resumes_after_a_crash_and_a_compaction_with_only_what_changed() 
     }
     let mut first = Attached::new(&Caller::at(&cluster, 0).await);
     let view = follow(7, service.clone());
-    let answer = first.open(joining("/s/me"), &[view.clone()]).await.unwrap();
+    let answer = first
+        .open(joining("/s/me"), std::slice::from_ref(&view))
+        .await
+        .unwrap();
     let (header, lease) = (
         answer.header.unwrap(),
         answer.joined.as_ref().unwrap().lease,
@@ -276,7 +278,7 @@ async fn rights_limits_and_read_only_mode_hold_and_are_audited() {
         .find(json!({"call": "Attach", "user": "app", "key": "/app/me"}))
         .await;
 
-    as_root("limit set --user app --watches 2");
+    as_root("limit set --for-user app --watches 2");
     let mut limited = Attached::new(&app);
     let three = [0, 1, 2].map(|view| Follow {
         view,
