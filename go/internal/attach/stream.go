@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/types/known/emptypb"
-
 	"tidewater/internal/clock"
 	"tidewater/internal/conn"
 	"tidewater/internal/wake"
@@ -38,7 +36,7 @@ type Stream struct {
 	unopened []*Group
 
 	// These belong to the stream's goroutine.
-	call       *conn.Stream[emptypb.Empty]
+	call       *conn.Stream[wire.Message]
 	lastID     int64
 	unanswered map[int64]*Request
 	groups     []*Group
@@ -146,7 +144,7 @@ func (s *Stream) run(retry *conn.Retry) {
 }
 
 func (s *Stream) serve(retry *conn.Retry) (err error) {
-	if s.call, err = conn.Open[emptypb.Empty](s.owner.ctx, s.Link, retry, conn.Vital, method); err != nil {
+	if s.call, err = conn.Open[wire.Message](s.owner.ctx, s.Link, retry, conn.Vital, method, wire.AsIs); err != nil {
 		return err
 	}
 	defer s.call.Close()
@@ -163,7 +161,7 @@ func (s *Stream) serve(retry *conn.Retry) (err error) {
 			if !isOpen {
 				return s.call.Err()
 			}
-			if err := s.receive(wire.Of(reply)); err != nil {
+			if err := s.receive(*reply); err != nil {
 				s.Link.Log().Warn("cannot read the node's reply", "cause", err)
 				return ErrDeclined
 			}
@@ -239,7 +237,7 @@ func (s *Stream) send(r *Request) {
 	}
 	r.Sent, r.answered, s.unanswered[s.lastID] = clock.Now(), s.Link.Expect(), r
 	s.call.ExpectAnswer()
-	s.call.Send(encoded.Proto())
+	s.call.Send(encoded)
 }
 
 // encodeOpen also drops the groups that have ended, and takes on the request's.

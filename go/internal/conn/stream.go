@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"tidewater/internal/wake"
+	"tidewater/internal/wire"
 )
 
 // Stream is a two-way stream, which ends with its link. Its methods are for one goroutine.
@@ -37,7 +37,7 @@ type Stream[Reply any] struct {
 }
 
 // Open's errors, and the stream's, are for retry.Wait.
-func Open[Reply any](ctx context.Context, link *Link, retry *Retry, rank Rank, method string) (*Stream[Reply], error) {
+func Open[Reply any](ctx context.Context, link *Link, retry *Retry, rank Rank, method string, options ...grpc.CallOption) (*Stream[Reply], error) {
 	release := link.streams.take(rank)
 	if release == nil {
 		return nil, errNoStream
@@ -52,7 +52,7 @@ func Open[Reply any](ctx context.Context, link *Link, retry *Retry, rank Rank, m
 		release()
 	}
 	var err error
-	if s.stream, s.token, err = link.open(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method); err != nil {
+	if s.stream, s.token, err = link.open(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, options...); err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func isSuccess(reply any) bool {
 	switch reply := reply.(type) {
 	case *pb.WatchResponse:
 		return len(reply.Events) == 0 && !reply.Canceled
-	case *emptypb.Empty:
+	case *wire.Message:
 		return false
 	}
 	return true

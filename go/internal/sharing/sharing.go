@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"tidewater/internal/conn"
 	"tidewater/internal/wire"
@@ -73,14 +72,14 @@ func Assign(ctx context.Context, call *conn.Call, claim Claim, wait time.Duratio
 
 func invoke(ctx context.Context, call *conn.Call, method string, claim Claim, wait time.Duration, rest wire.Message) (*Reply, error) {
 	encoded := wire.Message{}.WithBytes(1, []byte(claim.Key)).WithNumber(2, claim.Token).WithNumber(3, claim.Lease)
-	var reply emptypb.Empty
-	request := rest.WithBytes(1, encoded).WithNumber(2, wait.Milliseconds()).Proto()
-	err := call.Invoke(ctx, "/tidewaterpb.Sharing/"+method, request, &reply, conn.LongPoll{Wait: wait})
+	var reply wire.Message
+	request := rest.WithBytes(1, encoded).WithNumber(2, wait.Milliseconds())
+	err := call.Invoke(ctx, "/tidewaterpb.Sharing/"+method, request, &reply, conn.LongPoll{Wait: wait}, wire.AsIs)
 	if status.Code(err) == codes.Unimplemented {
 		return nil, fmt.Errorf("tidewater: semaphores, read locks and partitions need Tidewater 0.4 on every node: %w", err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return parseReply(wire.Of(&reply))
+	return parseReply(reply)
 }

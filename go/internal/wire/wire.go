@@ -3,22 +3,30 @@
 package wire
 
 import (
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 // Message is an encoded protocol buffer.
 type Message []byte
 
-// Of returns what gRPC has received into a message that knows no field.
-func Of(received *emptypb.Empty) Message { return Message(received.ProtoReflect().GetUnknown()) }
+// AsIs is the option for a call whose requests are Messages, and whose replies are pointers to them.
+var AsIs = grpc.ForceCodecV2(codec{})
 
-// Proto returns what gRPC sends as this message.
-func (m Message) Proto() *emptypb.Empty {
-	sent := &emptypb.Empty{}
-	sent.ProtoReflect().SetUnknown([]byte(m))
-	return sent
+type codec struct{}
+
+func (codec) Marshal(request any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{mem.SliceBuffer(request.(Message))}, nil
 }
+
+func (codec) Unmarshal(data mem.BufferSlice, reply any) error {
+	*reply.(*Message) = data.Materialize()
+	return nil
+}
+
+// Name is empty, so that the content type is that of any other call.
+func (codec) Name() string { return "" }
 
 // WithNumber adds a field.
 func (m Message) WithNumber(field protowire.Number, value int64) Message {
