@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -14,13 +15,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater/internal/attach"
+	"tidewater/internal/clock"
 	"tidewater/internal/conn"
 	"tidewater/internal/feed"
 	"tidewater/internal/wake"
 )
 
-// A longer upload needs the patience that a write gets, and must not hold up others' renewals.
-const mostJoinBytes = 32 << 10
+const (
+	// A longer upload needs the patience that a write gets, and must not hold up others' renewals.
+	mostJoinBytes = 32 << 10
+	// An unanswered join that lands later than this keeps the keys until its lease expires.
+	ghostsLast = 2 * time.Minute
+)
 
 // announce opens a session, and puts the keys and enters the elections in one step.
 func (r *registrar) announce() (*reading, error) {
@@ -109,7 +115,7 @@ func (r *registrar) joinAtOnce() (*reading, error) {
 		case joined.Err == nil:
 			return r.joined(e, link, joined)
 		case joined.MayBeApplied:
-			r.strays, r.ghosts = append(r.strays, e.claims...), r.ghosts+1
+			r.strays, r.ghosts, r.lastGhost = append(r.strays, e.claims...), r.ghosts+1, clock.Now()
 		}
 		if err := retry.Wait(r.ctx, link, joined.Err); err != nil {
 			return nil, err

@@ -41,8 +41,9 @@ type registrar struct {
 	mayReturn bool
 	// ghosts counts the joins that went unanswered. Each may have been made, or be made yet, under a
 	// lease that nobody renews. strays are their candidacies, until those have been deleted.
-	ghosts int
-	strays []string
+	ghosts    int
+	lastGhost clock.Moment
+	strays    []string
 	// seen is the revision of the last look at the keys.
 	seen int64
 	// settled is the session under which they were last as they should be, and theirs are those
@@ -229,8 +230,8 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 			if kv == nil || r.session.owns(kv) || isFirst && mayTake(kv) {
 				return true
 			}
-			// A twin with the same values is taken for one too, but only as often as there may be any.
-			isGhost := r.ghosts > 0 && string(kv.Value) == r.values[string(kv.Key)]
+			// A twin with the same values is taken for one too, but only soon after, and as often as there may be any.
+			isGhost := r.ghosts > 0 && r.lastGhost.Elapsed() < ghostsLast && string(kv.Value) == r.values[string(kv.Key)]
 			hasMetGhost = hasMetGhost || isGhost
 			return isGhost
 		}

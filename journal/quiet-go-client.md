@@ -1,6 +1,6 @@
 # What a Go client sends, and what its start costs
 
-> Area: clients. Status: current. Result: With patient views the module sends 2.9 packets a second, not the 2 aimed at. Its start costs as much CPU as before.
+> Area: clients. Status: current. Result: Over etcd's API and with patient views the module sends 2.9 packets a second, not the 2 aimed at. Its start costs as much CPU as before.
 
 ## Packets
 

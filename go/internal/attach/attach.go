@@ -22,6 +22,8 @@ const (
 	// sessions, and has one other Open and one confirmation out at a time.
 	mostSeats = 4
 	mostViews = 256
+	// Views that have ended wait this long for a request whose packet they can share.
+	dropWithin = 3 * time.Second
 )
 
 // ErrDeclined sends the caller to etcd's API.
@@ -123,6 +125,7 @@ type Group struct {
 	// NeedsConfirming has the stream ask for an answer if no renewal brings one.
 	NeedsConfirming bool
 
+	stream   *Stream
 	ctx      context.Context
 	end      context.CancelCauseFunc
 	hasBegun bool
@@ -132,5 +135,6 @@ type Group struct {
 // the stream's error. A callback that has begun may still be running.
 func (g *Group) Wait() error {
 	<-g.ctx.Done()
+	time.AfterFunc(dropWithin, g.stream.demandDrop)
 	return context.Cause(g.ctx)
 }

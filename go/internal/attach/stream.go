@@ -34,6 +34,7 @@ type Stream struct {
 	unsent []*Request
 	// unopened are groups that wait for the next Open.
 	unopened []*Group
+	mustDrop bool
 
 	// These belong to the stream's goroutine.
 	call       *conn.Stream[wire.Message]
@@ -81,7 +82,7 @@ func (s *Stream) Renew(lease int64) *Request { return s.submit(&Request{lease: l
 func (s *Stream) Join(ctx context.Context, join Join, g *Group) *Request {
 	r := &Request{join: &join, isOpen: true}
 	if g != nil {
-		g.ctx, g.end = context.WithCancelCause(ctx)
+		s.adopt(ctx, g)
 		r.groups = []*Group{g}
 	}
 	return s.submit(r)
@@ -89,10 +90,17 @@ func (s *Stream) Join(ctx context.Context, join Join, g *Group) *Request {
 
 // Follow runs a group until ctx ends or the group does, and returns what [Group.Wait] does.
 func (s *Stream) Follow(ctx context.Context, g *Group) error {
-	g.ctx, g.end = context.WithCancelCause(ctx)
+	s.adopt(ctx, g)
 	s.tell(func() { s.unopened = append(s.unopened, g) }, func() { g.end(s.Err()) })
 	return g.Wait()
 }
+
+func (s *Stream) adopt(ctx context.Context, g *Group) {
+	g.stream = s
+	g.ctx, g.end = context.WithCancelCause(ctx)
+}
+
+func (s *Stream) demandDrop() { s.tell(func() { s.mustDrop = true }, func() {}) }
 
 func (s *Stream) submit(r *Request) *Request {
 	r.Done = make(chan struct{})
@@ -194,9 +202,10 @@ func (s *Stream) sendWhatIsDue() (wait time.Duration) {
 			due = append(due, s.takeOpen())
 		}
 	}
+	mayDrop := mayOpen && (len(due) > 0 || s.mustDrop)
+	s.mustDrop = s.mustDrop && !mayDrop
 	s.mu.Unlock()
-	// Views that have ended cost no packet of their own.
-	if len(due) > 0 && mayOpen && !slices.ContainsFunc(due, func(r *Request) bool { return r.isOpen }) && slices.ContainsFunc(s.groups, (*Group).hasEnded) {
+	if mayDrop && !slices.ContainsFunc(due, func(r *Request) bool { return r.isOpen }) && slices.ContainsFunc(s.groups, (*Group).hasEnded) {
 		s.Link.Gather()
 		due = append(due, &Request{isOpen: true, Done: make(chan struct{})})
 	}

@@ -1,6 +1,6 @@
 # Clients with no budget left lost sessions to two frozen nodes
 
-> Area: clients. Status: current. Result: A late search gets one quick dial, and one for each closed port. The dial options move streams to a node that has answered.
+> Area: clients. Status: current. Result: A late search got quick dials, which hasty ones have since replaced. The dial options move streams to a node that has answered.
 
 **Found by** testing [the budget](../../client-budget.md) with a fault just after a stall, on real processes. 0.5.0 kept these sessions.
 All figures are single runs on an overloaded machine, with a TTL of 8 s.
@@ -42,7 +42,9 @@ to a probe, which adds no traffic, and none was lost.
 
 **Test.** `TestDialOptionsWithNoBudgetLeftRepeatRenewalsOnANodeThatHasAnswered`.
 
-## What is left
+## What was left
+
+[Later rules](../../late-sessions-do-not-wait-in-line.md) mended both of these, and replaced the quick dials and their tests.
 
 Behind a TCP balancer with no health checks, a knock reaches another node than the dial did. With two of five frozen, 5 of 200 Go
 sessions were lost, and none with 0.5.0. More dials would save them, but such a client cannot tell this from a full cluster.

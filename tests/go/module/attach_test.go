@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,6 +23,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"tidewater"
+	"tidewater/tests/internal/cluster"
 )
 
 var peers = tidewater.Prefix("/peers/")
@@ -182,6 +186,65 @@ func TestAViewEndsWithItsRightAndReturnsWithIt(t *testing.T) {
 	require.Equal(t, "secret=1", text(instance.View(secret).Snapshot()))
 	allow()
 	s.untilShown(instance.View(secret), "secret=2")
+}
+
+func TestViewsThatHaveEndedAreDroppedWithoutASession(t *testing.T) {
+	s, p := startAttached(t)
+	instance := s.join(s.client(through(p)), tidewater.Plan{Follow: []tidewater.Range{peers}})
+	require.NoError(t, instance.Leave(s.ctx, nil))
+	s.until("it has told the node", func() bool { return p.count("Attach") >= 2 })
+}
+
+// narrowLink leads to the first node, and brings its replies at 60 kB a second.
+func (s *site) narrowLink() string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	s.Cleanup(func() { listener.Close() })
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 16<<10) })
+	}}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far := must(dialer.Dial("tcp", cluster.Address(s.Endpoints()[0])))
+			go func() {
+				defer far.Close()
+				_, _ = io.Copy(far, near)
+			}()
+			go func() {
+				defer near.Close()
+				for chunk, err := make([]byte, 6000), error(nil); err == nil; {
+					n, _ := far.Read(chunk)
+					time.Sleep(time.Duration(n) * time.Second / 60_000)
+					if _, err = near.Write(chunk[:n]); n == 0 {
+						return
+					}
+				}
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// On one stream, the renewals' answers would wait for the whole list, or the client would keep moving.
+func TestALongListOnANarrowLinkDoesNotHoldUpRenewals(t *testing.T) {
+	skipOnEtcd(t, "etcd has no Attach")
+	s := start(t, 1)
+	book, log := s.newLog()
+	client := s.client(tidewater.Config{Endpoints: []string{s.narrowLink()}, FixedEndpoints: true, Logger: log})
+	session := must(s.join(client, member("a", 8*time.Second)).Session(s.ctx))
+	long := make([]byte, 700_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(long)
+	s.put("/long", string(long))
+	listed := make(chan error, 1)
+	go func() {
+		_, err := client.Join(s.ctx, tidewater.Plan{Follow: []tidewater.Range{tidewater.Key("/long")}})
+		listed <- err
+	}()
+
+	s.untilRenewed(session)
+	s.untilRenewed(session)
+	require.Empty(t, listed)
+	require.NoError(t, receive(s, listed))
+	require.NotContains(t, book.String(), "did not answer a renewal")
 }
 
 func TestManyInstancesShareAClient(t *testing.T) {
