@@ -218,6 +218,13 @@ pub enum Output {
     Status(Status),
 }
 
+/// What already waits for its round. More of the same needs no poll before the deadline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Gathering {
+    pub writes: bool,
+    pub reads: bool,
+}
+
 /// What became of an abandoned batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {

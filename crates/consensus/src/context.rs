@@ -8,7 +8,7 @@ use tidewater_wire::NodeId;
 
 use crate::proto::Body;
 use crate::timing::Timing;
-use crate::{Config, Event, Membership, Message, Output};
+use crate::{Config, Event, Gathering, Membership, Message, Output};
 
 pub struct Context {
     pub config: Config,
@@ -21,6 +21,7 @@ pub struct Context {
     pub rng: Xoshiro256PlusPlus,
     /// The earliest time that this poll has asked to be woken at.
     deadline: Duration,
+    pub gathering: Gathering,
     /// The membership's, with which each message starts.
     format: u8,
     lineage: u64,
@@ -49,6 +50,7 @@ impl Context {
             callers_now,
             rng,
             deadline: Duration::ZERO,
+            gathering: Gathering::default(),
             format: 0,
             lineage: 0,
             events: BTreeMap::new(),
@@ -72,6 +74,7 @@ impl Context {
 
     pub fn begin_poll(&mut self) {
         self.deadline = self.now + self.config.heartbeat / 2;
+        self.gathering = Gathering::default();
     }
 
     pub fn end_poll(&mut self, out: &mut Vec<Output>) {

@@ -9,7 +9,7 @@ use super::Core;
 use crate::proto::{Body, Check, Content, Forward, Load, Run};
 use crate::timing::LINK_BLOCKED_AFTER;
 use crate::voter::beat::Cue;
-use crate::{Event, Fate, MemberChange, Output, Overloaded, Seq, Urgency};
+use crate::{Event, Fate, Gathering, MemberChange, Output, Overloaded, Seq, Urgency};
 
 /// The first format whose nodes all know a hail.
 const HAIL_FORMAT: u8 = 7;
@@ -78,6 +78,11 @@ impl Core {
             let time = Duration::from_millis(grant.clock_ms);
             (self.upstream.leader_clock).observe(Term(grant.term), time, self.cx.callers_now);
         }
+    }
+
+    /// As of the last poll.
+    pub fn gathering(&self) -> Gathering {
+        self.cx.gathering
     }
 
     /// The beat for this poll's forwards and reads. Their company is an entry or its acknowledgement.

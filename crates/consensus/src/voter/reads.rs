@@ -221,6 +221,7 @@ impl Reads {
         };
         let waiting = self.issued.0 - self.asked.max(self.confirmed).0;
         if waiting == 0 || !cx.is_due(start_at) {
+            cx.gathering.reads = waiting > 0;
             return None;
         }
         let has_probe = self.probe.is_some_and(|(probe, _)| probe > self.asked);

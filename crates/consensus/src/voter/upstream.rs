@@ -149,6 +149,7 @@ impl Upstream {
             false => next_round,
         };
         if !(waiting && cx.is_due(start_at)) {
+            cx.gathering.writes = waiting;
             return;
         }
         let write_clock = self.write_clock(cx);

@@ -20,6 +20,7 @@ mod mass_expiry;
 mod members;
 mod messages;
 mod old_disks;
+mod pace;
 mod pipes;
 mod reads;
 mod reboots;

@@ -110,6 +110,7 @@ impl Consensus {
     }
 
     fn take_inputs(&mut self) {
+        self.shared.consensus.set_gathering(Default::default());
         for _ in 0..INPUTS_PER_ROUND {
             match self.queues.inputs.try_recv() {
                 Ok(input) => self.handle_input(input),

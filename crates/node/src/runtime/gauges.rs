@@ -1,12 +1,15 @@
 //! Figures that pass between the consensus thread and the front end, without a message.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{
+        AtomicBool, AtomicU32, AtomicU64,
+        Ordering::{Relaxed, SeqCst},
+    },
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use tidewater_consensus::{Core, SurveyWait, Topology};
+use tidewater_consensus::{Core, Gathering, SurveyWait, Topology};
 use tidewater_flow::credit::Grant;
 
 /// Written by the consensus thread, as of its last round.
@@ -23,6 +26,9 @@ pub struct ConsensusGauges {
     pub complete_at_millis: AtomicU64,
     /// See [`Core::missed_time`].
     pub missed_micros: AtomicU64,
+    /// See [`Core::gathering`]. Both are cleared before the thread takes its inputs, so none is missed.
+    pub gathers_writes: AtomicBool,
+    pub gathers_reads: AtomicBool,
     pub grant: Mutex<Grant>,
     pub topology: Mutex<Topology>,
     /// Set while too few voters have answered for this node to take part.
@@ -42,6 +48,19 @@ impl ConsensusGauges {
         self.sync_delay_micros.store(sync_delay, Relaxed);
         let apply_lag = core.apply_lag().as_micros() as u64;
         self.apply_lag_micros.store(apply_lag, Relaxed);
+        self.set_gathering(core.gathering());
+    }
+
+    pub fn set_gathering(&self, gathering: Gathering) {
+        self.gathers_writes.store(gathering.writes, SeqCst);
+        self.gathers_reads.store(gathering.reads, SeqCst);
+    }
+
+    pub fn gathering(&self) -> Gathering {
+        Gathering {
+            writes: self.gathers_writes.load(SeqCst),
+            reads: self.gathers_reads.load(SeqCst),
+        }
     }
 }
 

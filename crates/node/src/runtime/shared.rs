@@ -28,6 +28,9 @@ use crate::{
     peer::{Caller, Poller},
 };
 
+/// A larger write may fill a round, and so wakes consensus even while that is gathering.
+const SMALL_WRITE_BYTES: usize = 4 << 10;
+
 pub type Answer<T> = oneshot::Sender<Result<T, Status>>;
 
 /// Answers a caller, who is free to have stopped listening.
@@ -144,8 +147,14 @@ impl Shared {
 
     /// Dropping an input that nobody will read tells its caller that the node has stopped.
     pub fn send(&self, input: Input) {
+        let is_read = matches!(input, Input::Read(..));
+        let is_small_write = matches!(&input, Input::Write(write)
+            if write.payload.len() <= SMALL_WRITE_BYTES && write.outlook.successors.is_empty());
         let _ = self.inputs.send(input);
-        self.poller.wake();
+        let gathering = self.consensus.gathering();
+        if !(is_read && gathering.reads || is_small_write && gathering.writes) {
+            self.poller.wake();
+        }
     }
 
     pub fn write(

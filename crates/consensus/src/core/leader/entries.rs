@@ -74,8 +74,10 @@ impl Core {
         };
         let patience = leading.trips.usual() * PATIENT_TRIPS;
         let by_patience = intake.patient_since().map(|since| since + patience);
-        (by_rounds.max(by_patience.unwrap_or_default()))
-            .max(pacer.next_round_for_apply(apply_lag, is_paced))
+        let by_apply = pacer.next_round_for_apply(apply_lag, is_paced);
+        // A patient batch waits for just such a write.
+        self.cx.gathering.writes = now < by_rounds && by_patience.is_none();
+        by_rounds.max(by_apply).max(by_patience.unwrap_or_default())
     }
 
     pub(super) fn append_entries(&mut self, health: Report) {
