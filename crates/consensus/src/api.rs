@@ -46,7 +46,7 @@ pub struct Limits {
     pub queue: usize,
     /// Committed entries kept for peers that are a little behind. Older ones come from disk.
     pub cache: usize,
-    /// With this many batches logged during each commit, rounds are paced by how long one takes.
+    /// With this many batches in flight in the cluster, rounds are paced by how long one takes.
     pub crowd: usize,
 }
 

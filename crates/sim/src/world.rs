@@ -154,7 +154,7 @@ impl World {
             window: (message * dice.pick(&[1, 4, 16])).max(least_window),
             queue: message * 16 + dice.size(2000..=50_000) as usize,
             cache: dice.size(100..=100_000) as usize,
-            crowd: [0, 1, Limits::default().crowd][(seed % 3) as usize],
+            crowd: [0, 2, Limits::default().crowd][(seed % 3) as usize],
         };
         let network = Network::default();
         network.0.lock().latency = dice.time(MS / 20..=4 * MS);

@@ -159,6 +159,7 @@ impl Core {
             && in_time
             && self.role.leading_mut().is_some_and(|leading| {
                 leading.audience.note_batches(from, run.urgency());
+                leading.trips.note_run(&run);
                 leading.intake.take(run, max_bytes, self.cx.now)
             }))
         {

@@ -6,11 +6,13 @@
 //!
 //! A few clients that each wait for their answer are no crowd. Waiting would only slow them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_wire::LogIndex;
 
 use crate::flow::ROUND_PATIENCE;
+use crate::proto::{Origin, Run};
 
 /// How many beats a trip has.
 const BEATS_PER_TRIP: u32 = 3;
@@ -31,39 +33,39 @@ pub const FULL_BEAT_BYTES: usize = 64 << 10;
 /// The leader's measure of its commits. It times one entry at a time.
 #[derive(Default)]
 pub struct Trips {
-    timed: Option<Timed>,
+    timed: Option<(LogIndex, Duration)>,
     usual: Duration,
-    /// How many batches are logged during one trip.
+    /// How many batches each origin had in flight, of those that have sent one during this trip.
+    in_flight: BTreeMap<Origin, u64>,
+    /// The usual sum of those.
     crowd: f64,
     ended_at: Duration,
 }
 
-struct Timed {
-    index: LogIndex,
-    since: Duration,
-    batches: usize,
-}
-
 impl Trips {
-    pub fn note_entry(&mut self, index: LogIndex, batches: usize, now: Duration) {
-        let timed = self.timed.get_or_insert(Timed {
-            index,
-            since: now,
-            batches: 0,
-        });
-        assert!(timed.index <= index, "a leader's log only grows");
-        timed.batches += batches;
+    /// A run says how many batches its origin waits for, which is never more than it has clients.
+    pub fn note_run(&mut self, run: &Run) {
+        if let Some(last) = run.batches.last() {
+            let in_flight = last.seq.saturating_sub(run.oldest) + 1;
+            self.in_flight.insert(last.origin, in_flight);
+        }
+    }
+
+    pub fn note_entry(&mut self, index: LogIndex, now: Duration) {
+        let (timed, _) = *self.timed.get_or_insert((index, now));
+        assert!(timed <= index, "a leader's log only grows");
     }
 
     /// `least_crowd` is as in [`Limits`](crate::Limits).
     pub fn note_commit(&mut self, committed: LogIndex, least_crowd: usize, now: Duration) {
-        let Some(timed) = self.timed.take_if(|timed| timed.index <= committed) else {
+        let Some((_, since)) = self.timed.take_if(|(index, _)| *index <= committed) else {
             return;
         };
-        let (trip, others) = (LONGEST_TRIP.min(now - timed.since), TRIPS_AVERAGED - 1);
+        let (trip, others) = (LONGEST_TRIP.min(now - since), TRIPS_AVERAGED - 1);
         self.usual = (self.usual * others + trip) / TRIPS_AVERAGED;
         // One burst is no crowd, and a large crowd is forgotten as soon as a small one.
-        let crowd = timed.batches.min(2 * least_crowd) as f64;
+        let in_flight: u64 = std::mem::take(&mut self.in_flight).into_values().sum();
+        let crowd = in_flight.min(2 * least_crowd as u64) as f64;
         self.crowd = (self.crowd * f64::from(others) + crowd) / f64::from(TRIPS_AVERAGED);
         self.ended_at = now;
     }
@@ -110,10 +112,19 @@ mod tests {
     const CROWD: usize = 24;
 
     /// Times `count` trips, and returns the beat at the end of the last.
-    fn beat_after(trips: &mut Trips, count: u32, trip: Duration, batches: usize) -> Duration {
+    fn beat_after(trips: &mut Trips, count: u32, trip: Duration, batches: u64) -> Duration {
         for _ in 0..count {
             let now = trips.ended_at;
-            trips.note_entry(LogIndex(1), batches, now);
+            let last = crate::proto::Batch {
+                seq: batches,
+                ..Default::default()
+            };
+            trips.note_run(&Run {
+                oldest: 1,
+                batches: vec![last],
+                ..Run::default()
+            });
+            trips.note_entry(LogIndex(1), now);
             trips.note_commit(LogIndex(1), CROWD, now + trip);
         }
         trips.beat(CROWD, trip, trips.ended_at)

@@ -138,3 +138,32 @@ fn a_crowd_on_a_slow_network_takes_under_half_the_messages_and_little_longer() {
     assert!(time < quickest * 3 / 2, "{time:?} against {quickest:?}");
     assert!(cluster.saw(1, Event::ReadRode));
 }
+
+#[test]
+fn twenty_clients_that_wait_for_their_answers_are_no_crowd() {
+    let writes_in_a_second = |crowd| {
+        let limits = tidewater_consensus::Limits {
+            crowd,
+            ..Default::default()
+        };
+        let mut cluster = Cluster::with_limits(5, limits);
+        let mut pipes = Pipes::new(|_, _| Pipe::Late(6 * MS));
+        let mut proposed = [0; 5];
+        for _ in 0..1000 {
+            for (id, proposed) in (1..).zip(&mut proposed) {
+                let own = format!("{id} at");
+                let payloads = cluster.payloads(id);
+                let answered = payloads.iter().filter(|it| it.starts_with(&own)).count();
+                while *proposed < answered + 4 {
+                    propose(&mut cluster, id, Urgency::Routine);
+                    *proposed += 1;
+                }
+            }
+            pipes.run(&mut cluster, MS);
+        }
+        proposed
+    };
+    let usual = tidewater_consensus::Limits::default().crowd;
+    assert_eq!(writes_in_a_second(usual), writes_in_a_second(1_000_000));
+    assert_ne!(writes_in_a_second(usual), writes_in_a_second(1));
+}

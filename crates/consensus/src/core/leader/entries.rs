@@ -14,6 +14,8 @@ use crate::{Core, Event, Membership};
 
 /// How often an idle leader moves the lease clock, which is how late an expiry can be.
 const TICK: Duration = Duration::from_millis(50);
+/// The first format whose nodes all keep to the beat.
+const PACED_FORMAT: u8 = 7;
 /// For how many trips a patient batch waits for another.
 const PATIENT_TRIPS: u32 = 2;
 
@@ -51,7 +53,11 @@ impl Core {
         leading.trips.note_commit(committed, crowd, now);
     }
 
+    /// Older followers would wait for the beat, and save little by it.
     pub(super) fn beat(&mut self) -> Duration {
+        if self.members.current.format < PACED_FORMAT {
+            return Duration::ZERO;
+        }
         let (now, crowd) = (self.cx.now, self.cx.config.limits.crowd);
         let network = self.round_trip();
         self.lead().trips.beat(crowd, network, now)
@@ -135,7 +141,7 @@ impl Core {
             let leading = self.lead();
             leading.uncommitted.push(index, bytes);
             (leading.fresh_entry, leading.commit_at_last_entry) = (Some(index), committed);
-            leading.trips.note_entry(index, body.batches.len(), now);
+            leading.trips.note_entry(index, now);
             let is_last = leading.intake.front().is_none();
             (leading.audience).note_entry(index, (&body.batches, bytes), is_last, now);
             if !body.batches.is_empty() {
