@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // freezer has several ports before a gate. A frozen one accepts connections, and does nothing else.
@@ -129,17 +130,21 @@ func TestRuleOfQuickDials(t *testing.T) {
 	t.Parallel()
 	scenario(t, "frozen nodes behind a balancer", func(t *testing.T, member client) {
 		s := member.site(t)
+		s.front.set("attach", passed)
 		endpoint, freeze := s.balancer()
-		s.joinAt(endpoint, "KEY=instance")
+		s.joinAt(endpoint, "KEY=instance", "VIEWS=v/")
 		s.state()
-		s.untilMore("keepalive", 1)
 		lease := s.leaseOf("instance")
 		freeze(5)
-		s.untilMore("keepalive", 2)
+		s.do(clientv3.OpPut("v/x", "1"))
+		// An unrenewed lease ends within its TTL and the grace.
+		time.Sleep(2 * ownTTL)
+		s.untilKeys(1)
 		require.Equal(t, lease, s.leaseOf("instance"))
 	})
 	scenario(t, "long outage with no closed port", func(t *testing.T, member client) {
 		s := member.site(t)
+		s.front.set("attach", passed)
 		const ports = 4
 		f, endpoints := s.freezer(ports)
 		s.joinAt(endpoints, "KEY=instance")

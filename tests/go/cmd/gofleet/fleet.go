@@ -167,17 +167,37 @@ func (f *fleet) end(ctx context.Context, at time.Time) {
 	if f.Share == 1 {
 		ctx, cancel := context.WithTimeout(ctx, countTime)
 		defer cancel()
-		count, err := insist(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) {
-			return f.client.Get(ctx, f.statusPrefix(), clientv3.WithPrefix(), clientv3.WithCountOnly())
-		})
+		count, err := f.countKeys(ctx)
 		if err != nil {
 			f.note(report{Kind: broken, Error: fmt.Sprint("count the fleet's keys: ", err)})
 		} else {
-			f.update(func(r *record) { r.Registered = int(count.Count) })
+			f.update(func(r *record) { r.Registered = count })
 		}
 	}
 	time.Sleep(time.Until(at))
 	f.cut()
+}
+
+// countKeys takes the first answer. etcd's client gives its calls to the nodes in turn, and some may be silent.
+func (f *fleet) countKeys(ctx context.Context) (int, error) {
+	calls := 2 * len(f.client.Endpoints())
+	counts := make(chan int, calls)
+	for range calls {
+		go func() {
+			count, err := insist(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) {
+				return f.client.Get(ctx, f.statusPrefix(), clientv3.WithPrefix(), clientv3.WithCountOnly())
+			})
+			if err == nil {
+				counts <- int(count.Count)
+			}
+		}()
+	}
+	select {
+	case count := <-counts:
+		return count, nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 }
 
 // result waits for a fleet that has ended to be gone, which can take longer than an outage.

@@ -4,10 +4,18 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater"
 )
+
+// One instance in so many compares its views with the store, once they have had some changes.
+const auditedShare, auditAfter = 50, 4 * time.Second
 
 // join starts the instance with Tidewater's own Go module, on its default settings.
 func (i *instance) join(endpoints []string) error {
@@ -41,12 +49,28 @@ func (i *instance) join(endpoints []string) error {
 		<-session.Done()
 		i.tell(lost, "")
 	}()
+	if i.number%auditedShare == 0 {
+		time.AfterFunc(auditAfter, func() { i.audit(client, joined, plan.Follow) })
+	}
 	go i.hearGlobalKey(joined.View(tidewater.Key(globalKey)))
 	return joined.Candidacy(election).Lead(ctx, func(ctx context.Context, _ *tidewater.Grant) error {
 		i.tell(leads, "")
 		<-ctx.Done()
 		return nil
 	})
+}
+
+// audit passes over a view that it cannot read, as after a compaction.
+func (i *instance) audit(client *tidewater.Client, joined *tidewater.Instance, topics []tidewater.Range) {
+	for _, topic := range topics {
+		shown := joined.View(topic).Snapshot()
+		truth, err := within(context.Background(), func(ctx context.Context) (*clientv3.GetResponse, error) {
+			return client.Get(ctx, topic.Key, clientv3.WithRange(topic.End), clientv3.WithRev(shown.Revision))
+		})
+		if err == nil && !slices.EqualFunc(truth.Kvs, shown.KVs, func(a, b *mvccpb.KeyValue) bool { return proto.Equal(a, b) }) {
+			i.tell(broken, "a view differs from the store at its revision")
+		}
+	}
 }
 
 func (i *instance) hearGlobalKey(view *tidewater.View) {
