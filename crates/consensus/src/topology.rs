@@ -1,9 +1,10 @@
 //! Every node that is up, as the leader last heard of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_flow::demand::Demand;
-use tidewater_flow::rebalance::{Room, Standing};
+use tidewater_flow::placement::{Fitness, Neighbour, Outlook, Reading, permits};
 use tidewater_wire::NodeId;
 
 pub use crate::proto::{Bounds, Listing, Profile};
@@ -12,8 +13,6 @@ pub use crate::proto::{Bounds, Listing, Profile};
 pub const MAX_LISTINGS: usize = 1024;
 /// If more than one replica in this many lags, it is load, and moving clients about would not help.
 const FEW: usize = 4;
-/// Another line must be this many times shorter to be worth a move.
-const SHORTER_LINE_DIVISOR: u32 = 4;
 
 /// In order of id. It is only advice, and may be a second or two old, or older without a leader.
 pub type Topology = Arc<[Listing]>;
@@ -49,43 +48,77 @@ impl Listing {
         is_crowded
     }
 
-    /// This node's sessions beside those of its kind and site, since a fleet is given nearby replicas or members.
-    /// `None` while it should not rebalance.
-    pub fn standing(&self, topology: &[Self]) -> Option<Standing> {
-        let has_share = |it: &Self| it.is_fit() && !it.is_badly_linked;
-        if !has_share(self) || (self.is_replica && Self::is_crowded(topology)) {
-            return None;
+    fn fitness(&self) -> Fitness {
+        if self.is_slow || self.is_badly_linked || self.is_too_lossy {
+            Fitness::Sick
+        } else if self.is_strained || self.is_lossy {
+            Fitness::Strained
+        } else {
+            Fitness::Well
         }
-        let alike = (topology.iter()).filter(|it| {
-            has_share(it) && it.is_replica == self.is_replica && it.site() == self.site()
-        });
-        Some(Standing {
-            sessions: self.sessions,
-            all_sessions: alike.clone().map(|it| u64::from(it.sessions)).sum(),
-            nodes: alike.count() as u32,
-        })
     }
 
-    /// Where this replica's sessions could go. `None` unless it has lagged, and so is slow or may
-    /// soon be.
-    pub fn room_elsewhere(&self, topology: &[Self]) -> Option<Room> {
-        let others = (topology.iter()).filter(|it| it.is_replica && it.id != self.id);
-        let with_room = (others.clone()).filter(|it| it.is_serving && !it.has_lagged());
-        self.has_lagged().then(|| Room {
-            sessions: with_room.clone().map(|it| u64::from(it.sessions)).sum(),
-            nodes: with_room.count() as u32,
-            slow_nodes: 1 + others.filter(|it| it.is_slow).count() as u32,
-        })
+    /// Whether it has the leader's permit to send all its clients elsewhere.
+    pub fn is_stopped(&self) -> bool {
+        self.is_serving && self.fitness() == Fitness::Sick && !self.is_needed
     }
 
-    /// Whether a client in this replica's line would probably start sooner on another of its site.
-    pub fn others_have_shorter_lines(&self, topology: &[Self]) -> bool {
-        let others = (topology.iter())
-            .filter(|it| it.is_replica && it.id != self.id && it.site() == self.site());
-        let is_shorter = |line: u32| line < self.waiting.unwrap_or(0) / SHORTER_LINE_DIVISOR;
-        let prompt =
-            (others.clone()).filter(|it| it.is_fit() && it.waiting.is_some_and(is_shorter));
-        self.is_replica && prompt.count() * 2 > others.count()
+    /// The leader's verdict on who may stop, in a cluster of so many `voters` whose last topology was `former`.
+    pub fn review_permits(listings: &mut [Self], former: &[Self], voters: usize) {
+        for (is_replica, least) in [(false, voters), (true, 0)] {
+            let kind = listings.iter_mut().filter(|it| it.is_replica == is_replica);
+            let (serving, others): (Vec<_>, Vec<_>) = kind.partition(|it| it.is_serving);
+            let mut applicants = Vec::from_iter(serving.iter().map(|it| permits::Applicant {
+                fitness: it.fitness(),
+                is_stopped: Self::find(former, NodeId(it.id)).is_some_and(Self::is_stopped),
+            }));
+            let absent = others.len().max(least.saturating_sub(serving.len()));
+            permits::review(&mut applicants, absent);
+            for (listing, verdict) in serving.into_iter().zip(applicants) {
+                listing.is_needed = verdict.fitness == Fitness::Sick && !verdict.is_stopped;
+            }
+        }
+    }
+
+    /// The same, with what a node's front end says of its clients.
+    #[must_use]
+    pub fn with_reading(self, reading: Reading) -> Self {
+        Self {
+            sessions: reading.sessions,
+            waiting: reading.waiting,
+            pace: reading.pace,
+            queue_delay_ms: reading.delay.as_millis() as u32,
+            is_lossy: reading.fitness >= Fitness::Strained,
+            is_too_lossy: reading.fitness == Fitness::Sick,
+            ..self
+        }
+    }
+
+    /// This node beside those of its kind and site, since a fleet is given nearby replicas or members.
+    /// If no other there is open, its clients can only go to the rest.
+    pub fn outlook(&self, topology: &[Self]) -> Outlook {
+        let others = (topology.iter()).filter(|it| it.is_serving && it.id != self.id);
+        let is_alike = |it: &&Self| it.is_replica == self.is_replica && it.site() == self.site();
+        let must_go_far =
+            self.is_stopped() && others.clone().filter(is_alike).all(Self::is_stopped);
+        let others = others.filter(|it| must_go_far || is_alike(it));
+        Outlook {
+            own: self.as_neighbour(),
+            others: others.map(Self::as_neighbour).collect(),
+        }
+    }
+
+    fn as_neighbour(&self) -> Neighbour {
+        Neighbour {
+            reading: Reading {
+                sessions: self.sessions,
+                waiting: self.waiting,
+                pace: self.pace,
+                delay: Duration::from_millis(self.queue_delay_ms.into()),
+                fitness: self.fitness(),
+            },
+            is_stopped: self.is_stopped(),
+        }
     }
 
     /// How much this node writes, beside all the nodes together.
@@ -123,53 +156,35 @@ mod tests {
         (0..).zip(sessions).map(listing).collect()
     }
 
-    #[test]
-    fn a_voter_that_sends_its_sessions_away_has_no_share_to_be_sent_back() {
-        let mut topology = serving(&[1000, 1000, 0], false);
-        topology[2].is_badly_linked = true;
-        let own = topology[0].standing(&topology).unwrap();
-        assert_eq!((own.all_sessions, own.nodes), (2000, 2));
+    fn stopped(topology: &mut [Listing], voters: usize) -> Vec<u64> {
+        Listing::review_permits(topology, &[], voters);
+        let stopped = topology.iter().filter(|it| it.is_stopped());
+        stopped.map(|it| it.id).collect()
     }
 
     #[test]
-    fn sessions_are_not_rebalanced_between_sites() {
+    fn voters_that_are_down_count_against_the_permits() {
+        let mut topology = serving(&[1000; 3], false);
+        topology[2].is_badly_linked = true;
+        assert_eq!(stopped(&mut topology, 3), [2]);
+        assert_eq!(stopped(&mut topology, 5), []);
+    }
+
+    #[test]
+    fn well_replicas_earn_the_voters_no_permit() {
+        let mut topology = serving(&[1000; 11], true);
+        topology[..3].iter_mut().for_each(|it| it.is_replica = false);
+        (topology[1..5].iter_mut()).for_each(|it| it.is_too_lossy = true);
+        assert_eq!(stopped(&mut topology, 3), [3, 4]);
+    }
+
+    #[test]
+    fn clients_leave_their_site_only_if_all_of_it_has_stopped() {
         let mut topology = serving(&[1000, 1000, 0], false);
         topology[2].profile.placement.site = "far".into();
-        let own = topology[0].standing(&topology).unwrap();
-        assert_eq!((own.all_sessions, own.nodes), (2000, 2));
-    }
-
-    #[test]
-    fn no_replica_rebalances_while_many_lag() {
-        let mut topology = serving(&[9000, 1000, 1000, 1000], true);
-        topology[1].is_strained = true;
-        assert!(topology[0].standing(&topology).is_some());
-        topology[2].is_strained = true;
-        assert!(topology[0].standing(&topology).is_none());
-    }
-
-    #[test]
-    fn a_line_is_worth_leaving_only_if_most_others_are_known_to_be_much_shorter() {
-        let is_worth_leaving = |lines: [Option<u32>; 4]| {
-            let mut topology = serving(&[0; 4], true);
-            (topology.iter_mut().zip(lines)).for_each(|(it, line)| it.waiting = line);
-            topology[0].others_have_shorter_lines(&topology)
-        };
-        assert!(is_worth_leaving([800, 0, 100, 800].map(Some)));
-        assert!(!is_worth_leaving([800, 0, 400, 800].map(Some)));
-        assert!(!is_worth_leaving([Some(800), Some(0), None, None]));
-    }
-
-    #[test]
-    fn slow_replicas_share_the_room_of_those_that_keep_up() {
-        let mut topology = serving(&[4000; 8], true);
-        let rate = |it: &[Listing]| it[0].room_elsewhere(it).map(Room::moves_per_second);
-        assert_eq!(rate(&topology), None);
-        topology[0].is_slow = true;
-        assert_eq!(rate(&topology), Some(7 * 328));
-        (topology[1].is_slow, topology[2].is_serving) = (true, false);
-        assert_eq!(rate(&topology), Some(5 * 328 / 2));
-        topology.iter_mut().for_each(|it| it.is_strained = true);
-        assert_eq!(rate(&topology), Some(0));
+        let others = |topology: &[Listing], own: usize| topology[own].outlook(topology).others.len();
+        assert_eq!((others(&topology, 0), others(&topology, 2)), (1, 0));
+        topology[2].is_too_lossy = true;
+        assert_eq!(others(&topology, 2), 2);
     }
 }

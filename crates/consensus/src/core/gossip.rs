@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use tidewater_flow::placement::Reading;
 use tidewater_wire::NodeId;
 
 use super::Core;
+use crate::health::Symptom;
 use crate::proto::{self, Body};
 use crate::{Bounds, Listing, Profile, Topology};
 
@@ -15,9 +17,9 @@ impl Core {
         self.gossip.profile = Some(profile);
     }
 
-    /// Takes how many sessions this node serves, and how many clients wait for admission.
-    pub fn report_sessions(&mut self, sessions: u32, waiting: u32) {
-        (self.gossip.sessions, self.gossip.waiting) = (sessions, waiting);
+    /// Takes what the front end says of its clients.
+    pub fn report_clients(&mut self, reading: Reading) {
+        self.gossip.reading = reading;
     }
 
     /// Takes how long this machine's packets now stand in a queue.
@@ -52,15 +54,18 @@ impl Core {
                 .hear(&self.cx, self.own_listing().into_iter().collect());
         }
         if !self.role.is_leader() {
-            self.gossip.relay(&mut self.cx, upstream);
-        } else if let Some(topology) = self.gossip.publish(&self.cx, self.term(), &self.loads) {
+            return self.gossip.relay(&mut self.cx, upstream);
+        }
+        let (term, voters) = (self.term(), self.members.current.voters().count());
+        if let Some(topology) = self.gossip.publish(&self.cx, term, &self.loads, voters) {
             self.adopt_topology(topology, self.other_members());
         }
     }
 
     fn own_listing(&self) -> Option<Listing> {
         let source = self.role.source();
-        Some(Listing {
+        let health = self.checkup().own_health();
+        let listing = Listing {
             id: self.cx.config.id.0,
             profile: self.gossip.profile.clone()?,
             is_replica: self.cx.config.replica,
@@ -69,9 +74,7 @@ impl Core {
             assigned_source: None,
             is_serving: self.status.serving,
             is_slow: self.cx.config.replica && self.monitors.lag.is_slow(self.cx.now),
-            is_badly_linked: self.monitors.links.are_late,
-            sessions: self.gossip.sessions,
-            waiting: self.cx.config.replica.then_some(self.gossip.waiting),
+            is_badly_linked: health.has(Symptom::LinksLate) || health.has(Symptom::Stuttering),
             boot: self.cx.config.boot,
             bounds: self.gossip.bounds,
             last_move: source
@@ -84,7 +87,9 @@ impl Core {
             is_strained: self.cx.config.replica
                 && self.reads.current_at.is_some()
                 && self.monitors.lag.is_strained(self.cx.now),
-        })
+            ..Listing::default()
+        };
+        Some(listing.with_reading(self.gossip.reading))
     }
 
     fn adopt_topology(&mut self, topology: proto::Topology, mut pass_to: Vec<NodeId>) {
@@ -105,7 +110,7 @@ impl Core {
         self.grants.demand = own.map(|own| own.demand(listings)).unwrap_or_default();
         if let Some(source) = self.role.source_mut() {
             source.assigned_source = own.and_then(|own| own.assigned_source).map(NodeId);
-            self.monitors.lag.is_slow_replica = own.is_some_and(|own| own.is_slow);
+            self.monitors.lag.is_slow_replica = own.is_some_and(|own| own.is_slow && !own.is_needed);
         }
     }
 }

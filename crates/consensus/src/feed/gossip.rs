@@ -5,13 +5,14 @@
 //!                                                 the topology flows right, twice a second
 //! ```
 //!
-//! The leader drops the nodes that have fallen silent, and gives the replicas their places in the
+//! The leader drops the nodes that have fallen silent, lets a few sick ones stop, and gives the replicas their places in the
 //! [tiers](crate::tiers). Nothing is logged. A new leader starts from the last topology that it was
 //! sent, so an election moves only the replicas that it must.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewater_flow::placement::Reading;
 use tidewater_wire::{NodeId, Term};
 
 use crate::clock::Loads;
@@ -29,8 +30,7 @@ const LAPSE_PERIODS: u32 = 3;
 pub struct TopologyGossip {
     /// A node without one is not listed.
     pub profile: Option<Profile>,
-    pub sessions: u32,
-    pub waiting: u32,
+    pub reading: Reading,
     pub bounds: Option<Bounds>,
     next_listing: Duration,
     listed_at: Option<NodeId>,
@@ -110,14 +110,14 @@ impl TopologyGossip {
     }
 
     /// For the leader: the next topology, if one is due.
-    pub fn publish(&mut self, cx: &Context, term: Term, loads: &Loads) -> Option<proto::Topology> {
+    pub fn publish(&mut self, cx: &Context, term: Term, loads: &Loads, voters: usize) -> Option<proto::Topology> {
         // By then everyone has had time to find the new leader.
         let next_topology = *self.next_topology.get_or_insert(cx.now + period(cx) * 2);
         if cx.now < next_topology && !self.is_urgent(cx, term, loads) {
             return None;
         }
         self.next_topology = Some(cx.now + period(cx));
-        self.make(cx, term)
+        self.make(cx, term, voters)
     }
 
     /// A replica that seems silent may only have moved, and its former source holds the lease clock
@@ -129,7 +129,7 @@ impl TopologyGossip {
             && loads.is_any_silent(cx.now)
     }
 
-    fn make(&mut self, cx: &Context, term: Term) -> Option<proto::Topology> {
+    fn make(&mut self, cx: &Context, term: Term, voters: usize) -> Option<proto::Topology> {
         let (now, lapse) = (cx.now, period(cx) * LAPSE_PERIODS);
         let Self {
             heard, topology, ..
@@ -146,6 +146,7 @@ impl TopologyGossip {
             return None;
         }
         let is_crowded = Listing::judge_slowness(&mut listings);
+        Listing::review_permits(&mut listings, topology, voters);
         tiers::arrange(&mut listings, cx.config.id);
         assert!(
             listings.is_sorted_by_key(|it| it.id),

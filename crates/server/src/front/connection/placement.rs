@@ -1,63 +1,222 @@
-//! Whether a running session stays on this node.
+//! Asks one connection's client to use another node. [`tidewater_flow::placement`] decides when.
 //!
-//! That is decided just after a renewal is answered, when its client has a whole TTL in which to move.
-//! One that knows no other node comes back, and is answered again.
+//! As a rule the connection stays open, so a client that knows no other node needs no new handshake. But
+//! one that gives its calls to all its nodes in turn is told to dial again, and is then greeted late.
 
-use tidewater_wire::{LeaseId, Status, errors};
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
+
+use tidewater_flow::{
+    Tuning,
+    placement::{Caller, Newcomer, Placer, Plan, SHORT_WAIT, Stance, Standing, Visit},
+};
+use tidewater_wire::{Code, Status, errors};
+use tokio::{sync::Notify, time::sleep};
 
 use super::Connection;
-use crate::resources::rebalancing::{MOVED, Seat};
+use crate::resources::placing::Seat;
+
+pub(crate) const MOVED: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: this node has more than its share of clients; use another if there is one",
+);
+/// In seconds. A shorter session might not outlast a new connection.
+const LEAST_TTL: i64 = 5;
+/// The retry hint for a client that would wait it out before it tried another node.
+const SHORT_HINT_MS: std::ops::Range<u64> = 10..40;
+/// A client with more calls in flight is at work, and would lose more by their unknown outcomes than by waiting.
+const CALLS_OF_A_START: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Departure {
+    /// Ends the unary calls that wait for the cluster.
+    pub calls_ended: Notify,
+    pub watches_ended: Notify,
+    pub renewals_ended: Notify,
+    /// Ends its watches, when its session is moved to even the nodes out.
+    pub moved: Notify,
+    visit: Cell<Visit>,
+    has_short_session: Cell<bool>,
+}
 
 /// One stream of renewals.
 pub(crate) struct Placement<'a> {
     connection: &'a Connection,
     seat: Seat<'a>,
-    /// The shortest that it has been told, in seconds.
-    least_ttl: i64,
+    /// The packets that the client had been sent at its last renewal, and the repeats among them.
+    packets: Cell<Option<(u32, u32)>>,
 }
 
 impl<'a> Placement<'a> {
     pub fn new(connection: &'a Connection) -> Self {
         Self {
             connection,
-            seat: connection.shard.server.sessions.seat(),
-            least_ttl: i64::MAX,
+            seat: connection.shard.server.placing.seat(),
+            packets: Cell::new(None),
         }
     }
 
-    /// Admits a new connection at once if it renews a session that this node has just sent away. Its
-    /// client has found no other node, and its grants are in doubt until it has read their keys again.
-    /// The line of a slow node moves too slowly for that, and the node has carried this client before.
-    pub fn note_renewal(&self, lease: LeaseId) {
-        let Connection { shard, start, .. } = self.connection;
-        if !start.is_admitted()
-            && shard.health().badly_linked
-            && let Some(left) = shard.server.sessions.evacuated.added_at(&lease)
-            && !start.has_queued_before(left)
-        {
-            start.admit_out_of_turn();
+    pub fn note_renewal(&self) {
+        let connection = self.connection;
+        let packets = (self.seat.is_witness().then(|| connection.packets()).flatten())
+            .map(|it| (it.sent, it.resent));
+        if let Some((before, now)) = self.packets.replace(packets).zip(packets) {
+            let (sent, resent) = (now.0.wrapping_sub(before.0), now.1.wrapping_sub(before.1));
+            (connection.shard.server.placing.meter.lock()).note_packets(sent, resent);
+        }
+        // Its client has found no other node, and its grants are in doubt until it has read their keys
+        // again. The line of a sick node may move too slowly for that.
+        if connection.shard.plan().stance == Stance::Stopped && !connection.start.is_admitted() {
+            connection.visit(|visit, placer, plan, now| {
+                visit.leaves(placer, plan, Newcomer::WithoutChoice, now)
+            });
+            connection.start.admit_out_of_turn();
         }
     }
 
     pub fn note_answer(&mut self, ttl: i64) {
-        self.least_ttl = self.least_ttl.min(ttl);
+        if (1..LEAST_TTL).contains(&ttl) {
+            self.connection.departure.has_short_session.set(true);
+        }
     }
 
-    /// Call it when `lease` has just been answered, and no other is waiting. The error ends the stream.
-    pub fn decide(&self, lease: LeaseId) -> Result<(), Status> {
-        let (connection, seat) = (self.connection, &self.seat);
-        if connection.shard.health().badly_linked && seat.may_evacuate() {
-            connection.shard.server.sessions.evacuated.add(lease);
-            return Err(errors::BADLY_LINKED);
+    /// Call it when a renewal has just been answered, and no other is waiting. The error ends the stream.
+    pub fn decide(&self) -> Result<(), Status> {
+        let connection = self.connection;
+        if connection.shard.plan().stance != Stance::Open {
+            let ends = connection.visit(|visit, placer, plan, _| visit.ends_session(placer, plan));
+            return ends.then_some(errors::BADLY_LINKED).map_or(Ok(()), Err);
         }
-        let is_rebalanced = || connection.is_quiet() && seat.must_move(self.least_ttl);
-        let changes_lines =
-            || connection.start.should_change_lines() && seat.may_change_lines(self.least_ttl);
-        if connection.moves_unnoticed() && (is_rebalanced() || changes_lines()) {
+        // A write that a move cut short would have no known outcome.
+        let is_quiet = connection.open_calls.get() <= connection.lasting_calls.get() + 1;
+        if connection.moves_unnoticed()
+            && is_quiet
+            && !connection.departure.has_short_session.get()
+            && connection.shard.server.placing.placer.lock().evens_out()
+        {
             connection.usage.client.was_moved.set(true);
-            connection.send_elsewhere();
+            connection.wind_down();
+            connection.departure.moved.notify_waiters();
             return Err(MOVED);
         }
         Ok(())
+    }
+}
+
+impl Connection {
+    fn moves_unnoticed(&self) -> bool {
+        self.client.get().is_some_and(|client| client.moves)
+    }
+
+    fn visit<T>(&self, ask: impl FnOnce(&mut Visit, &mut Placer, Plan, Instant) -> T) -> T {
+        let (mut visit, plan) = (self.departure.visit.get(), self.shard.plan());
+        let placer = &mut self.shard.server.placing.placer.lock();
+        let answer = ask(&mut visit, placer, plan, Instant::now());
+        self.departure.visit.set(visit);
+        answer
+    }
+
+    /// Whether this client's calls are refused because the node is cut off.
+    pub fn is_cut_off(&self) -> bool {
+        self.shard.plan().stance == Stance::CutOff && self.moves_unnoticed()
+    }
+
+    fn newcomer(&self) -> Newcomer {
+        if self.start.has_no_choice() {
+            Newcomer::WithoutChoice
+        } else if self.start.has_tested_node() {
+            Newcomer::Careful
+        } else {
+            Newcomer::Hasty {
+                random: rand::random(),
+            }
+        }
+    }
+
+    /// Notes a call that any node could answer.
+    pub fn note_movable_call(&self) {
+        if self.may_leave_rotation()
+            && self.visit(|visit, placer, plan, now| {
+                visit.leaves(placer, plan, self.newcomer(), now)
+            })
+        {
+            self.wind_down();
+        }
+    }
+
+    fn may_leave_rotation(&self) -> bool {
+        self.shard.plan().others_serve
+            && (self.client.get()).is_some_and(|client| client.moves && client.rotates)
+            && !self.departure.has_short_session.get()
+    }
+
+    /// Whether to refuse a call that has no admission, so that its client tries another node.
+    pub fn turns_away(&self) -> bool {
+        let caller = Caller {
+            newcomer: self.newcomer(),
+            is_in_line: self.start.is_in_line(),
+        };
+        self.moves_unnoticed()
+            && self.visit(|visit, placer, plan, now| visit.refuses(placer, plan, caller, now))
+    }
+
+    /// Returns when a call that stands in line had better be refused. A client that knows no other node
+    /// comes back to its place.
+    pub async fn turned_away(&self) {
+        while !self.turns_away() {
+            sleep(SHORT_WAIT).await;
+        }
+    }
+
+    /// The retry hint for a refusal that should send its client to another node now.
+    pub fn hint_to_move(&self) -> Option<Duration> {
+        let hurries = self.moves_unnoticed()
+            && self.visit(|visit, placer, plan, now| visit.hurries(placer, plan, now));
+        // A client that tests a node before it calls takes a long hint as a reason to choose another.
+        hurries.then(|| match self.start.has_tested_node() {
+            true => Tuning::DEFAULT.patience,
+            false => Duration::from_millis(rand::random_range(SHORT_HINT_MS)),
+        })
+    }
+
+    /// For a stream that comes to a cut-off node just after its client has logged in. The login is
+    /// repeated until it reaches a node that serves, so the stream would always come to the next one.
+    pub fn leave_rotation(&self) {
+        let placing = &self.shard.server.placing;
+        *placing.others_served_at.lock() = Some(Instant::now());
+        if placing.placer.lock().allows_move() {
+            self.wind_down();
+        }
+    }
+
+    /// Ends what had better go on at another node.
+    pub fn sweep(&self) {
+        let (departure, plan) = (&self.departure, self.shard.plan());
+        if !self.moves_unnoticed() || !self.start.has_queued_before(plan.since) {
+            return;
+        }
+        let client = Standing {
+            is_starting: departure.visit.get().is_unswept(plan)
+                && self.passing_calls() <= CALLS_OF_A_START
+                && self.start.withdraw_if_starting(),
+            has_watches: self.watches.get() > 0,
+            has_session: self.outbox.streams_of_renewals.get() > 0,
+            awaits_renewal: self.renewals.get() > 0,
+        };
+        let ends = self.visit(|visit, placer, plan, now| visit.sweep(placer, plan, client, now));
+        for (is_ended, calls) in [
+            (ends.calls, &departure.calls_ended),
+            (ends.renewals, &departure.renewals_ended),
+            (ends.watches, &departure.watches_ended),
+        ] {
+            if is_ended {
+                calls.notify_waiters();
+            }
+        }
+        if ends.watches && plan.stance == Stance::Stopped && self.may_leave_rotation() {
+            self.wind_down();
+        }
     }
 }

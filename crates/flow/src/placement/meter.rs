@@ -1,0 +1,112 @@
+//! Turns a node's counts into its [`Reading`].
+
+use std::time::{Duration, Instant};
+
+use super::{FEW, Fitness, REST, Reading, SETTLED, SHORT_WAIT};
+use crate::Tuning;
+
+/// A node is sick if it repeats this part of its packets to the average live client, and strained from
+/// half of that.
+const SICK_LOSS: f64 = 0.1;
+/// A write passes through its own node's link, and twice more through the leader's.
+const LEADERS_TRIPS: u32 = 3;
+
+/// The node as it is now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub sessions: u32,
+    pub waiting: u32,
+    /// All the clients that it has ever started.
+    pub started: u64,
+    /// The standing delays.
+    pub link: Duration,
+    pub shard: Duration,
+    pub leads: bool,
+    pub is_stopped: bool,
+}
+
+#[derive(Debug)]
+pub struct Meter {
+    read_at: Instant,
+    started: u64,
+    pace: f64,
+    delay: Duration,
+    /// The clients whose losses were noted, and the sum of the parts that they lost. Both fade.
+    witnesses: f64,
+    lost: f64,
+    lossy_since: Option<Instant>,
+    /// A stopped node has no clients to lose packets to, so it cannot tell when it is well again.
+    rests_until: Option<Instant>,
+    rest: Duration,
+}
+
+impl Meter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            read_at: now,
+            started: 0,
+            pace: 0.0,
+            delay: Duration::ZERO,
+            witnesses: 0.0,
+            lost: 0.0,
+            lossy_since: None,
+            rests_until: None,
+            rest: REST,
+        }
+    }
+
+    /// Takes the packets to one client between two of its renewals. It is known to be alive, and it has
+    /// one vote however much it is sent.
+    pub fn note_packets(&mut self, sent: u32, resent: u32) {
+        self.witnesses += 1.0;
+        self.lost += f64::from(resent.min(sent)) / f64::from(sent.max(1));
+    }
+
+    pub fn read(&mut self, now: Instant, counts: Counts) -> Reading {
+        let passed = now - std::mem::replace(&mut self.read_at, now);
+        let (memory, kept) = (Tuning::DEFAULT.memory, Tuning::DEFAULT.fading(passed));
+        let started = counts.started.saturating_sub(self.started);
+        self.started = counts.started;
+        self.pace = self.pace * kept + started as f64 * kept.sqrt() / memory.as_secs_f64();
+
+        let delay = counts.shard + counts.link * if counts.leads { LEADERS_TRIPS } else { 1 };
+        let lasting = (-passed.div_duration_f64(SETTLED)).exp();
+        self.delay = self.delay.mul_f64(lasting) + delay.min(SHORT_WAIT).mul_f64(1.0 - lasting);
+
+        let fitness = self.judge(now, counts.is_stopped);
+        self.witnesses *= kept;
+        self.lost *= kept;
+        Reading {
+            sessions: counts.sessions,
+            waiting: counts.waiting,
+            pace: self.pace.round() as u32,
+            delay: self.delay,
+            fitness,
+        }
+    }
+
+    fn judge(&mut self, now: Instant, is_stopped: bool) -> Fitness {
+        let loss = self.lost / self.witnesses.max(f64::from(FEW));
+        self.lossy_since = (loss > SICK_LOSS).then(|| self.lossy_since.unwrap_or(now));
+        // If every node is about to say the same, the others have said by then that they are strained.
+        let is_lossy = (self.lossy_since).is_some_and(|since| now >= since + 2 * SHORT_WAIT);
+        let is_resting = self.rests_until.is_some_and(|until| now < until);
+        if is_stopped && !is_resting && loss > SICK_LOSS {
+            let has_relapsed = (self.rests_until).is_some_and(|until| now < until + self.rest);
+            self.rest = match has_relapsed {
+                true => (self.rest * 2).min(REST * FEW),
+                false => REST,
+            };
+            self.rests_until = Some(now + self.rest);
+        } else if !is_stopped && is_resting {
+            self.rests_until = None;
+        }
+        if is_lossy || self.rests_until.is_some_and(|until| now < until) {
+            Fitness::Sick
+        } else if loss > SICK_LOSS / 2.0 {
+            Fitness::Strained
+        } else {
+            Fitness::Well
+        }
+    }
+}
