@@ -97,8 +97,7 @@ pub struct Placer {
 #[derive(Clone, Copy, Debug)]
 struct Evening {
     since: Instant,
-    /// In shares, which stay as they are while a fleet grows or shrinks.
-    began_with: f64,
+    first_lack: f64,
     fewest_others: usize,
     moved: u32,
 }
@@ -133,11 +132,22 @@ impl Outlook {
         waiting / paces.sum::<f64>()
     }
 
-    /// This node's sessions, and its share of them all.
-    fn sessions_and_share(&self) -> (f64, f64) {
-        let all: f64 = self.open().map(|it| f64::from(it.sessions)).sum();
-        let part = self.own.reading.weight() / self.open().map(Reading::weight).sum::<f64>();
-        (f64::from(self.own.reading.sessions), (all * part).max(1.0))
+    fn sessions(&self) -> f64 {
+        self.open().map(|it| f64::from(it.sessions)).sum()
+    }
+
+    /// Gives a node's share of the sessions.
+    fn shares(&self) -> impl Fn(&Reading) -> f64 {
+        let per_weight = self.sessions() / self.open().map(Reading::weight).sum::<f64>();
+        move |it| it.weight() * per_weight
+    }
+
+    /// The part of all sessions that the nodes below their shares lack. It stays as it is while a fleet
+    /// grows or shrinks, or moves between nodes that have too many.
+    fn lack(&self) -> f64 {
+        let share = self.shares();
+        let lacks = (self.open()).map(|it| (share(it) - f64::from(it.sessions)).max(0.0));
+        lacks.sum::<f64>() / self.sessions().max(1.0)
     }
 }
 
@@ -196,27 +206,28 @@ impl Placer {
     }
 
     /// Whether sessions should move to even the nodes out. Clients that know no other node come back, so
-    /// beyond a first trial, only a falling count pays for more moves.
+    /// beyond a first trial, only what the emptier nodes gain pays for more moves.
     fn has_too_many(&mut self, now: Instant, outlook: &Outlook) -> bool {
-        let (sessions, share) = outlook.sessions_and_share();
-        let exceeds = |shares: f64| sessions > share * shares + f64::from(FEW);
+        let (own, lack) = (&outlook.own.reading, outlook.lack());
+        let (sessions, share) = (f64::from(own.sessions), outlook.shares()(own));
+        let exceeds = |margin: f64| sessions > share * (1.0 + margin) + f64::from(FEW);
         let others = outlook.open_others().count();
         let goes_on = |it: &Evening| {
-            exceeds(1.0 + MARGIN / 2.0)
+            exceeds(if it.moved > 0 { MARGIN / 2.0 } else { MARGIN })
                 && others <= it.fewest_others
-                && !exceeds(it.began_with * (1.0 + MARGIN))
+                && lack <= it.first_lack * (1.0 + MARGIN)
         };
-        let fresh = exceeds(1.0 + MARGIN).then_some(Evening {
+        let fresh = exceeds(MARGIN).then_some(Evening {
             since: now,
-            began_with: sessions / share,
+            first_lack: lack,
             fewest_others: others,
             moved: 0,
         });
         self.evening = self.evening.filter(goes_on).or(fresh);
         self.evening.as_mut().is_some_and(|it| {
             it.fewest_others = others;
-            let gain = it.began_with * share - sessions;
-            let earned = sessions * MARGIN / 2.0 + gain.max(0.0) / MARGIN;
+            let gain = (it.first_lack - lack).max(0.0) * outlook.sessions();
+            let earned = sessions * MARGIN / 2.0 + gain / MARGIN;
             now >= it.since + SETTLED && f64::from(it.moved) < earned
         })
     }
