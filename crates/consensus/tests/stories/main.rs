@@ -21,6 +21,7 @@ mod members;
 mod messages;
 mod old_disks;
 mod pace;
+mod permits;
 mod pipes;
 mod reads;
 mod reboots;
