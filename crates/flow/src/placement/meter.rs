@@ -55,7 +55,7 @@ impl Meter {
         }
     }
 
-    /// Takes the packets to one client between two of its renewals. It is known to be alive, and it has
+    /// Takes the packets to one client between two of its renewals, a second or more apart. It is known to be alive, and it has
     /// one vote however much it is sent.
     pub fn note_packets(&mut self, sent: u32, resent: u32) {
         self.witnesses += 1.0;
@@ -74,6 +74,8 @@ impl Meter {
         self.delay = self.delay.mul_f64(lasting) + delay.min(SHORT_WAIT).mul_f64(1.0 - lasting);
 
         let fitness = self.judge(now, counts.is_stopped);
+        // A node with few clients must remember them for longer.
+        let kept = (f64::from(FEW) / self.witnesses).clamp(kept.min(lasting), lasting);
         self.witnesses *= kept;
         self.lost *= kept;
         Reading {

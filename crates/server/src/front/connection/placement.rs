@@ -39,14 +39,14 @@ pub(crate) struct Departure {
     pub moved: Notify,
     visit: Cell<Visit>,
     has_short_session: Cell<bool>,
+    /// When the client's packets were last counted: those that it had been sent, and the repeats among them.
+    packets: Cell<Option<(Instant, u32, u32)>>,
 }
 
 /// One stream of renewals.
 pub(crate) struct Placement<'a> {
     connection: &'a Connection,
     seat: Seat<'a>,
-    /// The packets that the client had been sent at its last renewal, and the repeats among them.
-    packets: Cell<Option<(u32, u32)>>,
 }
 
 impl<'a> Placement<'a> {
@@ -54,17 +54,14 @@ impl<'a> Placement<'a> {
         Self {
             connection,
             seat: connection.shard.server.placing.seat(),
-            packets: Cell::new(None),
         }
     }
 
     pub fn note_renewal(&self) {
         let connection = self.connection;
-        let packets = (self.seat.is_witness().then(|| connection.packets()).flatten())
-            .map(|it| (it.sent, it.resent));
-        if let Some((before, now)) = self.packets.replace(packets).zip(packets) {
-            let (sent, resent) = (now.0.wrapping_sub(before.0), now.1.wrapping_sub(before.1));
-            (connection.shard.server.placing.meter.lock()).note_packets(sent, resent);
+        match self.seat.is_witness() {
+            true => connection.count_losses(),
+            false => connection.departure.packets.set(None),
         }
         // Its client has found no other node, and its grants are in doubt until it has read their keys
         // again. The line of a sick node may move too slowly for that.
@@ -108,6 +105,19 @@ impl<'a> Placement<'a> {
 impl Connection {
     fn moves_unnoticed(&self) -> bool {
         self.client.get().is_some_and(|client| client.moves)
+    }
+
+    fn count_losses(&self) {
+        let (now, before) = (Instant::now(), self.departure.packets.get());
+        if before.is_some_and(|(at, ..)| now < at + Tuning::DEFAULT.patience) {
+            return;
+        }
+        let all = self.packets().map(|it| (now, it.sent, it.resent));
+        self.departure.packets.set(all);
+        if let Some(((_, sent_before, resent_before), (_, sent, resent))) = before.zip(all) {
+            let meter = &mut self.shard.server.placing.meter.lock();
+            meter.note_packets(sent.wrapping_sub(sent_before), resent.wrapping_sub(resent_before));
+        }
     }
 
     fn visit<T>(&self, ask: impl FnOnce(&mut Visit, &mut Placer, Plan, Instant) -> T) -> T {
