@@ -48,8 +48,12 @@ impl Listing {
         is_crowded
     }
 
+    fn is_late(&self) -> bool {
+        self.is_slow || self.is_badly_linked
+    }
+
     fn fitness(&self) -> Fitness {
-        if self.is_slow || self.is_badly_linked || self.is_too_lossy {
+        if self.is_late() || self.is_too_lossy {
             Fitness::Sick
         } else if self.is_strained || self.is_lossy {
             Fitness::Strained
@@ -60,22 +64,44 @@ impl Listing {
 
     /// Whether it has the leader's permit to send all its clients elsewhere.
     pub fn is_stopped(&self) -> bool {
-        self.is_serving && self.fitness() == Fitness::Sick && !self.is_needed
+        self.fitness() == Fitness::Sick && !self.is_needed
     }
 
-    /// The leader's verdict on who may stop, in a cluster of so many `voters` whose last topology was `former`.
-    pub fn review_permits(listings: &mut [Self], former: &[Self], voters: usize) {
+    /// The leader's verdict on who may stop, in a cluster of so many `voters`. `former` is the last topology.
+    /// A listing that `is_overdue` may be from before a trouble that all share, so it vouches for nothing.
+    pub fn review_permits(
+        listings: &mut [Self],
+        former: &[Self],
+        voters: usize,
+        is_overdue: impl Fn(&Self) -> bool,
+    ) {
         for (is_replica, least) in [(false, voters), (true, 0)] {
-            let kind = listings.iter_mut().filter(|it| it.is_replica == is_replica);
-            let (serving, others): (Vec<_>, Vec<_>) = kind.partition(|it| it.is_serving);
-            let mut applicants = Vec::from_iter(serving.iter().map(|it| permits::Applicant {
-                fitness: it.fitness(),
-                is_stopped: Self::find(former, NodeId(it.id)).is_some_and(Self::is_stopped),
+            let kind = Vec::from_iter(listings.iter_mut().filter(|it| it.is_replica == is_replica));
+            let sessions: u64 = kind.iter().map(|it| u64::from(it.sessions)).sum();
+            let mean = (sessions / kind.len().max(1) as u64) as u32;
+            let mut applicants = Vec::from_iter(kind.iter().map(|it| {
+                let is_stopped = Self::find(former, NodeId(it.id)).is_some_and(Self::is_stopped);
+                let is_overfull =
+                    !is_stopped && !it.is_late() && permits::is_overfull(it.sessions, mean);
+                let fitness = match it.fitness() {
+                    Fitness::Sick if is_overfull => Fitness::Strained,
+                    Fitness::Well if is_overdue(it) => Fitness::Strained,
+                    fitness => fitness,
+                };
+                permits::Applicant {
+                    fitness,
+                    is_serving: it.is_serving,
+                    is_stopped,
+                }
             }));
-            let absent = others.len().max(least.saturating_sub(serving.len()));
-            permits::review(&mut applicants, absent);
-            for (listing, verdict) in serving.into_iter().zip(applicants) {
-                listing.is_needed = verdict.fitness == Fitness::Sick && !verdict.is_stopped;
+            // Replicas that have just fallen silent may be as sick as these.
+            let were = former
+                .iter()
+                .filter(|it| it.is_replica == is_replica)
+                .count();
+            permits::review(&mut applicants, least.max(were).saturating_sub(kind.len()));
+            for (listing, verdict) in kind.into_iter().zip(applicants) {
+                listing.is_needed = listing.fitness() == Fitness::Sick && !verdict.is_stopped;
             }
         }
     }
@@ -157,7 +183,7 @@ mod tests {
     }
 
     fn stopped(topology: &mut [Listing], voters: usize) -> Vec<u64> {
-        Listing::review_permits(topology, &[], voters);
+        Listing::review_permits(topology, &[], voters, |_| false);
         let stopped = topology.iter().filter(|it| it.is_stopped());
         stopped.map(|it| it.id).collect()
     }
@@ -171,9 +197,20 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_loses_packets_under_far_more_than_its_share_does_not_stop() {
+        let mut topology = serving(&[1000, 1000, 0], false);
+        topology[0].is_too_lossy = true;
+        assert_eq!(stopped(&mut topology, 3), []);
+        topology[2].sessions = 500;
+        assert_eq!(stopped(&mut topology, 3), [0]);
+    }
+
+    #[test]
     fn well_replicas_earn_the_voters_no_permit() {
         let mut topology = serving(&[1000; 11], true);
-        topology[..3].iter_mut().for_each(|it| it.is_replica = false);
+        topology[..3]
+            .iter_mut()
+            .for_each(|it| it.is_replica = false);
         (topology[1..5].iter_mut()).for_each(|it| it.is_too_lossy = true);
         assert_eq!(stopped(&mut topology, 3), [3, 4]);
     }
@@ -182,7 +219,8 @@ mod tests {
     fn clients_leave_their_site_only_if_all_of_it_has_stopped() {
         let mut topology = serving(&[1000, 1000, 0], false);
         topology[2].profile.placement.site = "far".into();
-        let others = |topology: &[Listing], own: usize| topology[own].outlook(topology).others.len();
+        let others =
+            |topology: &[Listing], own: usize| topology[own].outlook(topology).others.len();
         assert_eq!((others(&topology, 0), others(&topology, 2)), (1, 0));
         topology[2].is_too_lossy = true;
         assert_eq!(others(&topology, 2), 2);

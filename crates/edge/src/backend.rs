@@ -124,7 +124,7 @@ impl Backend for Edge {
                 };
                 self.0.send(|outbox| outbox.next.report = Some(report));
             }
-            Report::Sessions { streams, .. } => self.0.sessions.store(streams.into(), Relaxed),
+            Report::Clients(reading) => self.0.sessions.store(reading.sessions.into(), Relaxed),
         }
     }
 

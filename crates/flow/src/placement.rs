@@ -38,7 +38,7 @@ const REST: Duration = Duration::from_secs(20);
 /// brings its watches to resume, which costs about half as much as a start.
 const INTAKE: f64 = 0.05;
 const LEAST_INTAKE: f64 = 128.0;
-/// The part of its sessions that a node may move in a second, only to even them out.
+/// The part of its sessions that a well node may move in a second, only to even them out.
 const TRICKLE: f64 = 0.01;
 
 /// How well a node serves the clients that it has.
@@ -198,7 +198,11 @@ impl Placer {
             && !outlook.own.is_stopped
             && own.waiting < FEW
             && calm_others * 2 > outlook.open_others().count();
-        let rate = (TRICKLE * f64::from(own.sessions)).ceil();
+        let part = match own.fitness {
+            Fitness::Well => TRICKLE,
+            _ => INTAKE,
+        };
+        let rate = (part * f64::from(own.sessions)).ceil();
         self.from_sessions = match self.has_too_many(now, outlook) && may_even_out {
             true => (self.from_sessions + rate * passed).min(rate),
             false => 0.0,

@@ -21,7 +21,6 @@
 //! ```
 
 mod hosts;
-pub mod shedding;
 mod window;
 
 use std::{
@@ -30,7 +29,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use self::{hosts::HostLine, shedding::Shedder, window::Window};
+use self::{hosts::HostLine, window::Window};
 pub use self::{hosts::Place, window::Packets};
 use crate::{Tuning, delay::Delays, line::Tickets};
 
@@ -62,9 +61,6 @@ pub fn shows_a_start_elsewhere(
 
 #[derive(Debug)]
 pub struct Starts<T> {
-    /// Most other replicas have much shorter lines.
-    pub others_have_shorter_lines: bool,
-    pub shedder: Shedder,
     tuning: Tuning,
     tickets: Tickets,
     /// One for each kind of [`Waiting`], and the [`OVERDUE`].
@@ -107,8 +103,6 @@ impl<T: Clone> Slot<T> {
 impl<T: Clone> Starts<T> {
     pub(crate) fn new(tuning: Tuning) -> Self {
         Self {
-            others_have_shorter_lines: false,
-            shedder: Shedder::new(&tuning),
             tuning,
             tickets: Tickets::default(),
             lines: std::array::from_fn(|_| HostLine::new(tuning.quiet)),
@@ -164,14 +158,6 @@ impl<T: Clone> Starts<T> {
         self.started += u64::from(slot.is_some());
         self.ended += usize::from(slot.is_some());
         slot.is_some()
-    }
-
-    /// Whether a session that has waited in line at `place` should be moved, now that a renewal
-    /// has been answered. Those of a failed node may be more than a starved one can ever admit.
-    pub fn sends_session_on(&mut self, place: Place, now: Instant) -> bool {
-        self.others_have_shorter_lines
-            && place.age(now) > self.tuning.longest_start
-            && self.shedder.allows_departure(now)
     }
 
     pub(crate) fn recent(&self) -> f64 {

@@ -488,10 +488,9 @@ impl Node {
         (sites.map(|(NodeId(member), site)| pb::MemberSite { member, site })).collect()
     }
 
-    /// Says how many streams of renewals the front end serves, and how many clients wait for admission.
-    pub fn report_sessions(&self, sessions: u32, waiting: u32) {
-        self.shared.front_end.waiting.store(waiting, Relaxed);
-        self.shared.front_end.sessions.store(sessions, Relaxed);
+    /// Takes what the front end says of its clients, for the topology.
+    pub fn report_clients(&self, reading: tidewater_flow::placement::Reading) {
+        *self.shared.front_end.clients.lock() = reading;
     }
 
     pub async fn add_member(

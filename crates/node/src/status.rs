@@ -19,8 +19,6 @@ pub struct Health {
     pub cut_off: bool,
     /// The others cannot yet count on it for a majority, so none of them should be taken away.
     pub recovering: bool,
-    /// Its messages are often late, and another voter's are not. Clients are better off there.
-    pub badly_linked: bool,
     pub shedding: Shedding,
     /// Its log has long not synced, or, if it leads, nothing has committed.
     pub stalled: bool,

@@ -18,8 +18,8 @@ use crate::{
     generation::OwnGeneration,
     resources::{
         connection_limit::ConnectionLimit, gate::Gate, load::Load, long_revisions::LongRevisions,
-        metrics_registry::Metrics, read_workers::Workers, rebalancing::Sessions,
-        shunned_hosts::ShunnedHosts, vanished_replicas::SeenReplicas, write_credit::SharedCredit,
+        metrics_registry::Metrics, placing::Placing, read_workers::Workers,
+        vanished_replicas::SeenReplicas, write_credit::SharedCredit,
     },
     summary::{LastSummary, Summary},
     tenants::Tenants,
@@ -51,8 +51,7 @@ pub(crate) struct Server {
     pub long_revisions: Arc<LongRevisions>,
     pub connection_limit: ConnectionLimit,
     pub load: Load,
-    pub sessions: Sessions,
-    pub shunned_hosts: ShunnedHosts,
+    pub placing: Placing,
     pub seen_replicas: SeenReplicas,
     pub workers: Arc<Workers>,
     pub long_reads: Gate,
@@ -93,8 +92,7 @@ impl Server {
             memory,
             connection_limit: ConnectionLimit::new(config::memory::connections(available)),
             load: Load::new(shards),
-            sessions: Sessions::default(),
-            shunned_hosts: ShunnedHosts::default(),
+            placing: Placing::new(),
             seen_replicas: SeenReplicas::default(),
             workers,
             long_reads: Gate::new(long_work::Gate::for_reads(shards, Instant::now())),
@@ -118,10 +116,8 @@ impl Server {
             .await;
     }
 
-    pub async fn rebalance_sessions(self: Arc<Self>) {
-        self.sessions
-            .keep_balanced(&*self.backend, &self.load)
-            .await;
+    pub async fn place_clients(self: Arc<Self>) {
+        self.placing.run(&*self.backend, &self.load).await;
     }
 
     pub async fn track_replicas(self: Arc<Self>) {

@@ -41,6 +41,7 @@ mod network;
 mod old_site;
 mod operator;
 mod oracle;
+mod permits;
 mod process;
 mod report;
 mod scenario;

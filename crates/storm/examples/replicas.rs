@@ -10,17 +10,12 @@ use tidewater_storm::{
 
 type Change = fn(&mut Setting);
 
-const VARIANTS: [(&str, Change); 12] = [
+const VARIANTS: [(&str, Change); 11] = [
     ("shipping", |_| {}),
     ("logging every repeat", |it| it.looks_up_repeats = false),
     ("with equal shares", |it| it.shares_by_demand = false),
-    ("shedding without bound", |it| it.sheds_towards_room = false),
-    ("with all three", |it| {
-        (
-            it.looks_up_repeats,
-            it.shares_by_demand,
-            it.sheds_towards_room,
-        ) = (false, false, false)
+    ("with both", |it| {
+        (it.looks_up_repeats, it.shares_by_demand) = (false, false)
     }),
     ("keeping slow relays", |it| {
         it.relief.demotes_slow_relays = false

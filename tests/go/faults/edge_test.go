@@ -96,7 +96,7 @@ func TestStockClientsThatAreSentElsewhereLoseNothing(t *testing.T) {
 	}
 	s.await(2*trial.Patience, "a session to be sent away", func() bool {
 		write()
-		return strings.Contains(crowded.LogTail(), "sent sessions to less busy nodes")
+		return strings.Contains(crowded.LogTail(), "asked clients to use other nodes")
 	})
 	// A session that was not taken up again would end in this time.
 	for end := time.Now().Add(sessionTTL + time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {

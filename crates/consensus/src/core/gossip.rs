@@ -19,7 +19,7 @@ impl Core {
 
     /// Takes what the front end says of its clients.
     pub fn report_clients(&mut self, reading: Reading) {
-        self.gossip.reading = reading;
+        self.gossip.set_reading(reading);
     }
 
     /// Takes how long this machine's packets now stand in a queue.
@@ -89,7 +89,7 @@ impl Core {
                 && self.monitors.lag.is_strained(self.cx.now),
             ..Listing::default()
         };
-        Some(listing.with_reading(self.gossip.reading))
+        Some(listing.with_reading(self.gossip.reading()))
     }
 
     fn adopt_topology(&mut self, topology: proto::Topology, mut pass_to: Vec<NodeId>) {
@@ -110,7 +110,8 @@ impl Core {
         self.grants.demand = own.map(|own| own.demand(listings)).unwrap_or_default();
         if let Some(source) = self.role.source_mut() {
             source.assigned_source = own.and_then(|own| own.assigned_source).map(NodeId);
-            self.monitors.lag.is_slow_replica = own.is_some_and(|own| own.is_slow && !own.is_needed);
+            self.monitors.lag.is_slow_replica =
+                own.is_some_and(|own| own.is_slow && !own.is_needed);
         }
     }
 }

@@ -30,7 +30,7 @@ const LAPSE_PERIODS: u32 = 3;
 pub struct TopologyGossip {
     /// A node without one is not listed.
     pub profile: Option<Profile>,
-    pub reading: Reading,
+    reading: Reading,
     pub bounds: Option<Bounds>,
     next_listing: Duration,
     listed_at: Option<NodeId>,
@@ -43,6 +43,8 @@ pub struct TopologyGossip {
     next_topology: Option<Duration>,
     /// A listing has shown a change of source since the last topology.
     has_heard_of_move: bool,
+    /// Or a node's losses. Its link may soon carry no permit at all.
+    has_heard_of_losses: bool,
     topology: Topology,
     /// The topology's term and its time on that leader's clock, and when it came.
     edition: (u64, u64),
@@ -52,6 +54,17 @@ pub struct TopologyGossip {
 impl TopologyGossip {
     pub fn topology(&self) -> &Topology {
         &self.topology
+    }
+
+    pub fn reading(&self) -> Reading {
+        self.reading
+    }
+
+    /// A change for the worse is listed at once.
+    pub fn set_reading(&mut self, reading: Reading) {
+        if reading.fitness > std::mem::replace(&mut self.reading, reading).fitness {
+            self.next_listing = Duration::ZERO;
+        }
     }
 
     /// Whether this node should be listed again, now that it has this upstream.
@@ -85,6 +98,10 @@ impl TopologyGossip {
                 }
                 self.has_heard_of_move |= known != listed;
             }
+            let was_lossy = heard
+                .get(&listing.id)
+                .is_some_and(|(it, _)| it.is_too_lossy);
+            self.has_heard_of_losses |= listing.is_too_lossy && !was_lossy;
             if heard.len() < MAX_LISTINGS || heard.contains_key(&listing.id) {
                 heard.insert(listing.id, (listing, cx.now));
             }
@@ -110,7 +127,13 @@ impl TopologyGossip {
     }
 
     /// For the leader: the next topology, if one is due.
-    pub fn publish(&mut self, cx: &Context, term: Term, loads: &Loads, voters: usize) -> Option<proto::Topology> {
+    pub fn publish(
+        &mut self,
+        cx: &Context,
+        term: Term,
+        loads: &Loads,
+        voters: usize,
+    ) -> Option<proto::Topology> {
         // By then everyone has had time to find the new leader.
         let next_topology = *self.next_topology.get_or_insert(cx.now + period(cx) * 2);
         if cx.now < next_topology && !self.is_urgent(cx, term, loads) {
@@ -123,10 +146,9 @@ impl TopologyGossip {
     /// A replica that seems silent may only have moved, and its former source holds the lease clock
     /// for it until a topology says so. A leader's first topology is never hurried.
     fn is_urgent(&self, cx: &Context, term: Term, loads: &Loads) -> bool {
-        self.has_heard_of_move
+        (self.has_heard_of_losses || (self.has_heard_of_move && loads.is_any_silent(cx.now)))
             && self.edition.0 == term.0
             && cx.now >= self.came_at + cx.config.heartbeat
-            && loads.is_any_silent(cx.now)
     }
 
     fn make(&mut self, cx: &Context, term: Term, voters: usize) -> Option<proto::Topology> {
@@ -146,7 +168,9 @@ impl TopologyGossip {
             return None;
         }
         let is_crowded = Listing::judge_slowness(&mut listings);
-        Listing::review_permits(&mut listings, topology, voters);
+        let is_overdue =
+            |it: &Listing| now > heard[&it.id].1 + period(cx) + cx.config.heartbeat * 2;
+        Listing::review_permits(&mut listings, topology, voters, is_overdue);
         tiers::arrange(&mut listings, cx.config.id);
         assert!(
             listings.is_sorted_by_key(|it| it.id),
@@ -169,7 +193,7 @@ impl TopologyGossip {
     pub fn adopt(&mut self, topology: proto::Topology, now: Duration) {
         (self.edition, self.came_at) = ((topology.term, topology.made_ms), now);
         self.topology = topology.listings.into();
-        self.has_heard_of_move = false;
+        (self.has_heard_of_move, self.has_heard_of_losses) = (false, false);
     }
 }
 

@@ -117,7 +117,10 @@ fn nobody_moves_where_every_wait_is_as_long() {
 #[test]
 fn a_node_that_has_restarted_fills_up_slowly_and_then_nobody_moves() {
     for sessions in [&[6000, 6000, 0][..], &[10_000, 10_000, 10_000, 10_000, 0]] {
-        let (mut cluster, all) = (Cluster::with_sessions(sessions), sessions.iter().sum::<u32>());
+        let (mut cluster, all) = (
+            Cluster::with_sessions(sessions),
+            sessions.iter().sum::<u32>(),
+        );
         for _ in 0..180 {
             assert!(cluster.run(1, 0) <= all as usize / 95);
         }
@@ -213,6 +216,7 @@ fn only_a_minority_is_ever_out_and_only_for_the_sake_of_a_well_majority() {
     let node = |fitness, is_stopped| {
         Some(Applicant {
             fitness,
+            is_serving: true,
             is_stopped,
         })
     };
@@ -230,7 +234,10 @@ fn only_a_minority_is_ever_out_and_only_for_the_sake_of_a_well_majority() {
         let (mut after, absent) = (before.clone(), 5 - before.len());
         permits::review(&mut after, absent);
         let stopped = after.iter().filter(|it| it.is_stopped).count();
-        let well = after.iter().filter(|it| it.fitness == Fitness::Well).count();
+        let well = after
+            .iter()
+            .filter(|it| it.fitness == Fitness::Well)
+            .count();
         assert!(stopped == 0 || stopped + absent <= 2, "{before:?}");
         for (was, is) in before.iter().zip(&after) {
             match (is.fitness, well >= 3) {
@@ -247,6 +254,7 @@ fn a_permit_outlasts_the_others_strain_but_not_their_sickness() {
     let stays_stopped = |others| {
         let mut nodes = [Fitness::Sick, others, others].map(|fitness| Applicant {
             fitness,
+            is_serving: true,
             is_stopped: false,
         });
         nodes[0].is_stopped = true;
@@ -282,7 +290,10 @@ fn a_node_is_sick_from_its_own_losses_and_not_from_one_clients() {
     node.0.note_packets(100_000, 100_000);
     assert_eq!(node.sick_steps(100, 1, true), 0);
     assert!(node.sick_steps(10, 10, false) > 0);
-    assert!(node.sick_steps(100, 0, false) < 15, "without a permit it does not rest");
+    assert!(
+        node.sick_steps(100, 0, false) < 15,
+        "without a permit it does not rest"
+    );
 }
 
 #[test]
@@ -302,19 +313,40 @@ fn plan(stance: Stance, others_serve: bool) -> (Plan, Placer, Instant) {
     (plan, Placer::new(now), now)
 }
 
+fn caller(newcomer: Newcomer) -> Caller {
+    Caller {
+        newcomer,
+        may_change_lines: true,
+        rotates: false,
+    }
+}
+
+#[test]
+fn a_client_that_calls_every_node_in_turn_is_served_only_if_it_insists() {
+    let (plan, mut placer, now) = plan(Stance::Stopped, true);
+    let caller = Caller {
+        rotates: true,
+        ..caller(Newcomer::Careful)
+    };
+    let mut refusals = |gap: Duration| {
+        let mut visit = Visit::default();
+        (0..20)
+            .filter(|&n| visit.refuses(&mut placer, plan, caller, now + gap * n))
+            .count()
+    };
+    assert_eq!((refusals(STEP), refusals(3 * PATIENCE)), (10, 20));
+}
+
 #[test]
 fn a_stopped_node_refuses_new_clients_but_serves_each_kind_that_has_no_choice() {
     let (plan, mut placer, now) = plan(Stance::Stopped, true);
-    let caller = |newcomer| Caller {
-        newcomer,
-        is_in_line: false,
-    };
     let mut stays = Visit::default();
     for second in [0, 2, 4] {
         let now = now + PATIENCE * second;
         placer.moves = 10_000.0;
         let mut served = |kind: fn(u32) -> Newcomer| {
-            let is_served = |&n: &u32| !Visit::default().refuses(&mut placer, plan, caller(kind(n)), now);
+            let is_served =
+                |&n: &u32| !Visit::default().refuses(&mut placer, plan, caller(kind(n)), now);
             (0..1000).filter(is_served).count()
         };
         assert_eq!(served(|random| Newcomer::Hasty { random }), 20);
@@ -328,10 +360,7 @@ fn a_stopped_node_refuses_new_clients_but_serves_each_kind_that_has_no_choice() 
 #[test]
 fn a_client_that_stays_in_a_long_line_is_refused_once() {
     let (plan, mut placer, now) = plan(Stance::Open, false);
-    let caller = Caller {
-        newcomer: Newcomer::Careful,
-        is_in_line: true,
-    };
+    let caller = caller(Newcomer::Careful);
     placer.from_line = 100;
     let mut visit = Visit::default();
     let refusals = (0..100).filter(|&n| visit.refuses(&mut placer, plan, caller, now + STEP * n));
@@ -369,8 +398,15 @@ fn a_running_client_is_left_alone_unless_another_node_serves_or_its_renewal_is_s
         };
         let mut visit = Visit::default();
         let ends = visit.sweep(&mut placer, plan, client, now);
-        assert_eq!(visit.sweep(&mut placer, plan, client, now), Endings::default());
-        (ends.renewals, ends.watches, visit.ends_session(&mut placer, plan))
+        assert_eq!(
+            visit.sweep(&mut placer, plan, client, now),
+            Endings::default()
+        );
+        (
+            ends.renewals,
+            ends.watches,
+            visit.ends_session(&mut placer, plan),
+        )
     };
     assert_eq!(ended(Stance::CutOff, false, false), (false, false, false));
     assert_eq!(ended(Stance::CutOff, false, true), (true, true, false));

@@ -34,12 +34,14 @@ pub struct Plan {
     pub others_serve: bool,
     /// Calls that are under way would take very long.
     pub is_out_of_reach: bool,
+    /// It has stopped because it loses packets, so it resets the connections on which they are stuck.
+    pub is_lossy: bool,
 }
 
 /// How a client came to make its first call.
 #[derive(Clone, Copy, Debug)]
 pub enum Newcomer {
-    /// It called as soon as a late greeting came, or has brought its session to a node that has stopped.
+    /// It called as soon as a late greeting came, so no other node has greeted it.
     WithoutChoice,
     /// It waited for its greeting or checked health first. If it leaves, it stays away for a second.
     Careful,
@@ -50,7 +52,10 @@ pub enum Newcomer {
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
     pub newcomer: Newcomer,
-    pub is_in_line: bool,
+    /// Its call has stood in line for a [`SHORT_WAIT`], and it would take a refusal to another node's.
+    pub may_change_lines: bool,
+    /// It gives its calls to all its nodes in turn, so a call that comes later does not show that it has stayed.
+    pub rotates: bool,
 }
 
 /// What a connection from before the plan is doing.
@@ -75,7 +80,8 @@ pub struct Visit {
     /// The [`Plan::since`] of which the other fields speak.
     under: Option<Instant>,
     asked: Option<Instant>,
-    /// It is not asked to leave a stopped node, or not again.
+    last_refused: Option<Instant>,
+    /// It has shown that it must stay on this stopped node.
     is_settled: bool,
     /// Refusals that have left without the usual hold. etcd's Go client gives a call up after 100,
     /// which must take it seconds if every node refuses.
@@ -91,6 +97,7 @@ impl Plan {
             since,
             others_serve: false,
             is_out_of_reach: false,
+            is_lossy: false,
         }
     }
 
@@ -105,8 +112,23 @@ impl Plan {
     }
 }
 
+impl Placer {
+    fn exempts(&mut self, caller: Caller, now: Instant) -> bool {
+        match caller.newcomer {
+            Newcomer::WithoutChoice => true,
+            _ if caller.rotates => false,
+            Newcomer::Careful if now >= self.next_exemption => {
+                self.next_exemption = now + 2 * Tuning::DEFAULT.patience;
+                true
+            }
+            Newcomer::Careful => false,
+            Newcomer::Hasty { random } => random.is_multiple_of(UNASKED_ONE_IN),
+        }
+    }
+}
+
 impl Visit {
-    /// Whether to refuse a call that has no admission. Ask again every [`SHORT_WAIT`] while it waits.
+    /// Whether to refuse a call. Ask again every [`SHORT_WAIT`] while it waits for admission.
     pub fn refuses(
         &mut self,
         placer: &mut Placer,
@@ -114,40 +136,25 @@ impl Visit {
         caller: Caller,
         now: Instant,
     ) -> bool {
-        self.leaves(placer, plan, caller.newcomer, now);
-        if caller.is_in_line && !self.was_asked_within(REST, now) && placer.shortens_line() {
-            self.ask(now);
-        }
-        self.was_asked_within(Tuning::DEFAULT.patience, now)
-    }
-
-    /// Whether a client that calls on a stopped node is asked now to leave it, which happens once.
-    pub fn leaves(
-        &mut self,
-        placer: &mut Placer,
-        plan: Plan,
-        newcomer: Newcomer,
-        now: Instant,
-    ) -> bool {
+        let patience = Tuning::DEFAULT.patience;
         self.follow(plan);
-        if plan.stance != Stance::Stopped || self.is_settled {
-            return false;
-        }
-        self.is_settled = match newcomer {
-            Newcomer::WithoutChoice => true,
-            Newcomer::Careful if now >= placer.next_exemption => {
-                placer.next_exemption = now + 2 * Tuning::DEFAULT.patience;
-                true
+        if plan.stance == Stance::Stopped
+            && !self.is_settled
+            && !self.was_asked_within(patience, now)
+        {
+            let has_insisted =
+                (self.last_refused).is_some_and(|at| !caller.rotates || now < at + 2 * patience);
+            self.is_settled = has_insisted || placer.exempts(caller, now);
+            if !self.is_settled && placer.allows_move() {
+                self.ask(now);
             }
-            Newcomer::Careful => false,
-            Newcomer::Hasty { random } => random.is_multiple_of(UNASKED_ONE_IN),
-        };
-        let leaves = !self.is_settled && placer.allows_move();
-        if leaves {
-            self.is_settled = true;
+        }
+        if caller.may_change_lines && !self.was_asked_within(REST, now) && placer.shortens_line() {
             self.ask(now);
         }
-        leaves
+        let refuses = self.was_asked_within(patience, now);
+        self.last_refused = refuses.then_some(now).or(self.last_refused);
+        refuses
     }
 
     /// Whether a refusal should leave without a hold, and tell its client to try another node now.
@@ -190,7 +197,6 @@ impl Visit {
         let is_first = !std::mem::replace(&mut self.is_swept, true);
         let is_cut_off = plan.stance == Stance::CutOff;
         if client.is_starting {
-            self.is_settled = true;
             self.ask(now);
         }
         // A node that can still answer ends a stream of renewals only just after it has.

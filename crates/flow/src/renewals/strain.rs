@@ -59,18 +59,19 @@ impl Strain {
     }
 
     /// A renewal has come on the connection of `last`. `packets` gives all that it has been sent, and
-    /// how many of those were repeats.
+    /// how many of those were repeats. Returns the same since the last look, if it was time for another.
     pub fn note_renewal(
         &mut self,
         last: &mut Sample,
         now: Duration,
         packets: impl FnOnce() -> Option<(u32, u32)>,
-    ) {
-        let Some((sent, resent)) = (now >= last.next_at).then(packets).flatten() else {
-            return;
-        };
-        let repeats = resent.wrapping_sub(last.resent);
-        let is_lossy = repeats > 0 && repeats >= sent.wrapping_sub(last.sent) / LOSSY_ONE_IN;
+    ) -> Option<(u32, u32)> {
+        let (sent, resent) = (now >= last.next_at).then(packets).flatten()?;
+        let (newly_sent, repeats) = (
+            sent.wrapping_sub(last.sent),
+            resent.wrapping_sub(last.resent),
+        );
+        let is_lossy = repeats > 0 && repeats >= newly_sent / LOSSY_ONE_IN;
         *last = Sample {
             next_at: now + EVIDENCE / 2,
             sent,
@@ -83,6 +84,7 @@ impl Strain {
         if self.lossy >= LEAST_LOSSY.max(self.connections / f64::from(LOSSY_ONE_IN)) {
             self.until = now + AFTERMATH;
         }
+        Some((newly_sent, repeats))
     }
 }
 

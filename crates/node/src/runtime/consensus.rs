@@ -198,11 +198,7 @@ impl Consensus {
     fn round(&mut self, now: Duration) -> Result<(), Fatal> {
         if let Some((lag, has_clients)) = self.shared.front_end.lag.lock().take() {
             self.driver.core.report_front_end(lag, has_clients);
-            let (sessions, waiting) = (
-                &self.shared.front_end.sessions,
-                &self.shared.front_end.waiting,
-            );
-            (self.driver.core).report_sessions(sessions.load(Relaxed), waiting.load(Relaxed));
+            (self.driver.core).report_clients(*self.shared.front_end.clients.lock());
             let queue = (self.shared.metrics.queueing).standing(std::time::Instant::now());
             self.driver.core.report_network_queue(queue);
         }
@@ -298,11 +294,6 @@ impl Consensus {
         if status.cut_off && !before.cut_off {
             tracing::warn!("cut off from the majority: answering only serializable reads");
         }
-        if status.badly_linked && !before.badly_linked {
-            tracing::warn!(
-                "this node or its links are much slower than the others: sending sessions elsewhere"
-            );
-        }
         if serving && status.shedding > before.shedding {
             tracing::warn!(whom = ?status.shedding, "a majority answers late or not at all: sending clients elsewhere");
         }
@@ -312,7 +303,6 @@ impl Consensus {
             leader_term: leader.map(|_| term),
             role: status.role,
             recovering: status.recovering,
-            badly_linked: status.badly_linked,
             shedding: status.shedding,
             stalled: status.stalled,
             has_leader: status.has_leader(),

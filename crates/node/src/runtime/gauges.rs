@@ -2,7 +2,7 @@
 
 use std::{
     sync::atomic::{
-        AtomicBool, AtomicU32, AtomicU64,
+        AtomicBool, AtomicU64,
         Ordering::{Relaxed, SeqCst},
     },
     time::Duration,
@@ -69,10 +69,7 @@ impl ConsensusGauges {
 pub struct FrontEndGauges {
     /// The shards' worst lag, and whether any had clients, since consensus last took it.
     pub lag: Mutex<Option<(Duration, bool)>>,
-    /// How many streams of renewals are open.
-    pub sessions: AtomicU32,
-    /// How many clients wait for admission.
-    pub waiting: AtomicU32,
+    pub clients: Mutex<tidewater_flow::placement::Reading>,
     /// Whether many clients are starting, or waiting to.
     pub is_crowded: AtomicBool,
 }

@@ -33,7 +33,8 @@ fn replicas(topology: &[Listing], most: u32) -> impl Iterator<Item = pb::Member>
     let all = topology.iter().filter(|listing| listing.is_replica);
     let chosen = match (most as usize).min(topology.len()) {
         0 => all.collect(),
-        most => (all.filter(|replica| replica.is_fit())).sample(&mut rand::rng(), most),
+        most => (all.filter(|replica| replica.is_fit() && !replica.is_stopped()))
+            .sample(&mut rand::rng(), most),
     };
     chosen
         .into_iter()

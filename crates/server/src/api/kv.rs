@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tidewater_flow::starts::shedding::Trouble;
 use tidewater_state::{
     Body, Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
@@ -34,7 +33,7 @@ pub(super) fn allow_for_staleness(
         outbound.mark_stale(age.ok_or(errors::REFUSED)?);
     } else if serializable && let Some(age) = call.backend().excess_staleness() {
         outbound.mark_stale(age);
-    } else if !serializable && call.connection.trouble() == Some(Trouble::CutOff) {
+    } else if !serializable && call.connection.is_cut_off() {
         return Err(errors::REFUSED);
     }
     Ok(())

@@ -147,7 +147,7 @@ pub(super) async fn keep_alive(
                 answered_at = Instant::now();
                 // A client that repeats a renewal while it waits would never have none pending.
                 if let Some(lease) = answered && reading && pending.are_all(lease) {
-                    placement.decide(lease)?;
+                    placement.decide()?;
                 }
             }
             message = inbound.next(), if reading && !full => match message? {
@@ -159,7 +159,7 @@ pub(super) async fn keep_alive(
                     let previous = std::mem::replace(&mut read_at, Instant::now());
                     call.connection.expect_next_renewal(read_at, read_at - previous);
                     call.connection.usage.count(|it| it.calls += 1);
-                    placement.note_renewal(LeaseId(request.id));
+                    placement.note_renewal();
                     pending.push(LeaseId(request.id));
                 }
                 None => reading = false,

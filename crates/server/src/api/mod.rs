@@ -37,9 +37,8 @@ use prost::Message;
 use tidewater_flow::{
     long_work::reply_weight,
     memory::{Held, Use},
-    starts::shedding::Trouble,
+    placement::Stance,
 };
-use tidewater_node::Shedding;
 use tidewater_wire::{Code, Method, MethodKind, Status, errors};
 use tokio::time::sleep_until;
 
@@ -155,10 +154,12 @@ fn hint_to_move(call: &Call, status: &Status) -> Option<Duration> {
         return None;
     }
     let renews = matches!(call.method, Method::LeaseKeepAlive | Method::Attach);
-    let hint = match renews && is_refusal && call.shard().is_behind() {
-        true => call.connection.hint_to_move_session()?,
-        false => call.connection.hint_to_move()?,
-    };
+    // The usual hold and hint take up to 2.5 s, so a few nodes that are behind would use up a session's TTL.
+    let is_session_at_stake = renews && is_refusal && call.shard().is_behind();
+    if call.shard().plan.get().stance == Stance::Behind && !is_session_at_stake {
+        return None;
+    }
+    let hint = call.connection.hint_to_move()?;
     call.shard().load().refusals.add(is_refusal.into());
     // Released clients take any longer hint for overload, and would then stay past a session's end.
     Some(if is_refusal { hint } else { Duration::ZERO })
@@ -204,7 +205,7 @@ async fn admit(call: &Call) -> Result<(), Status> {
         let patience = START_PATIENCE.saturating_sub(shard.service_age());
         let _ = Box::pin(tokio::time::timeout(patience, started)).await;
     }
-    let is_cut_off = call.connection.trouble() == Some(Trouble::CutOff);
+    let is_cut_off = call.connection.is_cut_off();
     if is_cut_off && call.follows_login() {
         call.connection.leave_rotation();
     }
@@ -223,10 +224,10 @@ async fn admit(call: &Call) -> Result<(), Status> {
         Method::Authenticate => {}
         // Its handler admits each request but a renewal.
         Method::Attach => {}
-        _ if start.admits_call() => {}
         method if suits_any_node(method) && call.connection.turns_away() => {
             return Err(errors::REFUSED);
         }
+        _ if start.admits_call() => {}
         _ => Box::pin(wait_for_admission(call, call.method == Method::LeaseGrant)).await?,
     }
     if shard.service() == Service::NotCurrent && !is_cut_off && shard.service_age() < BRIEF_CATCH_UP
@@ -251,7 +252,8 @@ async fn wait_for_admission(call: &Call, asks_for_lease: bool) -> Result<(), Sta
     tokio::select! {
         biased;
         () = connection.start.turn_for_call(asks_for_lease) => Ok(()),
-        () = connection.shedding.calls_ended.notified() => Err(errors::REFUSED),
+        () = connection.departure.calls_ended.notified() => Err(errors::REFUSED),
+        () = connection.turned_from_line(), if suits_any_node(call.method) => Err(errors::REFUSED),
     }
 }
 
@@ -281,7 +283,7 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
     let answer = tokio::select! {
         biased;
         answer = answer(call, message, outbound) => answer?,
-        () = call.connection.shedding.calls_ended.notified(), if suits_any_node(call.method) => {
+        () = call.connection.departure.calls_ended.notified(), if suits_any_node(call.method) => {
             return Err(errors::REFUSED);
         }
     };
@@ -372,12 +374,15 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Resu
         Service::NotCurrent => !is_local(call.method) && !may_read_stale(call),
         Service::Stopping => true,
     });
-    let shed = match call.method {
-        Method::Watch => Some(call.connection.shedding.watches_ended.notified()),
-        Method::LeaseKeepAlive | Method::Attach => {
-            Some(call.connection.shedding.renewals_ended.notified())
+    let departure = &call.connection.departure;
+    let ended = async {
+        tokio::select! {
+            biased;
+            () = departure.watches_ended.notified(), if matches!(call.method, Method::Watch | Method::Attach) => {}
+            () = departure.renewals_ended.notified(), if matches!(call.method, Method::LeaseKeepAlive | Method::Attach) => {}
+            else => std::future::pending().await,
         }
-        _ => None,
+        may_reopen(call)
     };
     let handler = async {
         match call.method {
@@ -396,14 +401,14 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Resu
             _ => NOT_CURRENT,
         }),
         outcome = handler => outcome,
-        Some(true) = OptionFuture::from(shed.map(|it| it.map(|()| may_reopen(call)))) => Err(errors::BADLY_LINKED),
+        true = ended => Err(errors::BADLY_LINKED),
     }
 }
 
 /// Whether a stream can be ended early without harm. Go's client would give it up for good if it came
 /// back to "no leader", so that risk is taken only if another node is known to have one.
 fn may_reopen(call: &Call) -> bool {
-    !call.require_leader || call.shard().health().shedding == Shedding::Clients
+    !call.require_leader || call.shard().plan.get().others_serve
 }
 
 async fn lasting_on_one_request(

@@ -50,7 +50,10 @@ impl<'a> Renewing<'a> {
         let connection = &self.call.connection;
         let packets = || connection.packets().map(|it| (it.sent, it.resent));
         let mut strain = self.call.shard().rounds.strain.borrow_mut();
-        strain.note_renewal(&mut connection.losses.borrow_mut(), uptime(), packets);
+        let sample = &mut connection.losses.borrow_mut();
+        if let Some((sent, resent)) = strain.note_renewal(sample, uptime(), packets) {
+            (self.call.server().placing.meter.lock()).note_packets(sent, resent);
+        }
         let counted = Counted::among(&connection.renewals);
         self.leases.push_back((lease, counted));
     }

@@ -13,10 +13,9 @@ use super::watch_rights::Rights;
 use crate::{
     call::{Call, InHand, Inbound, Outbound},
     front::{
-        connection::{CHECK_EVERY, send_backlog::OVERDRAFT_CHECKS},
+        connection::{CHECK_EVERY, placement::MOVED, send_backlog::OVERDRAFT_CHECKS},
         scheduling::event_outbox::Purpose,
     },
-    resources::rebalancing::MOVED,
     watches::{history_reads::NO_ROOM, subscription::Subscription},
 };
 
@@ -51,7 +50,7 @@ pub(super) async fn watch(
     };
     let outlet = stream.subscription.outlet(outbound);
     outbound.mark_as_flow();
-    let mut moved = std::pin::pin!(call.connection.moved.notified());
+    let mut moved = std::pin::pin!(call.connection.departure.moved.notified());
     let mut rights = Rights::new(call);
     loop {
         let is_confirmed = rights.are_confirmed();

@@ -25,7 +25,7 @@ use arc_swap::Guard;
 use bytes::Bytes;
 use futures_util::{future::BoxFuture, stream::BoxStream};
 use parking_lot::RwLockReadGuard;
-use tidewater_flow::{credit::Grant, renewals::LeaseTerm};
+use tidewater_flow::{credit::Grant, placement::Reading, renewals::LeaseTerm};
 use tidewater_node::{Applied, ChangeListener, Health, Node, Topology};
 use tidewater_state::{Auth, Body, Caller, Op, Proposal, Record, State};
 use tidewater_storage::{History, Page, Query};
@@ -184,8 +184,8 @@ pub enum Report {
         /// To clients, since the last report.
         sent_bytes: u64,
     },
-    /// Once a second.
-    Sessions { streams: u32, waiting: u32 },
+    /// Several times a second, for the [topology](Backend::topology).
+    Clients(Reading),
 }
 
 impl dyn Backend + '_ {

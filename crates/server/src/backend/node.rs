@@ -76,7 +76,7 @@ impl Backend for Node {
                 self.report_front_end(lag, has_clients);
                 self.report_crowd(is_crowded);
             }
-            Report::Sessions { streams, waiting } => self.report_sessions(streams, waiting),
+            Report::Clients(reading) => self.report_clients(reading),
         }
     }
 

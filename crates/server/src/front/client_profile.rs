@@ -16,9 +16,13 @@ pub(crate) struct ClientProfile {
     /// It takes a refused call or an ended stream to another node by itself. Other clients report an
     /// error to their program, so their calls are left to run. Declared as `moves`.
     pub moves: bool,
+    /// That is its own word, and no guess.
+    pub has_declared: bool,
     /// Libraries read the same watch replies in ways that no one reply can satisfy. `resumes` declares
     /// [`Resumption::Unprompted`].
     pub resumption: Resumption,
+    /// It connects to every node that it knows, and gives them its calls in turn.
+    pub rotates: bool,
     /// It logs in before it opens a stream with a token, and so has just been served by some node.
     pub logs_in_for_streams: bool,
     /// It repeats a streamed read only if the stream is reset as refused.
@@ -55,6 +59,7 @@ impl ClientProfile {
         // The dial options declare on behalf of etcd's client, which keeps its other habits.
         Self {
             moves: declares(b"moves"),
+            has_declared: true,
             resumption: match declares(b"resumes") {
                 true => Resumption::Unprompted,
                 false => guessed.resumption,
@@ -95,7 +100,9 @@ impl Library {
         };
         ClientProfile {
             moves,
+            has_declared: false,
             resumption,
+            rotates: is_etcds_go,
             logs_in_for_streams: is_etcds_go,
             needs_refused_stream: is_etcds_go,
         }

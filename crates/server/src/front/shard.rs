@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_flow::memory::Purse;
+use tidewater_flow::{memory::Purse, placement::Plan};
 use tidewater_node::Health;
 use tidewater_watch::{Hub, Output, Views};
 use tidewater_wire::{Revision, Status, pb};
@@ -44,6 +44,7 @@ pub(crate) struct Shard {
     pub long_sends: WorkLine,
     pub pauses: Pauses,
     pub calls_in_progress: Rc<Cell<usize>>,
+    pub plan: Cell<Plan>,
     health: Cell<Health>,
     service: watch::Sender<Service>,
     service_since: Cell<Instant>,
@@ -92,6 +93,7 @@ impl Shard {
             scheduling: Rc::new(Scheduling::new()),
             long_sends: WorkLine::default(),
             calls_in_progress: Rc::default(),
+            plan: Cell::new(Plan::open(Instant::now())),
             health: Cell::default(),
             service: watch::Sender::new(Service::NotCurrent),
             service_since: Cell::new(Instant::now()),

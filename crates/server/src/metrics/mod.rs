@@ -16,7 +16,7 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
-use tidewater_flow::{Gauges, long_work::Lane};
+use tidewater_flow::{Gauges, long_work::Lane, placement::Fitness};
 use tidewater_node::{Node, Role};
 
 use crate::{
@@ -176,6 +176,12 @@ impl Readings {
         self.gauge("tidewater_connections_starting", "Clients that are starting", sum(|shard| shard.starting));
         self.gauge("tidewater_connections_waiting", "Connections that wait for admission, before or after their TLS handshake", sum(|shard| shard.waiting));
         self.millis("tidewater_admission_wait_seconds", "How long the next connection in line has waited", longest(|shard| shard.line_wait));
+        let placing = &server.placing;
+        let (reading, moved) = (*placing.reading.lock(), placing.placer.lock().moved);
+        self.gauge("tidewater_start_pace", "Clients that have lately started in a second", reading.pace.into());
+        self.gauge("tidewater_loses_packets", "Whether this node asks to stop, since it loses so many packets to its clients", (reading.fitness == Fitness::Sick).into());
+        self.gauge("tidewater_stopped", "Whether this node is sick, and has the leader's permit to send all its clients elsewhere", placing.is_stopped().into());
+        self.counter("tidewater_moves_asked", "Times that a client was asked to use another node", moved);
         let credit = server.credit.gauges();
         self.gauge("tidewater_write_window_bytes", "The weight of writes that this node may have unapplied", credit.window);
         self.gauge("tidewater_write_credit_used_bytes", "The weight of this node's unapplied writes", credit.lent);

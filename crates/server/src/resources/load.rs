@@ -115,12 +115,6 @@ impl Load {
         self.now_ms() < self.max(|shard| &shard.holders_until_ms)
     }
 
-    /// How many clients wait for admission.
-    pub fn waiting(&self) -> u32 {
-        let waiting = self.shards.iter().map(|shard| shard.flow.lock().waiting);
-        waiting.sum::<usize>() as u32
-    }
-
     pub fn beat(&self, shard: usize) {
         let (shard, now_ms) = (&self.shards[shard], self.now_ms());
         let late_ms = now_ms.saturating_sub(shard.beat_due_ms.get());

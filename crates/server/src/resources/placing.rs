@@ -6,8 +6,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_flow::placement::{Counts, Meter, Placer};
-use tidewater_node::Shedding;
+use tidewater_flow::placement::{Counts, Meter, Placer, Reading};
+use tidewater_node::{Listing, Shedding};
 use tokio::{sync::watch, time::sleep};
 
 use super::load::Load;
@@ -15,42 +15,49 @@ use crate::backend::{Backend, Report};
 
 const STEP_EVERY: Duration = Duration::from_millis(100);
 const STEPS_PER_LOG_LINE: u32 = 10;
-/// Asking the kernel about a connection takes a system call, so only about this many are asked about.
-const WITNESSES: u32 = 512;
 
 pub(crate) struct Placing {
     pub placer: Mutex<Placer>,
     pub meter: Mutex<Meter>,
-    /// Whether the node has the leader's permit to stop.
-    pub is_stopped: watch::Sender<bool>,
+    /// The latest.
+    pub reading: Mutex<Reading>,
+    /// Why the node has the leader's permit to stop, if it has.
+    pub permit: watch::Sender<Option<Sickness>>,
     /// When a client last showed that another node has just served it, while this one was cut off.
     pub others_served_at: Mutex<Option<Instant>>,
     sessions: AtomicU32,
 }
 
-/// One open stream of renewals.
-pub(crate) struct Seat<'a> {
-    sessions: &'a AtomicU32,
-    lot: u32,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sickness {
+    /// It loses packets to its clients.
+    Lossy,
+    /// A replica that lags, or a voter that the others hear late.
+    Late,
 }
+
+/// One open stream of renewals.
+pub(crate) struct Seat<'a>(&'a AtomicU32);
 
 impl Placing {
     pub fn new() -> Self {
         Self {
             placer: Mutex::new(Placer::new(Instant::now())),
             meter: Mutex::new(Meter::new(Instant::now())),
-            is_stopped: watch::Sender::new(false),
+            reading: Mutex::default(),
+            permit: watch::Sender::new(None),
             others_served_at: Mutex::default(),
             sessions: 0.into(),
         }
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.permit.borrow().is_some()
+    }
+
     pub fn seat(&self) -> Seat<'_> {
         self.sessions.fetch_add(1, Relaxed);
-        Seat {
-            sessions: &self.sessions,
-            lot: rand::random(),
-        }
+        Seat(&self.sessions)
     }
 
     /// Never returns.
@@ -74,13 +81,16 @@ impl Placing {
         let topology = backend.topology();
         let own = (topology.iter()).find(|it| it.profile.member == backend.id().0);
         let outlook = own.map(|own| own.outlook(&topology)).unwrap_or_default();
-        self.note_permit(outlook.own.is_stopped);
+        // A node whose link is weak drops out of the topology now and then.
+        if let Some(own) = own {
+            self.note_permit(own);
+        }
 
         let mut counts = Counts {
             sessions: self.sessions.load(Relaxed),
             link: backend.network_queue(),
             leads: health.leader == Some(backend.id()),
-            is_stopped: outlook.own.is_stopped,
+            is_stopped: self.is_stopped(),
             ..Counts::default()
         };
         for shard in load.shards.iter().map(|shard| *shard.flow.lock()) {
@@ -89,33 +99,33 @@ impl Placing {
             counts.shard = counts.shard.max(shard.shard_delay);
         }
         let reading = self.meter.lock().read(now, counts);
+        *self.reading.lock() = reading;
         backend.report(Report::Clients(reading));
 
-        let is_in_touch = health.serving && health.has_leader && health.shedding == Shedding::Nobody;
+        let is_in_touch =
+            health.serving && health.has_leader && health.shedding == Shedding::Nobody;
         (self.placer.lock()).step(now, reading, &outlook, !is_in_touch);
     }
 
-    fn note_permit(&self, is_stopped: bool) {
-        let is_news = |was: &mut bool| std::mem::replace(was, is_stopped) != is_stopped;
-        match (self.is_stopped.send_if_modified(is_news), is_stopped) {
-            (true, true) => tracing::warn!(
+    fn note_permit(&self, own: &Listing) {
+        let permit = own.is_stopped().then_some(match own.is_too_lossy {
+            true => Sickness::Lossy,
+            false => Sickness::Late,
+        });
+        let is_news = |was: &mut Option<_>| std::mem::replace(was, permit) != permit;
+        match (self.permit.send_if_modified(is_news), permit) {
+            (true, Some(reason)) => tracing::warn!(
+                ?reason,
                 "this node or its network is much worse than the others: sending all clients elsewhere"
             ),
-            (true, false) => tracing::info!("taking clients again"),
+            (true, None) => tracing::info!("taking clients again"),
             (false, _) => {}
         }
     }
 }
 
-impl Seat<'_> {
-    /// Whether this session is one of those whose lost packets are counted.
-    pub fn is_witness(&self) -> bool {
-        self.lot / WITNESSES <= u32::MAX / self.sessions.load(Relaxed).max(1)
-    }
-}
-
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
-        self.sessions.fetch_sub(1, Relaxed);
+        self.0.fetch_sub(1, Relaxed);
     }
 }

@@ -5,16 +5,15 @@
 //! client's turn. A client that sends a request without waiting for them, as probes and
 //! `tidewater status` do, has chosen this node already, and is greeted at once.
 
-use std::{io, net::IpAddr};
-
-use bytes::BytesMut;
-use tidewater_flow::{Tuning, starts::shedding::Trouble};
-use tokio::{
-    io::AsyncReadExt,
-    time::{sleep, timeout_at},
+use std::{
+    io,
+    time::{Duration, Instant},
 };
 
-use super::shedding::trouble_of;
+use bytes::BytesMut;
+use tidewater_flow::{Tuning, placement::SHORT_WAIT};
+use tokio::{io::AsyncReadExt, time::sleep};
+
 use crate::front::{
     connection::socket::Io,
     scheduling::connection_admission::Start,
@@ -31,7 +30,6 @@ const MAX_EARLY_BYTES: usize = 4 << 10;
 pub(super) async fn withhold(
     shard: &Shard,
     start: &Start,
-    host: IpAddr,
     io: &mut dyn Io,
     received: &mut BytesMut,
 ) -> io::Result<()> {
@@ -44,26 +42,21 @@ pub(super) async fn withhold(
         Ok(())
     };
     let its_turn = async {
-        if let Some(until) = shard.server.shunned_hosts.until(host) {
-            let mut health = shard.backend().health();
-            let rejoined = health.wait_for(|health| trouble_of(health) != Some(Trouble::CutOff));
-            let _ = timeout_at(until.into(), rejoined).await;
+        let came = Instant::now() - start.age().unwrap_or_default();
+        loop {
+            if shard.is_recovering() {
+                start.start_over();
+                (shard.service_becomes(|service| service != Service::NotCurrent)).await;
+            }
+            match delay(shard).map(|delay| delay.saturating_sub(came.elapsed())) {
+                None => return start.turn_for_greeting().await,
+                Some(Duration::ZERO) => return start.greet_unadmitted(),
+                Some(left) => {
+                    start.start_over();
+                    sleep(left.min(SHORT_WAIT)).await;
+                }
+            }
         }
-        if shard.is_recovering() {
-            start.start_over();
-            (shard.service_becomes(|service| service != Service::NotCurrent)).await;
-        }
-        let health = shard.health();
-        let delay = match trouble_of(&health) {
-            // A client that dials every node has started elsewhere by then, and one that dials them in
-            // turn loses little before it is refused.
-            Some(Trouble::CutOff) => 2 * Tuning::DEFAULT.quiet,
-            None if !health.badly_linked => return start.turn_for_greeting().await,
-            _ => Tuning::DEFAULT.longest_greeting,
-        };
-        start.start_over();
-        sleep(delay.saturating_sub(start.age().unwrap_or_default())).await;
-        start.greet_unadmitted();
     };
     tokio::select! {
         biased;
@@ -71,6 +64,14 @@ pub(super) async fn withhold(
         () = its_turn => Ok(()),
         _ = shard.service_becomes(|service| service == Service::Stopping) => Ok(()),
     }
+}
+
+/// How long a node that wants no clients keeps them waiting.
+fn delay(shard: &Shard) -> Option<Duration> {
+    let (mut plan, served_at) = (shard.plan.get(), &shard.server.placing.others_served_at);
+    let is_recent = |at: Instant| at.elapsed() < Tuning::DEFAULT.stale_after;
+    plan.others_serve |= served_at.lock().is_some_and(is_recent);
+    plan.greeting_delay()
 }
 
 fn has_request(received: &[u8]) -> bool {

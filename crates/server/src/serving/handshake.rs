@@ -62,6 +62,19 @@ fn note_failed_handshake(shard: &Shard, address: std::net::SocketAddr, error: &i
     (shard.server.audit).note_connection(HANDSHAKE, None, address, Outcome::Denied(reason));
 }
 
+/// Fails if the client only knocks: it closes its half at once, to see whether this process runs. The
+/// answer must not wait in line, or a busy node would pass for a frozen one. A reset tells the client that
+/// it would start sooner elsewhere, before it has cost a handshake.
+async fn answer_knock(shard: &Shard, stream: &TcpStream) -> io::Result<()> {
+    if stream.peek(&mut [0]).await? > 0 {
+        return Ok(());
+    }
+    if (shard.server.placing.placer.lock()).passes_on_knock(shard.plan.get()) {
+        stream.set_zero_linger()?;
+    }
+    Err(io::ErrorKind::UnexpectedEof.into())
+}
+
 /// Runs a connection from its first byte to its last.
 async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
     let AcceptedSocket {
@@ -76,16 +89,14 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
     let opening = async {
         let stream = TcpStream::from_std(stream)?;
         let mut deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+        timeout_at(deadline, answer_knock(&shard, &stream)).await??;
         let credentials = |chain: &[_]| Credentials::new(&shard.server.config.auth, address, chain);
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
                 let failed = |error: &_| note_failed_handshake(&shard, address, error);
-                let Some(hello) = timeout_at(deadline, hello::read(stream))
+                let hello = timeout_at(deadline, hello::read(stream))
                     .await?
-                    .inspect_err(failed)?
-                else {
-                    return Err(io::ErrorKind::UnexpectedEof.into());
-                };
+                    .inspect_err(failed)?;
                 hello::await_turn(&hello, &start).await?;
                 deadline = Instant::now() + HANDSHAKE_TIMEOUT;
                 let handshake = Box::pin(hello.into_stream(Arc::clone(acceptor.config())));
@@ -118,15 +129,9 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
     };
     let http2 = received.starts_with(HTTP2_START);
     if http2
-        && Box::pin(greeting::withhold(
-            &shard,
-            &start,
-            address.ip(),
-            &mut *io,
-            &mut received,
-        ))
-        .await
-        .is_err()
+        && Box::pin(greeting::withhold(&shard, &start, &mut *io, &mut received))
+            .await
+            .is_err()
     {
         return;
     }

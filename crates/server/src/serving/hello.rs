@@ -15,14 +15,9 @@ const HAS_NO_SESSION: &[u8] = b"tidewater-new";
 
 pub(super) type Hello = StartHandshake<UnderTls>;
 
-/// `None` for a client that knocks: it closes its half at once, to see whether this process runs. Its
-/// answer must not wait in line, or a busy node would pass for a frozen one.
-pub(super) async fn read(stream: TcpStream) -> io::Result<Option<Hello>> {
-    if stream.peek(&mut [0]).await? == 0 {
-        return Ok(None);
-    }
+pub(super) async fn read(stream: TcpStream) -> io::Result<Hello> {
     let hello = LazyConfigAcceptor::new(Acceptor::default(), UnderTls(stream));
-    Box::pin(hello).await.map(Some)
+    Box::pin(hello).await
 }
 
 /// Fails if the client hangs up first, so that no handshake is spent on it.

@@ -9,9 +9,9 @@ mod greeting;
 mod grpc;
 mod handshake;
 mod hello;
+mod placement;
 mod relayed;
 mod shard_thread;
-mod shedding;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -48,7 +48,7 @@ impl Front {
             ));
         }
         tasks.spawn(report_load(Arc::clone(server)));
-        tasks.spawn(Arc::clone(server).rebalance_sessions());
+        tasks.spawn(Arc::clone(server).place_clients());
         if server.backend.full_node().is_some() {
             tasks.spawn(Arc::clone(server).track_replicas());
         }

@@ -10,12 +10,16 @@ use tidewater_flow::placement::{Plan, Stance};
 use tidewater_node::{Health, Shedding};
 use tokio::{task::yield_now, time::sleep};
 
-use crate::front::{clients::Clients, connection::lease_holders::SLICE, shard::Shard};
+use crate::{
+    front::{clients::Clients, connection::lease_holders::SLICE, shard::Shard},
+    resources::placing::Sickness,
+};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
-/// The plan that follows `last`, on a node that `is_stopped` if it has the leader's permit.
-fn plan_after(last: Plan, health: &Health, is_stopped: bool) -> Plan {
+/// The plan that follows `last`, on a node that may have the leader's `permit` to stop.
+fn plan_after(last: Plan, health: &Health, permit: Option<Sickness>) -> Plan {
+    let is_stopped = permit.is_some();
     let stance = match (health.shedding, health.leader) {
         _ if health.cut_off => Stance::CutOff,
         _ if !health.serving => Stance::Behind,
@@ -31,19 +35,19 @@ fn plan_after(last: Plan, health: &Health, is_stopped: bool) -> Plan {
         },
         others_serve: health.shedding == Shedding::Clients
             || (is_stopped && stance == Stance::Stopped),
+        is_lossy: permit == Some(Sickness::Lossy) && stance != Stance::CutOff,
         is_out_of_reach: health.shedding != Shedding::Nobody,
     }
 }
 
 pub(super) async fn run(shard: Rc<Shard>, clients: Rc<Clients>) {
     let mut health = shard.backend().health();
-    let mut is_stopped = shard.server.placing.is_stopped.subscribe();
+    let mut permit = shard.server.placing.permit.subscribe();
     loop {
-        let (health_now, is_stopped_now) =
-            (*health.borrow_and_update(), *is_stopped.borrow_and_update());
-        let plan = plan_after(shard.plan(), &health_now, is_stopped_now);
-        shard.set_plan(plan);
-        let sweeps = matches!(plan.stance, Stance::Stopped | Stance::CutOff)
+        let (health_now, permit_now) = (*health.borrow_and_update(), *permit.borrow_and_update());
+        let plan = plan_after(shard.plan.get(), &health_now, permit_now);
+        shard.plan.set(plan);
+        let sweeps = (plan.is_lossy || matches!(plan.stance, Stance::Stopped | Stance::CutOff))
             .then(|| keep_sweeping(&clients));
         tokio::select! {
             biased;
@@ -52,7 +56,7 @@ pub(super) async fn run(shard: Rc<Shard>, clients: Rc<Clients>) {
                     return;
                 }
             }
-            Ok(()) = is_stopped.changed() => {}
+            Ok(()) = permit.changed() => {}
             Some(()) = OptionFuture::from(sweeps) => {}
         }
     }

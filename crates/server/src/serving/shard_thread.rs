@@ -14,7 +14,7 @@ use tokio::{
     task::{spawn_local, yield_now},
 };
 
-use super::{acceptor::AcceptedSocket, cpu_pinning::Pinning, handshake, shedding};
+use super::{acceptor::AcceptedSocket, cpu_pinning::Pinning, handshake, placement};
 use crate::{
     front::{
         clients::{Clients, Inbox},
@@ -71,7 +71,7 @@ pub(super) fn spawn(
             spawn_local(watch_pauses(Rc::clone(&shard)));
             spawn_local(count_lagging_watches(Rc::clone(&shard)));
             spawn_local(check_connections(Rc::clone(&shard), Rc::clone(&clients)));
-            spawn_local(shedding::run(Rc::clone(&shard), Rc::clone(&clients)));
+            spawn_local(placement::run(Rc::clone(&shard), Rc::clone(&clients)));
             shard.follow_health().await;
             for (_, connection) in clients.connections.borrow().iter() {
                 connection.wind_down();
@@ -105,8 +105,6 @@ async fn beat(shard: Rc<Shard>) {
         pinning.iter_mut().for_each(Pinning::beat);
         let load = shard.load();
         load.watches.set(shard.hub.borrow().total_watches() as u64);
-        (shard.scheduling)
-            .set_others_have_shorter_lines(shard.server.sessions.others_have_shorter_lines());
         let mut gauges = shard.scheduling.gauges();
         let straggling = Duration::from_millis(load.straggler_lag_ms.get());
         gauges.delivery_lag = gauges.delivery_lag.max(straggling);

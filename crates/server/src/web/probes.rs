@@ -24,6 +24,7 @@ const READY: &[&str] = &[
     "linearizable_read",
     "non_learner",
     "history",
+    "takes_clients",
 ];
 
 /// Where a request came in.
@@ -198,6 +199,9 @@ async fn run(server: &Server, check: &str, is_alone: bool) -> Result<Option<Stri
         "serializable_read" => serializable_read(server),
         "linearizable_read" => confirm(server).await.map(|()| None),
         "history" => history(server, is_alone),
+        "takes_clients" if server.placing.is_stopped() => {
+            Err("this node or its network is much worse than the others".into())
+        }
         "data_corruption" if raised(server).await.contains(&AlarmType::Corrupt) => {
             Err("alarm activated: CORRUPT".into())
         }

@@ -34,6 +34,7 @@ impl World {
             self.act(machine, effect);
         }
         standing?;
+        self.check_permits(machine);
         let deadline = self.process(machine).driver.next_deadline();
         self.wake(
             machine,
@@ -74,7 +75,10 @@ impl World {
             // The operator learns the outcome from the log, and does not mind a refusal.
             Input::Change(change) => process.driver.change_members(change, None, now),
             Input::Transfer(to) => _ = core.transfer_leadership(to),
-            Input::Lag(lag) => core.report_front_end(lag, true),
+            Input::Lag(lag) => {
+                core.report_front_end(lag, true);
+                core.report_clients(crate::permits::reading_after(lag));
+            }
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewater_flow::{
     freshness::{AckDeadline, LEAST_SLACK},
+    placement::SHORT_WAIT,
     repeats::{Handling, doubled},
     starts::{Place, Waiting},
 };
@@ -35,6 +36,8 @@ pub struct Connection {
 pub enum Timer {
     Dial,
     Renew,
+    /// A call still waits in line.
+    Wait,
 }
 
 #[derive(Default)]
@@ -102,6 +105,7 @@ impl World {
         match (timer, self.node_of(connection)) {
             (Timer::Dial, _) => self.dial(connection),
             (Timer::Renew, Some(node)) => self.renew(connection, node),
+            (Timer::Wait, Some(node)) => self.wait(connection, node),
             (_, None) => {}
         }
     }
@@ -142,6 +146,21 @@ impl World {
         self.outcome.most_clients = self.outcome.most_clients.max(node.clients);
         if client.has_lease() {
             self.set_timer(self.now, connection, Timer::Renew);
+        }
+        self.set_timer(self.now + SHORT_WAIT, connection, Timer::Wait);
+    }
+
+    fn wait(&mut self, connection: Connection, node: usize) {
+        let (client, node) = (&self.clients[connection.index()], &mut self.nodes[node]);
+        if client.ticket.is_none() || !self.setting.relief.leaves_long_lines {
+            return;
+        }
+        let is_turned_away = node.is_stopped && !client.has_lease() && node.placer.allows_move();
+        if is_turned_away || node.placer.shortens_line() {
+            self.outcome.moves += 1;
+            self.disconnect(connection, Duration::ZERO);
+        } else {
+            self.set_timer(self.now + SHORT_WAIT, connection, Timer::Wait);
         }
     }
 
@@ -286,10 +305,7 @@ impl World {
             client.renewal_sent_at = None;
             self.renew_after((sent_at + TTL / 3).saturating_sub(self.now), connection);
         }
-        let (ticket, instant) = (self.clients[connection.index()].ticket, self.instant());
-        let starts = &mut self.nodes[node].shards[connection.shard()].starts;
-        let changes_lines = ticket.is_some_and(|it| starts.sends_session_on(it, instant));
-        if changes_lines || self.nodes[node].sends_session_away(is_quiet) {
+        if self.nodes[node].sends_session_away(is_quiet) {
             self.outcome.moves += 1;
             self.disconnect(connection, Duration::ZERO);
         }

@@ -12,7 +12,7 @@
 //! Where hosts withhold CPU, it also keeps each node's link, and the tiers through which the log passes.
 //!
 //! The decisions are the shipped code's. Admission, write credit and its shares, the fair queue, slack,
-//! repeated renewals and rebalancing come from `tidewater-flow`. The lag monitor, the table of health,
+//! repeated renewals and placement come from `tidewater-flow`. The lag monitor, the table of health,
 //! the verdicts on slow replicas and the lease clock come from `tidewater-consensus`. The model only
 //! measures for them, and carries their reports with no delay.
 
@@ -43,8 +43,6 @@ pub struct Setting {
     pub looks_up_repeats: bool,
     /// Whether write credit is shared by demand, or equally.
     pub shares_by_demand: bool,
-    /// Whether replicas move sessions only as fast as others have room for them.
-    pub sheds_towards_room: bool,
     /// The least and the most of its link that a replica's host withholds. `None` makes links unlimited.
     pub withheld: Option<(f64, f64)>,
     pub relief: Relief,
@@ -62,7 +60,7 @@ pub struct Relief {
     pub resumes_late: bool,
     /// A replica that does not serve tells sessions to try another at once.
     pub hurries_sessions: bool,
-    /// Clients leave a long line while most other replicas have much shorter ones.
+    /// Clients leave a long line while other replicas have room.
     pub leaves_long_lines: bool,
 }
 
@@ -96,7 +94,7 @@ pub struct Outcome {
     pub expiry_late: Option<Duration>,
     /// Times that a replica stopped serving and sent all its clients away.
     pub evictions: u64,
-    /// Clients that were moved by an eviction, a slow replica or rebalancing.
+    /// Clients that were moved by an eviction or by placement.
     pub moves: u64,
     pub most_clients: usize,
     pub renewals_timed_out: u64,

@@ -12,7 +12,7 @@ use tidewater_flow::{
     demand::{Demand, DemandMeter},
     fair_queue::{self, FairQueue, Flow},
     freshness::{AckDeadline, Slack},
-    rebalance::Rebalancer,
+    placement::{Counts, Meter, Placer, Reading},
     repeats::{Handling, Repeats},
 };
 
@@ -79,12 +79,11 @@ pub struct Node {
     pub lag: LagMonitor,
     pub loads: Loads,
     pub health: Report,
-    pub rebalancer: Rebalancer,
-    /// How many sessions rebalancing may move in this second, and how many it has.
-    pub moves_allowed: u32,
-    pub moves_made: u32,
-    /// How many more sessions it may send away in this second, if it is slow.
-    pub evacuations_left: u32,
+    pub placer: Placer,
+    clients_meter: Meter,
+    pub reading: Reading,
+    /// Whether it has the leader's permit to stop.
+    pub is_stopped: bool,
     /// Rounds in flight, each with the index of the entry that it waits for.
     rounds: VecDeque<(usize, Round)>,
     /// Applied rounds, each with the time at which a shard gets to it.
@@ -122,10 +121,10 @@ impl Node {
             lag: LagMonitor::default(),
             loads: Loads::new(timing),
             health: Report::default(),
-            rebalancer: Rebalancer::default(),
-            moves_allowed: 0,
-            moves_made: 0,
-            evacuations_left: 0,
+            placer: Placer::new(epoch),
+            clients_meter: Meter::new(epoch),
+            reading: Reading::default(),
+            is_stopped: false,
             rounds: VecDeque::new(),
             answers: VecDeque::new(),
             applied: 0,
@@ -265,16 +264,29 @@ impl Node {
 
     /// Whether a session whose renewal has just been answered must move.
     pub fn sends_session_away(&mut self, is_quiet: bool) -> bool {
-        let is_evacuated = self.lag.is_slow_replica && self.evacuations_left > 0;
-        self.evacuations_left -= u32::from(is_evacuated);
-        let is_rebalanced = is_quiet && self.moves_made < self.moves_allowed;
-        self.moves_made += u32::from(is_rebalanced);
-        is_evacuated || is_rebalanced
+        match self.is_stopped {
+            true => self.placer.allows_move(),
+            false => is_quiet && self.placer.evens_out(),
+        }
+    }
+
+    pub fn take_reading(&mut self, instant: Instant) {
+        let mut counts = Counts {
+            sessions: self.sessions,
+            link: self.link.transit.network_queue,
+            is_stopped: self.is_stopped,
+            ..Counts::default()
+        };
+        for shard in self.shards.iter().map(|it| it.gauges(instant)) {
+            counts.waiting += shard.waiting as u32;
+            counts.started += shard.started;
+            counts.shard = counts.shard.max(shard.shard_delay);
+        }
+        self.reading = self.clients_meter.read(instant, counts);
     }
 
     /// What the node tells the leader of itself.
-    pub fn listing(&self, index: usize, now: Duration, instant: Instant) -> Listing {
-        let waiting = self.shards.iter().map(|it| it.gauges(instant).waiting);
+    pub fn listing(&self, index: usize, now: Duration) -> Listing {
         let is_replica = index >= VOTERS;
         Listing {
             id: index as u64,
@@ -283,14 +295,13 @@ impl Node {
             is_serving: self.is_serving,
             is_slow: is_replica && self.lag.is_slow(now),
             is_strained: is_replica && self.lag.is_strained(now),
-            sessions: self.sessions,
             source: self.link.source.map(|it| it as u64),
             wants_assignment: is_replica,
             assigned_source: self.link.place.map(|it| it as u64),
             transit_delay_ms: self.link.transit.delay_ms(),
             shunned_relay: self.link.shunned(now).map(|it| it as u64),
-            waiting: Some(waiting.sum::<usize>() as u32),
             ..Listing::default()
         }
+        .with_reading(self.reading)
     }
 }

@@ -35,7 +35,6 @@ const fn fleet(instances: usize, failover_at: Option<Duration>) -> Setting {
         failover_at,
         looks_up_repeats: true,
         shares_by_demand: true,
-        sheds_towards_room: true,
         withheld: None,
         relief: Relief::ALL,
         seed: 1,

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_consensus::{LeaseClock, Listing, Serve, Timing, arrange_tiers};
-use tidewater_flow::{Turn, credit::Grant, rebalance::Room};
+use tidewater_flow::{Turn, credit::Grant};
 use tidewater_wire::NodeId;
 
 use super::{
@@ -26,8 +26,6 @@ const HEARTBEAT: Duration = Duration::from_millis(100);
 /// Nothing commits for this long after the leader is killed.
 const ELECTION: Duration = Duration::from_millis(500);
 const PUTS_PER_INSTANCE_SECOND: f64 = 0.075;
-/// A node with this many clients starting or waiting does not rebalance.
-const CROWD: usize = 32;
 
 pub struct World {
     pub setting: Setting,
@@ -52,6 +50,7 @@ pub struct World {
     pub lease_time: Duration,
     dead_leases: usize,
     puts: usize,
+    topology: Vec<Listing>,
 }
 
 /// The same arguments always give the same outcome.
@@ -113,6 +112,7 @@ impl World {
             leaderless_until: Duration::ZERO,
             dead_leases: setting.instances,
             puts: 0,
+            topology: Vec::new(),
         };
         for client in 0..setting.instances as u32 {
             let due_at = RAMP * client / setting.instances as u32;
@@ -189,6 +189,9 @@ impl World {
             self.carry(node);
             self.nodes[node].work(&self.log, self.now);
             self.judge_health(node);
+            if step.is_multiple_of(steps_in(HEARTBEAT)) {
+                self.place(node);
+            }
             self.answer(node);
             self.admit(node);
             self.propose(node, writers);
@@ -288,43 +291,40 @@ impl World {
         }
     }
 
-    /// The leader judges the replicas' listings, and each replica decides how many sessions may move.
+    /// The leader judges the replicas' listings, and tells each node of the others.
     fn share_topology(&mut self) {
-        let (now, instant) = (self.now, self.instant());
+        let now = self.now;
         let live = (0..self.nodes.len()).filter(|&index| !self.nodes[index].is_dead);
-        let mut topology =
-            Vec::from_iter(live.map(|index| self.nodes[index].listing(index, now, instant)));
+        let mut topology = Vec::from_iter(live.map(|index| self.nodes[index].listing(index, now)));
         let is_crowded = Listing::judge_slowness(&mut topology);
-        let relief = self.setting.relief;
-        if !relief.demotes_slow_relays {
+        Listing::review_permits(&mut topology, &self.topology, VOTERS, |_| false);
+        if !self.setting.relief.demotes_slow_relays {
             (topology.iter_mut())
                 .for_each(|it| (it.transit_delay_ms, it.shunned_relay) = (0, None));
         }
         arrange_tiers(&mut topology, NodeId(self.leader as u64));
-        let is_bounded = self.setting.sheds_towards_room;
-        (topology.iter_mut()).for_each(|listing| listing.is_strained &= is_bounded);
         for own in &topology {
             let node = &mut self.nodes[own.id as usize];
             if is_crowded {
                 node.lag.forgive(now);
             }
-            node.lag.is_slow_replica = own.is_slow;
+            node.is_stopped = own.is_stopped();
+            node.lag.is_slow_replica = own.is_slow && !own.is_needed;
             node.link.place = own.assigned_source.map(|id| id as usize);
-            let are_shorter = relief.leaves_long_lines && own.others_have_shorter_lines(&topology);
-            (node.shards.iter_mut())
-                .for_each(|it| it.starts.others_have_shorter_lines = are_shorter);
             if self.setting.shares_by_demand {
                 node.demand = own.demand(&topology);
             }
-            let room = own.room_elsewhere(&topology).filter(|_| is_bounded);
-            node.evacuations_left = room.map_or(u32::MAX, Room::moves_per_second);
-
-            let gauges = node.shards.iter().map(|shard| shard.gauges(instant));
-            let starting: usize = gauges.map(|shard| shard.starting + shard.waiting).sum();
-            let moved = std::mem::take(&mut node.moves_made);
-            let standing = own.standing(&topology).filter(|_| starting < CROWD);
-            node.moves_allowed = standing.map_or(0, |it| node.rebalancer.step(instant, it, moved));
         }
+        self.topology = topology;
+    }
+
+    fn place(&mut self, index: usize) {
+        let (instant, topology) = (self.instant(), &self.topology);
+        let own = Listing::find(topology, NodeId(index as u64));
+        let outlook = own.map(|own| own.outlook(topology)).unwrap_or_default();
+        let node = &mut self.nodes[index];
+        node.take_reading(instant);
+        (node.placer).step(instant, node.reading, &outlook, !node.is_serving);
     }
 
     fn answer(&mut self, node: usize) {

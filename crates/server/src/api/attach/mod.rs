@@ -23,8 +23,10 @@ use tidewater_wire::{
 use super::renewing::Renewing;
 use crate::{
     call::{Call, Inbound, Outbound},
-    front::connection::{placement::Placement, request_body::SHORT_REQUEST},
-    resources::rebalancing::MOVED,
+    front::connection::{
+        placement::{MOVED, Placement},
+        request_body::SHORT_REQUEST,
+    },
     watches::views::Viewer,
 };
 
@@ -73,7 +75,7 @@ pub(super) async fn attach(
         renewal_read_at: Instant::now(),
         openings: VecDeque::new(),
     };
-    let mut moved = pin!(call.connection.moved.notified());
+    let mut moved = pin!(call.connection.departure.moved.notified());
     let mut delivering = pin!(viewer.0.deliver());
     let mut reading = true;
     loop {
@@ -128,7 +130,7 @@ impl Stream<'_> {
         }
         connection.intake.note_session();
         connection.start.note_renewal();
-        self.placement.note_renewal(LeaseId(lease));
+        self.placement.note_renewal();
         self.renewing.push(LeaseId(lease));
         self.renewals.push_back(id);
         Ok(())
@@ -158,7 +160,7 @@ impl Stream<'_> {
         self.placement.note_answer(ttl);
         // A move would leave a join's outcome unknown.
         match self.renewing.are_all(lease) && !call.has_proposed() {
-            true => self.placement.decide(lease),
+            true => self.placement.decide(),
             false => Ok(()),
         }
     }

@@ -21,7 +21,6 @@ pub(crate) mod read_backpressure;
 pub(crate) mod refusal;
 pub(crate) mod request_body;
 pub(crate) mod send_backlog;
-pub(crate) mod shedding;
 pub(crate) mod socket;
 mod tcp_state;
 pub(crate) mod usage;
@@ -41,10 +40,10 @@ use tidewater_flow::{
     memory::{Account, Holding, Use},
 };
 use tidewater_wire::errors;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 
 use self::send_backlog::{Backlogs, Chunk};
-use self::{http2_session::Link, read_backpressure::Intake, shedding::ShedState, usage::Usage};
+use self::{http2_session::Link, placement::Departure, read_backpressure::Intake, usage::Usage};
 use super::{
     client_profile::ClientProfile,
     pauses::Arrival,
@@ -108,9 +107,7 @@ pub(crate) struct Connection {
     /// Renewals that have been read and not yet answered.
     pub renewals: Cell<usize>,
     pub losses: RefCell<tidewater_flow::renewals::strain::Sample>,
-    /// Ends its watches, when its client is sent to a less busy node.
-    pub moved: Notify,
-    pub shedding: ShedState,
+    pub departure: Departure,
     /// Checks since the client was last heard.
     silence: Cell<u64>,
     /// Only HTTP/2 can ask whether the client is there. For the others, the kernel's repeats are the ping.
@@ -171,8 +168,7 @@ impl Connection {
             outbox: Rc::default(),
             renewals: Cell::new(0),
             losses: RefCell::default(),
-            moved: Notify::new(),
-            shedding: ShedState::default(),
+            departure: Departure::default(),
             silence: Cell::new(0),
             pingable,
             is_dismissed: Cell::new(false),
@@ -255,6 +251,10 @@ impl Connection {
         // A connection that is not being read cannot be blamed for its silence.
         if !self.intake.is_open() {
             return self.heard();
+        }
+        // Waiting is free: a long line that was pinged would fill the link.
+        if self.start.is_in_line() && !self.has_lasting_calls() {
+            return self.set_silence(0);
         }
         if self.silence.get() + 1 >= PING_AT {
             if self.open_calls.get() == 0 {
@@ -355,17 +355,6 @@ impl Connection {
             self.give(Order::Close);
         }
         unused
-    }
-
-    /// Whether only one stream of renewals and lasting calls are open. A write that a move cut short
-    /// would have no known outcome.
-    pub fn is_quiet(&self) -> bool {
-        self.open_calls.get() <= self.lasting_calls.get() + 1
-    }
-
-    pub fn send_elsewhere(&self) {
-        self.wind_down();
-        self.moved.notify_waiters();
     }
 
     pub fn wind_down(&self) {

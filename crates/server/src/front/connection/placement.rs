@@ -1,7 +1,7 @@
 //! Asks one connection's client to use another node. [`tidewater_flow::placement`] decides when.
 //!
-//! As a rule the connection stays open, so a client that knows no other node needs no new handshake. But
-//! one that gives its calls to all its nodes in turn is told to dial again, and is then greeted late.
+//! As a rule the connection stays open. So a client that knows no other node needs no new handshake, and
+//! nor does etcd's Go client, which has a connection to every node already.
 
 use std::{
     cell::Cell,
@@ -15,7 +15,7 @@ use tidewater_flow::{
 use tidewater_wire::{Code, Status, errors};
 use tokio::{sync::Notify, time::sleep};
 
-use super::Connection;
+use super::{Connection, tcp_state};
 use crate::resources::placing::Seat;
 
 pub(crate) const MOVED: Status = Status::constant(
@@ -39,36 +39,32 @@ pub(crate) struct Departure {
     pub moved: Notify,
     visit: Cell<Visit>,
     has_short_session: Cell<bool>,
-    /// When the client's packets were last counted: those that it had been sent, and the repeats among them.
-    packets: Cell<Option<(Instant, u32, u32)>>,
+    /// It is to end with a reset, which needs no delivery of what the kernel still holds.
+    pub is_reset: Cell<bool>,
 }
 
 /// One stream of renewals.
 pub(crate) struct Placement<'a> {
     connection: &'a Connection,
-    seat: Seat<'a>,
+    _seat: Seat<'a>,
 }
 
 impl<'a> Placement<'a> {
     pub fn new(connection: &'a Connection) -> Self {
         Self {
             connection,
-            seat: connection.shard.server.placing.seat(),
+            _seat: connection.shard.server.placing.seat(),
         }
     }
 
     pub fn note_renewal(&self) {
         let connection = self.connection;
-        match self.seat.is_witness() {
-            true => connection.count_losses(),
-            false => connection.departure.packets.set(None),
-        }
         // Its client has found no other node, and its grants are in doubt until it has read their keys
         // again. The line of a sick node may move too slowly for that.
-        if connection.shard.plan().stance == Stance::Stopped && !connection.start.is_admitted() {
-            connection.visit(|visit, placer, plan, now| {
-                visit.leaves(placer, plan, Newcomer::WithoutChoice, now)
-            });
+        if connection.shard.plan.get().stance == Stance::Stopped
+            && !connection.start.is_admitted()
+            && !connection.rotates()
+        {
             connection.start.admit_out_of_turn();
         }
     }
@@ -82,7 +78,7 @@ impl<'a> Placement<'a> {
     /// Call it when a renewal has just been answered, and no other is waiting. The error ends the stream.
     pub fn decide(&self) -> Result<(), Status> {
         let connection = self.connection;
-        if connection.shard.plan().stance != Stance::Open {
+        if connection.shard.plan.get().stance != Stance::Open {
             let ends = connection.visit(|visit, placer, plan, _| visit.ends_session(placer, plan));
             return ends.then_some(errors::BADLY_LINKED).map_or(Ok(()), Err);
         }
@@ -107,21 +103,8 @@ impl Connection {
         self.client.get().is_some_and(|client| client.moves)
     }
 
-    fn count_losses(&self) {
-        let (now, before) = (Instant::now(), self.departure.packets.get());
-        if before.is_some_and(|(at, ..)| now < at + Tuning::DEFAULT.patience) {
-            return;
-        }
-        let all = self.packets().map(|it| (now, it.sent, it.resent));
-        self.departure.packets.set(all);
-        if let Some(((_, sent_before, resent_before), (_, sent, resent))) = before.zip(all) {
-            let meter = &mut self.shard.server.placing.meter.lock();
-            meter.note_packets(sent.wrapping_sub(sent_before), resent.wrapping_sub(resent_before));
-        }
-    }
-
     fn visit<T>(&self, ask: impl FnOnce(&mut Visit, &mut Placer, Plan, Instant) -> T) -> T {
-        let (mut visit, plan) = (self.departure.visit.get(), self.shard.plan());
+        let (mut visit, plan) = (self.departure.visit.get(), self.shard.plan.get());
         let placer = &mut self.shard.server.placing.placer.lock();
         let answer = ask(&mut visit, placer, plan, Instant::now());
         self.departure.visit.set(visit);
@@ -130,7 +113,7 @@ impl Connection {
 
     /// Whether this client's calls are refused because the node is cut off.
     pub fn is_cut_off(&self) -> bool {
-        self.shard.plan().stance == Stance::CutOff && self.moves_unnoticed()
+        self.shard.plan.get().stance == Stance::CutOff && self.moves_unnoticed()
     }
 
     fn newcomer(&self) -> Newcomer {
@@ -145,39 +128,43 @@ impl Connection {
         }
     }
 
-    /// Notes a call that any node could answer.
-    pub fn note_movable_call(&self) {
-        if self.may_leave_rotation()
-            && self.visit(|visit, placer, plan, now| {
-                visit.leaves(placer, plan, self.newcomer(), now)
-            })
-        {
-            self.wind_down();
-        }
+    fn is_repeating(&self) -> bool {
+        self.descriptor.get().is_some_and(tcp_state::is_repeating)
     }
 
-    fn may_leave_rotation(&self) -> bool {
-        self.shard.plan().others_serve
-            && (self.client.get()).is_some_and(|client| client.moves && client.rotates)
-            && !self.departure.has_short_session.get()
+    fn rotates(&self) -> bool {
+        self.client.get().is_some_and(|client| client.rotates)
     }
 
-    /// Whether to refuse a call that has no admission, so that its client tries another node.
+    /// Whether to refuse a call that any node could answer, so that its client tries another.
     pub fn turns_away(&self) -> bool {
-        let caller = Caller {
-            newcomer: self.newcomer(),
-            is_in_line: self.start.is_in_line(),
-        };
-        self.moves_unnoticed()
-            && self.visit(|visit, placer, plan, now| visit.refuses(placer, plan, caller, now))
+        let plan = self.shard.plan.get();
+        (!self.start.is_admitted() || (plan.others_serve && self.rotates())) && self.refuses(false)
     }
 
     /// Returns when a call that stands in line had better be refused. A client that knows no other node
     /// comes back to its place.
-    pub async fn turned_away(&self) {
-        while !self.turns_away() {
+    pub async fn turned_from_line(&self) {
+        loop {
             sleep(SHORT_WAIT).await;
+            // A stock client waits for all its nodes' greetings at once, so a new one has found no other.
+            let may_change_lines = self.client.get().is_some_and(|client| client.has_declared)
+                || self.start.has_begun()
+                || self.shard.plan.get().stance == Stance::Stopped;
+            if self.refuses(may_change_lines) {
+                return;
+            }
         }
+    }
+
+    fn refuses(&self, may_change_lines: bool) -> bool {
+        let caller = Caller {
+            newcomer: self.newcomer(),
+            may_change_lines,
+            rotates: self.rotates(),
+        };
+        self.moves_unnoticed()
+            && self.visit(|visit, placer, plan, now| visit.refuses(placer, plan, caller, now))
     }
 
     /// The retry hint for a refusal that should send its client to another node now.
@@ -203,8 +190,16 @@ impl Connection {
 
     /// Ends what had better go on at another node.
     pub fn sweep(&self) {
-        let (departure, plan) = (&self.departure, self.shard.plan());
+        let (departure, plan) = (&self.departure, self.shard.plan.get());
         if !self.moves_unnoticed() || !self.start.has_queued_before(plan.since) {
+            return;
+        }
+        // On a link that loses packets, a polite end would wait behind all that has been lost.
+        if plan.is_lossy && self.is_repeating() {
+            departure.is_reset.set(true);
+            return self.close();
+        }
+        if plan.stance == Stance::Behind {
             return;
         }
         let client = Standing {
@@ -224,9 +219,6 @@ impl Connection {
             if is_ended {
                 calls.notify_waiters();
             }
-        }
-        if ends.watches && plan.stance == Stance::Stopped && self.may_leave_rotation() {
-            self.wind_down();
         }
     }
 }

@@ -236,6 +236,10 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
+        if self.connection.departure.is_reset.get() {
+            // A socket that has failed needs none.
+            let _ = self.io.tcp().set_zero_linger();
+        }
         self.connection.descriptor.set(None);
     }
 }

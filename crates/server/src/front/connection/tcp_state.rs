@@ -23,6 +23,11 @@ pub(super) fn is_ignored(socket: RawFd) -> bool {
     is_ignored_for(socket, IGNORED_MS)
 }
 
+/// Whether a packet has timed out, and has yet to arrive.
+pub(super) fn is_repeating(socket: RawFd) -> bool {
+    tcp_info(socket).is_some_and(|info| info.tcpi_retransmits > 0)
+}
+
 fn is_ignored_for(socket: RawFd, millis: u32) -> bool {
     tcp_info(socket).is_none_or(|info| {
         // A full receive window is probed ever more rarely, and the latest probe may be on its way.

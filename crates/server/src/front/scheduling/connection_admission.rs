@@ -149,6 +149,11 @@ impl Start {
         self.is_admitted()
     }
 
+    /// Whether it has shown a session, or a start on another node.
+    pub fn has_begun(&self) -> bool {
+        self.has_begun.get()
+    }
+
     pub fn is_admitted(&self) -> bool {
         self.progress.stage.get() == Stage::Admitted
     }
@@ -182,13 +187,6 @@ impl Start {
         if self.is_in_line() {
             self.join(Waiting::Begun);
         }
-    }
-
-    /// Whether the connection's session should try another node's line. Ask just after a renewal.
-    pub fn should_change_lines(&self) -> bool {
-        let place = self.place.get().filter(|_| self.is_in_line());
-        place
-            .is_some_and(|&it| (self.scheduling.flow().starts).sends_session_on(it, Instant::now()))
     }
 
     pub fn note_health_check(&self) {

@@ -13,11 +13,7 @@ use std::{
 };
 
 use smallvec::SmallVec;
-use tidewater_flow::{
-    Gauges, Scheduler, Ticket, Tuning, Turn,
-    deliveries::Wait,
-    starts::{Packets, shedding::Trouble},
-};
+use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn, deliveries::Wait, starts::Packets};
 use tidewater_state::prefetch::prefetch;
 use tokio::{
     runtime::Handle,
@@ -168,14 +164,6 @@ impl Scheduling {
     /// Someone who stands in line may now have a turn.
     pub(super) fn note_room(&self) {
         self.changed.notify_one();
-    }
-
-    pub fn set_trouble(&self, trouble: Option<Trouble>, now: Instant) {
-        self.to_join().starts.shedder.set_trouble(trouble, now);
-    }
-
-    pub fn set_others_have_shorter_lines(&self, they_do: bool) {
-        self.flow().starts.others_have_shorter_lines = they_do;
     }
 
     pub fn gauges(&self) -> Gauges {
