@@ -110,7 +110,7 @@ instances on the voters, alternating:
 | Up to 5 ms | 414, 383, 342 ms | 1,114, 1,376, 774 ms | 43, 40, 37 ms |
 
 The packets fell by about 3%. Each shard has only a few rounds out, so when trips are slow its rounds are already
-rare. It was removed.
+rare. It was removed. [A later design](rounds-by-the-trip.md) also paces forwards, reads and notices of commits.
 
 ## What raft-rs does that had to be worked around
 

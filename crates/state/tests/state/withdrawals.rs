@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tidewater_state::{
-    Builder, CallId, Caller, Change, Join, NodeRun, Op, Orphans, Place, Release, Rules, RunVerdict,
-    Withdrawal, has,
+    Builder, CallId, Caller, Change, Concern, Join, NodeRun, Op, Orphans, Outlook, Place, Proposal,
+    Release, Rules, RunVerdict, Withdrawal, has,
 };
 use tidewater_wire::{
-    KeyRange, Revision, errors,
+    KeyRange, NodeId, Revision, errors,
     pb::{self, compare::TargetUnion, request_op::Request},
 };
 
@@ -344,6 +344,42 @@ fn a_claim_disarms_a_late_withdrawal_unless_it_was_given_back_before_its_turn() 
         store.apply_each(vec![waiter.give_claim_back(), late]);
         assert_eq!(store.line().is_empty(), is_given_back_in_time);
     }
+}
+
+#[test]
+fn a_hailed_waiters_claim_counts_only_after_the_release() {
+    for is_after_the_release in [false, true] {
+        let mut store = store(Rules::Format7);
+        let [holder, waiter] = [1, 2].map(|lease| store.join(claiming(lease, 1)));
+        let release = Release::unlock(holder.key).attempt(&store.state);
+        let mut ops = vec![waiter.claim_if_first(), release];
+        ops.rotate_left(usize::from(is_after_the_release));
+        store.apply_each(ops);
+        let due = store.due_for_silence();
+        assert_eq!(due.is_empty(), is_after_the_release);
+    }
+}
+
+#[test]
+fn only_a_holders_release_and_a_join_to_a_long_line_wait_for_the_next_claim() {
+    let mut store = store(Rules::Format7);
+    let outlook = |store: &Store, ops: Vec<Op>| -> Outlook {
+        Proposal::of(Caller::Anonymous, ops).outlook(|| Some(&store.state))
+    };
+    let join = || Op::Join(Box::new(claiming(4, 1)));
+    let [holder, next] = [1, 2].map(|lease| store.join(claiming(lease, 1)));
+    assert_eq!(outlook(&store, vec![join()]).concern, Concern::Proposer);
+    store.join(claiming(3, 1));
+
+    let release = |place: &Place| Release::unlock(place.key.clone()).attempt(&store.state);
+    let hand_over = outlook(&store, vec![release(&holder), join()]);
+    assert_eq!(hand_over.concern, Concern::NextClaim);
+    assert_eq!(hand_over.successors, [(NodeId(1), next.token)]);
+    assert_eq!(outlook(&store, vec![release(&next)]), Outlook::default());
+    let beside_a_put = vec![release(&holder), Op::Put(put("key", "", 0))];
+    assert_eq!(outlook(&store, beside_a_put).concern, Concern::Proposer);
+    let campaign = Op::Join(Box::new(campaign(4, 1)));
+    assert_eq!(outlook(&store, vec![campaign]).concern, Concern::Proposer);
 }
 
 #[test]
