@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--index", type=int, required=True, help="this machine's place in --hosts, from 0")
     add("--instances", type=int, default=400_000)
     add("--replicas", type=int, default=80)
+    add("--edges", action="store_true", help="run the replicas' machines as edges")
     add("--generators", type=int, default=2, help="processes on each generators' machine")
     add("--failover", action="store_true", help="kill the leader and a fifth of the replicas")
     add("--tidewater", default="target/release/tidewater")
@@ -102,14 +103,13 @@ def update_metrics(host: str, metrics: dict[str, float]) -> None:
 
 def serve_command(args: argparse.Namespace, data: str) -> list[str]:
     host = args.hosts[args.index]
-    command = [
-        args.server or args.tidewater,
-        "serve",
-        f"--name=n{args.index}",
-        f"--data-dir={data}",
-    ]
+    command = [args.server or args.tidewater, "serve", f"--name=n{args.index}"]
     for flag in "listen-client-urls", "advertise-client-urls":
         command.append(f"--{flag}={url(host, CLIENT_PORT)}")
+    if args.edges and args.index >= VOTERS:
+        command.append(f"--edge-of={urls(args.voter_hosts, PEER_PORT)}")
+        return [*command, "--allow-unauthenticated", *args.serve_flags]
+    command.append(f"--data-dir={data}")
     for flag in "listen-peer-urls", "initial-advertise-peer-urls":
         command.append(f"--{flag}={url(host, PEER_PORT)}")
     if args.index < VOTERS:

@@ -49,7 +49,7 @@ pub(crate) fn load_or_choose(dir: &Path, spec: &Spec) -> Result<Vec<NodeAddresse
             "{dir} holds a cluster of {held} voters, not {asked}"
         )));
     }
-    let wanted = spec.voters + spec.replicas;
+    let wanted = spec.voters + spec.replicas + spec.edges;
     for node in saved.nodes.len()..wanted {
         saved.nodes.push(match spec.first_port {
             Some(first_port) => numbered(first_port, node)?,

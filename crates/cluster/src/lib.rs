@@ -60,6 +60,8 @@ pub struct Spec {
     pub voters: usize,
     /// Non-voting nodes, started with `--replica-of`.
     pub replicas: usize,
+    /// Nodes without a folder, started with `--edge-of`. They come after the replicas.
+    pub edges: usize,
     /// Appended to every node's command line.
     pub extra_flags: Vec<OsString>,
     /// The cores of each node. Nodes past the end of the list are not pinned.
@@ -80,6 +82,7 @@ impl Spec {
             command: command.into_iter().map(Into::into).collect(),
             voters,
             replicas: 0,
+            edges: 0,
             extra_flags: Vec::new(),
             cores: Vec::new(),
             dir: None,
@@ -191,8 +194,13 @@ impl Cluster {
     pub fn name(&self, node: usize) -> String {
         match node.checked_sub(self.spec.voters) {
             None => format!("n{}", node + 1),
+            Some(edge) if self.is_edge(node) => format!("e{}", edge - self.spec.replicas + 1),
             Some(replica) => format!("r{}", replica + 1),
         }
+    }
+
+    pub fn is_edge(&self, node: usize) -> bool {
+        node >= self.spec.voters + self.spec.replicas
     }
 
     /// Every node's client URL.
@@ -400,22 +408,27 @@ impl Cluster {
         let (client_url, peer_url) = (self.client_url(node), self.peer_url(node));
         let mut command = Command::new(&self.spec.command[0]);
         command.args(&self.spec.command[1..]);
-        command
-            .args(["--name", &self.name(node), "--data-dir"])
-            .arg(self.data_dir(node));
+        command.args(["--name", &self.name(node)]);
         command.args([
             "--listen-client-urls",
             &client_url,
             "--advertise-client-urls",
             &client_url,
         ]);
+        let voters = 0..self.spec.voters;
+        let sources = Vec::from_iter(voters.clone().map(|voter| self.peer_url(voter))).join(",");
+        if self.is_edge(node) {
+            command.args(["--edge-of", &sources]);
+            command.args(&self.spec.extra_flags);
+            return command;
+        }
+        command.arg("--data-dir").arg(self.data_dir(node));
         command.args([
             "--listen-peer-urls",
             &format!("http://{}", self.peer_listeners[node]),
             "--initial-advertise-peer-urls",
             &peer_url,
         ]);
-        let voters = 0..self.spec.voters;
         if voters.contains(&node) {
             let members: Vec<_> = voters
                 .map(|voter| format!("{}={}", self.name(voter), self.peer_url(voter)))
@@ -427,8 +440,7 @@ impl Cluster {
                 "new",
             ]);
         } else {
-            let sources: Vec<_> = voters.map(|voter| self.peer_url(voter)).collect();
-            command.args(["--replica-of", &sources.join(",")]);
+            command.args(["--replica-of", &sources]);
         }
         command.args(&self.spec.extra_flags);
         command

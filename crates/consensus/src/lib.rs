@@ -42,6 +42,7 @@ pub use crate::api::*;
 pub use crate::batches::BATCH_TIMEOUT;
 pub use crate::clock::{LeaseClock, Loads, Move, QUIET_LAG};
 pub use crate::core::Core;
+pub use crate::core::edges::EdgeReport;
 pub use crate::entry::{Batch, Committed, Content, Origin, Seed};
 pub use crate::gate::Grounds;
 pub use crate::health::{LagMonitor, Report, Serve, Symptom, TransitMonitor};

@@ -167,6 +167,9 @@ pub(crate) struct OwnClusterArgs {
     /// Non-voting replicas; if there are any, the fleet connects only to them
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub replicas: u8,
+    /// Edges; likewise
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub edges: u8,
     /// 0 pins nothing [default: up to 3, leaving the generators half of the machine]
     #[arg(long, value_name = "N")]
     pub cores_per_node: Option<u16>,

@@ -19,7 +19,7 @@ pub enum Workload {
     BlipPassword,
     /// A blip in which all start within 1 s
     Burst,
-    /// A blip with the leader, and a fifth of any replicas, killed at its peak
+    /// A blip with the leader, and a fifth of any replicas or edges, killed at its peak
     Failover,
     /// A blip with the leader paused at its peak
     FailoverPause,

@@ -14,7 +14,7 @@ use tidewater_feed::{
 };
 use tidewater_flow::{credit::Grant, renewals::LeaseTerm};
 use tidewater_host::uptime;
-use tidewater_node::{Applied, ChangeListener, Health, Topology};
+use tidewater_node::{Applied, ChangeListener, Health, Listing, Topology};
 use tidewater_server::backend::{
     Backend, Delays, Following, Patience, Pending, Read, Report, Whole,
 };
@@ -103,9 +103,8 @@ impl Backend for Edge {
         Duration::ZERO
     }
 
-    /// An edge knows of no other node, and so sends no client away to balance the load.
     fn topology(&self) -> Topology {
-        Topology::default()
+        self.0.topology.lock().clone()
     }
 
     fn report(&self, report: Report) {
@@ -113,18 +112,22 @@ impl Backend for Edge {
             Report::Load {
                 lag, has_clients, ..
             } => {
-                let (keys, bytes) = self.0.mirror.size();
+                let listing = Listing {
+                    is_serving: self.0.health.borrow().serving,
+                    ..self.0.listing.lock().clone()
+                };
                 let report = proto::Report {
                     lag: micros(lag),
                     has_clients,
-                    is_serving: self.0.health.borrow().serving,
-                    sessions: self.0.sessions.load(Relaxed),
-                    keys,
-                    bytes,
+                    listing: listing.encode_to_vec().into(),
+                    sent_ms: uptime().as_millis() as u64,
                 };
                 self.0.send(|outbox| outbox.next.report = Some(report));
             }
-            Report::Clients(reading) => self.0.sessions.store(reading.sessions.into(), Relaxed),
+            Report::Clients(reading) => {
+                let mut listing = self.0.listing.lock();
+                *listing = listing.clone().with_reading(reading);
+            }
         }
     }
 

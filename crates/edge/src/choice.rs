@@ -3,7 +3,7 @@
 use std::{collections::HashMap, io, time::Duration};
 
 use anyhow::anyhow;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use prost::Message;
 use tidewater_feed::proto::{Cluster, Offer};
 use tidewater_node::{EdgeLink, LinkReader, LinkWriter};
@@ -84,6 +84,27 @@ pub async fn choose(shared: &Shared, left: Option<&Url>) -> anyhow::Result<Sourc
         .into_iter()
         .min_by_key(rank)
         .expect("it waits for an offer"))
+}
+
+/// A follower in place of the leader, or one with at least two edges fewer. It dials only if the topology
+/// suggests that there is one.
+pub async fn better_than(shared: &Shared, present: &Url) -> Option<Source> {
+    let (standing, topology) = (*shared.standing.lock(), shared.topology.lock().clone());
+    let members = topology.iter().filter(|it| !it.is_replica && it.is_fit());
+    let followers = members.count().saturating_sub(1);
+    let fed = topology.iter().filter(|it| it.is_replica).count();
+    if followers == 0 || (!standing.is_leader && standing.edges as usize <= fed.div_ceil(followers))
+    {
+        return None;
+    }
+    let others = shared.config.sources.iter().filter(|url| *url != present);
+    let dials = others.map(|url| timeout(OTHER_SOURCES, dial(shared, url)));
+    let offers = join_all(dials).await.into_iter().flatten().flatten();
+    let best = offers
+        .filter(|it| !it.offer.is_leader && matches!(judge(shared, &it.offer), Ok(None)))
+        .min_by_key(|it| (it.offer.edges, rand::random::<u32>()))?;
+    let standing = *shared.standing.lock();
+    (standing.is_leader || best.offer.edges.saturating_add(2) <= standing.edges).then_some(best)
 }
 
 async fn dial(shared: &Shared, url: &Url) -> io::Result<Source> {

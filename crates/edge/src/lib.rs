@@ -18,11 +18,11 @@ mod shared;
 mod source;
 mod upstream;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use futures_util::future::BoxFuture;
 use tidewater_node::{EdgeLink, LinkReader, LinkWriter, Node, Priority};
-use tidewater_server::backend::{self as seam, EdgeConfig, FedEdges, Relays, StartedEdge};
+use tidewater_server::backend::{self as seam, EdgeConfig, SourceFront, StartedEdge};
 
 /// Each end of a link sends something this often.
 const BEAT: Duration = Duration::from_millis(100);
@@ -39,8 +39,8 @@ impl seam::Edges for Edges {
         Box::pin(upstream::start(config))
     }
 
-    fn feed(&self, node: &Node, relays: Arc<Relays>, listed: Arc<FedEdges>) {
-        source::accept_edges(node, relays, listed);
+    fn feed(&self, node: &Node, front: SourceFront) {
+        source::accept_edges(node, front);
     }
 }
 

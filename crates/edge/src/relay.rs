@@ -30,6 +30,7 @@ impl Relay for Edge {
     fn status(&self) -> pb::StatusResponse {
         let (shared, health) = (&self.0, *self.0.health.borrow());
         let ((keys, bytes), revision) = (shared.mirror.size(), self.history().head());
+        let applied = shared.standing.lock().applied;
         let state = self.state();
         let alarms = state.alarms().iter().map(|it| {
             format!(
@@ -51,6 +52,8 @@ impl Relay for Edge {
             db_size_quota: shared.key_bytes() as i64,
             leader: health.leader.unwrap_or_default().0,
             raft_term: shared.term.load(Relaxed),
+            raft_index: applied,
+            raft_applied_index: applied,
             errors: problems.into_iter().flatten().chain(alarms).collect(),
             downgrade_info: Some(pb::DowngradeInfo::default()),
             node: Some(pb::NodeStatus {

@@ -14,7 +14,7 @@ use tidewater_feed::{
     proto::{self, answer::Outcome, question::Ask},
 };
 use tidewater_host::uptime;
-use tidewater_node::{ChangeListeners, Health};
+use tidewater_node::{ChangeListeners, Health, Listing, Topology};
 use tidewater_server::backend::EdgeConfig;
 use tidewater_wire::{NodeId, Status, errors};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
@@ -43,7 +43,9 @@ pub struct Shared {
     /// Everything that was committed before this uptime has been applied. In microseconds, as is the next.
     pub complete_at: AtomicU64,
     pub round_trip: AtomicU64,
-    pub sessions: AtomicU64,
+    /// What the edge says of itself, but for its health.
+    pub listing: Mutex<Listing>,
+    pub topology: Mutex<Topology>,
     /// A permit for each KiB of the long replies that are being passed on.
     pub reply_room: Arc<Semaphore>,
     pub outbox: Mutex<Outbox>,
@@ -70,8 +72,15 @@ impl Shared {
     /// Half of the memory is for keys, and a quarter each for history and for long replies.
     pub fn new(config: EdgeConfig) -> Self {
         let quarter = config.memory_bytes / 4;
+        let id = NodeId(rand::random_range(1..=u64::MAX));
+        let listing = Listing {
+            id: id.0,
+            boot: id.0,
+            profile: config.node.profile(id),
+            ..Listing::default()
+        };
         Self {
-            id: NodeId(rand::random_range(1..=u64::MAX)),
+            id,
             mirror: Mirror::new((quarter / 3 * 2).min(MAX_HISTORY_BYTES)),
             listeners: ChangeListeners::default(),
             health: watch::Sender::default(),
@@ -81,7 +90,8 @@ impl Shared {
             term: AtomicU64::default(),
             complete_at: AtomicU64::default(),
             round_trip: AtomicU64::default(),
-            sessions: AtomicU64::default(),
+            listing: Mutex::new(listing),
+            topology: Mutex::default(),
             reply_room: Arc::new(Semaphore::new(Self::longest_reply_within(&config) >> 10)),
             outbox: Mutex::new(Outbox {
                 questions: Questions::default(),

@@ -4,6 +4,7 @@ use std::{
     cell::Cell,
     convert::Infallible,
     io,
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -14,9 +15,9 @@ use tidewater_feed::{
     proto::{self, answer::Outcome, question::Ask},
 };
 use tidewater_host::uptime;
-use tidewater_node::{Health, LinkReader, LinkWriter, Priority, Role};
+use tidewater_node::{Health, LinkReader, LinkWriter, Listing, Move, Priority, Role};
 use tidewater_server::backend::{EdgeConfig, StartedEdge};
-use tidewater_wire::{NodeId, Status, Term};
+use tidewater_wire::{NodeId, Status, Term, Url};
 use tokio::{
     sync::{Notify, oneshot},
     time::{sleep, timeout},
@@ -37,6 +38,11 @@ const SILENCE: Duration = Duration::from_millis(1500);
 /// better, it gets twice as long, up to the second figure.
 const STALL: Duration = Duration::from_secs(2);
 const LONGEST_STALL: Duration = Duration::from_secs(8);
+/// A source that is stopping has this long to answer the writes that it has.
+const PARTING: Duration = Duration::from_secs(1);
+/// An edge looks for a better source about this often, and holds its questions up this long to move.
+const LOOK_AROUND: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
+const MOVE_STALL: Duration = Duration::from_millis(100);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(25);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
@@ -91,6 +97,9 @@ struct Link {
     /// The source's clock in its last message, and when that was read. The source's was no earlier then.
     clocks: Cell<Option<(Duration, Duration)>>,
     has_clocks: Notify,
+    is_stopping: Cell<bool>,
+    /// The edge is about to leave, and so asks nothing new.
+    is_parting: Cell<bool>,
 }
 
 impl<'a> Upstream<'a> {
@@ -106,11 +115,14 @@ impl<'a> Upstream<'a> {
 
     /// Returns only if the edge can never serve again.
     async fn keep_linked(&self) -> anyhow::Error {
-        let (shared, mut left) = (self.shared, None);
+        let (shared, mut left, mut next) = (self.shared, None, None);
         loop {
-            let source = match choice::choose(shared, left.as_ref()).await {
-                Ok(source) => source,
-                Err(error) => return error,
+            let source = match next.take() {
+                Some(source) => source,
+                None => match choice::choose(shared, left.as_ref()).await {
+                    Ok(source) => source,
+                    Err(error) => return error,
+                },
             };
             let (url, name) = (source.url.clone(), source.offer.name.clone());
             shared
@@ -119,8 +131,10 @@ impl<'a> Upstream<'a> {
             tracing::info!(source = name, address = %url, "is fed by a source");
             shared.source.lock().clone_from(&name);
             let opened_at = uptime();
-            let Err(error) = self.run(source).await;
-            tracing::warn!(source = name, %error, "has left its source");
+            match self.run(source).await {
+                Ok(better) => next = better,
+                Err(error) => tracing::warn!(source = name, %error, "has lost its source"),
+            }
             let lost = shared.outbox.lock().questions.note_broken_link();
             self.fail(lost);
             left = Some(url);
@@ -128,30 +142,82 @@ impl<'a> Upstream<'a> {
         }
     }
 
-    async fn run(&self, mut source: Source) -> io::Result<Infallible> {
+    /// Succeeds if the edge has left by choice, perhaps for a source that it has found.
+    async fn run(&self, mut source: Source) -> io::Result<Option<Source>> {
         let link = Link {
             opened_at: uptime(),
             heard_at: Cell::new(uptime()),
             clocks: Cell::new(None),
             has_clocks: Notify::new(),
+            is_stopping: Cell::new(false),
+            is_parting: Cell::new(false),
         };
         tokio::select! {
-            failure = self.read(&link, &mut source.reader) => failure,
-            failure = self.write(&link, &mut source.writer) => failure,
+            Err(error) = self.read(&link, &mut source.reader) => Err(error),
+            Err(error) = self.write(&link, &mut source.writer) => Err(error),
+            better = self.find_better(&link, &source.url) => Ok(Some(better)),
+            () = self.outlast_stop(&link) => Ok(None),
         }
+    }
+
+    async fn outlast_stop(&self, link: &Link) {
+        while !link.is_stopping.get() {
+            sleep(TICK).await;
+        }
+        self.await_effects(PARTING).await;
+    }
+
+    /// The first source to serve is usually the leader, and a voter that returns has no edges. But a move
+    /// would end the calls that wait for locks, so an edge that has any stays.
+    async fn find_better(&self, link: &Link, url: &Url) -> Source {
+        loop {
+            sleep(rand::random_range(LOOK_AROUND)).await;
+            let oldest = self.shared.outbox.lock().questions.oldest_effect();
+            if oldest.is_none_or(|since| uptime() < since + MOVE_STALL)
+                && let Some(better) = choice::better_than(self.shared, url).await
+            {
+                link.is_parting.set(true);
+                if self.await_effects(MOVE_STALL).await {
+                    return better;
+                }
+                link.is_parting.set(false);
+                self.shared.has_output.notify_one();
+            }
+        }
+    }
+
+    /// Returns whether the link can now be dropped with no outcome left unknown.
+    async fn await_effects(&self, patience: Duration) -> bool {
+        let answered = async {
+            while self
+                .shared
+                .outbox
+                .lock()
+                .questions
+                .oldest_effect()
+                .is_some()
+            {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        timeout(patience, answered).await.is_ok()
     }
 
     async fn write(&self, link: &Link, writer: &mut LinkWriter) -> io::Result<Infallible> {
         let (shared, node) = (self.shared, &self.shared.config.node);
         let mut hello = proto::Hello {
-            id: shared.id.0,
             name: node.name.clone(),
-            client_urls: node.advertise_client_urls.clone(),
             ..Default::default()
         };
         if self.has_state.get() {
             hello = shared.mirror.resume(hello);
         }
+        // The source that it has left then stops counting it, and so does not take it for dead.
+        shared.listing.lock().last_move = Some(Move {
+            boot: shared.id.0,
+            at_ms: link.opened_at.as_millis() as u64,
+        });
+        shared.outbox.lock().next.report = None;
         let first = proto::Up {
             hello: Some(hello),
             ..Default::default()
@@ -164,8 +230,10 @@ impl<'a> Upstream<'a> {
             let up = {
                 let mut outbox = shared.outbox.lock();
                 let source_time = |time: Duration| (theirs + time).saturating_sub(ours);
+                let most =
+                    MESSAGE_BYTES * usize::from(!link.is_parting.get() && !link.is_stopping.get());
                 proto::Up {
-                    questions: outbox.questions.take_unsent(MESSAGE_BYTES, source_time),
+                    questions: outbox.questions.take_unsent(most, source_time),
                     ..std::mem::take(&mut outbox.next)
                 }
             };
@@ -236,6 +304,10 @@ impl<'a> Upstream<'a> {
                 shared.listeners.announce(history, before);
             }
         }
+        if !down.topology.is_empty() {
+            let listings = down.topology.into_iter().map(Listing::decode);
+            *shared.topology.lock() = listings.collect::<Result<_, _>>().map_err(invalid)?;
+        }
         shared.term.fetch_max(standing.term, Relaxed);
         *shared.standing.lock() = standing;
         for answer in down.answers {
@@ -251,6 +323,7 @@ impl<'a> Upstream<'a> {
             }
         }
         self.judge_health();
+        link.is_stopping.set(standing.is_stopping);
         match standing.is_serving {
             true => Ok(()),
             false => Err(io::Error::other("it has stopped serving")),

@@ -78,6 +78,12 @@ impl<W> Questions<W> {
         self.asked.remove(&id)
     }
 
+    /// The oldest of those whose outcome a broken link would leave unknown: when it was asked.
+    pub fn oldest_effect(&self) -> Option<Duration> {
+        let oldest = self.asked.values().find(|it| it.may_have_had_effect());
+        oldest.map(|asked| asked.since)
+    }
+
     /// Returns those whose outcome is now unknown. The rest are sent again on the next link.
     pub fn note_broken_link(&mut self) -> Vec<(Asked<W>, Status)> {
         self.sent_through = 0;

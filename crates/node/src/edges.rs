@@ -3,17 +3,17 @@
 //! An edge speaks for its callers, so it passes the same checks as any peer: a peer certificate, or
 //! without TLS the same user on the same machine.
 
-use std::{io, os::fd::AsFd, time::Duration};
+use std::{io, os::fd::AsFd};
 
 use bytes::{Bytes, BytesMut};
-use tidewater_wire::{NodeId, Url};
+use tidewater_wire::{LogIndex, Url};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     net::TcpStream,
 };
 
 use crate::{
-    Node, NodeConfig,
+    EdgeReport, Node, NodeConfig,
     peer::{AsyncStream, CertificateTrust, Connection, Credentials, Lane, Stream, frame},
     runtime::Input,
 };
@@ -107,9 +107,13 @@ impl Node {
         self.shared.feed_edge.get_or_init(|| Box::new(feed));
     }
 
-    /// As [`Node::report_front_end`], for an edge that this node feeds.
-    pub fn report_edge(&self, edge: NodeId, lag: Duration, has_clients: bool) {
-        self.shared.send(Input::EdgeLoad(edge, lag, has_clients));
+    /// For an edge that this node feeds.
+    pub fn report_edge(&self, report: EdgeReport) {
+        self.shared.send(Input::Edge(Box::new(report)));
+    }
+
+    pub fn applied(&self) -> LogIndex {
+        self.shared.store.applied()
     }
 
     pub fn name(&self) -> &str {

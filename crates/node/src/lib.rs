@@ -34,7 +34,9 @@ pub use priority::Priority;
 pub use runtime::{ChangeListener, ChangeListeners, HailListener, WAKE_ALL_INTERVAL};
 pub use runtime::{Despite, TakeoverError, VouchError, take_over, vouch};
 pub use status::{Health, NodeStatus};
-pub use tidewater_consensus::{FORMAT, Listing, QUIET_LAG, Role, Shedding, Topology};
+pub use tidewater_consensus::{
+    EdgeReport, FORMAT, Listing, Move, Profile, QUIET_LAG, Role, Shedding, Topology,
+};
 
 /// Set by a program whose allocator keeps freed memory for the thread that had it. The values of a
 /// snapshot are loaded by another, and would come on top of those that it replaces.

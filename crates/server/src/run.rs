@@ -29,7 +29,7 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
-    backend::Edges,
+    backend::{Edges, SourceFront},
     config::{Config, ConfigError, ServeArgs, Url},
     guard::Guard,
     listener::Listener,
@@ -145,7 +145,12 @@ async fn run(
     let server = Arc::new(Server::new(Arc::new(node.clone()), config)?);
     let _last_records = server.audit.closing();
     let front = Front::start(&server, ports.clients)?;
-    edges.feed(&node, Arc::clone(&server.relays), Arc::clone(&server.edges));
+    let for_edges = SourceFront {
+        relays: Arc::clone(&server.relays),
+        edges: Arc::clone(&server.edges),
+        stopping: server.stopping.clone(),
+    };
+    edges.feed(&node, for_edges);
     for (listener, tls) in ports.monitoring {
         tokio::spawn(web::monitoring_port::serve(
             Arc::clone(&server),

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use crate::{
     audit::Audit,
     auth::{Passwords, TokenUses},
-    backend::{Backend, FedEdges, Relays},
+    backend::{Backend, Relays},
     config::{self, Config},
     generation::OwnGeneration,
     resources::{
@@ -37,7 +37,7 @@ pub(crate) struct Server {
     pub backend: Arc<dyn Backend>,
     pub config: Config,
     pub relays: Arc<Relays>,
-    pub edges: Arc<FedEdges>,
+    pub edges: Arc<std::sync::atomic::AtomicU32>,
     pub generation: OwnGeneration,
     pub audit: Arc<Audit>,
     pub passwords: Passwords,

@@ -19,6 +19,7 @@
 //! | `backup`, `uploaders` | the export and replay of the log, and uploaders that share a bucket |
 //! | `copies` | the check that no node destroys the only copy of a write |
 //! | `clients`, `watchers` | the load, and the checks on each answer |
+//! | `feeds` | a smaller world of its own, with an edge and its sources |
 //! | `oracle` | the one true log and history, which every answer must agree with |
 //!
 //! A broken promise panics with its number, as does a broken invariant in the code under test.
@@ -32,6 +33,7 @@ mod dialling;
 mod dice;
 mod dropped_history;
 mod edge;
+mod feeds;
 mod fork;
 mod leftovers;
 mod machine;
@@ -54,5 +56,6 @@ mod vouching;
 mod watchers;
 mod world;
 
+pub use feeds::{FeedPaths, run_feed_seed};
 pub use report::{Coverage, Report, run_seed, run_seeds};
 pub use scenario::Scenario;

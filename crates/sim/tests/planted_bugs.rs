@@ -126,3 +126,22 @@ fn serving_beside_a_successor() {
         "P9: a superseded cluster committed",
     );
 }
+
+#[test]
+fn each_bug_in_an_edges_feed() {
+    let run = |seed| tidewater_sim::run_feed_seed(seed, &mut Default::default());
+    for (bug, complaint) in [
+        (Bug::EarlyAnswer, "P4: a read on an edge missed"),
+        (Bug::BackdatedRange, "P5: the events on an edge"),
+        (Bug::LateRules, "before the access rules"),
+        (Bug::RepeatedWrite, "P3: a write through an edge"),
+    ] {
+        let search = move || {
+            bug.plant_in_this_thread();
+            (0..SEEDS).find(|seed| run(*seed).is_err_and(|reason| reason.contains(complaint)))
+        };
+        let seed = std::thread::spawn(search).join().unwrap();
+        let seed = seed.unwrap_or_else(|| panic!("no seed caught {bug:?}"));
+        assert_eq!(run(seed), Ok(()), "the same seed passes without {bug:?}");
+    }
+}

@@ -2,10 +2,15 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +18,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/tests/internal/check"
 	"tidewater/tests/internal/cluster"
@@ -252,4 +259,99 @@ func TestEdgeNeedsAPeerCertificate(t *testing.T) {
 	defer stop()
 	_, err = cluster.DialT(t, stranger.ClientURL).Get(brief, "key")
 	require.Error(t, err)
+}
+
+// A planned restart of its sources leaves no write through an edge in doubt.
+func TestRollingRestartFailsNoWriteThroughAnEdge(t *testing.T) {
+	t.Parallel()
+	c := cluster.StartT(t, cluster.Config{Size: 3, Direct: true, Dir: keptDir(t)})
+	voters := c.Nodes()
+	client := cluster.DialT(t, c.StartEdgeT(t, voters).ClientURL)
+	ctx, cancel := trial.Deadline()
+	defer cancel()
+	var writers errgroup.Group
+	var isOver atomic.Bool
+	for range 8 {
+		writers.Go(func() (err error) {
+			for err == nil && !isOver.Load() {
+				_, err = client.Put(ctx, "key", "value")
+			}
+			return err
+		})
+	}
+	for range 2 {
+		source := sourceOf(t, voters)
+		require.NoError(t, errors.Join(source.Stop(ctx), source.Start(), c.WaitReady(ctx)))
+	}
+	isOver.Store(true)
+	require.NoError(t, writers.Wait())
+}
+
+// The grant is made while the lease lives, and stands in a slow link until after it has ended.
+func TestEdgeWithholdsAGrantWhoseLeaseEndedOnTheWay(t *testing.T) {
+	t.Parallel()
+	c := cluster.StartT(t, cluster.Config{Size: 1, Dir: keptDir(t)})
+	voters := c.Nodes()
+	edge := c.StartEdgeT(t, voters)
+	ctx, cancel := trial.Deadline()
+	defer cancel()
+	direct, client := cluster.DialT(t, voters[0].ClientURL), cluster.DialT(t, edge.ClientURL)
+	lock := func(via *clientv3.Client, lease clientv3.LeaseID) error {
+		request := &v3lockpb.LockRequest{Name: []byte("lock"), Lease: int64(lease)}
+		_, err := v3lockpb.NewLockClient(via.ActiveConnection()).Lock(ctx, request)
+		return err
+	}
+	waiters := func() int64 { return countKeys(ctx, direct, "lock/") }
+	holder, err := direct.Grant(ctx, 60)
+	require.NoError(t, err)
+	waiter, err := direct.Grant(ctx, 60)
+	require.NoError(t, err)
+	require.NoError(t, lock(direct, holder.ID))
+	granted := make(chan error)
+	go func() { granted <- lock(client, waiter.ID) }()
+	require.Eventually(t, func() bool { return waiters() == 2 }, trial.Patience, 10*time.Millisecond)
+
+	c.SetLink(voters[0], edge, cluster.Link{Cut: true})
+	_, err = direct.Revoke(ctx, holder.ID)
+	require.NoError(t, err)
+	time.Sleep(200 * time.Millisecond) // For the grant to leave its node.
+	_, err = direct.Revoke(ctx, waiter.ID)
+	require.NoError(t, err)
+	c.Heal()
+	require.Error(t, <-granted)
+}
+
+// All are on one follower while the other is down, and that one is then made the leader.
+func TestEdgesSpreadOverTheFollowers(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, Edges: 4, Direct: true, PlainDisks: true})
+	_, followers := s.roles()
+	s.Kill(followers[0])
+	feeds := func(node *cluster.Node, count float64) bool {
+		edges, err := node.Metric("tidewater_edges")
+		return err == nil && edges == count
+	}
+	s.await(trial.Patience, "all to use the other follower", func() bool { return feeds(followers[1], 4) })
+	s.must(s.Mend())
+	s.lead(followers[1])
+	s.await(trial.Patience, "two on each follower", func() bool {
+		_, now := s.roles()
+		return feeds(now[0], 2) && feeds(now[1], 2)
+	})
+}
+
+func TestOperatorsFindAnEdge(t *testing.T) {
+	t.Parallel()
+	c := cluster.StartT(t, cluster.Config{Size: 3, Direct: true, Dir: keptDir(t)})
+	voters := c.Nodes()
+	edge := c.StartEdgeT(t, voters)
+	require.Eventually(t, func() bool {
+		rows, err := exec.Command(os.Getenv(cluster.BinaryEnv), "status", "--endpoints", voters[0].ClientURL).Output()
+		return err == nil && regexp.MustCompile(edge.Name+` +edge of n`).Match(rows)
+	}, trial.Patience, 100*time.Millisecond, "status lists no healthy edge")
+	// Each fails unless every node answers in its own name.
+	for _, command := range [][]string{{"limit", "list"}, {"locks"}} {
+		output, err := exec.Command(os.Getenv(cluster.BinaryEnv), append(command, "--endpoints", edge.ClientURL)...).CombinedOutput()
+		require.NoError(t, err, "%v: %s", command, output)
+	}
 }

@@ -9,7 +9,7 @@ mod checkup;
 mod delivery;
 mod divergence;
 mod durability;
-mod edges;
+pub(crate) mod edges;
 mod election;
 mod gossip;
 mod grants;

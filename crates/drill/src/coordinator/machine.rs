@@ -49,7 +49,10 @@ impl Machine {
         let free_bytes = free_memory().context("cannot read /proc/meminfo")?;
         let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let nodes = if args.given.endpoints.is_empty() {
-            usize::from(args.own.nodes) + usize::from(args.own.replicas)
+            [args.own.nodes, args.own.replicas, args.own.edges]
+                .map(usize::from)
+                .iter()
+                .sum()
         } else {
             0
         };

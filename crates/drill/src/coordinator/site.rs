@@ -348,7 +348,8 @@ impl Site {
              }| {
                 let create =
                     |node| SlowDisk::create(&cluster.name(node), &cluster.data_dir(node), speed);
-                *slow_disks = cluster.nodes().map(create).collect::<anyhow::Result<_>>()?;
+                let with_disks = cluster.nodes().filter(|&node| !cluster.is_edge(node));
+                *slow_disks = with_disks.map(create).collect::<anyhow::Result<_>>()?;
                 Ok(())
             },
         )
@@ -473,6 +474,7 @@ fn own_spec(args: &DrillArgs, machine: &Machine) -> anyhow::Result<Spec> {
     };
     Ok(Spec {
         replicas: args.own.replicas.into(),
+        edges: args.own.edges.into(),
         cores: machine.node_cores.clone(),
         dir: args.own.data_dir.clone(),
         ..Spec::new(command, args.own.nodes.into())
@@ -518,7 +520,7 @@ impl Running {
             .transpose()?;
         cluster.nodes().try_for_each(|node| cluster.restart(node))?;
         let mut fleet = coordinator.clone();
-        if cluster.spec().replicas > 0 {
+        if cluster.nodes().len() > cluster.spec().voters {
             fleet.endpoints.drain(..cluster.spec().voters);
         }
         Ok(Self {

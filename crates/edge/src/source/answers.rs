@@ -273,7 +273,7 @@ impl Session {
         window: &Window,
     ) -> Result<Outcome, Status> {
         (self.await_confirmation().await).map_err(|_| errors::REFUSED)?;
-        self.source.relays.start(call);
+        self.source.front.relays.start(call);
         while let Some(mut chunk) = chunks.recv().await.transpose()? {
             while !chunk.is_empty() {
                 let len = chunk.len().min(window.bytes.get()).min(PART_BYTES);

@@ -20,10 +20,12 @@ use parking_lot::Mutex;
 use prost::Message;
 use tidewater_feed::{Feeder, FeederTuning, proto};
 use tidewater_host::uptime;
-use tidewater_node::{ChangeListener, EdgeLink, LinkReader, LinkWriter, Node, Priority, Role};
-use tidewater_server::backend::{FedEdges, Relays};
+use tidewater_node::{
+    ChangeListener, EdgeLink, EdgeReport, LinkReader, LinkWriter, Node, Priority, Role, Topology,
+};
+use tidewater_server::backend::SourceFront;
 use tidewater_state::Change;
-use tidewater_wire::{Generation, NodeId, pb};
+use tidewater_wire::Generation;
 use tokio::{
     sync::{Notify, Semaphore},
     task::{AbortHandle, spawn_blocking, spawn_local},
@@ -46,8 +48,7 @@ const DISK_READS: usize = 4;
 
 struct Source {
     node: Node,
-    relays: Arc<Relays>,
-    listed: Arc<FedEdges>,
+    front: SourceFront,
     wakers: Arc<Wakers>,
     links: AtomicU64,
 }
@@ -66,11 +67,10 @@ impl ChangeListener for Wakers {
     }
 }
 
-pub fn accept_edges(node: &Node, relays: Arc<Relays>, listed: Arc<FedEdges>) {
+pub fn accept_edges(node: &Node, front: SourceFront) {
     let source = Arc::new(Source {
         node: node.clone(),
-        relays,
-        listed,
+        front,
         wakers: Arc::default(),
         links: AtomicU64::default(),
     });
@@ -83,11 +83,9 @@ pub fn accept_edges(node: &Node, relays: Arc<Relays>, listed: Arc<FedEdges>) {
         let feed = async move || {
             let (number, wake) = (source.links.fetch_add(1, Relaxed), Arc::new(Notify::new()));
             source.wakers.0.lock().insert(number, Arc::clone(&wake));
-            let Err(error) = feed(&source, link, number, wake).await;
+            // An edge dials every source, and hangs up on all but one.
+            let Err(_) = feed(&source, link, wake).await;
             source.wakers.0.lock().remove(&number);
-            if let Some(edge) = source.listed.lock().remove(&number) {
-                tracing::info!(edge = edge.name, %error, "no longer feeds an edge");
-            }
         };
         if let Err(error) = crate::spawn("edge-feed", Priority::Upkeep, feed) {
             tracing::warn!(%error, "cannot feed an edge");
@@ -98,8 +96,6 @@ pub fn accept_edges(node: &Node, relays: Arc<Relays>, listed: Arc<FedEdges>) {
 /// One edge, from its hello until its link ends. Its tasks end with its thread's runtime.
 struct Session {
     source: Arc<Source>,
-    number: u64,
-    edge: NodeId,
     address: SocketAddr,
     feeder: RefCell<Feeder>,
     wake: Arc<Notify>,
@@ -116,7 +112,6 @@ struct Session {
 async fn feed(
     source: &Arc<Source>,
     mut link: EdgeLink,
-    number: u64,
     wake: Arc<Notify>,
 ) -> io::Result<Infallible> {
     let address = link.socket().peer_addr()?;
@@ -127,8 +122,6 @@ async fn feed(
     tracing::info!(edge = hello.name, %address, "feeds an edge");
     let session = Rc::new(Session {
         source: Arc::clone(source),
-        number,
-        edge: NodeId(hello.id),
         address,
         feeder: RefCell::new(Feeder::new(FeederTuning::DEFAULT, &hello)),
         wake,
@@ -139,18 +132,16 @@ async fn feed(
         is_confirmed: Cell::default(),
         is_loading: Cell::default(),
     });
-    let listing = pb::EdgeStatus {
-        id: hello.id,
-        name: hello.name,
-        client_urls: hello.client_urls,
-        ..Default::default()
-    };
-    source.listed.lock().insert(number, listing);
-    tokio::select! {
+    let _delays_stop = source.front.stopping.subscribe();
+    source.front.edges.fetch_add(1, Relaxed);
+    let Err(error) = tokio::select! {
         failure = session.read(&mut reader) => failure,
         failure = session.write(&mut writer) => failure,
         failure = session.confirm_and_measure() => failure,
-    }
+    };
+    source.front.edges.fetch_sub(1, Relaxed);
+    tracing::info!(edge = hello.name, %error, "no longer feeds an edge");
+    Err(error)
 }
 
 async fn next_message(reader: &mut LinkReader) -> io::Result<proto::Up> {
@@ -173,9 +164,9 @@ impl Source {
                 epoch_micros: generation.epoch_micros,
             }),
             name: node.name().into(),
-            is_serving: health.serving,
+            is_serving: health.serving && !*self.front.stopping.borrow(),
             is_leader: health.role == Role::Leader,
-            edges: self.listed.lock().len() as u32,
+            edges: self.front.edges.load(Relaxed),
         }
     }
 }
@@ -217,28 +208,32 @@ impl Session {
             up.questions.into_iter().for_each(|it| self.take(it));
             up.windows.iter().for_each(|it| self.widen(it));
             up.cancelled_calls.iter().for_each(|id| self.cancel(*id));
-            up.report.inspect(|it| self.take_report(it));
+            up.report.map_or(Ok(()), |it| self.take_report(it))?;
         }
     }
 
-    fn take_report(&self, report: &proto::Report) {
-        let lag = Duration::from_micros(report.lag);
-        self.node().report_edge(self.edge, lag, report.has_clients);
-        if let Some(edge) = self.source.listed.lock().get_mut(&self.number) {
-            (edge.is_serving, edge.sessions) = (report.is_serving, report.sessions);
-            (edge.keys, edge.bytes) = (report.keys, report.bytes);
-        }
+    fn take_report(&self, report: proto::Report) -> io::Result<()> {
+        self.node().report_edge(EdgeReport {
+            listing: Message::decode(report.listing).map_err(invalid)?,
+            sent_ms: report.sent_ms,
+            lag: Duration::from_micros(report.lag),
+            has_clients: report.has_clients,
+        });
+        Ok(())
     }
 
     async fn write(self: &Rc<Self>, writer: &mut LinkWriter) -> io::Result<Infallible> {
         let (node, mut written_at, mut told) = (self.node(), Duration::ZERO, None);
+        let (mut topology, mut applied) = (Topology::default(), 0);
         loop {
             let (now, mut down) = (uptime(), proto::Down::default());
             let (mut is_due, mut wait) = (now >= written_at + BEAT, BEAT);
             if self.is_confirmed.get() {
                 let mut feeder = self.feeder.borrow_mut();
+                let index = node.applied().0;
                 let look = feeder.look(&node.state(), now);
                 let step = feeder.step(look, node.history());
+                applied = if step.has_more { applied } else { index };
                 let has_moved = told != Some(step.update.revision);
                 is_due |= step.has_news() || (has_moved && now >= written_at + PROGRESS_EVERY);
                 if step.has_more {
@@ -251,7 +246,14 @@ impl Session {
             }
             if is_due {
                 told = down.update.as_ref().map(|it| it.revision);
-                down.standing = Some(self.standing());
+                down.standing = Some(self.standing(applied));
+                if !Arc::ptr_eq(
+                    &std::mem::replace(&mut topology, node.topology()),
+                    &topology,
+                ) {
+                    down.topology =
+                        Vec::from_iter(topology.iter().map(|it| it.encode_to_vec().into()));
+                }
                 node.report_sent(writer.write(&down).await? as u64);
                 written_at = now;
                 (self.queue_room).add_permits(down.answers.iter().map(answers::queued_bytes).sum());
@@ -280,10 +282,10 @@ impl Session {
         }
     }
 
-    fn standing(&self) -> proto::Standing {
+    fn standing(&self, applied: u64) -> proto::Standing {
         let node = self.node();
         let (health, grant) = (*node.health().borrow(), node.grant());
-        let edges = self.source.listed.lock().len() as u32;
+        let edges = self.source.front.edges.load(Relaxed);
         proto::Standing {
             clock: micros(node.write_clock()),
             is_serving: health.serving,
@@ -296,6 +298,10 @@ impl Session {
             credit_rate: grant.rate,
             fleet_size: grant.fleet_size,
             half_retention: self.half_retention.get(),
+            applied,
+            is_leader: health.role == Role::Leader,
+            edges,
+            is_stopping: *self.source.front.stopping.borrow(),
         }
     }
 }

@@ -190,7 +190,7 @@ impl Consensus {
             Input::Vouch => core.vouch(),
             Input::AcceptLoss => core.accept_loss(),
             Input::VouchDespiteLaterRun => core.vouch_despite_later_run(),
-            Input::EdgeLoad(edge, lag, has_clients) => core.report_edge(edge, lag, has_clients),
+            Input::Edge(report) => core.report_edge(*report),
             Input::Wake => {}
         }
     }

@@ -67,8 +67,7 @@ pub enum Input {
     VouchDespiteLaterRun,
     /// The operator has accepted the loss of any write that no voter has.
     AcceptLoss,
-    /// An edge's id, its lag, and whether it has clients.
-    EdgeLoad(NodeId, Duration, bool),
+    Edge(Box<crate::EdgeReport>),
     /// Something changed that the thread would otherwise notice only at its next deadline.
     Wake,
 }

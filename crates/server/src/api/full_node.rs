@@ -4,7 +4,13 @@
 use bytes::Bytes;
 use futures_util::StreamExt;
 use prost::Message;
-use tidewater_wire::{Code, Method, Status, errors};
+use tidewater_host::uptime;
+use tidewater_state::{Place, State};
+use tidewater_wire::{
+    Code, LeaseId, Method, Revision, Status, electionpb, errors, lockpb,
+    operatorpb::{LimitListResponse, SpaceResponse},
+    pb,
+};
 
 use super::{cluster, election, lease, maintenance, operator, pushes, queue, sharing};
 use crate::{
@@ -21,7 +27,7 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
             call.require_timely()?;
             let mut replies = relay.relay(call.method, call.caller()?, request);
             let reply = async { replies.next().await.unwrap_or(Err(errors::TIMED_OUT)) };
-            return call.proposing(reply).await.map(Answer::encoded);
+            return as_own(call, call.proposing(reply).await?);
         }
     };
     match call.method {
@@ -32,6 +38,25 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         Method::Resign => election::resign(call, Message::decode(request)?).await,
         _ => Box::pin(answer_operator(call, request)).await,
     }
+}
+
+/// Operators' tools ask each node these, and check who has answered.
+fn as_own(call: &Call, reply: Bytes) -> Result<Answer, Status> {
+    let own = |header: Option<pb::ResponseHeader>| call.header(Revision(header?.revision));
+    Ok(match call.method {
+        Method::LimitList => {
+            let LimitListResponse { header, limits } = Message::decode(reply)?;
+            let limits = call.server().tenants.complete(call.backend(), limits);
+            let header = own(header);
+            LimitListResponse { header, limits }.into()
+        }
+        Method::Space => {
+            let space = SpaceResponse::decode(reply)?;
+            let header = own(space.header);
+            SpaceResponse { header, ..space }.into()
+        }
+        _ => Answer::encoded(reply),
+    })
 }
 
 fn status(call: &Call, relay: &dyn Relay) -> Result<Answer, Status> {
@@ -92,11 +117,44 @@ async fn relay_at_length(
     outbound: &Outbound,
 ) -> Result<(), Status> {
     call.require_timely()?;
+    let candidate = match call.method {
+        Method::Lock => LeaseId(lockpb::LockRequest::decode(request.clone())?.lease),
+        Method::Campaign => LeaseId(electionpb::CampaignRequest::decode(request.clone())?.lease),
+        _ => LeaseId(0),
+    };
     let mut replies = relay.relay(call.method, call.caller()?, request);
-    while let Some(reply) = replies.next().await {
+    while let Some(reply) = replies.next().await.transpose()? {
+        if candidate.0 != 0 {
+            call.proposing(clear_grant(call, candidate, reply.len(), outbound))
+                .await?;
+        }
         // Only this front end knows whether its client needs authentication to be on.
         call.caller()?;
-        outbound.send(Answer::encoded(reply?)).await?;
+        outbound.send(Answer::encoded(reply)).await?;
     }
     Ok(())
+}
+
+/// A grant may have waited on the link, or may wait for its client. This returns when it can leave at
+/// once, and its lease is sure not to have run out.
+async fn clear_grant(
+    call: &Call,
+    lease: LeaseId,
+    len: usize,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let (backend, rounds) = (call.backend(), &call.shard().rounds);
+    loop {
+        outbound.clear(len).await;
+        let currency = rounds.currency();
+        // The lock is held, so no failure may pass for a refusal.
+        let terms = (backend.lease_terms(&[lease]).await).map_err(|_| errors::TIMED_OUT)?;
+        let term = terms.first().copied().flatten().ok_or(Place::LOST)?;
+        let left = (term.deadline).saturating_sub(backend.read(State::lease_clock).await);
+        if currency.lasts_until(left) <= uptime() {
+            (rounds.read_lease_clock().await).map_err(|_| errors::TIMED_OUT)?;
+        } else if outbound.is_clear(len) {
+            return Ok(());
+        }
+    }
 }

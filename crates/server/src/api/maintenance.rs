@@ -108,7 +108,6 @@ pub(super) async fn status(call: &FullCall<'_>) -> Result<Answer, Status> {
             member_sites: node.member_sites(),
             would_found_again: node.would_found_again(),
             is_edge: false,
-            edges: server.edges.lock().values().cloned().collect(),
             predecessor: node.ancestry().map_or(0, |it| it.predecessor.0),
         }),
     };

@@ -1,14 +1,18 @@
 //! Where the program plugs edges in: the backend of one, and the feed that a full node gives them.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, atomic::AtomicU32},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_node::{Node, NodeConfig};
 use tidewater_state::Caller;
-use tidewater_wire::{Method, Status, Url, pb};
-use tokio::sync::mpsc;
+use tidewater_wire::{Method, Status, Url};
+use tokio::sync::{mpsc, watch};
 
 use super::Backend;
 
@@ -16,7 +20,7 @@ pub trait Edges {
     /// Resolves once a source has given the edge its first state.
     fn start(&self, config: EdgeConfig) -> BoxFuture<'static, anyhow::Result<StartedEdge>>;
     /// Has `node` feed the edges that dial it.
-    fn feed(&self, node: &Node, relays: Arc<Relays>, listed: Arc<FedEdges>);
+    fn feed(&self, node: &Node, front: SourceFront);
 }
 
 pub struct EdgeConfig {
@@ -34,8 +38,14 @@ pub struct StartedEdge {
     pub failed: BoxFuture<'static, anyhow::Error>,
 }
 
-/// The edges that a node feeds, by a number for each link.
-pub type FedEdges = Mutex<BTreeMap<u64, pb::EdgeStatus>>;
+/// What a node's front end shares with its edges' feeds.
+pub struct SourceFront {
+    pub relays: Arc<Relays>,
+    /// How many edges it feeds.
+    pub edges: Arc<AtomicU32>,
+    /// A stopping node waits a little for whoever holds a receiver.
+    pub stopping: watch::Sender<bool>,
+}
 
 /// A call that an edge passes on, for a caller whom it has identified.
 pub struct RelayedCall {

@@ -34,7 +34,7 @@ use tidewater_wire::{
 };
 use tokio::sync::{oneshot, watch};
 
-pub use self::edges::{EdgeConfig, Edges, FedEdges, RelayedCall, Relays, StartedEdge};
+pub use self::edges::{EdgeConfig, Edges, RelayedCall, Relays, SourceFront, StartedEdge};
 
 /// A thread with nothing else to do should sleep, and leave its core to apply.
 const YIELDS_BEFORE_BLOCKING: usize = 3;

@@ -100,7 +100,7 @@ impl Readings {
     }
 
     fn of_node(&mut self, node: &Node, server: &Server, summary: &Summary) {
-        self.gauge("tidewater_edges", "Edges that this node feeds", server.edges.lock().len() as u64);
+        self.gauge("tidewater_edges", "Edges that this node feeds", server.edges.load(std::sync::atomic::Ordering::Relaxed).into());
         let status = node.status();
         let role = status.health.role;
         self.flag("etcd_server_has_leader", "Whether this node knows of a leader", status.health.has_leader);

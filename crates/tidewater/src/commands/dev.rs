@@ -29,6 +29,9 @@ pub struct DevArgs {
     /// How many non-voting replicas to start
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=32))]
     replicas: u8,
+    /// How many edges to start
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=32))]
+    edges: u8,
     /// The first node's client port; each node takes two in a row. 0 picks free addresses
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
@@ -56,6 +59,7 @@ pub async fn run(args: DevArgs) -> anyhow::Result<ExitCode> {
     let serve = [env::current_exe()?.into_os_string(), "serve".into()];
     let mut cluster = Cluster::start(Spec {
         replicas: args.replicas.into(),
+        edges: args.edges.into(),
         extra_flags: args.serve_flags,
         dir: args.data_dir,
         first_port: Some(args.port).filter(|&port| port != 0),

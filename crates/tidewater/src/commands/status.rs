@@ -81,7 +81,7 @@ struct Node {
     version: Option<String>,
     format: Option<u32>,
     role: &'static str,
-    /// The node that a replica copies from.
+    /// The node that feeds a replica or an edge.
     source: Option<String>,
     term: u64,
     revision: i64,
@@ -368,7 +368,9 @@ impl Node {
             problems.push("no leader".into());
         }
         let (used, quota) = (status.db_size, status.db_size_quota);
-        if quota > 0 && quota - used < LARGEST_WRITE_BYTES.min(quota / 10) {
+        // An edge lets go of keys when it is full, and has no leases.
+        let is_edge = extra.is_some_and(|node| node.is_edge);
+        if !is_edge && quota > 0 && quota - used < LARGEST_WRITE_BYTES.min(quota / 10) {
             problems.push(format!("the quota is full ({used} of {quota} bytes): delete keys, or raise --quota-backend-bytes"));
         }
         if extra.is_some_and(|node| node.would_found_again) {
@@ -382,6 +384,7 @@ impl Node {
             name: extra.map(|node| node.name.clone()),
             id: NodeId(header.member_id).to_string(),
             role: match () {
+                () if is_edge => "edge",
                 () if extra.is_some_and(|node| node.is_replica) => "replica",
                 () if status.is_learner => "learner",
                 () if status.leader == header.member_id => "leader",
@@ -391,7 +394,7 @@ impl Node {
             term: status.raft_term,
             revision: header.revision,
             lag: furthest_applied - status.raft_applied_index,
-            sessions: extra.map(|node| node.leases),
+            sessions: extra.filter(|_| !is_edge).map(|node| node.leases),
             connections: extra.map(|node| node.connections),
             watches: extra.map(|node| node.watches),
             lagging_watches: extra.map(|node| node.lagging_watches),

@@ -1,0 +1,137 @@
+//! A full node that applies the log late, and its end of the link.
+
+use std::{collections::VecDeque, time::Duration};
+
+use prost::Message;
+use rand::RngExt;
+use tidewater_feed::{
+    Feeder, FeederTuning, changes,
+    proto::{self, Answer, answer::Outcome, question::Ask},
+};
+use tidewater_state::{Proposal, State};
+use tidewater_storage::{History, HistoryOptions, MemDisk};
+use tidewater_wire::Revision;
+
+use super::{
+    Random,
+    truth::{self, Truth},
+};
+
+/// Messages that the link holds before the source must wait.
+const IN_FLIGHT: usize = 4;
+
+pub struct Source {
+    state: State,
+    history: History,
+    applied: usize,
+}
+
+impl Source {
+    pub fn new() -> Self {
+        let options = HistoryOptions {
+            segment_bytes: 16 << 10,
+            recent_bytes: 8 << 10,
+            chunk_changes: 4,
+            vast_chunks: 4,
+            compaction_grace: Duration::from_millis(100),
+            ..HistoryOptions::default()
+        };
+        let history = History::open(MemDisk::new().disk(), options, Revision(1), Revision(-1));
+        Self {
+            state: State::default(),
+            history: history.expect("an empty disk"),
+            applied: 0,
+        }
+    }
+
+    pub fn apply_some(&mut self, truth: &Truth, random: &mut Random, now: Duration) {
+        for op in truth.log[self.applied..]
+            .iter()
+            .take(random.random_range(1..40))
+        {
+            self.history.append(truth::apply(&mut self.state, op));
+            self.history.compact(self.state.oldest_start());
+            self.applied += 1;
+        }
+        self.history.maintain(now).expect("the disk has no faults");
+    }
+}
+
+pub struct Link {
+    pub source: usize,
+    pub up: VecDeque<proto::Question>,
+    pub down: VecDeque<proto::Down>,
+    feeder: Feeder,
+    /// How much of the log the source must apply before it feeds.
+    confirmed_at: usize,
+    /// Likewise for each of these.
+    waiting: VecDeque<(usize, u64, Ask)>,
+}
+
+impl Link {
+    pub fn open(random: &mut Random, hello: &proto::Hello, truth: &Truth) -> Self {
+        let tuning = FeederTuning {
+            step_bytes: random.random_range(200..4000),
+            most_behind: 100,
+            longest_revision_bytes: 12 << 10,
+        };
+        Self {
+            source: random.random_range(0..3),
+            up: VecDeque::new(),
+            down: VecDeque::new(),
+            feeder: Feeder::new(tuning, hello),
+            confirmed_at: truth.log.len(),
+            waiting: VecDeque::new(),
+        }
+    }
+
+    pub fn take_questions(&mut self, truth: &mut Truth) {
+        for question in self.up.drain(..) {
+            let proto::Question { id, ask, .. } =
+                Message::decode(&question.encode_to_vec()[..]).expect("it was just encoded");
+            match ask.expect("it asks something") {
+                Ask::Raise(raise) => self.feeder.raise(id, raise),
+                Ask::Lower(cover) => self.feeder.lower(id, cover),
+                ask => {
+                    if let Ask::Propose(propose) = &ask {
+                        let proposal = Proposal::decode(propose.proposal.clone());
+                        (proposal.expect("a proposal").commands.into_iter())
+                            .for_each(|command| truth.commit(command.op));
+                    }
+                    self.waiting.push_back((truth.log.len(), id, ask));
+                }
+            }
+        }
+    }
+
+    pub fn feed(&mut self, source: &Source, now: Duration) {
+        if source.applied < self.confirmed_at || self.down.len() >= IN_FLIGHT {
+            return;
+        }
+        while let Some((_, id, ask)) = self.waiting.pop_front_if(|(at, ..)| *at <= source.applied) {
+            let outcome = match ask {
+                Ask::Page(query) => source.history.read(&query.into()).map(|page| {
+                    let mut out = Vec::new();
+                    (page.changes.iter())
+                        .for_each(|it| changes::encode(&it.record, it.prev.as_ref(), &mut out));
+                    Outcome::Page(proto::Page {
+                        changes: out.into(),
+                        through: page.through.0,
+                    })
+                }),
+                _ => Ok(Outcome::Done(true)),
+            };
+            self.feeder
+                .answer(Answer::new(id, outcome.map_err(Into::into)));
+        }
+        let look = self.feeder.look(&source.state, now);
+        let step = self.feeder.step(look, &source.history);
+        let down = proto::Down {
+            update: Some(step.update),
+            answers: step.answers,
+            ..Default::default()
+        };
+        (self.down)
+            .push_back(Message::decode(&down.encode_to_vec()[..]).expect("it was just encoded"));
+    }
+}
