@@ -23,6 +23,8 @@ Otherwise a call pays only for indirect calls.
 
 ## What an edge must do
 
+This was the plan. [edges.md](edges.md) says what was built.
+
 | Method | Duty | Trap |
 |---|---|---|
 | `state`, `try_state`, `auth` | Hold the mirrored keys, and all access rules, limits, alarms, skipped revisions and the lease clock | Rules travel in order with the changes, and are published first. Tokens expire by the lease clock |
