@@ -65,7 +65,7 @@ func TestRepeatedTakeoverRefusesFlagsThatItsPlanDoesNotMeet(t *testing.T) {
 	_, err := s.takeOver(survivors, "--min-revision=90000000000000")
 	require.ErrorContains(t, err, "run this again without --min-revision")
 	_, err = s.takeOver(survivors, "--hold-grants=300s")
-	require.ErrorContains(t, err, "committed with a hold of 2s")
+	require.ErrorContains(t, err, "committed with a hold of 6s")
 	_, err = s.takeOver(survivors)
 	s.must(err)
 }

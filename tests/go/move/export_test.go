@@ -138,6 +138,26 @@ func TestAWaitingLockCallCanBeRepeatedOnEtcd(t *testing.T) {
 	require.NoError(t, <-outcome)
 }
 
+func TestALengthenedLeaseKeepsItsTimeOnEtcd(t *testing.T) {
+	t.Parallel()
+	const ttl = 10
+	ctx, s := t.Context(), start(t, 3)
+	client := s.dial("")
+	lease := must(client.Grant(ctx, ttl)).ID
+	s.Delay(400*time.Millisecond, s.Nodes()...)
+	eventually(t, "the lease is lengthened", func() bool {
+		reply, err := client.KeepAliveOnce(ctx, lease)
+		return err == nil && reply.TTL == 3*ttl
+	})
+	s.Delay(0, s.Nodes()...)
+	s.run("read-only", "on")
+	s.becomeEtcd(s.export().File)
+	left := must(s.dial("").TimeToLive(ctx, lease))
+	require.EqualValues(t, ttl, left.GrantedTTL)
+	// etcd adds an election timeout to whatever it starts with.
+	require.Greater(t, left.TTL, int64(ttl+2))
+}
+
 func TestABackupEndsItsSessionsUnlessTheClusterStayedReadOnly(t *testing.T) {
 	t.Parallel()
 	ctx, s := t.Context(), start(t, 1)

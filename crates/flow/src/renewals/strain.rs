@@ -5,9 +5,13 @@
 //! not, since renewals never wait in it. Nor does a failover or a pause, whose slow rounds end together.
 //!
 //! Only connections that renew are asked about their packets. Those of a fleet that has just lost power
-//! lose every one, and say nothing of the living.
+//! lose every one, and say nothing of the living. But such a connection may carry only its answers, so
+//! that a loss shows a whole renewal later. While a queue stands on the link, the machine's count of all
+//! packets therefore serves too. The queue alone would not do, since a longer path looks the same.
 
 use std::time::Duration;
+
+use crate::Tuning;
 
 /// Signs of strain are weighed over this time.
 const EVIDENCE: Duration = Duration::from_secs(2);
@@ -18,8 +22,9 @@ const STRAINED_ROUND: Duration = Duration::from_millis(750);
 /// A connection is lossy if one in this many packets is sent again, and a shard if one in this many
 /// connections is.
 const LOSSY_ONE_IN: u32 = 6;
-/// Fewer lossy connections are those clients' own trouble.
-const LEAST_LOSSY: f64 = 3.0;
+/// Fewer repeats on a connection, lossy connections on a shard, or lossy looks in a row at a link are
+/// chance. One event for a whole fleet can cost a quarter of its connections a packet each.
+const LEAST_SIGNS: u32 = 3;
 
 /// One shard's. Times are as in [`crate::freshness`].
 #[derive(Debug, Default)]
@@ -31,14 +36,46 @@ pub struct Strain {
     connections: f64,
     lossy: f64,
     counted_at: Duration,
+    machine: Sample,
+    lossy_looks: u32,
 }
 
-/// What one connection had been sent when it was last looked at.
+/// What one connection or machine had been sent when it was last looked at.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
     next_at: Duration,
     sent: u32,
     resent: u32,
+}
+
+impl Sample {
+    /// `packets` gives all that have been sent, and how many of those were repeats. Returns the same since
+    /// the last look, unless the `rest` after that is not over.
+    fn look(
+        &mut self,
+        now: Duration,
+        rest: Duration,
+        packets: impl FnOnce() -> Option<(u32, u32)>,
+    ) -> Option<(u32, u32)> {
+        let (sent, resent) = (now >= self.next_at).then(packets)??;
+        let next_at = now + rest;
+        let last = std::mem::replace(
+            self,
+            Self {
+                next_at,
+                sent,
+                resent,
+            },
+        );
+        Some((
+            sent.wrapping_sub(last.sent),
+            resent.wrapping_sub(last.resent),
+        ))
+    }
+}
+
+fn is_lossy((sent, repeats): (u32, u32), one_in: u32) -> bool {
+    repeats >= LEAST_SIGNS.max(sent / one_in)
 }
 
 impl Strain {
@@ -58,33 +95,43 @@ impl Strain {
         }
     }
 
-    /// A renewal has come on the connection of `last`. `packets` gives all that it has been sent, and
-    /// how many of those were repeats. Returns the same since the last look, if it was time for another.
+    /// Call it before each round, with the link's standing `queue` and the machine's packets.
+    pub fn note_link(
+        &mut self,
+        queue: Duration,
+        now: Duration,
+        packets: impl FnOnce() -> Option<(u32, u32)>,
+    ) {
+        let one_in = LOSSY_ONE_IN * LOSSY_ONE_IN;
+        let is_lossy = match queue >= Tuning::DEFAULT.crowded {
+            true => (self.machine.look(now, EVIDENCE / 8, packets)).map(|it| is_lossy(it, one_in)),
+            false => Some(false),
+        };
+        if let Some(is_lossy) = is_lossy {
+            self.lossy_looks = (self.lossy_looks + 1).min(LEAST_SIGNS) * u32::from(is_lossy);
+            if self.lossy_looks == LEAST_SIGNS {
+                self.until = now + AFTERMATH;
+            }
+        }
+    }
+
+    /// A renewal has come on the connection of `last`, which has been sent these `packets`.
+    /// Returns those since the last look, if it was time for another.
     pub fn note_renewal(
         &mut self,
         last: &mut Sample,
         now: Duration,
         packets: impl FnOnce() -> Option<(u32, u32)>,
     ) -> Option<(u32, u32)> {
-        let (sent, resent) = (now >= last.next_at).then(packets).flatten()?;
-        let (newly_sent, repeats) = (
-            sent.wrapping_sub(last.sent),
-            resent.wrapping_sub(last.resent),
-        );
-        let is_lossy = repeats > 0 && repeats >= newly_sent / LOSSY_ONE_IN;
-        *last = Sample {
-            next_at: now + EVIDENCE / 2,
-            sent,
-            resent,
-        };
+        let lately = last.look(now, EVIDENCE / 2, packets)?;
         let passed = now.saturating_sub(std::mem::replace(&mut self.counted_at, now));
         let kept = (-passed.div_duration_f64(EVIDENCE)).exp();
         self.connections = self.connections * kept + 1.0;
-        self.lossy = self.lossy * kept + f64::from(is_lossy);
-        if self.lossy >= LEAST_LOSSY.max(self.connections / f64::from(LOSSY_ONE_IN)) {
+        self.lossy = self.lossy * kept + f64::from(is_lossy(lately, LOSSY_ONE_IN));
+        if self.lossy >= f64::from(LEAST_SIGNS).max(self.connections / f64::from(LOSSY_ONE_IN)) {
             self.until = now + AFTERMATH;
         }
-        Some((newly_sent, repeats))
+        Some(lately)
     }
 }
 
@@ -123,6 +170,32 @@ mod tests {
             renew(&mut strain, 3000, 60_000, clients, lossy);
             assert_eq!(strain.until, Duration::ZERO, "{lossy} of {clients}");
         }
+    }
+
+    #[test]
+    fn a_queue_on_the_link_lengthens_only_if_packets_are_lost_too() {
+        for (queue_ms, resent, lengthens) in [(30, 100, true), (30, 10, false), (0, 100, false)] {
+            let mut strain = Strain::default();
+            for look in 0..4 {
+                let packets = || Some((1_000_000 + 1000 * look, resent * look));
+                strain.note_link(queue_ms * MS, look * 300 * MS, packets);
+            }
+            assert_eq!(strain.lengthens(900 * MS), lengthens);
+        }
+    }
+
+    #[test]
+    fn a_burst_that_costs_every_connection_a_packet_or_two_lengthens_nothing() {
+        let (mut strain, mut samples) = (Strain::default(), [Sample::default(); 200]);
+        for turn in 0..2000 {
+            let (now, renewals) = (turn * 10 * MS, 1 + turn / 200);
+            let packets = || Some((3 * renewals, 2 * renewals));
+            strain.note_renewal(&mut samples[turn as usize % 200], now, packets);
+            // Each 5 s, it fills the link for 300 ms.
+            let queue = u32::from(turn % 500 < 30) * 50 * MS;
+            strain.note_link(queue, now, || Some((turn * 100, turn * 20)));
+        }
+        assert_eq!(strain.until, Duration::ZERO);
     }
 
     #[test]

@@ -105,7 +105,7 @@ pub enum TakeoverRefusal {
     #[error(
         "takeover {0} has been committed with a hold of {1:?}, which cannot be changed. Run this again \
          without --hold-grants, but only once the old cluster has been down for your clients' \
-         longest TTL. If the new cluster serves already, its locks may have two holders until then"
+         longest TTL, as strain may have lengthened it. If the new cluster serves already, its locks may have two holders until then"
     )]
     CommittedToShorterHold(ClusterId, Duration),
     #[error(

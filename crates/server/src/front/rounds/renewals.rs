@@ -7,7 +7,7 @@ use tidewater_flow::{
     freshness::{AckDeadline, Fresh},
     renewals::{Entry, Round},
 };
-use tidewater_host::uptime;
+use tidewater_host::{tcp_packets, uptime};
 use tidewater_node::Applied;
 use tidewater_state::Proposal;
 use tidewater_wire::{LeaseId, Revision, Status};
@@ -88,6 +88,8 @@ impl Rounds {
         let round_time = self.slack.borrow().slowest(window.proposed);
         let plan = |lease| self.repeats.borrow_mut().plan(lease, window, round_time);
         let mut round = Round::begin(leases, window, plan);
+        let queue = self.backend.network_queue();
+        (self.strain.borrow_mut()).note_link(queue, window.proposed, tcp_packets);
         let (lengthens, mut lengthened) = (self.strain.borrow().lengthens(window.proposed), 0);
         let entries = round.entries(NO_LEASE).into_iter();
         for (entry, applied) in try_join_all(entries.map(|it| self.log(it, lengthens))).await? {
