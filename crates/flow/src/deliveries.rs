@@ -12,7 +12,7 @@
 //!                                            brief hold     long hold
 //! nothing starts, and there is room          none           none
 //! clients are starting                       0 to 160 ms    the same
-//! the shard is busy 75 to 100% of the time   none           0 to 3 s
+//! the shard queues, and is 75 to 100% busy   none           0 to 3 s
 //! a queue of 3 to 6 ms stands on the link    0 to 0.5 s     0 to 3 s
 //! one of 6 to 20 ms                          up to 3 s      3 s
 //! ```

@@ -106,7 +106,9 @@ impl<C: Clone, D> Scheduler<C, D> {
             0 => 0.0,
             _ => self.starts.recent(),
         };
-        self.deliveries.tick(passed, link, self.busy, starts);
+        // A shard that keeps up is not short of CPU, however busy it is.
+        let busy = self.busy * f64::from(delays.shard > self.tuning.tolerated);
+        self.deliveries.tick(passed, link, busy, starts);
     }
 
     /// Adds this pass's turns to `turns`, in the order of service. Returns when to call again, or
@@ -181,6 +183,20 @@ mod tests {
             now += requests;
         }
         (longest, half / passes)
+    }
+
+    #[test]
+    fn a_busy_shard_delays_events_only_once_it_falls_behind() {
+        let hold_if_late_by = |lateness: Duration| {
+            let mut scheduler = Scheduler::<(), ()>::new(Tuning::DEFAULT, Instant::now());
+            for _ in 0..200 {
+                let (now, none) = (scheduler.tick_due() + lateness, Duration::ZERO);
+                scheduler.tick(now, none, none, Duration::MAX, |()| false);
+            }
+            scheduler.deliveries.hold(Wait::Long)
+        };
+        assert_eq!(hold_if_late_by(1000 * MICROS), Duration::ZERO);
+        assert!(hold_if_late_by(10_000 * MICROS) > Duration::from_secs(2));
     }
 
     #[test]
