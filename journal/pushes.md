@@ -1,6 +1,6 @@
 # Pushes: configuration that is changed whole, signed and undone
 
-> Area: commands. Status: current. Result: One log command makes a push and its record, so the author and the old values are the server's word.
+> Area: operations. Status: current. Result: One log command makes a push and its record, so the author and the old values are the server's word.
 
 **Problem.** In a trial with 300 keys, a loop of `put` took 56 s and `render` reloaded five mixed configurations. Nothing said who had changed a key, and putting
 the old keys back silently overwrote a later fix. History lasts four hours, so it cannot carry an undo.

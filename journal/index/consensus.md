@@ -15,4 +15,5 @@ Written by `scripts/index-journal.py`.
 | [Replacing a leader before the election timeout](../quick-failover.md) | A majority that suspects its leader replaces it before the election timeout | current |
 | [raft-rs in one module](../raft-module.md) | Only `consensus/src/raft/` uses raft-rs | current |
 | [Restarting every node in turn](../rolling-restart.md) | Measures a restart of five nodes in turn under 40,000 instances | current |
+| [Rounds paced by the trip, and commits told to those who wait](../rounds-by-the-trip.md) | On a slow network a crowd costs the leader a half to a third of the packets; the CPU targets on loopback are not met | current |
 | [Pacing rounds, and driving raft-rs](../rounds.md) | An idle node sends at once, and a busy one gathers its rounds | current |

@@ -8,6 +8,7 @@ Written by `scripts/index-journal.py`.
 | [Grace only for the leases that need it](../deferred-grace.md) | Built, and removed because it cost live holders their leases | rejected |
 | [The end of a large lease, and what else expiry could save](../expiry.md) | A large lease's keys are removed on all cores, and its events made in the background | current |
 | [The floor of leadership lag after a fault](../grace-floor.md) | Explains why leaderships pass on 1.5 to 3.6 s late after a fault | current |
+| [A lock changes hands in one commit](../hails.md) | The releasing node hails the next waiter, whose claim shares the release's entry: 1.1 to 1.2 entries for a hand-over, from 2.7 | current |
 | [One idle lease](../idle-lease.md) | An idle leader logs the lease clock once a second, not every 50 ms | current |
 | [A lock's job](../jobs.md) | A lock covers every process that its command starts | current |
 | [One record of which call owns a lock's key (core-1, check-2, K24, core-11)](../key-owners.md) | The state records which call put each lock key | current |

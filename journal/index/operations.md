@@ -13,5 +13,6 @@ Written by `scripts/index-journal.py`.
 | [A log that nobody reads](../logging.md) | A thread of its own writes log lines, and drops those that nobody reads | current |
 | [Naming clients](../naming-clients.md) | `top`, `kick` and `locks` ask every node, and cost the leader nothing | current |
 | [Rolling upgrades start from d0e4c37](../oldest-peer.md) | Older peers are refused at the handshake, and every format's files still open | current |
+| [Pushes: configuration that is changed whole, signed and undone](../pushes.md) | One log command makes a push and its record, so the author and the old values are the server's word | current |
 | [A static binary: glibc or musl](../static-binary.md) | The release links glibc statically, not musl | current |
 | [Upgrading from releases before 0.5.0](../upgrading-early-releases.md) | What changed for users of 0.1.0 to 0.4.0, and how mixed clusters behaved | current |

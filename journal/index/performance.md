@@ -14,6 +14,7 @@ Written by `scripts/index-journal.py`.
 | [Full-size runs of format 4](../full-size-runs-of-format-4.md) | Full-size runs of the changes between 0.3.0 and 0.4.0 | superseded |
 | [A blip with real Go clients](../go-fleet.md) | Plays the blip with etcd's real Go client, which dials every endpoint | current |
 | [The full-size drill after the redesign](../one-machine.md) | Every run of the full-size drill after the redesign | superseded |
+| [The packets of a stock blip, by kind](../packets-of-a-stock-blip.md) | Starts and TCP's acknowledgements are most of them, so no rule for events brings etcd's client to 0.5 s on these machines | current |
 | [Past saturation, after the clients' budget and riding events](../past-saturation-after-the-budget.md) | The Go module no longer feeds an overload. etcd's own client gains nothing yet | current |
 | [What existing stores do, and what we do differently](../prior-art.md) | Counts the load of a blip, and compares existing stores against it | current |
 | [Many small machines on one large one](../saturation-benchmark.md) | One machine shows the burst and the silent voters that only separate machines had shown | current |
