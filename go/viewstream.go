@@ -82,7 +82,7 @@ func (s *viewSet) newStreamGroup(mayResume bool) *attach.Group {
 			s.watched.Finish(nil)
 		case s.listing == f:
 			for i, view := range s.views {
-				view.apply(eventsOf(group.Views[i].Change), revision)
+				view.apply(eventsOf(group.Views[i].Change), group.Views[i].Revision)
 			}
 			if confirmed > s.confirmed {
 				s.confirm(confirmed)

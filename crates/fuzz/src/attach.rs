@@ -29,6 +29,7 @@ const SCRIPT: &str = r#"=a/1 {"addr":"10.0.0.7:80","zone":"east","weight":100}
 ?
 -a/2
 =a/4 x
+^
 >
 =a/3 missed by the feed
 -a/4
@@ -91,7 +92,7 @@ fn play(script: &[u8]) -> (Vec<Vec<u8>>, bool) {
         state,
         copies: BTreeMap::new(),
         last_number: 0,
-        told: Revision(0),
+        is_due: [false; 2],
         responses: Vec::new(),
     };
     let steps = script.split(|&byte| byte == b'\n').take(200);
@@ -109,7 +110,8 @@ struct World {
     stream: StreamId,
     copies: BTreeMap<u32, Copy>,
     last_number: u32,
-    told: Revision,
+    /// Whether a fill would come for the changes that can wait, and for those that press.
+    is_due: [bool; 2],
     responses: Vec<Vec<u8>>,
 }
 
@@ -118,6 +120,7 @@ struct Copy {
     /// `None` until the view has begun on this stream.
     table: Option<Table>,
     keys: BTreeMap<Bytes, KeyValue>,
+    revision: Revision,
 }
 
 impl World {
@@ -139,12 +142,21 @@ impl World {
             b'+' => {
                 self.last_number += 1;
                 let (range, table, keys) = (KeyRange::new(key, rest), None, BTreeMap::new());
-                (self.copies).insert(self.last_number, Copy { range, table, keys });
-                self.begin(self.last_number, Revision(0));
+                (self.copies).insert(
+                    self.last_number,
+                    Copy {
+                        range,
+                        table,
+                        keys,
+                        revision: Revision(0),
+                    },
+                );
+                self.begin(self.last_number);
                 self.fill();
             }
             b'x' => (self.views).drop_view(self.stream, self.copies.pop_first()?.0),
             b'?' => self.fill(),
+            b'^' => self.fill_some(true),
             b'!' => self.history.forget_recent(),
             b'>' => self.move_on(),
             _ => return None,
@@ -171,17 +183,17 @@ impl World {
         self.stream = self.views.open(());
         self.copies.values_mut().for_each(|copy| copy.table = None);
         for number in Vec::from_iter(self.copies.keys().copied()) {
-            self.begin(number, self.told);
+            self.begin(number);
         }
         self.fill();
     }
 
-    fn begin(&mut self, number: u32, known: Revision) {
+    fn begin(&mut self, number: u32) {
         while self.views.follow(&self.history, || &self.state) {}
         let spec = ViewSpec {
             number,
             range: self.copies[&number].range.clone(),
-            known,
+            known: self.copies[&number].revision,
             is_patient: false,
             guard: None,
         };
@@ -190,16 +202,36 @@ impl World {
 
     /// Afterwards every view that has not ended must be the state's.
     fn fill(&mut self) {
+        self.fill_some(false);
+    }
+
+    fn fill_some(&mut self, only_pressed: bool) {
         while self.views.follow(&self.history, || &self.state) {}
-        let (is_due, mut message) = (self.views.take_due().is_some(), Vec::new());
-        while self.views.take_due().is_some() {}
-        (self.views).fill(self.stream, MAX_RESPONSE_BYTES, &mut message);
-        for update in AttachResponse::decode(&message[..]).unwrap().updates {
+        while let Some((_, pace)) = self.views.take_due() {
+            self.is_due[usize::from(pace.presses())] = true;
+        }
+        let (is_due, mut message) = (self.is_due.contains(&true), Vec::new());
+        self.is_due = [self.is_due[0] && only_pressed, false];
+        (self.views).fill(self.stream, only_pressed, MAX_RESPONSE_BYTES, &mut message);
+        let (response, head) = (
+            AttachResponse::decode(&message[..]).unwrap(),
+            self.views.head(),
+        );
+        if !response.partial && (!only_pressed || !message.is_empty()) {
+            self.copies.values_mut().for_each(|it| it.revision = head);
+        }
+        for update in response.updates {
             if !update.ended.is_empty() {
                 self.copies.remove(&update.view).unwrap();
                 continue;
             }
-            let Copy { table, keys, .. } = self.copies.get_mut(&update.view).unwrap();
+            let Copy {
+                table,
+                keys,
+                revision,
+                ..
+            } = self.copies.get_mut(&update.view).unwrap();
+            *revision = head;
             let is_first = table.is_none();
             assert!(is_first || is_due, "nobody would have been woken");
             let edit = (table.get_or_insert_default()).apply(&update, |key| keys.get(key).cloned());
@@ -207,12 +239,11 @@ impl World {
             keys.retain(|key, _| !is_first && !edit.deleted.contains(key));
             keys.extend(edit.put.into_iter().map(|it| (it.key.clone(), it)));
         }
-        for copy in self.copies.values() {
+        for copy in self.copies.values().filter(|it| it.revision == head) {
             let stored = (self.state.records(&copy.range)).map(|it| KeyValue::decode(it.wire()));
             let stored = stored.map(Result::unwrap);
             assert!(copy.table.is_some() && stored.eq(copy.keys.values().cloned()));
         }
-        self.told = self.views.head();
         (self.responses).extend(Some(message).filter(|it| !it.is_empty()));
     }
 }

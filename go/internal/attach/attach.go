@@ -106,6 +106,8 @@ type View struct {
 	Patient bool
 	// Change is for Deliver to read, and is empty if the view has not changed.
 	Change Change
+	// Revision is the one whose keys the view has after that.
+	Revision int64
 
 	group  *Group
 	number int64
@@ -118,7 +120,7 @@ type Group struct {
 	Views []*View
 	// Cluster is the one that the Known revisions are of.
 	Cluster uint64
-	// Deliver is called for each response, after which the views have exactly the keys of its revision.
+	// Deliver is called for each response, with its revision. Some views may stay behind that.
 	// Every change committed before confirmed is in them, which is zero if the response shows no such
 	// thing. The first call has the whole of each view, and is confirmed. An error ends the group.
 	Deliver func(cluster uint64, revision int64, confirmed clock.Moment) error

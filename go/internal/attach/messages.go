@@ -24,6 +24,8 @@ type response struct {
 	Answer
 	answers int64
 	updates []update
+	// isPartial means that only the views with updates reach the revision.
+	isPartial bool
 }
 
 type update struct {
@@ -46,6 +48,8 @@ func (r *response) set(field protowire.Number, number int64, bytes []byte) error
 	case 5:
 		r.updates = append(r.updates, update{})
 		return wire.Message(bytes).Each(r.updates[len(r.updates)-1].set)
+	case 6:
+		r.isPartial = number != 0
 	}
 	return nil
 }

@@ -300,7 +300,7 @@ func (s *Stream) receive(encoded wire.Message) error {
 		s.owner.Served.Fire()
 	}
 	for _, u := range reply.updates {
-		if err := s.update(u); err != nil {
+		if err := s.update(u, reply.Revision); err != nil {
 			return err
 		}
 	}
@@ -314,6 +314,11 @@ func (s *Stream) receive(encoded wire.Message) error {
 	}
 	for _, g := range s.groups {
 		if g.hasBegun && !g.hasEnded() {
+			if !reply.isPartial {
+				for _, v := range g.Views {
+					v.Revision = reply.Revision
+				}
+			}
 			if err := g.Deliver(reply.Cluster, reply.Revision, confirmed); err != nil {
 				g.end(err)
 			}
@@ -330,7 +335,7 @@ func (s *Stream) receive(encoded wire.Message) error {
 	return nil
 }
 
-func (s *Stream) update(u update) (err error) {
+func (s *Stream) update(u update, revision int64) (err error) {
 	switch v := s.views[u.view]; {
 	case v == nil:
 	case u.ended != "":
@@ -340,6 +345,7 @@ func (s *Stream) update(u update) (err error) {
 		if u.base != nil {
 			v.table.base = u.base
 		}
+		v.Revision = revision
 		v.Change, err = v.table.apply(u.entries, &s.scratch)
 	}
 	return err

@@ -37,7 +37,8 @@ const HEAR_OUT: Duration = Duration::from_secs(1);
 pub(crate) enum Start {
     Made(Made),
     /// With the candidacies that may have been made all the same, under a lease that nobody renews.
-    Failed(Vec<Bytes>),
+    Unanswered(Vec<Bytes>),
+    NotMade,
 }
 
 pub(crate) struct Made {
@@ -77,12 +78,12 @@ pub(crate) async fn start(client: &Client, plan: &Plan, mut scribe: Scribe) -> S
             .failed(patient.caller(), Some(&route), &status)
             .is_err();
         match Failure::of(&status) {
-            Failure::Broken => return Start::Failed(claim_keys),
+            Failure::Broken => return Start::Unanswered(claim_keys),
             _ if is_final || status.is_limited => break,
             _ => {}
         }
     }
-    Start::Failed(Vec::new())
+    Start::NotMade
 }
 
 fn request(plan: &Plan, claim_keys: &[Bytes]) -> Join {

@@ -139,10 +139,11 @@ impl Joined {
                 let _ = phase.wait_for(|&phase| phase == Phase::Active).await;
                 let (mut made, orphans) = match scribe {
                     Some(scribe) => match at_once::start(&client, &plan, scribe).await {
-                        Start::Made(made) => (Some(made), Vec::new()),
-                        Start::Failed(orphans) => (None, orphans),
+                        Start::Made(made) => (Some(made), None),
+                        Start::Unanswered(orphans) => (None, Some(orphans)),
+                        Start::NotMade => (None, None),
                     },
-                    None => (None, Vec::new()),
+                    None => (None, None),
                 };
                 let mut rejections = Rejections::default();
                 loop {
@@ -159,7 +160,14 @@ impl Joined {
                             }
                         }
                         None => {
-                            Presence::establish(&client, &sessions, &plan, &orphans, listed).await
+                            Presence::establish(
+                                &client,
+                                &sessions,
+                                &plan,
+                                orphans.as_deref(),
+                                listed,
+                            )
+                            .await
                         }
                     };
                     let outcome = outcome.map(Arc::new);

@@ -56,12 +56,13 @@ struct Written {
 
 impl Presence {
     /// Opens a session, and once `may_write` is ready, puts the keys and then enters the elections.
-    /// It deletes the candidacies that an earlier start may have left as `orphans`.
+    /// It deletes the candidacies that an earlier start may have left as `orphans`, if one
+    /// went unanswered.
     pub async fn establish(
         client: &Client,
         sessions: &Arc<Sessions>,
         plan: &Plan,
-        orphans: &[Bytes],
+        orphans: Option<&[Bytes]>,
         may_write: impl Future<Output = Result<()>>,
     ) -> Result<Self> {
         let (mut session, ()) = tokio::try_join!(sessions.live(), may_write)?;
@@ -78,14 +79,15 @@ impl Presence {
         sessions: &Arc<Sessions>,
         session: &Session,
         plan: &Plan,
-        orphans: &[Bytes],
+        orphans: Option<&[Bytes]>,
     ) -> Result<Self> {
         let before = session.lease().renewal().ok_or(Error::SessionLost)?;
         // The registrations of an attempt that failed may have left them as strays of this very session.
         for key in plan.keys.keys() {
             session.lease().strays.reclaim(key);
         }
-        let announcers = announcers(client, sessions, plan);
+        let announcers = announcers(client, sessions, plan, orphans.is_some());
+        let orphans = orphans.unwrap_or_default();
         let claims: Vec<_> = plan
             .elections
             .keys()
@@ -121,7 +123,7 @@ impl Presence {
         let claim = |(name, key): (&Bytes, _)| Claim::with_key(&made.session, name, key);
         let written = Written {
             before: made.before,
-            announcers: announcers(client, sessions, plan),
+            announcers: announcers(client, sessions, plan, false),
             claims: plan
                 .elections
                 .keys()
@@ -284,7 +286,12 @@ impl Presence {
     }
 }
 
-fn announcers(client: &Client, sessions: &Arc<Sessions>, plan: &Plan) -> Vec<Announcer> {
+fn announcers(
+    client: &Client,
+    sessions: &Arc<Sessions>,
+    plan: &Plan,
+    has_ghost: bool,
+) -> Vec<Announcer> {
     let announcer = |(key, value): (&Bytes, &Bytes)| Announcer {
         client: client.clone(),
         sessions: sessions.clone(),
@@ -293,6 +300,7 @@ fn announcers(client: &Client, sessions: &Arc<Sessions>, plan: &Plan) -> Vec<Ann
         drain: plan.drains.get(key).cloned(),
         record: plan.records.get(key).cloned(),
         trail: Arc::default(),
+        has_ghost: has_ghost.into(),
     };
     plan.keys.iter().map(announcer).collect()
 }

@@ -2,7 +2,10 @@
 
 use std::{
     future::pending,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -81,6 +84,8 @@ pub(crate) struct Announcer {
     /// The key is not put again while another process has this other key.
     pub record: Option<Bytes>,
     pub trail: Arc<Mutex<Trail>>,
+    /// A join of this instance went unanswered, and may yet put the key under a lease of its own.
+    pub has_ghost: AtomicBool,
 }
 
 impl Client {
@@ -103,6 +108,7 @@ impl Client {
             drain: None,
             record: None,
             trail: Arc::default(),
+            has_ghost: AtomicBool::new(false),
         };
         let before = first.lease().renewal().ok_or(Error::SessionLost)?;
         let put = announcer.put(&first, first.lease().granted_at, Txn::new());
@@ -231,6 +237,16 @@ impl Announcer {
                 Txn::new().when(condition),
             )
         };
+        if self.has_ghost.load(Relaxed)
+            && let Some(entry) = client.get(&self.key).await?
+            && entry.value == self.value
+            && ![lease.id.0, former.id.0].contains(&entry.lease)
+        {
+            // Only once, or two processes with one id would fight without end.
+            self.has_ghost.store(false, Relaxed);
+            let seen = Revision(entry.mod_revision);
+            return self.announce(client, session, seen, Txn::new()).await;
+        }
         let is_restored = lease.cluster() != former.cluster() && !was_replaced;
         let is_inherited =
             |entry: &KeyValue| is_restored && !lease.is_sibling_of(LeaseId(entry.lease));

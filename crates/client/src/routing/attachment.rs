@@ -42,6 +42,8 @@ pub(crate) struct Attachment {
     latest: Mutex<Weak<Stream>>,
     /// The last link whose node did not have the call.
     lacking: Arc<Mutex<Option<LinkId>>>,
+    /// The last on which a renewal was answered.
+    proven: watch::Sender<LinkId>,
 }
 
 /// It is cancelled when the last of its users drops it.
@@ -56,9 +58,11 @@ pub(crate) struct Stream {
 /// Is shown every response from the one that begins its views. It returns false to stop.
 pub(crate) type Listener = Box<dyn FnMut(News<'_>) -> bool + Send>;
 
-/// One response, as it concerns one listener. Its views are now at the header's revision.
+/// One response, as it concerns one listener.
 pub(crate) struct News<'a> {
     pub header: pb::ResponseHeader,
+    /// Only the views with updates reach the header's revision. Otherwise all do.
+    pub is_partial: bool,
     /// With each view's place among the listener's.
     pub updates: Vec<(usize, &'a ViewUpdate)>,
     /// The views have every change that was committed before then.
@@ -108,9 +112,12 @@ impl Attachment {
     /// The stream on `route`, unless its node lacks the call. There is none behind an HTTP proxy either,
     /// where a stream may go to a silent node, and the other paths know how to get past that.
     pub fn stream(&self, route: &Arc<Route>) -> Option<Arc<Stream>> {
-        if route.connection().is_proxied() || *self.lacking.lock().unwrap() == Some(route.id()) {
+        let mut lacking = self.lacking.lock().unwrap();
+        if route.connection().is_proxied() || *lacking == Some(route.id()) {
+            *lacking = Some(route.id()).max(*lacking);
             return None;
         }
+        drop(lacking);
         let mut latest = self.latest.lock().unwrap();
         let serves = |it: &Arc<Stream>| Arc::ptr_eq(&it.route, route) && it.end.borrow().is_none();
         if let Some(stream) = latest.upgrade().filter(serves) {
@@ -136,6 +143,17 @@ impl Attachment {
         });
         *latest = Arc::downgrade(&stream);
         Some(stream)
+    }
+
+    pub fn note_renewal(&self, link: LinkId) {
+        (self.proven).send_if_modified(|last| std::mem::replace(last, link) != link);
+    }
+
+    /// Waits until the call has worked on a later link than the last that lacked it.
+    pub async fn has_returned(&self) {
+        let lacking = *self.lacking.lock().unwrap();
+        let is_later = |link: &LinkId| lacking.is_some_and(|lacking| *link > lacking);
+        drop(self.proven.subscribe().wait_for(is_later).await);
     }
 }
 
@@ -368,6 +386,7 @@ impl Desk {
             let own = (updates.iter()).filter(|it| (first..first + group.views).contains(&it.view));
             let news = News {
                 header: response.header.unwrap_or_default(),
+                is_partial: response.partial,
                 updates: own.map(|it| ((it.view - first) as usize, it)).collect(),
                 confirms: asked.as_ref().map(|it| it.sent),
             };

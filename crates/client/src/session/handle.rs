@@ -271,7 +271,7 @@ mod tests {
         let sessions = Sessions::new(&client, session.ttl(), Some(session.clone()));
         let plan = Plan::new(session.ttl()).key("planned", "");
         let writes = async {
-            let join = Presence::establish(&client, &sessions, &plan, &[], ready(Ok(())));
+            let join = Presence::establish(&client, &sessions, &plan, None, ready(Ok(())));
             tokio::join!(join, session.put("put", ""))
         };
         assert!(timeout(Duration::from_secs(1), writes).await.is_err());

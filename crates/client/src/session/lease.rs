@@ -432,6 +432,11 @@ impl Lease {
             let (sent, link) = (answer.sent, route.id());
             let ttl = answer.ttl.min(self.ttl * MOST_TTLS);
             stream = answer.stream;
+            if let (RenewalStream::Attached(_), Some(attachment)) =
+                (&stream, &self.client.attachment)
+            {
+                attachment.note_renewal(link);
+            }
             self.advance(|last| {
                 let had_gap =
                     link != last.link || self.state_after(Some(last)) != SessionState::Alive;

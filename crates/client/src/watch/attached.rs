@@ -4,6 +4,7 @@ use std::{future::pending, time::Duration};
 
 use bytes::Bytes;
 use tidewater_wire::{
+    Code,
     attach::{Follow, Table},
     errors,
 };
@@ -35,16 +36,26 @@ pub(crate) trait Follower {
 impl Client {
     /// Keeps the follower's views going, beginning with any that have `begun`. It returns when their
     /// listener stops, or when they must be followed over etcd's API instead.
+    /// It says whether that is only because this node lacks the call.
     pub(crate) async fn follow_attached(
         &self,
         follower: &mut impl Follower,
         mut begun: Option<Following>,
-    ) -> Option<()> {
-        let (attachment, mut backoff) = (self.attachment.as_ref()?, Backoff::default());
+    ) -> bool {
+        let (Some(attachment), mut backoff) = (&self.attachment, Backoff::default()) else {
+            return false;
+        };
         loop {
             let stream = match &begun {
                 Some(following) => following.stream.clone(),
-                None => attachment.stream(&self.route_after(&mut backoff).await.ok()?)?,
+                None => match self
+                    .route_after(&mut backoff)
+                    .await
+                    .map(|it| attachment.stream(&it))
+                {
+                    Ok(Some(stream)) => stream,
+                    lacking => return lacking.is_ok(),
+                },
             };
             let opened = match begun.take() {
                 Some(following) => Ok(following),
@@ -62,13 +73,18 @@ impl Client {
                 Err(status) => Stop::Failed(status),
             };
             match stop {
-                Stop::ByListener => return None,
+                Stop::ByListener => return false,
                 Stop::NotCarried(reason) => {
                     tracing::info!(reason, "the node does not carry a view, so it is watched");
-                    return None;
+                    return false;
                 }
                 Stop::Failed(status) => {
-                    (backoff.failed(self.caller(), Some(&stream.route), &status)).ok()?;
+                    if backoff
+                        .failed(self.caller(), Some(&stream.route), &status)
+                        .is_err()
+                    {
+                        return status.code == Code::Unimplemented;
+                    }
                 }
             }
         }

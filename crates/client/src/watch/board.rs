@@ -150,10 +150,21 @@ impl Board {
         };
         let client = client.patient();
         let task = Task::spawn(async move {
-            if !scribe.ranges.is_empty() {
-                client.follow_attached(&mut scribe, begun.await.ok()).await;
+            if scribe.ranges.is_empty() {
+                return;
+            }
+            let mut begun = begun.await.ok();
+            loop {
+                let is_lacking = client.follow_attached(&mut scribe, begun.take()).await;
                 next_turn(&scribe.show);
-                match follow(&client, &scribe.ranges, &scribe.show).await {}
+                let upgraded = async {
+                    client.attachment.as_ref()?.has_returned().await;
+                    Some(())
+                };
+                tokio::select! {
+                    never = follow(&client, &scribe.ranges, &scribe.show) => match never {},
+                    Some(()) = upgraded, if is_lacking => {}
+                }
             }
         });
         let board = Self {
@@ -318,8 +329,11 @@ impl Shown {
         self.compare_with_file(cluster, revision);
         for (place, edit) in edits {
             self.panels[place].edit(edit, is_first);
+            self.panels[place].revision = revision;
         }
-        self.panels.iter_mut().for_each(|it| it.revision = revision);
+        if !news.is_partial {
+            self.panels.iter_mut().for_each(|it| it.revision = revision);
+        }
         // An answer to a renewal may overtake one to an earlier request.
         let is_later = |sent: &Moment| is_first || sent.elapsed() < self.currency.since.elapsed();
         let confirmed = news.confirms.filter(is_later);

@@ -37,7 +37,7 @@ pub(super) struct Luggage {
     /// By the topics' places, which are also the views' numbers.
     mirrors: Vec<Mirror>,
     cluster_id: u64,
-    /// That of the mirrors.
+    /// That of the last response that was not partial.
     revision: i64,
     /// The candidacies of joins whose outcome is unknown.
     strays: Vec<Bytes>,
@@ -251,7 +251,7 @@ impl Stream<'_> {
                 view,
                 key,
                 range_end,
-                known: instance.luggage.borrow().revision,
+                known: instance.evidence.borrow().views[view as usize].map_or(0, |it| it.through),
                 patient: fleet.shape.patient && topic != Topic::Global,
             }
         };
@@ -364,8 +364,19 @@ impl Stream<'_> {
             return Ok(());
         }
         let header = response.header.ok_or(UNASKED)?;
-        (luggage.cluster_id, luggage.revision) = (header.cluster_id, header.revision);
         let (mut evidence, mut sum) = (instance.evidence.borrow_mut(), 0u32);
+        if response.partial {
+            // Each state that they reach is judged as a list is.
+            for place in response.updates.iter().map(|it| it.view as usize) {
+                if let Some(mirror) = luggage.mirrors.get(place) {
+                    let view = View::listed(topics[place], header.revision, mirror.digest);
+                    evidence.views[place] = Some(view);
+                    evidence.ended_views.push(view);
+                }
+            }
+            return Ok(());
+        }
+        (luggage.cluster_id, luggage.revision) = (header.cluster_id, header.revision);
         for ((view, mirror), &topic) in evidence.views.iter_mut().zip(&luggage.mirrors).zip(topics)
         {
             *view = Some(View::listed(topic, header.revision, mirror.digest));

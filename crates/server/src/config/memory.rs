@@ -30,6 +30,11 @@ pub fn for_watches(memory: u64) -> u64 {
     memory / 4
 }
 
+/// What is for the ranges of views, with the records that those share with the state.
+pub fn for_views(memory: u64) -> u64 {
+    memory / 8
+}
+
 /// The least of the machine's memory, the control groups' limits and the process's own.
 pub fn available() -> u64 {
     let machine = rustix::system::sysinfo();

@@ -19,14 +19,11 @@ use super::{
     rounds::Rounds,
     scheduling::{Scheduling, event_outbox::Reader, memory_grants::Line, work_line::WorkLine},
 };
-use crate::{backend::Backend, resources::load::ShardLoad, server::Server};
+use crate::{backend::Backend, config::memory, resources::load::ShardLoad, server::Server};
 
 /// For the whole node, though its shards keep mostly the same records. All the changes that are
 /// watched in a restart of 40,000 instances count as 49 MB.
 const KEPT_CHANGES_BYTES: usize = 256 << 20;
-/// For the topics of views, with the records that they share with the state. In a restart of 40,000
-/// instances they count as about 40 MB.
-const VIEW_BYTES_PER_SHARD: usize = 96 << 20;
 /// A node that has been behind for longer is cut off or fetching a snapshot, and nobody waits for it.
 pub(crate) const BRIEF_CATCH_UP: Duration = Duration::from_secs(2);
 
@@ -36,7 +33,8 @@ pub(crate) struct Shard {
     pub(super) purse: Rc<Purse>,
     pub(super) lines: Rc<Line>,
     pub hub: RefCell<Hub<Reader>>,
-    pub views: RefCell<Views<Reader>>,
+    /// Each stream has a reader for the changes that can wait, and one for those that press.
+    pub views: RefCell<Views<[Reader; 2]>>,
     pub change_waker: Arc<ChangeWaker>,
     /// Nearly all messages leave as soon as they are written, so one buffer serves every stream.
     pub spare_output: Cell<Option<Box<Output>>>,
@@ -80,7 +78,8 @@ impl Shard {
         let hub = Hub::keeping(server.backend.history().head(), kept_bytes);
         let change_waker = Arc::new(ChangeWaker::new(hub.watched_ranges()));
         backend.add_change_listener(change_waker.clone());
-        let views = Views::new(hub.head(), VIEW_BYTES_PER_SHARD);
+        let view_bytes = memory::for_views(memory::available()) as usize / server.load.shards.len();
+        let views = Views::new(hub.head(), view_bytes);
         Self {
             views: RefCell::new(views),
             pauses: Pauses::new(backend.write_clock()),

@@ -1,7 +1,8 @@
 //! The views of a shard's Attach streams: when each stream is written, and with what rights.
 //!
-//! A stream has no queue. Whoever writes it, the shard or its handler, brings all its views to the
-//! present in that one message.
+//! A stream has no queue. Whoever writes it, the shard or its handler, brings its views to the present
+//! in that one message: all of them, or only those with a change that presses. Each kind has its own
+//! place in the shard's lines.
 
 use std::{
     any::Any,
@@ -30,7 +31,7 @@ use crate::{
         connection::Connection,
         scheduling::{
             Due, Fill,
-            event_outbox::{Purpose, Reader},
+            event_outbox::{Outbox, Purpose, Reader},
         },
         shard::Shard,
     },
@@ -63,34 +64,50 @@ pub(crate) struct Viewer {
     caller: Caller,
     /// The version of the access rules that the running views were checked against.
     checked_rules: Cell<RulesVersion>,
-    due: Rc<Due>,
+    /// For the changes that can wait, and for those that press.
+    dues: [Rc<Due>; 2],
+    /// Not the connection's, or a pressing change would take everything that is held along.
+    pressing_outbox: Rc<Outbox>,
     /// This stream's part of its connection's count of watches.
     counted: Cell<usize>,
 }
 
 impl Viewer {
     pub fn open(connection: &Rc<Connection>, outbound: &Rc<Outbound>, caller: Caller) -> Rc<Self> {
-        let (shard, due) = (&connection.shard, Rc::<Due>::default());
-        let id = shard.views.borrow_mut().open(Reader {
-            due: Rc::clone(&due),
-            outbox: Rc::clone(&connection.outbox),
+        let (shard, dues) = (&connection.shard, <[Rc<Due>; 2]>::default());
+        let pressing_outbox = Rc::<Outbox>::default();
+        let reader = |due, outbox| Reader {
+            due: Rc::clone(due),
+            outbox: Rc::clone(outbox),
             purpose: Purpose::Watching,
-        });
+        };
+        let readers = [
+            reader(&dues[0], &connection.outbox),
+            reader(&dues[1], &pressing_outbox),
+        ];
+        let id = shard.views.borrow_mut().open(readers);
         let viewer = Rc::new(Self {
             connection: Rc::clone(connection),
             outbound: Rc::clone(outbound),
             id,
             caller,
             checked_rules: Cell::new(rules_version(&shard.backend().auth())),
-            due,
+            dues,
+            pressing_outbox,
             counted: Cell::new(0),
         });
-        viewer.due.outlet.replace(Some(Rc::clone(&viewer) as _));
+        for (due, only_pressed) in viewer.dues.iter().zip([false, true]) {
+            let viewer = Rc::clone(&viewer);
+            due.outlet.replace(Some(Rc::new(Outlet {
+                viewer,
+                only_pressed,
+            })));
+        }
         viewer
     }
 
     pub fn close(&self) {
-        self.due.outlet.take();
+        self.dues.iter().for_each(|due| drop(due.outlet.take()));
         self.shard().views.borrow_mut().close(self.id);
         self.count(0);
     }
@@ -169,7 +186,7 @@ impl Viewer {
     /// Sends `answer`, with all that has been applied. Wait for room first.
     pub fn answer(&self, answer: AttachResponse) {
         self.shard().catch_views_up();
-        self.send(answer);
+        self.send(answer, false);
         // That also gives up this stream's place in line, which would cost another write.
         self.connection.release_events();
     }
@@ -182,9 +199,13 @@ impl Viewer {
     /// Sends what the shard could not, whenever the client has room for it.
     pub async fn deliver(&self) -> std::convert::Infallible {
         loop {
-            self.due.notify.notified().await;
+            let only_pressed = tokio::select! {
+                biased;
+                () = self.dues[0].notify.notified() => false,
+                () = self.dues[1].notify.notified() => true,
+            };
             self.outbound.room().await;
-            self.send(AttachResponse::default());
+            self.send(AttachResponse::default(), only_pressed);
         }
     }
 
@@ -197,7 +218,7 @@ impl Viewer {
     }
 
     /// A response that answers nothing is sent only if it has updates.
-    fn send(&self, response: AttachResponse) {
+    fn send(&self, response: AttachResponse, only_pressed: bool) {
         let shard = self.shard();
         // The rules change before anything that follows can be seen, so no update follows a withdrawal.
         let rules = rules_version(&shard.backend().auth());
@@ -209,7 +230,12 @@ impl Viewer {
         let (mut message, response) = (MESSAGE.take(), AttachResponse { header, ..response });
         response.encode_raw(&mut message);
         let bare = message.len();
-        let ended = views.fill(self.id, bare + self.update_bytes(), &mut message);
+        let ended = views.fill(
+            self.id,
+            only_pressed,
+            bare + self.update_bytes(),
+            &mut message,
+        );
         drop(views);
         if response.answers != 0 || message.len() > bare {
             let prefix = frame::prefix(message.len());
@@ -248,26 +274,33 @@ impl Viewer {
         let (watches, before) = (&self.connection.watches, self.counted.replace(views));
         watches.update(|total| total - before + views);
         self.connection.outbox.watches.set(watches.get());
+        self.pressing_outbox.watches.set(watches.get());
         self.shard().note_views();
     }
 }
 
-impl Fill for Viewer {
+/// Lets the shard write a stream without waking its handler.
+struct Outlet {
+    viewer: Rc<Viewer>,
+    only_pressed: bool,
+}
+
+impl Fill for Outlet {
     fn in_one_write(&self, fill: &dyn Fn()) {
-        self.connection.write_now(fill);
+        self.viewer.connection.write_now(fill);
     }
 
     fn prefetch(&self, depth: usize) {
         match depth {
-            0 => prefetch(self),
-            _ => prefetch_way(&self.connection, &self.outbound, depth),
+            0 => prefetch(&*self.viewer),
+            _ => prefetch_way(&self.viewer.connection, &self.viewer.outbound, depth),
         }
     }
 
     fn try_fill(&self) -> bool {
-        let has_room = self.outbound.has_room();
+        let has_room = self.viewer.outbound.has_room();
         if has_room {
-            self.send(AttachResponse::default());
+            (self.viewer).send(AttachResponse::default(), self.only_pressed);
         }
         has_room
     }
@@ -279,7 +312,8 @@ impl Shard {
         let (mut views, backend) = (self.views.borrow_mut(), self.backend());
         let more = views.follow(backend.history(), || backend.state());
         let now = LazyCell::new(Instant::now);
-        while let Some((reader, pace)) = views.take_due() {
+        while let Some((readers, pace)) = views.take_due() {
+            let reader = &readers[usize::from(pace.presses())];
             match pace {
                 Pace::AtOnce => reader.wake(),
                 Pace::Urgent | Pace::Usual => {
@@ -325,7 +359,11 @@ pub(crate) async fn follow_changes(shard: Rc<Shard>) {
         // A woken stream checks its permissions again.
         let current = rules_version(&shard.backend().auth());
         if std::mem::replace(&mut rules, current) != current {
-            shard.views.borrow().owners().for_each(Reader::wake);
+            shard
+                .views
+                .borrow()
+                .owners()
+                .for_each(|[_, pressing]| pressing.wake());
         }
     }
 }

@@ -110,10 +110,15 @@ impl State {
     }
 
     pub(crate) fn check_held(&self, key: &bytes::Bytes, end: &bytes::Bytes) -> Result<(), Status> {
-        match &self.coverage {
-            Some(held) if held.least(&key_range(key, end)) < Level::Keys => Err(NOT_HELD),
-            _ => Ok(()),
+        match self.coverage.is_none() || self.has_keys_of(&key_range(key, end)) {
+            true => Ok(()),
+            false => Err(NOT_HELD),
         }
+    }
+
+    /// False if this state is partial, and may lack a key of `range`.
+    pub fn has_keys_of(&self, range: &KeyRange) -> bool {
+        (self.coverage.as_ref()).is_none_or(|held| held.least(range) == Level::Keys)
     }
 
     pub(crate) fn check_txn_is_held(&self, txn: &pb::TxnRequest) -> Result<(), Status> {

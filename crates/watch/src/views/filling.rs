@@ -8,15 +8,30 @@ use crate::StreamId;
 
 /// `AttachResponse.updates`.
 const UPDATES: u32 = 5;
+/// `AttachResponse.partial`.
+const PARTIAL: u32 = 6;
 /// `ViewUpdate.entries`.
 const ENTRIES: u32 = 3;
 
 impl<T> Views<T> {
-    /// Brings each of the stream's views to [`Views::head`]. It ends those whose updates would take
-    /// `out` past `max_bytes`. Returns how many it has ended, for any reason, since the last call.
-    pub fn fill(&mut self, id: StreamId, max_bytes: usize, out: &mut Vec<u8>) -> usize {
-        let mut owed = std::mem::take(&mut self.streams[id.0].owed);
-        for view in owed.drain(..) {
+    /// Brings the stream's views to [`Views::head`]: all, or `only_pressed` ones. It ends those whose updates
+    /// would take `out` past `max_bytes`. Returns how many have ended, for any reason, since the last call.
+    pub fn fill(
+        &mut self,
+        id: StreamId,
+        only_pressed: bool,
+        max_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> usize {
+        let (mut owed, bare) = (std::mem::take(&mut self.streams[id.0].owed), out.len());
+        let mut left = 0;
+        for place in 0..owed.len() {
+            let view = owed[place];
+            if !std::mem::take(&mut self.views[view].is_pressed) && only_pressed {
+                owed[left] = view;
+                left += 1;
+                continue;
+            }
             let start = out.len();
             self.write_update(view, out);
             if out.len() > max_bytes {
@@ -30,7 +45,8 @@ impl<T> Views<T> {
             self.reseat(view, seat);
         }
         let stream = &mut self.streams[id.0];
-        (stream.owed, stream.due) = (owed, None);
+        owed.truncate(left);
+        (stream.owed, stream.due) = (owed, [stream.due[0].filter(|_| left > 0), None]);
         let count = stream.ended.len();
         for (view, ended) in stream.ended.drain(..) {
             let update = ViewUpdate {
@@ -39,6 +55,9 @@ impl<T> Views<T> {
                 ..ViewUpdate::default()
             };
             encoding::message::encode(UPDATES, &update, out);
+        }
+        if left > 0 && out.len() > bare {
+            encoding::bool::encode(PARTIAL, &true, out);
         }
         count
     }

@@ -89,17 +89,19 @@ impl<T> Views<T> {
         let is_pressing = matches!(range, KeyRange::Key(_)) && may_be_lock;
         for seat in 0..if is_pressing { members } else { current } {
             let member = self.subjects[id].members[seat];
-            let view = &self.views[member];
+            let view = &mut self.views[member];
             let pace = match lane {
                 Lane::Direct => Pace::AtOnce,
                 Lane::Key => Pace::Urgent,
                 Lane::FanOut if view.is_patient => Pace::Patient,
                 Lane::FanOut => Pace::Usual,
             };
+            view.is_pressed |= pace.presses();
+            let stream = view.stream;
             if seat < current {
-                self.streams[view.stream.0].owed.push(member);
+                self.streams[stream.0].owed.push(member);
             }
-            self.make_due(view.stream, pace);
+            self.make_due(stream, pace);
         }
     }
 }

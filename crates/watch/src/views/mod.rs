@@ -51,6 +51,13 @@ pub enum Pace {
     Patient,
 }
 
+impl Pace {
+    /// Such changes are sent by themselves, and the stream's others go on waiting.
+    pub fn presses(self) -> bool {
+        self <= Self::Urgent
+    }
+}
+
 /// A view to begin.
 pub struct ViewSpec {
     pub number: u32,
@@ -80,6 +87,8 @@ struct View {
     /// Which base its reader has.
     base: u64,
     is_patient: bool,
+    /// It is owed a change whose pace [presses](Pace::presses).
+    is_pressed: bool,
     _guard: Option<Box<dyn Any>>,
 }
 
@@ -89,7 +98,8 @@ struct Stream<T> {
     owed: Vec<usize>,
     /// Views whose end the reader has yet to be told.
     ended: Vec<(u32, String)>,
-    due: Option<Pace>,
+    /// For the changes that can wait, and for those that press.
+    due: [Option<Pace>; 2],
 }
 
 impl<T> Views<T> {
@@ -131,7 +141,7 @@ impl<T> Views<T> {
             by_number: BTreeMap::new(),
             owed: Vec::new(),
             ended: Vec::new(),
-            due: None,
+            due: [None; 2],
         }))
     }
 
@@ -212,6 +222,7 @@ impl<T> Views<T> {
             place: Place::Knowing(known.unwrap_or(Revision(0))),
             base: 0,
             is_patient: spec.is_patient,
+            is_pressed: false,
             _guard: spec.guard,
         });
         (self.audiences).join(&subject.topic.range, subject.members.len());
@@ -274,9 +285,9 @@ impl<T> Views<T> {
     }
 
     fn make_due(&mut self, id: StreamId, pace: Pace) {
-        let stream = &mut self.streams[id.0];
-        if stream.due.is_none_or(|due| pace < due) {
-            stream.due = Some(pace);
+        let due = &mut self.streams[id.0].due[usize::from(pace.presses())];
+        if due.is_none_or(|due| pace < due) {
+            *due = Some(pace);
             self.due.push_back((id, pace));
         }
     }
@@ -285,7 +296,7 @@ impl<T> Views<T> {
     pub fn take_due(&mut self) -> Option<(&T, Pace)> {
         loop {
             let (id, pace) = self.due.pop_front()?;
-            if (self.streams.get(id.0)).is_some_and(|stream| stream.due == Some(pace)) {
+            if (self.streams.get(id.0)).is_some_and(|stream| stream.due.contains(&Some(pace))) {
                 return Some((&self.streams[id.0].owner, pace));
             }
         }

@@ -18,9 +18,12 @@ use tidewater_wire::{
 /// What a slot takes beside its record's bytes. It is more than an entry adds to them.
 const SLOT_BYTES: usize = 96;
 const TOPIC_BYTES: usize = 512;
+/// A reader that resumes is sent the base, whatever has changed.
+const BASE_VALUE_BYTES: usize = 1024;
 
-pub(super) const TOO_LARGE: &str = "the range has too many keys or bytes for a view";
-pub(super) const NOT_LOADED: &str = "the range's values are still on disk";
+const TOO_LARGE: &str = "the range has too many keys or bytes for a view";
+const NOT_HELD: &str = "this edge does not hold the range's keys";
+const NOT_LOADED: &str = "the range's values are still on disk";
 
 #[derive(Debug)]
 pub(super) struct Topic {
@@ -85,6 +88,9 @@ impl Topic {
     /// Makes it equal to the state, and says whether that changed it. After an error it is wrong.
     pub fn load(&mut self, state: &State) -> Result<bool, &'static str> {
         let before = self.clock;
+        if !state.has_keys_of(&self.range) {
+            return Err(NOT_HELD);
+        }
         if !matches!(self.range, KeyRange::Key(_)) && state.count(&self.range) > MAX_VIEW_KEYS {
             return Err(TOO_LARGE);
         }
@@ -170,7 +176,9 @@ impl Topic {
         };
         self.base = KeyValue {
             key: Bytes::copy_from_slice(newest.key()),
-            value: Bytes::copy_from_slice(newest.value()),
+            value: Bytes::copy_from_slice(
+                &newest.value()[..newest.value_len().min(BASE_VALUE_BYTES)],
+            ),
             mod_revision: newest.mod_revision().0,
             lease: newest.lease().0,
             ..KeyValue::default()

@@ -21,9 +21,7 @@ pub(super) fn put(text: &[u8], base: &[u8], out: &mut Vec<u8>) {
         && let Some(start) = text[at..].first_chunk::<LEAST_MATCH>()
     {
         let expected = copied_to + at - written;
-        let near = expected.saturating_sub(DRIFT)..=expected + DRIFT;
-        let matches = |&from: &usize| base.get(from..from + LEAST_MATCH) == Some(start);
-        let Some(from) = [expected].into_iter().chain(near).find(matches) else {
+        let Some(from) = find_near(start, base, expected) else {
             at += 1;
             continue;
         };
@@ -39,6 +37,16 @@ pub(super) fn put(text: &[u8], base: &[u8], out: &mut Vec<u8>) {
     }
     put_literals(&text[written..], out);
     out.push(0);
+}
+
+fn find_near(wanted: &[u8; LEAST_MATCH], base: &[u8], expected: usize) -> Option<usize> {
+    if base.get(expected..).and_then(<[u8]>::first_chunk) == Some(wanted) {
+        return Some(expected);
+    }
+    let first = expected.saturating_sub(DRIFT);
+    let near = base.get(first..base.len().min(expected + DRIFT + LEAST_MATCH))?;
+    let offset = near.windows(LEAST_MATCH).position(|it| it == wanted)?;
+    Some(first + offset)
 }
 
 fn put_literals(literals: &[u8], out: &mut Vec<u8>) {

@@ -35,10 +35,6 @@ const BOTH: Status = Status::constant(
     Code::InvalidArgument,
     "tidewater: a request may renew a lease or open views, but not both",
 );
-const NOT_ON_AN_EDGE: Status = Status::constant(
-    Code::Unimplemented,
-    "tidewater: an edge does not have Attach",
-);
 
 struct Stream<'a> {
     call: &'a Call,
@@ -64,7 +60,6 @@ pub(super) async fn attach(
     mut inbound: Inbound,
     outbound: &Rc<Outbound>,
 ) -> Result<(), Status> {
-    call.backend().full_node().ok_or(NOT_ON_AN_EDGE)?;
     let viewer = Closing(Viewer::open(&call.connection, outbound, call.caller()?));
     let mut stream = Stream {
         call,

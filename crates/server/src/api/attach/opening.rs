@@ -1,18 +1,19 @@
 //! One `Open` of an Attach stream: its admission, its join and the start of its views.
 
-use std::{any::Any, collections::BTreeSet};
+use std::collections::BTreeSet;
 
+use futures_util::future::{OptionFuture, try_join_all};
 use tidewater_flow::memory::Held;
 use tidewater_state::State;
 use tidewater_watch::ViewSpec;
 use tidewater_wire::{
     Code, KeyRange, Revision, Status,
     attach::{AttachResponse, Follow, MAX_VIEW_KEYS, MAX_VIEWS, Open},
-    errors,
+    errors, pb,
 };
 
 use super::join;
-use crate::{api::wait_for_admission, call::Call, watches::views::Viewer};
+use crate::{api::wait_for_admission, backend::Read, call::Call, watches::views::Viewer};
 
 /// A longer range would take more than a view counts for.
 const MAX_RANGE_BYTES: usize = 1024;
@@ -57,17 +58,20 @@ pub(super) async fn open(
             refused.push((follow.view, LONG_RANGE));
             continue;
         }
-        match guard(call, viewer, &range).await {
-            Ok(guard) => specs.push(ViewSpec {
+        match viewer.admit(&range) {
+            Ok(permit) => specs.push(ViewSpec {
                 number: follow.view,
                 range,
                 known: Revision(if is_known { follow.known } else { 0 }),
                 is_patient: follow.patient,
-                guard,
+                guard: permit.map(|it| Box::new(it) as _),
             }),
             Err(status) if joins => return Err(status),
             Err(status) => refused.push((follow.view, status)),
         }
+    }
+    if call.backend().full_node().is_none() {
+        try_join_all(specs.iter_mut().map(|spec| fetch(call, spec))).await?;
     }
     if call.backend().is_loading() {
         call.backend().prefetch(|state| cold(state, &specs)).await?;
@@ -105,19 +109,20 @@ fn check_numbers(running: Vec<u32>, new: &[Follow]) -> Result<(), Status> {
     }
 }
 
-/// What must be kept for as long as a view of `range` runs.
-async fn guard(
-    call: &Call,
-    viewer: &Viewer,
-    range: &KeyRange,
-) -> Result<Option<Box<dyn Any>>, Status> {
-    let permit = viewer.admit(range)?;
-    let following = match call.backend().follow(range) {
-        Some(following) => Some(following.await?),
-        None => None,
+/// Has a partial backend follow the range for as long as the view runs, and hold its keys now, as
+/// for a read. If it will not hold them, the view ends as it begins.
+async fn fetch(call: &Call, spec: &mut ViewSpec) -> Result<(), Status> {
+    let (key, range_end) = spec.range.clone().into_wire();
+    let list = pb::RangeRequest {
+        key,
+        range_end,
+        keys_only: true,
+        ..Default::default()
     };
-    let is_needed = permit.is_some() || following.is_some();
-    Ok(is_needed.then(|| Box::new((permit, following)) as _))
+    let following = OptionFuture::from(call.backend().follow(&spec.range));
+    let (following, _) = tokio::join!(following, call.read_elsewhere(Read::Range(&list)));
+    spec.guard = Some(Box::new((spec.guard.take(), following.transpose()?)));
+    Ok(())
 }
 
 /// The views' records whose values are still on disk. Past the first so many, a view ends instead.

@@ -33,7 +33,8 @@ pub struct Gate {
 #[derive(Default)]
 struct Shared {
     is_like_nginx: bool,
-    has_attach: bool,
+    /// Connections close whenever it is set.
+    has_attach: watch::Sender<bool>,
     /// The requests since the gate last opened, one for each message.
     requests: Mutex<Vec<Method>>,
     /// Every call so far.
@@ -68,7 +69,7 @@ impl Gate {
 
     pub async fn with_attach(cluster: &TestCluster) -> Self {
         let shared = Shared {
-            has_attach: true,
+            has_attach: watch::Sender::new(true),
             ..Shared::default()
         };
         Self::start(cluster, shared).await
@@ -102,7 +103,11 @@ impl Gate {
                         server.max_concurrent_streams(NGINX_STREAMS);
                     }
                     let mut client = server.handshake(socket).await.ok()?;
-                    while let Ok((request, respond)) = client.accept().await? {
+                    let mut restarts = shared.has_attach.subscribe();
+                    while let Ok((request, respond)) = tokio::select! {
+                        call = client.accept() => call?,
+                        _ = restarts.changed() => return None,
+                    } {
                         tokio::spawn(forward(request, respond, node.clone(), shared.clone()));
                     }
                     Some(())
@@ -121,6 +126,11 @@ impl Gate {
 
     pub fn client(&self) -> Client {
         client_at([self.endpoint.clone()])
+    }
+
+    /// Closes the connections, as a node does that is upgraded or rolled back.
+    pub fn restart(&self, has_attach: bool) {
+        self.shared.has_attach.send_replace(has_attach);
     }
 
     pub fn spoil(&self, method: Method, fault: Fault) {
@@ -221,7 +231,7 @@ async fn forward(
     shared: Arc<Shared>,
 ) -> Option<()> {
     let method = Method::from_path(request.uri().path())?;
-    if method == Method::Attach && !shared.has_attach {
+    if method == Method::Attach && !*shared.has_attach.borrow() {
         let mut out = respond.send_response(http::Response::new(()), false).ok()?;
         let unknown = Status::new(Code::Unimplemented, "unknown service");
         return out.send_trailers(unknown.to_trailers()).ok();

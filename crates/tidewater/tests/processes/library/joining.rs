@@ -182,11 +182,37 @@ async fn a_join_that_lands_late_takes_no_leadership_and_its_keys_return() {
     let grant = soon(joined.campaign("e")).await.unwrap();
     gate.land_late_calls().await;
     grant.put("k", "v").await.unwrap();
-    let line = direct.contenders("e").await.unwrap();
-    let orphan = pb::LeaseRevokeRequest { id: line[1].lease };
-    let _: pb::LeaseRevokeResponse = direct.write(Method::LeaseRevoke, &orphan).await.unwrap();
-    eventually(async || count(&direct, prefix("")).await == 5).await;
+    let lease = joined.session().unwrap().id();
+    eventually(async || {
+        let all = direct.list(prefix("")).await.unwrap().entries;
+        all.iter().filter(|entry| entry.lease == lease.0).count() == 4
+    })
+    .await;
     assert!(grant.is_held());
+}
+
+#[tokio::test]
+async fn an_instance_changes_paths_as_its_nodes_do() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let joined = join(&gate.client(), plan("a")).await;
+    let mut view = joined.view(&topic(0)).unwrap();
+    let grant = soon(joined.campaign("e")).await.unwrap();
+    for has_attach in [true, false, true] {
+        // Only the one path can bring the change.
+        match has_attach {
+            true => gate.spoil(Method::Watch, Fault::Mute),
+            false => gate.mend(Method::Watch),
+        }
+        gate.restart(has_attach);
+        direct.delete(topic(0)).await.unwrap();
+        let key = format!("topic/0/{has_attach}");
+        direct.put(&key, "").await.unwrap();
+        shows(&mut view, &[&key]).await;
+        direct.put("topic/0/z", "").await.unwrap();
+        shows(&mut view, &[&key, "topic/0/z"]).await;
+    }
+    grant.put("k", "v").await.unwrap();
 }
 
 #[tokio::test]
