@@ -3,6 +3,8 @@
 package beliefs
 
 import (
+	"bytes"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"strings"
@@ -15,7 +17,7 @@ import (
 // firstReply breaks a call off when the node has something to say.
 type firstReply struct{ http.ResponseWriter }
 
-func (firstReply) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+func (firstReply) Write([]byte) (int, error) { panic(http.ErrAbortHandler) }
 
 // Java and Python stay on etcd's API.
 func TestRuleOfOneStream(t *testing.T) {
@@ -47,14 +49,20 @@ func TestRuleOfOneStream(t *testing.T) {
 	attached("a join whose answer is lost leaves nothing under its lease", func(s *memberSite) {
 		s.front.set("attach", func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
 			s.front.set("attach", passed)
+			// The proxy would wait for the end of the requests.
+			prefix := make([]byte, 5)
+			_, _ = io.ReadFull(r.Body, prefix)
+			join, _ := io.ReadAll(io.LimitReader(r.Body, int64(binary.BigEndian.Uint32(prefix[1:]))))
+			r.Body = io.NopCloser(bytes.NewReader(append(prefix, join...)))
 			forward.ServeHTTP(firstReply{w}, r)
 		})
 		s.join(plan...)
 		s.untilLeading(true)
-		kvs := s.do(clientv3.OpGet("", clientv3.WithPrefix())).Get().Kvs
-		require.Len(s.t, kvs, 2)
-		require.Equal(s.t, kvs[0].Lease, kvs[1].Lease)
-		require.Greater(s.t, kvs[1].Version, int64(1), "the first join was made")
+		queue := s.do(clientv3.OpGet("e/", clientv3.WithPrefix())).Get().Kvs
+		key := s.do(clientv3.OpGet("instance")).Get().Kvs[0]
+		require.Len(s.t, queue, 1)
+		require.Equal(s.t, queue[0].Lease, key.Lease)
+		require.Greater(s.t, key.Version, int64(1), "the first join was made")
 	})
 
 	attached("a view that outgrows the stream is watched", func(s *memberSite) {

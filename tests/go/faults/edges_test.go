@@ -100,6 +100,7 @@ func TestEdgesKeepThePromises(t *testing.T) {
 			s.Load.Mix(sized(2*pause, pause/5), sized(20, 300))
 			s.Load.Tree(sized(2*pause, pause/5))
 			s.Load.Compactions()
+			s.Load.Joined(sized(6, 30))
 			for round := range sized(1, 6) * len(faults) {
 				time.Sleep(time.Second)
 				time.Sleep(faults[round%len(faults)](s, s.Edges[round%3], sourceOf(t, s.Voters)))
