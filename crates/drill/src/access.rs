@@ -24,6 +24,11 @@ const CONNECT_TIMED_OUT: Status = Status::constant(Code::Unavailable, "cannot co
 const SILENT: Status =
     Status::constant(Code::Unavailable, "the node did not answer a health check");
 
+/// Whether a dial or a health check got no answer at all.
+pub fn is_silence(failure: &Status) -> bool {
+    failure.is(&CONNECT_TIMED_OUT) || failure.is(&SILENT)
+}
+
 /// Where gRPC's clients begin. A watcher that stops reading is soon felt by the server.
 const STREAM_WINDOW_BYTES: u32 = 64 << 10;
 /// gRPC's clients widen their windows when a stream is busy.
