@@ -185,6 +185,6 @@ def is_rig_the_limit(figures: Figures, seconds: int) -> bool:
     """Whether the generator or the wire may have set the figures, and not the cluster."""
     return (
         figures["cores_full_s"] > seconds / 5
-        or figures["generator_lag_s"] > figures["ready_p99_s"] / 4
+        or figures["generator_lag_s"] > min(figures["ready_p99_s"], seconds) / 4
         or figures["wire_late_ms"] > NOTABLE_WIRE_DELAY_MS
     )

@@ -173,7 +173,7 @@ impl<T> Deliveries<T> {
         // Their registrations are about to go to everyone.
         let for_starts = part_of(
             tuning.usual_hold,
-            starts.floor() / tuning.least_window as f64,
+            starts.floor() / (2 * tuning.least_window) as f64,
         );
         for (hold, pressure) in [
             (&mut self.brief_hold, queue),

@@ -121,10 +121,14 @@ impl<C: Clone, D> Scheduler<C, D> {
         turns.extend(self.starts.lapsed().map(Turn::Greet));
         let count = self.deliveries.turns(last_pass);
         turns.extend(from_fn(|| self.deliveries.next(now).map(Turn::Deliver)).take(count));
-        turns.extend(
-            from_fn(|| self.starts.hear(now).map(Turn::Greet)).take(2 * tuning.usual_turns),
-        );
-        turns.extend(from_fn(|| self.starts.admit(now).map(Turn::Admit)).take(tuning.usual_turns));
+        let count = 2 * tuning.usual_turns;
+        turns.extend(from_fn(|| self.starts.hear(now).map(Turn::Greet)).take(count));
+        // Each admission makes the next passes longer, and deliveries fall behind in very long ones.
+        let count = match last_pass > 2 * tuning.crowded {
+            true => 1,
+            false => tuning.usual_turns,
+        };
+        turns.extend(from_fn(|| self.starts.admit(now).map(Turn::Admit)).take(count));
 
         self.pass_began = (turns.len() > before).then_some(now);
         let tick = self.tick_due();

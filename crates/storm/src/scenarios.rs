@@ -288,7 +288,6 @@ pub const RESTART: Scenario = scenario(
     },
     |it| it.longest_move <= seconds(20),
 );
-/// On hosts whose delay keeps the window from growing.
 pub const RESTLESS: Scenario = scenario(
     "clients that never pause",
     Setting {
@@ -299,6 +298,15 @@ pub const RESTLESS: Scenario = scenario(
         ..SMALL
     },
     |it| it.all_ready <= seconds(35),
+);
+/// Their delay keeps the window from growing.
+pub const RESTLESS_ON_SLOW_HOSTS: Scenario = scenario(
+    "clients that never pause, on slow hosts",
+    Setting {
+        contention: Duration::from_millis(150),
+        ..RESTLESS.setting
+    },
+    |it| it.all_ready <= seconds(45),
 );
 pub const HANDSHAKE_FLOOD: Scenario = scenario(
     "handshake flood from four hosts",
@@ -345,7 +353,7 @@ pub const ELECTION: Scenario = scenario(
     },
     |it| starts_within(it, 300 * MS),
 );
-/// The nodes take that for a queue, so this is the pace of the least window.
+/// The nodes take that for a queue, and hold events back.
 pub const DETOUR: Scenario = scenario(
     "paths get 40 ms longer before a blip",
     Setting {
@@ -357,7 +365,7 @@ pub const DETOUR: Scenario = scenario(
     |it| it.all_ready <= seconds(50),
 );
 
-pub const ALL: [Scenario; 29] = [
+pub const ALL: [Scenario; 30] = [
     BLIP,
     SINGLE_BLIP,
     WIDE_BLIP,
@@ -381,6 +389,7 @@ pub const ALL: [Scenario; 29] = [
     MANY_WATCHERS,
     RESTART,
     RESTLESS,
+    RESTLESS_ON_SLOW_HOSTS,
     HANDSHAKE_FLOOD,
     WIDE_HANDSHAKE_FLOOD,
     SIXTEEN_SHARDS,

@@ -54,9 +54,11 @@ pub fn ablations() -> Vec<Variant> {
         variant("without the limit on a held greeting", RESTART, |it| {
             it.flow.longest_greeting = FOR_EVER
         }),
-        variant("without the limit on a start", RESTLESS, |it| {
-            it.flow.longest_start = FOR_EVER
-        }),
+        variant(
+            "without the limit on a start",
+            RESTLESS_ON_SLOW_HOSTS,
+            |it| it.flow.longest_start = FOR_EVER,
+        ),
         variant("without begun instances first", TWO_CUT_OFF_LATE, |it| {
             it.begun_go_first = false
         }),

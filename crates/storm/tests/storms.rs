@@ -18,8 +18,8 @@ type Change = fn(&mut Policy);
 /// Constants with less room than a factor of two, and the change that each must bear instead.
 /// `journal/ablation.md` says why.
 const NARROW: [(&str, Change); 2] = [
-    ("with crowded halved", |it| {
-        it.flow.crowded = Policy::SHIPPING.flow.crowded * 9 / 10
+    ("with crowded_link halved", |it| {
+        it.flow.crowded_link = Policy::SHIPPING.flow.crowded_link * 2 / 3
     }),
     ("with longest_greeting doubled", |it| {
         it.flow.longest_greeting = Policy::SHIPPING.flow.longest_greeting * 3 / 2
@@ -91,14 +91,10 @@ fn five_voters_with_little_margin_start_a_fleet_about_as_fast_as_it_comes() {
 }
 
 #[test]
-#[should_panic = "the open bug 0.4/M36"]
 fn two_nodes_cut_off_slow_a_start_by_no_more_than_their_share() {
     let it = play(TWO_CUT_OFF.setting, Policy::SHIPPING);
     assert_eq!(it.never_ready, 0, "{it}");
-    assert!(
-        it.all_ready <= READY_ON_FIVE * 5 / 3,
-        "the open bug 0.4/M36: {it}"
-    );
+    assert!(it.all_ready <= READY_ON_FIVE * 5 / 3, "{it}");
 }
 
 /// So late in a blip, the sessions that move make the lines of handshakes over a second long.

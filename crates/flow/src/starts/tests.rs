@@ -142,7 +142,7 @@ fn only_losses_beside_a_queue_close_the_window_and_it_is_back_soon_after_them() 
         shard.run(5 * SECOND, link(link_ms), false);
         assert_eq!(shard.starts.window() == 1, closes);
         shard.resent = 0;
-        shard.run(3 * SECOND / 2, link(0), false);
+        shard.run(TUNING.stale_after + SECOND / 2, link(0), false);
         assert!(shard.starts.window() >= TUNING.usual_window);
     }
 }

@@ -96,9 +96,7 @@ impl Window {
         let change = match has_room {
             true => ended as f64 / STARTS_PER_SLOT * (1.0 - room.recip()),
             false => {
-                let kept = room
-                    .max(0.5)
-                    .powf(passed.div_duration_f64(tuning.memory));
+                let kept = room.max(0.5).powf(passed.div_duration_f64(tuning.memory));
                 self.size * (kept - 1.0)
             }
         };

@@ -2,7 +2,10 @@
 
 use std::{future::pending, io};
 
-use rustls::server::{Acceptor, ClientHello};
+use rustls::{
+    ContentType,
+    server::{Acceptor, ClientHello},
+};
 use tidewater_flow::starts::Waiting;
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, server::StartHandshake};
@@ -20,12 +23,13 @@ pub(super) async fn read(stream: TcpStream) -> io::Result<Hello> {
     Box::pin(hello).await
 }
 
-/// Fails if the client hangs up first, so that no handshake is spent on it.
+/// Fails if the client hangs up first, or says that it will, so that no handshake is spent on it.
 pub(super) async fn await_turn(hello: &Hello, start: &Start) -> io::Result<()> {
     let hung_up = async {
-        match hello.io.0.peek(&mut [0]).await {
-            Ok(1..) => pending().await,
-            Ok(0) => io::ErrorKind::ConnectionAborted.into(),
+        let mut record = [0];
+        match hello.io.0.peek(&mut record).await {
+            Ok(1..) if record[0] != u8::from(ContentType::Alert) => pending().await,
+            Ok(_) => io::ErrorKind::ConnectionAborted.into(),
             Err(error) => error,
         }
     };
