@@ -54,7 +54,10 @@ fn routine_writes_take_fewer_messages_and_no_longer() {
 
 #[test]
 fn a_bystander_hears_of_a_prompt_write_at_once_and_of_a_routine_one_soon() {
-    for (urgency, limit) in [(Urgency::Prompt, 0 * MS), (Urgency::Routine, 4 * MS)] {
+    for (urgency, limit) in [
+        (Urgency::Prompt, Duration::ZERO),
+        (Urgency::Routine, 4 * MS),
+    ] {
         let mut cluster = Cluster::new(5);
         take_turns(&mut cluster, Urgency::Routine);
         let text = propose(&mut cluster, 2, urgency);
