@@ -24,6 +24,14 @@ groups:
         annotations:
           runbook: docs/runbook.md#a-wait-after-a-power-cut
           summary: "{{ $labels.instance }} is catching up, cut off or diverged, and takes no writes or sessions."
+      - alert: TidewaterNodeStopped
+        # A node that loses packets tries again now and then.
+        expr: avg_over_time(tidewater_stopped[10m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          runbook: docs/runbook.md
+          summary: "{{ $labels.instance }} or its network is much worse than the others, so it sends its clients elsewhere."
       - alert: TidewaterFrequentElections
         expr: increase(etcd_server_leader_changes_seen_total{job=~".*(tidewater|etcd).*"}[15m]) > 5
         for: 1m

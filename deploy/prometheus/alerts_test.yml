@@ -209,3 +209,18 @@ tests:
             exp_annotations:
               runbook: docs/backup.md#monitor-it
               summary: No continuous backup of never has worked in the last week. Run `tidewater backup --follow`, or see its log.
+  - name: a node that stays stopped alerts although it tries again, and one brief stop does not
+    interval: 1m
+    input_series:
+      - series: tidewater_stopped{job="tidewater", instance="brief"}
+        values: 0x10 1 0x10
+      - series: tidewater_stopped{job="tidewater", instance="sick"}
+        values: 1x10 0 1x10
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TidewaterNodeStopped
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tidewater, instance: sick}
+            exp_annotations:
+              runbook: docs/runbook.md
+              summary: sick or its network is much worse than the others, so it sends its clients elsewhere.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_flow::demand::Demand;
+use tidewater_flow::placement::permits::{Sickness, Word};
 use tidewater_flow::placement::{Fitness, Neighbour, Outlook, Reading, permits};
 use tidewater_wire::NodeId;
 
@@ -65,6 +66,15 @@ impl Listing {
     /// Whether it has the leader's permit to send all its clients elsewhere.
     pub fn is_stopped(&self) -> bool {
         self.fitness() == Fitness::Sick && !self.is_needed
+    }
+
+    pub fn word(&self) -> Word {
+        match (self.is_stopped(), self.is_too_lossy) {
+            (true, true) => Word::Permitted(Sickness::Lossy),
+            (true, false) => Word::Permitted(Sickness::Late),
+            _ if self.is_needed => Word::Needed,
+            _ => Word::Open,
+        }
     }
 
     /// The leader's verdict on who may stop, in a cluster of so many `voters`. `former` is the last topology.

@@ -22,6 +22,7 @@ pub struct Counts {
     pub link: Duration,
     pub shard: Duration,
     pub leads: bool,
+    /// It has stopped for its lost packets.
     pub is_stopped: bool,
 }
 
@@ -38,6 +39,7 @@ pub struct Meter {
     /// A stopped node has no clients to lose packets to, so it cannot tell when it is well again.
     rests_until: Option<Instant>,
     rest: Duration,
+    was_stopped: bool,
 }
 
 impl Meter {
@@ -52,6 +54,7 @@ impl Meter {
             lossy_since: None,
             rests_until: None,
             rest: REST,
+            was_stopped: false,
         }
     }
 
@@ -92,17 +95,17 @@ impl Meter {
         self.lossy_since = (loss > SICK_LOSS).then(|| self.lossy_since.unwrap_or(now));
         // If every node is about to say the same, the others have said by then that they are strained.
         let is_lossy = (self.lossy_since).is_some_and(|since| now >= since + 2 * SHORT_WAIT);
-        let is_resting = self.rests_until.is_some_and(|until| now < until);
-        if is_stopped && !is_resting && loss > SICK_LOSS {
+        if is_stopped && !self.was_stopped {
             let has_relapsed = (self.rests_until).is_some_and(|until| now < until + self.rest);
             self.rest = match has_relapsed {
                 true => (self.rest * 2).min(REST * FEW),
                 false => REST,
             };
             self.rests_until = Some(now + self.rest);
-        } else if !is_stopped && is_resting {
-            self.rests_until = None;
+        } else if !is_stopped {
+            self.rests_until = self.rests_until.filter(|&until| now >= until);
         }
+        self.was_stopped = is_stopped;
         if is_lossy || self.rests_until.is_some_and(|until| now < until) {
             Fitness::Sick
         } else if loss > SICK_LOSS / 2.0 {

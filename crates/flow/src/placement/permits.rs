@@ -3,7 +3,9 @@
 //! A half-working node costs many times the sessions of a dead one. But load makes every node sick,
 //! and nodes that each judged for themselves would all stop.
 
-use super::{FEW, Fitness, MARGIN};
+use std::time::Instant;
+
+use super::{FEW, Fitness, MARGIN, REST};
 
 /// A node, among those of its kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,5 +34,58 @@ pub fn review(nodes: &mut [Applicant], absent: usize) {
     for node in nodes {
         let may_stop = are_most_well || (node.is_stopped && are_most_fit);
         node.is_stopped = node.fitness == Fitness::Sick && may_stop;
+    }
+}
+
+/// What the leader has said of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word {
+    /// It has not asked to stop.
+    Open,
+    Permitted(Sickness),
+    Needed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sickness {
+    /// It loses packets to its clients.
+    Lossy,
+    /// A replica that lags, or a voter that the others hear late.
+    Late,
+}
+
+/// A node's side of its permit.
+///
+/// A link that loses half of its packets carries no permit either, until the clients have left it. But a
+/// node that has fallen too far behind to serve is useless anyway. So if it also loses packets, it stops
+/// first and asks afterwards. If it is then refused, the trouble is everyone's, and it does not presume again.
+#[derive(Debug, Default)]
+pub struct Permit {
+    sickness: Option<Sickness>,
+    refused_at: Option<Instant>,
+}
+
+impl Permit {
+    /// Why the node has stopped, if it has.
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.sickness
+    }
+
+    /// Takes a new topology's word. `fitness` is the node's own, which the leader may have yet to hear.
+    pub fn hear(&mut self, word: Word, fitness: Fitness, now: Instant) {
+        match word {
+            Word::Open if fitness == Fitness::Sick => {}
+            Word::Open => self.sickness = None,
+            Word::Permitted(sickness) => self.sickness = Some(sickness),
+            Word::Needed => (self.sickness, self.refused_at) = (None, Some(now)),
+        }
+    }
+
+    /// Call it often while the node knows of a leader, and does not serve. It must not be sooner: where all
+    /// links are weak, the dials of a few nodes' clients would take every node down.
+    pub fn presume(&mut self, fitness: Fitness, now: Instant) {
+        if fitness > Fitness::Well && self.refused_at.is_none_or(|at| now > at + REST) {
+            self.sickness = Some(Sickness::Lossy);
+        }
     }
 }

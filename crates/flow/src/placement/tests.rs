@@ -264,6 +264,21 @@ fn a_permit_outlasts_the_others_strain_but_not_their_sickness() {
     assert!(stays_stopped(Fitness::Strained) && !stays_stopped(Fitness::Sick));
 }
 
+#[test]
+fn a_node_that_loses_its_packets_and_its_leader_stops_until_it_is_refused() {
+    let (mut permit, now) = (permits::Permit::default(), Instant::now());
+    let stops = |permit: &mut permits::Permit, fitness, seconds| {
+        permit.presume(fitness, now + PATIENCE * seconds);
+        permit.sickness().is_some()
+    };
+    assert!(!stops(&mut permit, Fitness::Well, 4));
+    assert!(stops(&mut permit, Fitness::Strained, 4));
+    permit.hear(permits::Word::Open, Fitness::Sick, now + PATIENCE * 5);
+    assert!(stops(&mut permit, Fitness::Sick, 5));
+    permit.hear(permits::Word::Needed, Fitness::Sick, now + PATIENCE * 6);
+    assert!(!stops(&mut permit, Fitness::Sick, 20));
+}
+
 /// A meter whose clients renew at 100 a second.
 struct Measured(Meter, Instant);
 

@@ -59,6 +59,9 @@ pub(super) async fn status(call: &FullCall<'_>) -> Result<Answer, Status> {
                 .limiting_voter
                 .map(|member| small_quota_problem(node, member)),
         )
+        .chain((server.placing.is_stopped()).then(|| {
+            "tidewater: is much worse than the others, and sends its clients elsewhere".into()
+        }))
         .chain(lacks_history)
         .chain(lost_disks);
     let alarms = summary.alarms.iter().map(|alarm| {

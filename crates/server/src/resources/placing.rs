@@ -1,13 +1,19 @@
 //! The node's part in [placement](tidewater_flow::placement): its reading, and its budget of moves.
 
 use std::{
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tidewater_flow::placement::{Counts, Meter, Placer, Reading};
-use tidewater_node::{Listing, Shedding};
+use tidewater_flow::placement::{
+    Counts, Meter, Placer, Reading,
+    permits::{Permit, Sickness},
+};
+use tidewater_node::{Shedding, Topology};
 use tokio::{sync::watch, time::sleep};
 
 use super::load::Load;
@@ -21,19 +27,11 @@ pub(crate) struct Placing {
     pub meter: Mutex<Meter>,
     /// The latest.
     pub reading: Mutex<Reading>,
-    /// Why the node has the leader's permit to stop, if it has.
+    /// Why the node has stopped, if it has.
     pub permit: watch::Sender<Option<Sickness>>,
     /// When a client last showed that another node has just served it, while this one was cut off.
     pub others_served_at: Mutex<Option<Instant>>,
     sessions: AtomicU32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Sickness {
-    /// It loses packets to its clients.
-    Lossy,
-    /// A replica that lags, or a voter that the others hear late.
-    Late,
 }
 
 /// One open stream of renewals.
@@ -62,11 +60,11 @@ impl Placing {
 
     /// Never returns.
     pub async fn run(&self, backend: &dyn Backend, load: &Load) {
-        let mut logged = 0;
+        let (mut logged, mut permit, mut topology) = (0, Permit::default(), Topology::default());
         loop {
             for _ in 0..STEPS_PER_LOG_LINE {
                 sleep(STEP_EVERY).await;
-                self.step(backend, load);
+                self.step(backend, load, &mut permit, &mut topology);
             }
             let moved = self.placer.lock().moved;
             if moved > logged {
@@ -76,21 +74,27 @@ impl Placing {
         }
     }
 
-    fn step(&self, backend: &dyn Backend, load: &Load) {
+    fn step(&self, backend: &dyn Backend, load: &Load, permit: &mut Permit, last: &mut Topology) {
         let (now, health) = (Instant::now(), *backend.health().borrow());
         let topology = backend.topology();
         let own = (topology.iter()).find(|it| it.profile.member == backend.id().0);
         let outlook = own.map(|own| own.outlook(&topology)).unwrap_or_default();
-        // A node whose link is weak drops out of the topology now and then.
-        if let Some(own) = own {
-            self.note_permit(own);
+        let is_in_touch =
+            health.serving && health.has_leader && health.shedding == Shedding::Nobody;
+        let is_news = !Arc::ptr_eq(&std::mem::replace(last, topology.clone()), &topology);
+        let fitness = self.reading.lock().fitness;
+        if let Some(own) = own.filter(|_| is_news) {
+            permit.hear(own.word(), fitness, now);
+        } else if own.is_some() && health.leader.is_some() && !health.serving {
+            permit.presume(fitness, now);
         }
+        self.publish(permit.sickness());
 
         let mut counts = Counts {
             sessions: self.sessions.load(Relaxed),
             link: backend.network_queue(),
             leads: health.leader == Some(backend.id()),
-            is_stopped: self.is_stopped(),
+            is_stopped: permit.sickness() == Some(Sickness::Lossy),
             ..Counts::default()
         };
         for shard in load.shards.iter().map(|shard| *shard.flow.lock()) {
@@ -102,16 +106,10 @@ impl Placing {
         *self.reading.lock() = reading;
         backend.report(Report::Clients(reading));
 
-        let is_in_touch =
-            health.serving && health.has_leader && health.shedding == Shedding::Nobody;
         (self.placer.lock()).step(now, reading, &outlook, !is_in_touch);
     }
 
-    fn note_permit(&self, own: &Listing) {
-        let permit = own.is_stopped().then_some(match own.is_too_lossy {
-            true => Sickness::Lossy,
-            false => Sickness::Late,
-        });
+    fn publish(&self, permit: Option<Sickness>) {
         let is_news = |was: &mut Option<_>| std::mem::replace(was, permit) != permit;
         match (self.permit.send_if_modified(is_news), permit) {
             (true, Some(reason)) => tracing::warn!(

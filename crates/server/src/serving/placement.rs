@@ -6,14 +6,11 @@ use std::{
 };
 
 use futures_util::future::OptionFuture;
-use tidewater_flow::placement::{Plan, Stance};
+use tidewater_flow::placement::{Plan, Stance, permits::Sickness};
 use tidewater_node::{Health, Shedding};
 use tokio::{task::yield_now, time::sleep};
 
-use crate::{
-    front::{clients::Clients, connection::lease_holders::SLICE, shard::Shard},
-    resources::placing::Sickness,
-};
+use crate::front::{clients::Clients, connection::lease_holders::SLICE, shard::Shard};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
@@ -35,7 +32,7 @@ fn plan_after(last: Plan, health: &Health, permit: Option<Sickness>) -> Plan {
         },
         others_serve: health.shedding == Shedding::Clients
             || (is_stopped && stance == Stance::Stopped),
-        is_lossy: permit == Some(Sickness::Lossy) && stance != Stance::CutOff,
+        is_lossy: permit == Some(Sickness::Lossy),
         is_out_of_reach: health.shedding != Shedding::Nobody,
     }
 }

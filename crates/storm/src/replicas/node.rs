@@ -274,7 +274,6 @@ impl Node {
         let mut counts = Counts {
             sessions: self.sessions,
             link: self.link.transit.network_queue,
-            is_stopped: self.is_stopped,
             ..Counts::default()
         };
         for shard in self.shards.iter().map(|it| it.gauges(instant)) {

@@ -245,7 +245,9 @@ impl Connection {
     pub fn check(&self) {
         self.check_standing();
         self.check_memory();
-        if self.pingable && self.start.has_queued() && self.shard.should_leave_rotation() {
+        // A link that loses packets has no room for everyone's new dial.
+        let may_dial = self.pingable && !self.shard.plan.get().is_lossy;
+        if may_dial && self.start.has_queued() && self.shard.should_leave_rotation() {
             self.wind_down();
         }
         // A connection that is not being read cannot be blamed for its silence.
