@@ -59,10 +59,11 @@ impl Meter {
     }
 
     /// Takes the packets to one client between two of its renewals, a second or more apart. It is known to be alive, and it has
-    /// one vote however much it is sent.
+    /// one vote however much it is sent. One repeat is not counted, since an event that goes to everyone
+    /// can overflow a sound link for a moment.
     pub fn note_packets(&mut self, sent: u32, resent: u32) {
         self.witnesses += 1.0;
-        self.lost += f64::from(resent.min(sent)) / f64::from(sent.max(1));
+        self.lost += f64::from(resent.min(sent).saturating_sub(1)) / f64::from(sent.max(1));
     }
 
     pub fn read(&mut self, now: Instant, counts: Counts) -> Reading {

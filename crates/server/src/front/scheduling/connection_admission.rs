@@ -149,9 +149,9 @@ impl Start {
         self.is_admitted()
     }
 
-    /// Whether it has shown a session, or a start on another node.
-    pub fn has_begun(&self) -> bool {
-        self.has_begun.get()
+    /// Whether it has shown a session or a start on another node, or judges this one by its health.
+    pub fn may_have_other_nodes(&self) -> bool {
+        self.has_begun.get() || self.has_checked_health.get()
     }
 
     pub fn is_admitted(&self) -> bool {
