@@ -41,12 +41,12 @@ it leads, it sends GOAWAY to those that it has greeted. One that has served and 
 A node that is serving greets a client after 1.8 s anyway, since it may bring a session from a failed node. It also greets one that calls without waiting.
 Until they are admitted, only their renewals, logins and health checks are answered. Their other calls wait at the connection's
 place in line, which a repeated call keeps. If that line is over 1 s long on a full link or a lagging node, a new client that
-checks health as it waits is refused and disconnected, with a time to come back of up to 20 s. A replica also [passes clients on](../docs/overload.md#slow-replicas) to shorter lines.
+checks health as it waits is refused and disconnected, with a time to come back of up to 20 s. A replica also [passes clients on](../docs/overload.md#a-sick-node) to shorter lines.
 
 A voter whose [links are much worse than another's](../docs/internals/consensus.md#a-leader-with-a-bad-link) greets after 1.8 s. It also ends each
 stream of renewals with Unavailable just after an answer, so that the session has a whole TTL in which to move. If the session comes back on a new connection within 10 s, that is admitted at once. While over 250 ms
 stands on its link, it refuses a call that has waited 1 s in line, which keeps the connection's place, and a new client that checks health
-as it waits is sent away at once, for 1 s. A [slow replica](../docs/overload.md#slow-replicas) does the same.
+as it waits is sent away at once, for 1 s. A [slow replica](../docs/overload.md#a-sick-node) does the same.
 
 **Handshakes.** Addresses take turns, so a host that floods a node waits behind itself. A line that is falling behind gets
 twice the turns. Once its oldest has waited 1 s, it gets the usual number, and the newest goes first. That takes 2 s while a quarter of the handshakes bring instances from other nodes. In a flood from very many addresses, most handshakes lead to no request. A client that is passed over is then disconnected after 2 s, and dials again. Otherwise it waits for up to 10 s.

@@ -1,6 +1,6 @@
 # Sending clients away from a node that cannot serve
 
-> Area: overload. Status: current. Result: A node that cannot answer promptly sends its clients elsewhere.
+> Area: overload. Status: superseded. Result: A node that cannot answer promptly sends its clients elsewhere.
 
 ## The problem
 

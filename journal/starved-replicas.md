@@ -25,7 +25,7 @@ A token bucket with a queue of 256 KB drops packets: above 5 MB/s that a voter s
 5. A replica that was behind held each refusal and added a retry hint, together up to 2.5 s. A few of those in a row outlast a session.
 6. A starved replica kept a line of 800 clients for half a minute, while others had none.
 
-[Consensus](../docs/internals/consensus.md#replicas) and [scaling](../docs/overload.md#slow-replicas) give the rules that replaced these.
+[Consensus](../docs/internals/consensus.md#replicas) and [scaling](../docs/overload.md#a-sick-node) give the rules that replaced these.
 
 ## Real processes
 

@@ -192,7 +192,7 @@ The model leaves out lost packets, the expiry window, limits on descriptors and 
 - **Tree.** Keys that are prefixes of each other are put and deleted, singly and by range. The same lists are asked for before, after and inside each write, with limits, sorting, filters and counts. Watches on nested prefixes each have a stream of their own, on a shared connection.
 - **Fleet.** Clients with a session, registered keys, list-then-watch and a lock, won by the Lock call, the Campaign call or the Go recipe. All die and restart together every 15 s.
 - **Joined.** In `faulttest`: instances of the [Go module](../docs/go.md) join, follow four ranges, lead and write, and then leave or crash. What their views show, and each time that one is told it may act, is recorded.
-- **Residents.** In `faulttest`: lasting sessions, each with a watch, crowd onto two nodes and so are [rebalanced](../docs/overload.md#rebalancing).
+- **Residents.** In `faulttest`: lasting sessions, each with a watch, crowd onto two nodes and so are [rebalanced](../docs/overload.md#placement).
 - **Tenant, dates.** In `faulttest`: writes on every node run into a prefix's [limits](../docs/capacity.md#tenants), and nodes are asked for the [time and cause](../docs/commands.md#history) of past revisions.
 - **Status.** Every node is asked for its cluster, term and leader.
 - **Commands.** With `-commands BINARY`: `put`, `backup`, a `watch` that is restarted on its position file, and a `lock` on each node whose jobs ignore SIGTERM. Some holders are killed.

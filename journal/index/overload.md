@@ -13,8 +13,9 @@ Written by `scripts/index-journal.py`.
 | [One memory budget](../memory.md) | All buffers for clients draw on one budget | current |
 | [The overload rules of 0.5.0](../overload-rules-of-0.5.0.md) | Every threshold of admission, event delay, shedding, credit and memory, as released | current |
 | [One design for overload](../overload.md) | Three queueing delays decide when events, new clients and writes wait | current |
+| [One rule for placing clients](../placement.md) | Lines follow each node's pace, from one budget. A sick node stops by permit, but a link that collapses still costs stock clients' sessions | current |
 | [A line before an idle shard](../reopening-admission.md) | An idle shard with a line before it opens places quickly | current |
-| [Sending clients away from a node that cannot serve](../shedding.md) | A node that cannot answer promptly sends its clients elsewhere | current |
+| [Sending clients away from a node that cannot serve](../shedding.md) | A node that cannot answer promptly sends its clients elsewhere | superseded |
 | [Storms with memory or history short](../storms-short-of-memory-or-history.md) | The storm model limits memory and history too, and found no bug | current |
 | [Limits for tenants](../tenants.md) | Users and prefixes have limits, and sessions have a reserve beyond the quota | current |
 | [Write credit](../write-credit.md) | One credit, returned at apply, replaces six limits on writes | current |

@@ -16,6 +16,8 @@
 | Refuse the stream with `REFUSED_STREAM`, which gRPC repeats without a login | Not built. It repeats only once, so two cut-off nodes keep the loop |
 | GOAWAY alone | Not built. The node greets again after 0.2 s, before the client's next try |
 
+[Placement](../../placement.md) has since dropped the table of addresses: such a stream makes the node greet everyone after 1.8 s, for the next 2 s.
+
 **Cost.** One handshake for each such client. Other clients at its address wait up to 4 s for that node's greeting, unless they call without waiting, as probes and `tidewater status` do. A client that is given a fixed `Token` is treated alike, even while the whole cluster is down.
 
 **What is left.** Each cut-off endpoint in a row costs the session 0.5 s, as it does without a password.
