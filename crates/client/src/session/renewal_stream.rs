@@ -3,13 +3,16 @@
 //! An HTTP proxy sends each stream to a node of its own, which may be silent. So behind one, a late
 //! renewal is repeated on another stream. Each is heard out, since the link may be only slow, unless
 //! there is no room for another and later renewals have overtaken it.
+//!
+//! On an Attach stream an answer cannot pass a long update of the views. So a session that is held up
+//! by one takes a stream of its own.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tidewater_wire::{Code, Method, Status, pb};
 use tokio::{
     task::JoinSet,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -18,6 +21,10 @@ use crate::{
     routing::{attachment::Stream, route::Route, vigil::hurried_patience},
     transport::{Receiver, Sender},
 };
+
+const LOOK_FOR_LONG_UPDATE: Duration = Duration::from_millis(750);
+/// More bytes than this, while a renewal waits, may be a long update that it stands behind.
+const MOST_IDLE_BYTES: usize = 16 << 10;
 
 const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the renewal stream");
 
@@ -59,6 +66,20 @@ impl RenewalStream {
         time_left: impl Fn() -> Option<Duration>,
     ) -> Result<Answer, Status> {
         let connection = route.connection();
+        if let (Self::Attached(_), false) = (&self, connection.is_proxied()) {
+            let overtake = async {
+                let before = connection.received_bytes();
+                while connection.received_bytes().wrapping_sub(before) <= MOST_IDLE_BYTES {
+                    sleep(LOOK_FOR_LONG_UPDATE).await;
+                }
+                Self::open(route)?.ask(lease).await
+            };
+            return tokio::select! {
+                biased;
+                answer = self.ask(lease) => answer,
+                Ok(answer) = overtake => Ok(answer),
+            };
+        }
         if !connection.is_proxied() {
             return self.ask(lease).await;
         }

@@ -53,6 +53,8 @@ pub(super) struct Liveness {
     /// What its replies have named until then.
     pub unshared_generation: NewestGeneration,
     last_heard: Mutex<Option<Instant>>,
+    /// Wraps around.
+    received_bytes: AtomicUsize,
     hearing: Notify,
     closed: AtomicBool,
     closing: Notify,
@@ -79,9 +81,14 @@ impl Liveness {
         InspectReader::new(io, move |bytes: &[u8]| {
             if !bytes.is_empty() {
                 *liveness.last_heard.lock().unwrap() = Some(Instant::now());
+                (liveness.received_bytes).fetch_add(bytes.len(), Relaxed);
                 liveness.hearing.notify_waiters();
             }
         })
+    }
+
+    pub fn received_bytes(&self) -> usize {
+        self.received_bytes.load(Relaxed)
     }
 
     pub fn last_heard(&self) -> Option<Instant> {

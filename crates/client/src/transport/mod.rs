@@ -176,6 +176,11 @@ impl Connection {
         &self.endpoint
     }
 
+    /// It wraps around.
+    pub(crate) fn received_bytes(&self) -> usize {
+        self.liveness.received_bytes()
+    }
+
     /// Whether new calls are bound to fail, because either side has closed or is closing it.
     pub fn is_closed(&self) -> bool {
         self.liveness.is_closed()

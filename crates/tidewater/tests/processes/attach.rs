@@ -16,6 +16,7 @@ use tidewater_client::{
         pb::{self, request_op::Request},
     },
 };
+use tidewater_cluster::Spec;
 use tokio::time::timeout;
 
 use crate::{
@@ -200,6 +201,27 @@ async fn a_view_resumes_after_a_crash_and_a_compaction_with_only_what_changed() 
             client.list(service.clone()).await.unwrap().entries
         );
     }
+}
+
+#[tokio::test]
+async fn an_edge_joins_and_carries_views_of_ranges_that_it_did_not_hold() {
+    let mut cluster = TestCluster::stopped(Spec {
+        edges: 1,
+        ..spec(1)
+    });
+    cluster.start_all().await;
+    let voter = cluster.client_of(&[0]);
+    voter.put("/s/old", "v").await.unwrap();
+    let mut stream = Attached::new(&Caller::at(&cluster, 1).await);
+    let views = [follow(0, prefix("/s/"))];
+    let joined = stream.open(joining("/s/me"), &views).await.unwrap().joined;
+    assert_eq!(stream.keys(0).len(), 2);
+    voter.delete(KeyRange::Key("/s/old".into())).await.unwrap();
+    assert!(stream.ask(None, joined.unwrap().lease).await.unwrap().ttl > 0);
+    assert_eq!(
+        stream.keys(0),
+        voter.list(prefix("/s/")).await.unwrap().entries
+    );
 }
 
 #[tokio::test]

@@ -216,6 +216,24 @@ async fn an_instance_changes_paths_as_its_nodes_do() {
 }
 
 #[tokio::test]
+async fn a_session_that_is_held_up_behind_its_views_takes_a_stream_of_its_own() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
+    gate.open_for_good();
+    gate.spoil(Method::Attach, Fault::FallSilent);
+    let client = gate.client();
+    let plan = Plan::new(Duration::from_secs(8)).only_given_endpoints();
+    let _joined = join(&client, plan.follow(topic(0))).await;
+    // These bytes stand for those of an update that never ends.
+    direct.put("long", vec![0; 50_000]).await.unwrap();
+    eventually(async || {
+        client.get("long").await.unwrap();
+        gate.calls_of(Method::LeaseKeepAlive) > 0
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn views_that_outgrow_attach_are_watched_instead() {
     let cluster = TestCluster::start(1).await;
     let client = cluster.client();
