@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [One stream for an instance](../attach.md) | `Attach` joins in one round trip, and sends a third of the bytes for records like JSON and four fifths for random ones. In a blip the nodes' CPU hardly fell | current |
 | [One interface between the handlers and the node](../backend-interface.md) | The data path uses `Backend`, which assumes neither a whole state nor leases, and calls that need a full node pass one dispatch | current |
 | [What a call allocates](../calls.md) | Traces and cuts the 460 to 570 allocations of an instance's start | current |
 | [The JSON gateway](../gateway.md) | A POST becomes a call inside the node, with no proxy to the gRPC port | current |
