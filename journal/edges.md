@@ -38,6 +38,13 @@ Single runs without link-time optimization, on three cores of a machine with a l
 
 That edge was ready 40 ms after its start. Its feed is about 50 short messages a second, whatever is written.
 
+| At 26,000 puts of 256 B a second, all to held keys | For each change, beyond the idle cost |
+|---|---|
+| The source's thread for that edge | 0.8 µs |
+| The edge's feed thread; its history thread | 3.0 µs; 0.4 µs |
+
+Half of the mass expiry is under `/services/` and `/election/`. At these costs it would fill an edge's feed thread, and take two cores of a follower with eight edges. Deletions may be cheaper, and were not timed.
+
 The drill's `blip` and `failover` passed all 15 checks with 1,500 instances behind three and five edges. In the blip, with 5,000 puts a second, an edge took 0.20 cores and 75 MiB, and a replica 0.29 cores and 216 to 268 MiB. All were short of CPU, so the times say nothing.
 
 The simulator passed 1,000 seeds, with 3,089 jumps, 15,219 compacted watches and 13,528 writes of unknown outcome.

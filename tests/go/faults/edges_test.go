@@ -137,9 +137,15 @@ func TestSessionsAndWatchesOnAnEdgeOutliveItsSources(t *testing.T) {
 		require.Equal(t, put.Header.Revision, reply.Events[0].Kv.ModRevision)
 		s.must(s.Mend())
 		require.Eventually(t, func() bool {
-			edges, err := source.Metric("tidewater_edges")
-			return err == nil && edges == 0
-		}, trial.Patience, 20*time.Millisecond)
+			var links float64
+			for _, voter := range s.Voters {
+				edges, err := voter.Metric("tidewater_edges")
+				if links += edges; err != nil {
+					return false
+				}
+			}
+			return links == 1
+		}, trial.Patience, 20*time.Millisecond, "a voter keeps a link that the edge has left")
 	}
 	require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use prost::Message;
 use tidewater_host::uptime;
-use tidewater_state::{Place, State};
+use tidewater_state::State;
 use tidewater_wire::{
     Code, LeaseId, Method, Revision, Status, electionpb, errors, lockpb,
     operatorpb::{LimitListResponse, SpaceResponse},
@@ -149,7 +149,7 @@ async fn clear_grant(
         let currency = rounds.currency();
         // The lock is held, so no failure may pass for a refusal.
         let terms = (backend.lease_terms(&[lease]).await).map_err(|_| errors::TIMED_OUT)?;
-        let term = terms.first().copied().flatten().ok_or(Place::LOST)?;
+        let term = (terms.first().copied().flatten()).ok_or(errors::SESSION_EXPIRED)?;
         let left = (term.deadline).saturating_sub(backend.read(State::lease_clock).await);
         if currency.lasts_until(left) <= uptime() {
             (rounds.read_lease_clock().await).map_err(|_| errors::TIMED_OUT)?;

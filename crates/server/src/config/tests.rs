@@ -363,6 +363,23 @@ fn a_replica_that_names_no_source_founds_no_cluster() {
 }
 
 #[test]
+fn an_edge_has_no_folder_or_peer_port_and_trusts_only_its_own_user_by_default() {
+    let edge = load("--edge-of http://a:2380", &[]).unwrap();
+    assert!(edge.node.listen_peer_urls.is_empty() && edge.node.same_user_peers);
+    assert_eq!(edge.audit.output, AuditOutput::Stderr);
+    for (flags, expected) in [
+        ("--edge-of=", "--edge-of names no peer"),
+        ("--edge-of http://a:1 --data-dir x", "not both"),
+        ("--edge-of http://a:1 --replica-of http://a:1", "not both"),
+        ("--edge-of https://a:1", "--peer-cert-file"),
+        ("--edge-memory-bytes 9000000", "needs --edge-of"),
+    ] {
+        let error = load(flags, &[]).unwrap_err();
+        assert!(error.contains(expected), "{flags}: {error}");
+    }
+}
+
+#[test]
 fn leave_to_found_holds_for_a_day_at_most_and_never_for_a_joining_member() {
     let founds = |hours: i32, flags| {
         let (now, span) = (
