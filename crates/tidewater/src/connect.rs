@@ -129,6 +129,10 @@ impl ConnectArgs {
         }
     }
 
+    pub fn has_certificate(&self) -> bool {
+        self.cert.is_some()
+    }
+
     /// Who the client logs in as: the user's name, or else the certificate's path, or else nothing.
     pub fn identity(&self) -> String {
         let has_separate_password = self.password.is_some() || self.password_file.is_some();

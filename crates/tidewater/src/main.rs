@@ -28,9 +28,9 @@ use std::{env, ffi::OsString, path::Path, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    Admin, access, assign, backup, completions, dev, discover, drain, export, fleet, found,
-    history, keys, kick, limit, lock, locks, member, push, read_only, register, render, resolver,
-    revoke, rotate_secret, status, takeover, top, vouch, watch,
+    Admin, access, assign, backup, cluster, completions, dev, discover, drain, export, fleet,
+    found, history, keys, kick, limit, lock, locks, member, push, read_only, register, render,
+    resolver, revoke, rotate_secret, status, takeover, top, vouch, watch,
 };
 
 #[global_allocator]
@@ -42,6 +42,9 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 enum Command {
     /// Run one node
     Serve(tidewater_server::ServeArgs),
+    /// Plan a secured cluster: write its certificates and settings
+    #[command(subcommand)]
+    Cluster(cluster::Cluster),
     /// Let an empty data folder found a new cluster, once
     Init(found::InitArgs),
     /// Rehearse a power blip, or another workload, and check every answer
@@ -114,7 +117,7 @@ enum Command {
     User(Admin<access::User>),
     /// Manage roles and their permissions
     Role(Admin<access::Role>),
-    /// Switch authentication on or off
+    /// Apply users and roles from a file, or switch authentication on or off
     Auth(Admin<access::Auth>),
     /// Limit the bytes, writes, leases or watches of a user or a prefix
     Limit(Admin<limit::Limit>),
@@ -152,6 +155,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
             small_node::restart_with_fewer_arenas();
             tidewater_server::serve(args, &tidewater_edge::Edges).map(|()| ExitCode::SUCCESS)
         }
+        Command::Cluster(args) => cluster::run(args),
         Command::Init(args) => found::init(&args),
         Command::Drill(args) => tidewater_drill::run(*args),
         Command::Dev(args) => block_on(dev::run(args)),

@@ -9,14 +9,14 @@ use std::{
 
 use anyhow::ensure;
 use console::Term;
-use serde_json::{Value, json};
+use serde_json::json;
 use tidewater_client::{
     Client, KeyRange, read_password,
     wire::{Method, authpb, pb},
 };
 
-use super::{Admin, Keys, bytes};
-use crate::output::{Format, escape, with_bytes};
+use super::{Admin, Keys, access_file, bytes, permission::describe};
+use crate::output::{Format, escape};
 
 #[derive(clap::Subcommand)]
 pub enum User {
@@ -74,6 +74,8 @@ pub enum Role {
 
 #[derive(clap::Subcommand)]
 pub enum Auth {
+    /// Make the users and roles like a file's, and switch authentication on. It can be repeated
+    Apply(access_file::ApplyArgs),
     /// Check every call from now on. The user root must have the role root
     Enable,
     /// Let every client do anything
@@ -273,6 +275,9 @@ pub async fn auth(args: Admin<Auth>) -> anyhow::Result<ExitCode> {
     let (client, format) = (args.connect.client()?, args.format);
     let change = Change(&client, format);
     match args.action {
+        Auth::Apply(file) => {
+            access_file::apply(file, &client, args.connect.has_certificate(), format).await
+        }
         Auth::Enable => {
             change
                 .make(Method::AuthEnable, &(), "authentication enabled")
@@ -314,25 +319,4 @@ fn print_names(format: Format, field: &str, names: &[String]) -> anyhow::Result<
         format.print(|| escape(name.as_bytes()), || json!({ field: name }))?;
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn describe(permission: authpb::Permission) -> (String, Value) {
-    let access = permission.perm_type().as_str_name().to_lowercase();
-    let range = KeyRange::new(permission.key, permission.range_end);
-    let (span, key, end): (_, &[u8], _) = match &range {
-        KeyRange::Key(key) => ("key", key, None),
-        KeyRange::Between(key, _) if range.is_prefix() => ("prefix", key, None),
-        KeyRange::Between(key, end) => ("range", key, Some(end)),
-        KeyRange::From(key) if key[..] == [0] => ("prefix", b"", None),
-        KeyRange::From(key) => ("from", key, None),
-    };
-    let text = format!("{access}\t{span}\t{}", escape(key));
-    let object = with_bytes(json!({ "access": access, "span": span }), "key", key);
-    match end {
-        Some(end) => (
-            format!("{text}\t{}", escape(end)),
-            with_bytes(object, "end", end),
-        ),
-        None => (text, object),
-    }
 }

@@ -1,10 +1,12 @@
 //! The commands, each with its arguments.
 
 pub mod access;
+mod access_file;
 mod archive;
 pub mod assign;
 pub mod backup;
 mod clients;
+pub mod cluster;
 pub mod completions;
 mod daemon;
 pub mod dev;
@@ -22,6 +24,7 @@ pub mod locks;
 pub mod member;
 mod moment;
 mod nodes;
+mod permission;
 mod position;
 pub mod push;
 pub mod read_only;

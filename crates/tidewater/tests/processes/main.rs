@@ -36,6 +36,7 @@ mod reports;
 mod resolver;
 mod restored_clients;
 mod runbook;
+mod securing;
 mod serve;
 mod service;
 mod sharing;

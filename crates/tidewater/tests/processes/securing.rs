@@ -1,0 +1,108 @@
+//! `cluster plan` and `auth apply`: from nothing to a secured cluster, as the manual does it.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
+
+use crate::support::*;
+
+/// Runs a line of the shell in `folder`, with `tidewater` on its path.
+fn shell(folder: &Path, line: &str) -> Command {
+    let program = Path::new(env!("CARGO_BIN_EXE_tidewater"));
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!(r#"PATH="$0:$PATH"; {line}"#)]);
+    command.arg(program.parent().unwrap()).current_dir(folder);
+    command
+}
+
+fn documented_rules() -> &'static str {
+    let (_, page) = include_str!("../../../../docs/security.md")
+        .split_once("```toml\n")
+        .unwrap();
+    page.split_once("```").unwrap().0
+}
+
+#[tokio::test]
+async fn a_planned_cluster_is_secured_by_a_file_that_can_be_applied_again() {
+    let addresses = TestCluster::stopped(spec(3));
+    let dir = addresses.dir();
+    let hosts = Vec::from_iter(
+        addresses
+            .nodes()
+            .map(|node| addresses.client_address(node).ip().to_string()),
+    );
+    let plan = |more: &str| {
+        shell(
+            dir,
+            &format!(
+                "tidewater cluster plan {} --out plan {more}",
+                hosts.join(" ")
+            ),
+        )
+    };
+    succeed(&mut plan(""));
+    assert_eq!(succeed(&mut plan("--user billing")).lines().count(), 4);
+    let mode = fs::metadata(dir.join("plan/authorities/client-ca.key"))
+        .unwrap()
+        .permissions()
+        .mode();
+    assert_eq!(mode & 0o777, 0o600);
+    assert!(fail(&mut plan("one.more"), 1).contains("other hosts"));
+    let serve = "set -a; . ./tidewater.env; tidewater init && exec tidewater serve 2>log";
+    let start = |n| Background::start(shell(&dir.join(format!("plan/n{n}")), serve));
+    let mut nodes = Vec::from_iter((1..=3).map(start));
+
+    let by = |user: &str, line: &str| {
+        let line = format!(
+            "cd plan/users/{user}; . ./client.env; cd ../../..; tidewater {line} --timeout=1m"
+        );
+        shell(dir, &line)
+    };
+    fs::write(dir.join("roles.toml"), documented_rules()).unwrap();
+    let planned = succeed(&mut by("root", "auth apply roles.toml --dry-run"));
+    assert_eq!(succeed(&mut by("root", "auth apply roles.toml")), planned);
+    assert_eq!(succeed(&mut by("root", "auth apply roles.toml")), "");
+    succeed(&mut by("billing", "put /billing/rate 3"));
+    assert!(fail(&mut by("billing", "put /payroll/rate 3"), 1).contains("permission denied"));
+
+    drop(nodes.remove(0));
+    fs::remove_file(dir.join("plan/users/billing/client.pem")).unwrap();
+    assert_eq!(
+        succeed(&mut plan("--user billing")),
+        "plan/users/billing/client.pem\n"
+    );
+    let rules =
+        "\u{feff}[roles.pay]\r\nread = ['/billing/*']\r\n[users.billing]\r\nroles = ['pay']\r\n";
+    fs::write(dir.join("roles.toml"), rules).unwrap();
+    succeed(&mut by("root", "auth apply roles.toml --prune"));
+    assert_eq!(succeed(&mut by("billing", "get /billing/rate")), "3");
+    fail(&mut by("billing", "put /billing/rate 4"), 1);
+    assert_eq!(succeed(&mut by("root", "role list")), "pay\nroot\n");
+}
+
+#[tokio::test]
+async fn a_bad_file_changes_nothing_and_root_is_never_locked_out() {
+    let cluster = TestCluster::start(1).await;
+    let file = cluster.dir().join("roles.toml");
+    let apply = || cluster.tidewater(&["auth", "apply", file.to_str().unwrap()]);
+    for (text, reason) in [
+        ("", "no user and no role"),
+        ("[role.a]", "unknown field"),
+        ("[roles.a]\nread = ['/a/']", "end it with *"),
+        ("[roles.a]\nread = ['/*/a']", "not at its end"),
+        ("[users.a]\nroles = ['b']", "not under [roles]"),
+        ("[users.a]\npassword-file = 'absent'", "absent"),
+        ("[users.a]", "root could never log in"),
+    ] {
+        fs::write(&file, text).unwrap();
+        let error = fail(&mut apply(), 1);
+        assert!(error.contains(reason), "{error}");
+    }
+    assert_eq!(cluster.run(&["role", "list"]), "");
+    fs::write(cluster.dir().join("secret"), "open sesame\n").unwrap();
+    fs::write(&file, "[users.root]\npassword-file = 'secret'").unwrap();
+    succeed(&mut apply());
+    fail(&mut cluster.tidewater(&["user", "list"]), 1);
+    assert_eq!(
+        succeed(apply().env("TIDEWATER_USER", "root:open sesame")),
+        ""
+    );
+}
