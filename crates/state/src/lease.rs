@@ -194,14 +194,14 @@ impl Leases {
     /// was acknowledged too.
     pub fn renew(&mut self, id: LeaseId, terms: Terms) -> Option<i64> {
         let (clock_ms, now_ms, mut told) = (self.clock_ms, self.now_ms(), None);
-        let mut is_back = false;
+        let mut had_lapsed = false;
         self.change(id, |lease| {
             let ttl = match terms.lengthens {
                 true => lengthened_seconds(lease.ttl),
                 false => lease.ttl,
             };
             told = Some(ttl);
-            is_back = terms.lengthens && lease.habit.has_lapsed(now_ms, lease.ttl_ms());
+            had_lapsed = lease.habit.has_lapsed(now_ms, lease.ttl_ms());
             if terms.rules >= Rules::Format7 {
                 lease.habit.hear(now_ms, lease.ttl_ms(), ttl > lease.ttl);
             }
@@ -211,8 +211,8 @@ impl Leases {
             };
             lease.deadline_ms = (lease.deadline_ms).max(deadline_ms(clock_ms, ttl, terms.slack));
         });
-        if is_back {
-            self.grace.begin_reprieve(now_ms);
+        if told.is_some() {
+            self.grace.note_renewal(now_ms, had_lapsed, terms.lengthens);
         }
         told
     }

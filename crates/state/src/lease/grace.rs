@@ -14,20 +14,24 @@
 //! So no holder that keeps to its own habit, whatever that is, loses any grace.
 //!
 //! Under strain a holder is safe once one renewal has got through, since that is for longer. One that
-//! had lapsed and gets through shows that others may still be trying. That brings a *reprieve*: for a
-//! few seconds no lease ends, unless it has had all the time that such a renewal would have given it.
-//! A fleet that has died brings none, however its successor strains the nodes.
+//! had lapsed and gets through shows that others may still be trying. That brings a *reprieve*: no
+//! lease ends, unless it has had all the time that such a renewal would have given it. Silence may be
+//! a jam, so it takes a timely renewal on a calm node to end that. A fleet that has died brings no
+//! reprieve, however its successor strains the nodes.
 
 use std::{num::NonZeroU64, time::Duration};
 
-use tidewater_wire::{lengthening::lengthened, planted::Bug};
+use tidewater_wire::{
+    lengthening::{LONGEST_LENGTHENED, lengthened},
+    planted::Bug,
+};
 
 use super::millis_up;
 
 /// Covers a repeated renewal, and the time that the leader takes to notice a fault.
 const MARGIN_MS: u64 = 1000;
-/// A reprieve lasts this long, and puts leases off by half as much at a time. Put off to its end, they
-/// would all end in one entry.
+/// A reprieve outlasts the first sign of calm by this long, and puts leases off by half as much at a
+/// time. Put off to its end, they would all end in one entry.
 const REPRIEVE_MS: u64 = 4000;
 
 /// All the grace so far. Times are by the lease clock, which leaves grace out.
@@ -73,8 +77,13 @@ impl Grace {
         earned_ms.saturating_sub(habit.settled_ms)
     }
 
-    pub fn begin_reprieve(&mut self, now_ms: u64) {
-        self.reprieve_ends_ms = now_ms.saturating_add(REPRIEVE_MS);
+    pub fn note_renewal(&mut self, now_ms: u64, had_lapsed: bool, is_strained: bool) {
+        let after = |millis| now_ms.saturating_add(millis);
+        self.reprieve_ends_ms = match (had_lapsed, is_strained) {
+            (true, true) => after(millis_up(LONGEST_LENGTHENED)),
+            (false, false) => self.reprieve_ends_ms.min(after(REPRIEVE_MS)),
+            _ => self.reprieve_ends_ms,
+        };
     }
 
     /// How far a reprieve puts off a lease that would end at `end_ms`.

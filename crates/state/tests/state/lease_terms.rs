@@ -136,7 +136,8 @@ fn grace_before_a_renewal_does_not_count_after_it() {
 }
 
 /// How long a lease of 8 s lasts beside others, of which one is renewed each second from the sixth on.
-fn life_beside(others: i64, were_punctual: bool, is_strained: bool) -> u64 {
+/// If `is_any_calm`, one more is renewed each second on a calm node.
+fn life_beside(others: i64, were_punctual: bool, is_strained: bool, is_any_calm: bool) -> u64 {
     let mut store = Holder::new(Rules::Format7, 8).0;
     let others = Vec::from_iter((2..2 + others).map(LeaseId));
     for other in &others {
@@ -148,6 +149,8 @@ fn life_beside(others: i64, were_punctual: bool, is_strained: bool) -> u64 {
             store.state.renew(lease, store.terms);
         }
     }
+    let calm = store.terms;
+    store.grant(-1, 600).unwrap();
     store.terms.lengthens = is_strained;
     let mut others = others.into_iter();
     let is_over = |second: &u64| {
@@ -161,6 +164,9 @@ fn life_beside(others: i64, were_punctual: bool, is_strained: bool) -> u64 {
         } else {
             store.pass(999);
         }
+        if is_any_calm {
+            store.state.renew(LeaseId(-1), calm);
+        }
         is_over
     };
     (0..).find(is_over).unwrap()
@@ -168,11 +174,12 @@ fn life_beside(others: i64, were_punctual: bool, is_strained: bool) -> u64 {
 
 #[test]
 fn while_lapsed_holders_get_through_under_strain_no_lease_ends_within_three_ttls() {
-    assert_eq!(life_beside(1, true, true), 10);
-    assert_eq!(life_beside(8, true, true), 18);
-    assert_eq!(life_beside(40, true, true), 24);
-    assert_eq!(life_beside(40, true, false), 8, "no strain");
-    assert_eq!(life_beside(40, false, true), 8, "nobody had lapsed");
+    assert_eq!(life_beside(1, true, true, true), 10);
+    assert_eq!(life_beside(1, true, true, false), 24, "a jam");
+    assert_eq!(life_beside(8, true, true, true), 18);
+    assert_eq!(life_beside(40, true, true, true), 24);
+    assert_eq!(life_beside(40, true, false, false), 8, "no strain");
+    assert_eq!(life_beside(40, false, true, false), 8, "nobody had lapsed");
 }
 
 #[test]
