@@ -261,8 +261,7 @@ impl State {
         Ok(range::read(&self.keys.tree, self.revision, request, budget))
     }
 
-    /// As [`State::range`], and quicker for a list that `cache` has seen. The reply cannot be
-    /// split into records.
+    /// As [`State::range`], and quicker for a list that `cache` has seen.
     pub fn range_through(
         &self,
         cache: &ListCache,

@@ -1,9 +1,12 @@
 package front
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -89,7 +92,7 @@ func (r *rig) pacedReader(ctx context.Context, conn *grpc.ClientConn, bytesASeco
 }
 
 // flood makes puts of 100 KB from several writers, which pause after each.
-func (r *rig) flood(conn *grpc.ClientConn, puts int, pause time.Duration, each func(revision int64)) {
+func (r *rig) flood(conn *grpc.ClientConn, puts int, each func(revision int64)) {
 	const writers = 8
 	kv, value := pb.NewKVClient(conn), []byte(strings.Repeat("v", 100_000))
 	atOnce(writers, func(writer int) {
@@ -99,7 +102,7 @@ func (r *rig) flood(conn *grpc.ClientConn, puts int, pause time.Duration, each f
 				return
 			}
 			each(reply.Header.Revision)
-			time.Sleep(pause)
+			time.Sleep(10 * time.Millisecond)
 		}
 	})()
 }
@@ -126,10 +129,9 @@ func TestWritersAreSlowedOnlyForFastReadersThatFallBehind(t *testing.T) {
 				}
 				reached = append(reached, r.pacedReader(r.ctx, conn, rate))
 			}
-			// The readers keep up with 8 MB/s, and then up to 80 MB/s is offered.
-			r.flood(writer, 96, 100*time.Millisecond, func(int64) {})
+			// Up to 80 MB/s is offered, all of a sudden.
 			var behind atomic.Int64
-			r.flood(writer, 800, 10*time.Millisecond, func(revision int64) {
+			r.flood(writer, 800, func(revision int64) {
 				behind.Store(max(behind.Load(), revision-reached[0].Load()))
 				if !it.isSlowed && revision%20 == 0 {
 					limit, err := r.first.Metric("tidewater_write_rate_limit_bytes")
@@ -142,6 +144,39 @@ func TestWritersAreSlowedOnlyForFastReadersThatFallBehind(t *testing.T) {
 			}
 		})
 	}
+}
+
+// windowSpy notes the window that a Go client announces as it measures the link.
+type windowSpy struct {
+	net.Conn
+	window *atomic.Uint32
+}
+
+func (s windowSpy) Write(frames []byte) (int, error) {
+	const initialWindowSetting = "\x00\x00\x06\x04\x00\x00\x00\x00\x00\x00\x04"
+	if _, size, found := bytes.Cut(frames, []byte(initialWindowSetting)); found && len(size) >= 4 {
+		s.window.Store(binary.BigEndian.Uint32(size))
+	}
+	return s.Conn.Write(frames)
+}
+
+// The window must cover the time that a busy client takes to reopen it, though this one is quick.
+func TestGoClientOpensAWideWindowForASteadyWatch(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	var window atomic.Uint32
+	conn := r.connect(r.first, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return windowSpy{conn, &window}, err
+	}))
+	r.pacedReader(r.ctx, conn, 1e12)
+	client, value, began := r.client(r.first), strings.Repeat("v", 50_000), time.Now()
+	const puts = 400
+	for range puts {
+		r.put(client, podKey(0), value)
+	}
+	covered := time.Since(began) * time.Duration(window.Load()) / time.Duration(puts*len(value))
+	t.Logf("a window of %d bytes covers %v", window.Load(), covered)
+	require.True(t, covered > 100*time.Millisecond || window.Load() >= 8<<20)
 }
 
 // The watches of a leader that dies come back to the others while those elect the next.

@@ -15,6 +15,8 @@ pub struct Reader {
     /// Since the last lap, each of which is a share.
     bytes: u64,
     last_lap: Option<Instant>,
+    /// When it was last owed nothing.
+    current_at: Option<Instant>,
     has_kept_up: bool,
 }
 
@@ -39,16 +41,25 @@ impl Reader {
         }
         let now = now();
         let is_fast = self.is_fast(tuning, now);
+        // A hiccup must not excuse it for good, since it may never be current again.
+        let stall = tuning.longest_pause * tuning.parts as u32;
+        let has_stalled = (self.last_lap.max(self.current_at)).is_none_or(|at| now - at > stall);
         (self.bytes, self.last_lap) = (0, Some(now));
-        self.has_kept_up &= is_fast;
+        self.has_kept_up &= !has_stalled;
         is_fast
+    }
+
+    /// It is owed nothing. A sudden flood may leave it behind before it has shown itself to be fast.
+    #[inline]
+    pub fn note_current(&mut self, now: Instant) {
+        (self.current_at, self.has_kept_up) = (Some(now), true);
     }
 
     pub fn is_fast(&self, tuning: &Tuning, now: Instant) -> bool {
         (self.last_lap).is_some_and(|at| now - at <= tuning.longest_pause)
     }
 
-    /// It has asked for the past, or the node has chosen to make it wait.
+    /// It may have asked for the past.
     pub fn excuse(&mut self) {
         self.has_kept_up = false;
     }
@@ -126,7 +137,7 @@ mod tests {
             [false, false, true]
         );
 
-        reads(reader, 0, now);
+        *now += Duration::from_secs(30);
         reads(reader, 50 << 20, now);
         assert_eq!(
             [true, false, true].map(|late| reader.judge(late)),
@@ -135,6 +146,17 @@ mod tests {
 
         reader.excuse();
         assert!(!reader.judge(true));
+    }
+
+    #[test]
+    fn a_sudden_flood_outruns_a_reader_that_was_current_unless_it_then_stalled() {
+        let outrun = [false, true].map(|stalls| {
+            let (reader, now) = (&mut Reader::default(), &mut Instant::now());
+            reader.note_current(*now);
+            *now += Duration::from_secs(if stalls { 30 } else { 3 });
+            reads(reader, 50 << 20, now) && reader.judge(true)
+        });
+        assert_eq!(outrun, [true, false]);
     }
 
     #[test]

@@ -102,11 +102,14 @@ async fn read_page(
 ) -> Result<(ListPage, Held), Status> {
     let memory = &call.connection.memory;
     let has_room = |it| memory.has_room(Use::Replies, it) && memory.node_has_room(Use::Replies, it);
+    let mut is_short = false;
     loop {
         outbound.room().await;
-        let bytes = match memory.budget().has_plenty(Use::Replies) && has_room(PAGE_BYTES) {
-            true => PAGE_BYTES,
-            false => SHORT_PAGE_BYTES,
+        is_short |= !memory.budget().has_plenty(Use::Replies) || !has_room(PAGE_BYTES);
+        let bytes = if is_short {
+            SHORT_PAGE_BYTES
+        } else {
+            PAGE_BYTES
         };
         let ListPage { body, rest } = call.read_page(listing, bytes, is_first).await?;
         let len = body.len();
@@ -118,8 +121,9 @@ async fn read_page(
         // This has stopped readers make way.
         let _waiting = memory.wait(Use::Replies);
         // A full page is read again as a short one.
-        while bytes == SHORT_PAGE_BYTES && !has_room(len) {
+        while is_short && !has_room(len) {
             sleep(CHECK_EVERY.mul_f64(rand::random_range(0.05..0.25))).await;
         }
+        is_short = true;
     }
 }

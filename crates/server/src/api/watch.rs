@@ -1,7 +1,7 @@
 //! The Watch service. A stream is written only when its client has room, and mostly by the shard,
 //! through its outlet.
 
-use std::{pin::Pin, rc::Rc};
+use std::{pin::Pin, rc::Rc, time::Instant};
 
 use futures_util::{FutureExt, future::OptionFuture};
 use prost::Message;
@@ -105,6 +105,9 @@ pub(super) async fn watch(
         }
         if rights.are_confirmed() {
             stream.subscription.fill(&mut out);
+            if stream.subscription.is_current() {
+                outlet.reader.borrow_mut().note_current(Instant::now());
+            }
         }
         if notice_due {
             stream.subscription.notify_idle(&mut out);

@@ -6,6 +6,7 @@
 use std::{
     cell::{Cell, RefCell},
     rc::{Rc, Weak},
+    time::Instant,
 };
 
 use bytes::{Bytes, BytesMut};
@@ -106,6 +107,9 @@ impl Fill for Outlet {
         let (mut hub, mut out) = (shard.hub.borrow_mut(), self.output());
         let more = hub.fill(self.stream, shard.backend().history(), &mut out)
             || hub.is_behind(self.stream);
+        if !more {
+            self.reader.borrow_mut().note_current(Instant::now());
+        }
         let Some(unsent) = self.send(out) else {
             return !more;
         };

@@ -67,12 +67,10 @@ async fn judge_while_any(shard: Rc<Shard>) {
             }
             let (owner, is_late) = hub.lags(outlet.stream, due);
             let is_held = owner.due.held.get().is_some() && outlet.outbound.has_room();
-            if is_late && (is_held || is_fleet_starting) {
-                reader.excuse();
-            }
+            let is_outrun = reader.judge(is_late) && !is_held && !is_fleet_starting;
             let connection = &outlet.connection;
             let entry = judged.entry(Rc::as_ptr(connection));
-            entry.or_insert_with(|| (Rc::clone(connection), false)).1 |= reader.judge(is_late);
+            entry.or_insert_with(|| (Rc::clone(connection), false)).1 |= is_outrun;
             true
         });
         for (_, (gone, _)) in earlier.iter().filter(|(key, _)| !judged.contains_key(key)) {

@@ -314,6 +314,11 @@ impl Subscription {
         self.recount();
     }
 
+    /// Whether the last [`Subscription::fill`] left nothing owed.
+    pub fn is_current(&self) -> bool {
+        !self.more && self.fetching.is_none()
+    }
+
     /// Fails once a watch has been ended for lack of a right. etcd's Go client drops the reason
     /// for a cancellation, and ends the watch as if all were well. If the whole stream fails, it
     /// logs in and asks for each watch again, and reports those that are refused.
