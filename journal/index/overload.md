@@ -18,4 +18,5 @@ Written by `scripts/index-journal.py`.
 | [Sending clients away from a node that cannot serve](../shedding.md) | A node that cannot answer promptly sends its clients elsewhere | superseded |
 | [Storms with memory or history short](../storms-short-of-memory-or-history.md) | The storm model limits memory and history too, and found no bug | current |
 | [Limits for tenants](../tenants.md) | Users and prefixes have limits, and sessions have a reserve beyond the quota | current |
+| [Watches that fall behind slow the writers](../watches-slow-writers.md) | Under Kubernetes' overload, the p99 of events falls from 9.6 s to 0.6 s | current |
 | [Write credit](../write-credit.md) | One credit, returned at apply, replaces six limits on writes | current |

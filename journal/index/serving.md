@@ -13,4 +13,5 @@ Written by `scripts/index-journal.py`.
 | [Each feature through each interface](../interfaces.md) | Times each feature through each interface with `gauge` | current |
 | [A thousand clients that each wait for their answer](../raw.md) | With one call on each connection, throughput is set by latency | current |
 | [A shard's cost, and the Go fleet's tail](../shard-cost.md) | Profiles the shards, which took 6.6 of a blip's 9.9 cores | current |
+| [Streamed lists come from history](../streamed-lists.md) | A RangeStream holds one page, so any number finish during writes and compactions | current |
 | [WebSocket](../websocket.md) | Any gateway path can be upgraded, within the gateway's memory bounds | current |

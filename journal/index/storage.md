@@ -10,6 +10,7 @@ Written by `scripts/index-journal.py`.
 | [Keys first, values later](../cold-start.md) | A node serves from an index of its keys, and loads the values afterwards | current |
 | [A default quota that fits](../default-quota.md) | The default quota follows the node's memory | current |
 | [One budget for the disk](../disk-budget.md) | All I/O shares three quarters of the disk's measured speed, by priority | current |
+| [Large runs are left to die](../fewer-merges.md) | A byte of pods is written 4.3 times instead of 7.6, which misses the target of 2.5 | current |
 | [Full disks and large deletions](../full-disks.md) | Deleting and compacting frees a full disk without taking the cluster down | current |
 | [What a node spends on keeping its copy](../keeping-a-copy.md) | Cuts what every node spends on applying a fleet of 400,000 | current |
 | [The tree of live keys](../key-tree.md) | A copy-on-write tree, with snapshots in constant time | current |
