@@ -54,6 +54,21 @@ Most of the rest is gRPC's channel and the socket. Halving it needs an HTTP/2 cl
 
 A move resumes the session and the views in one round trip. The instance's keys and its place in an election are then read and followed again, which takes two more.
 
+## Fleets
+
+`scripts/bench-saturation.py`, with 2,000 instances and one run each. The server had new admission too, so only the crowd has a control for the stream alone. [The earlier figures](past-saturation-after-the-budget.md) are from a quiet machine.
+
+| Case | Earlier | Now |
+|---|---|---|
+| The crowd: starts a second, with none lost | 42, and 49 with this module on the earlier server | 89 |
+| Burst: all ready | 20 to 24 s | 11.8 s |
+| Two voters silent: ready p99, with none lost or in doubt | 2.5 to 6.6 s | 1.36 s, and 1.25 s when patient. Both runs had an election |
+| Blip: ready p99 | 0.29 to 0.40 s | 0.34 s, and 0.53 s when patient |
+| Blip: socket writes to an instance | | 80, and 31 when patient |
+
+The blip's nodes were at or near their CPU quota either way, so it cannot show the target of 0.1 s. A client passes two dark addresses in 0.3 s.
+The dial options' crowd lost one session on that server, and none in two runs once it lengthened leases. The options did not change.
+
 ## Wrong at first
 
 - The transaction was built before the wait for a connection. An instance that resigned meanwhile still stood.

@@ -11,6 +11,7 @@ All had one cause: a session that was running out waited by rules made for a new
 | Three machines are dark for 20 s beside two frozen ones (budget-2). Of 30 Rust sessions, those lost | No port was closed, so the nodes may be starved. It waited 6.4 s at each | 6, 6 | 0, 0 |
 | A site's seven replicas are cut off (budget-3). Of 80 Go sessions, those in doubt | It had moved once, so the next node's refusal was no reason to | Up to a third | 22 and 16 with hasty dials alone. 0 once the loan paid for advice too |
 
+Each ran once more on the server with new admission and placement, with none lost or in doubt, also among 80 Rust sessions beside the Go ones.
 These are real processes on a busy machine, and the earlier figures are from the entries above. [Client libraries](../docs/clients.md#when-to-move) has the rules.
 
 ## Options
@@ -25,6 +26,9 @@ These are real processes on a busy machine, and the earlier figures are from the
 
 Each hasty dial adds two answers to the loan's debt. With one, a session that was late at each of 100 renewals dialled 60 times in the model, against a limit of 50.
 The counting of closed ports is gone from all four libraries.
+
+Java passed over the node of its older dial, even a silent one, so a round of four took up to 9.6 s. Two runs of the shared scenario in ten showed that.
+It now passes over only the node in whose line it waits.
 
 Python has no greeting to wait for. It knocks on the others quickly while it is late, and its extra renewals already passed a balancer.
 

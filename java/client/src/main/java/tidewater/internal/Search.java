@@ -62,7 +62,7 @@ final class Search {
       dialAfter(20 * Time.MILLISECOND);
       return;
     }
-    if (!dials.isEmpty() && node.equals(dials.get(0).link.node)) {
+    if (inLine != null && node.equals(inLine.link.node)) {
       node = router.nodes.next();
     }
     if (dials.size() == 2) {
