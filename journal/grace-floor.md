@@ -1,13 +1,13 @@
 # The floor of leadership lag after a fault
 
-> Area: leases. Status: current. Result: Explains why leaderships pass on 1.5 to 3.6 s late after a fault.
+> Area: leases. Status: superseded. Result: Explains why leaderships pass on 1.5 to 3.6 s late after a fault.
 
 ## The problem
 
 After a fault at the peak of a blip, leaderships pass on 1.5 to 3.6 s late, and the targets are 0.7 to 2 s. Beside a stuttering leader an abandoned lease of 8 s lasts 13 s,
 and the target is 11. [Deferred grace](deferred-grace.md) met most of these, but [cost live holders their leases](bugs/leases/deferred-grace.md). Is there a design that does not?
 
-None was found, and the targets stay **missed**.
+None was found then. [A later one](grace-for-the-living.md) goes by each holder's habit.
 
 ## The floor
 
