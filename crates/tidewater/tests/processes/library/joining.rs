@@ -159,7 +159,8 @@ async fn a_join_whose_answer_is_lost_leaves_no_candidate_ahead_of_its_repeat() {
         gate.called_again(Method::LeaseGrant, 0).await;
         gate.open_for_good();
     });
-    assert!(soon(joined.campaign("e")).await.unwrap().is_held());
+    let grant = soon(joined.campaign("e")).await.unwrap();
+    assert!(grant.is_held());
     let (lease, all) = (
         joined.session().unwrap().id(),
         direct.list(prefix("")).await,
