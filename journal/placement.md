@@ -18,16 +18,17 @@ Figures are single runs of [the benchmark](saturation-benchmark.md) on four core
 | | Hang up | Not built. A client with one node loses its place, and gRPC backs off |
 | | **Reset its knock** | Chosen. Our libraries already knock after 0.1 s, and keep their first dial |
 | Which waiting calls are refused? | Those of every client that can move | It failed `TestLongLineAtOneNodeHoldsUpNoInstance`, whose line never repeats a call. A new stock client has waited at all its nodes, so it has no better one |
-| | Only those that declare it or began elsewhere | The drill then stayed in lines of 150 beside empty nodes |
-| | **Also those that check health** | Chosen |
+| | Also those that began elsewhere, or check health | etcd's client checks health once as it dials, and the tests of full links require that none of these is refused. The drill took no hint without GOAWAY |
+| | **Only those that declare `moves`** | Chosen. The drill's stock start has one connection and declares nothing, so it stays in lines of 150 beside empty nodes: `load-x1:drill` starts 37 a second, where 0.5.0 started 85 |
 | How is etcd's client kept off a sick node? | GOAWAY, and a late greeting | 450 new connections take a link of 700 packets a second for 8 s, and the client is back after 1.8 s |
 | | **Refuse its calls until it insists** | Chosen. One that pauses for 2 s is asked anew |
 | When does evening out give up? | When the node's own count does not fall | Two full nodes beside one that no client knows passed sessions to and fro |
 | | **When the emptier nodes gain nothing** | Chosen |
 | Does an overloaded survivor count as sick? | Yes, like any that loses packets | When two silent voters returned, two survivors stopped, and 1,340 of 2,000 sessions were thrown about |
 | | **Not above 1.4 times the mean** | Chosen. It hands over 5% a second |
-| What counts as loss? | Every repeated packet | A sound replica stopped, after one event for everyone had overflowed its queue |
-| | **All but one between two renewals** | Chosen. The sample is the one by which leases are lengthened |
+| How is a nearly full link told from a sick one? | By its losses at this moment | Five such links lost packets in turns, and one stopped while the others looked well |
+| | Leave out one repeat between two renewals | That still happened, and a connection that only renews no longer showed a loss of a quarter |
+| | **Strain is remembered for 5 s** | Chosen. The sample is the one by which leases are lengthened |
 
 ## The permit cannot cross a link that has collapsed
 
@@ -51,6 +52,17 @@ A killed node's link is empty at once. A stopped one's still carried 850 packets
 after 1 s without a topology, the dials took the others' sources away too, and it lost 671 in one run and 107 in another. So a node presumes its permit only once it has
 stopped serving, when it ends every stream anyway. [The patch](patches/placement-early-stop.patch) stops sooner, and has the switches for resets and greetings.
 
+
+## Results
+
+The later build also has the new admission, longer leases and the newer module, which were not separated. It left out one repeat, and did not yet remember strain.
+
+| Case | Figure | `12ca2795` | With placement | Target |
+|---|---|---|---|---|
+| `silent-two:module` | Ready p99; the longest line | 11.3 s; 126 | 1.45 s; 10 | 1 s |
+| | Doubts; of those, after the return | 84; 53 | 0; 0 | None |
+| `weak-three:etcd` | Sessions lost | 207 | 170 | Under 24 |
+| `weak-all:etcd` | Sessions lost | 265 to 339, [earlier](past-saturation-after-the-budget.md) | 32 | Under 24 |
 
 ## What is left
 

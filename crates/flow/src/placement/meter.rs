@@ -36,6 +36,8 @@ pub struct Meter {
     witnesses: f64,
     lost: f64,
     lossy_since: Option<Instant>,
+    /// Links that are all nearly full lose packets in turns, and must not vouch for each other in between.
+    strained_until: Instant,
     /// A stopped node has no clients to lose packets to, so it cannot tell when it is well again.
     rests_until: Option<Instant>,
     rest: Duration,
@@ -52,6 +54,7 @@ impl Meter {
             witnesses: 0.0,
             lost: 0.0,
             lossy_since: None,
+            strained_until: now,
             rests_until: None,
             rest: REST,
             was_stopped: false,
@@ -59,11 +62,10 @@ impl Meter {
     }
 
     /// Takes the packets to one client between two of its renewals, a second or more apart. It is known to be alive, and it has
-    /// one vote however much it is sent. One repeat is not counted, since an event that goes to everyone
-    /// can overflow a sound link for a moment.
+    /// one vote however much it is sent.
     pub fn note_packets(&mut self, sent: u32, resent: u32) {
         self.witnesses += 1.0;
-        self.lost += f64::from(resent.min(sent).saturating_sub(1)) / f64::from(sent.max(1));
+        self.lost += f64::from(resent.min(sent)) / f64::from(sent.max(1));
     }
 
     pub fn read(&mut self, now: Instant, counts: Counts) -> Reading {
@@ -107,9 +109,12 @@ impl Meter {
             self.rests_until = self.rests_until.filter(|&until| now >= until);
         }
         self.was_stopped = is_stopped;
+        if loss > SICK_LOSS / 2.0 {
+            self.strained_until = now + SETTLED;
+        }
         if is_lossy || self.rests_until.is_some_and(|until| now < until) {
             Fitness::Sick
-        } else if loss > SICK_LOSS / 2.0 {
+        } else if now < self.strained_until {
             Fitness::Strained
         } else {
             Fitness::Well

@@ -149,11 +149,6 @@ impl Start {
         self.is_admitted()
     }
 
-    /// Whether it has shown a session or a start on another node, or judges this one by its health.
-    pub fn may_have_other_nodes(&self) -> bool {
-        self.has_begun.get() || self.has_checked_health.get()
-    }
-
     pub fn is_admitted(&self) -> bool {
         self.progress.stage.get() == Stage::Admitted
     }
