@@ -2,6 +2,8 @@
 
 > Area: overload. Status: superseded. Result: Took each overload mechanism out in the storm model, to find those that a scenario needs.
 
+The narrow constant is now `crowded_link`, and [One window](one-window.md) says why.
+
 Each mechanism of the release was added for one failed run, and few were ever taken out again to see. A run on separate machines takes minutes, and two differ by a factor of two. `crates/storm` plays the shipping policies in simulated time, at about half a second a storm.
 
 The other option was to give `crates/sim` costs. It runs the real store for three sessions at 65 ms a seed, and cannot carry 10,000. So the two are separate, and the storm runs no store.

@@ -2,6 +2,8 @@
 
 > Area: overload. Status: current. Result: Three queueing delays decide when events, new clients and writes wait.
 
+[One window](one-window.md) has since replaced its rules for new clients.
+
 ## The problem
 
 With 40,000 real Go clients on separate machines, a plain blip had a ready p99 of 21 to 38 s, and tens of

@@ -11,6 +11,7 @@ Written by `scripts/index-journal.py`.
 | [What a node does when its network is full](../full-network.md) | A node times the queue on its link; see one design for overload | superseded |
 | [Distance and jitter are not overload](../longer-paths.md) | Discounting a level delay was removed, since a full queue that drops packets is level too | rejected |
 | [One memory budget](../memory.md) | All buffers for clients draw on one budget | current |
+| [One window for a handshake and its start](../one-window.md) | A client waits before its handshake, in one line, and the window is back 3 s after a shortage, not 18 | current |
 | [The overload rules of 0.5.0](../overload-rules-of-0.5.0.md) | Every threshold of admission, event delay, shedding, credit and memory, as released | current |
 | [One design for overload](../overload.md) | Three queueing delays decide when events, new clients and writes wait | current |
 | [One rule for placing clients](../placement.md) | Lines follow each node's pace, from one budget. A sick node stops by permit, but a link that collapses still costs stock clients' sessions | current |
