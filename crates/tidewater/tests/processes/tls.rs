@@ -383,15 +383,15 @@ async fn a_call_does_not_wait_for_a_wave_of_handshakes_that_came_before_it() {
     let mut wave: Vec<_> = (0..WAVE).map(dial).collect();
     eventually(async || others(ask()).await == WAVE).await;
 
-    let config = tls_files(&cluster, "ca", None).load().unwrap();
+    let mut config = Arc::unwrap_or_clone(tls_files(&cluster, "ca", None).load().unwrap());
+    // The handshake fails as soon as the node starts on it, which ends the connection.
+    config.alpn_protocols = vec![b"unknown".to_vec()];
     let name = cluster.client_address(0).ip().into();
     let (mut client, mut hello) = (
-        tokio_rustls::rustls::ClientConnection::new(config, name).unwrap(),
+        tokio_rustls::rustls::ClientConnection::new(config.into(), name).unwrap(),
         Vec::new(),
     );
     client.write_tls(&mut hello).unwrap();
-    // The handshake fails as soon as the node has paid for it, which ends the connection.
-    hello.extend(b"not a record");
 
     cluster.pause(0).unwrap();
     for socket in &mut wave {
