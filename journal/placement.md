@@ -55,14 +55,15 @@ stopped serving, when it ends every stream anyway. [The patch](patches/placement
 
 ## Results
 
-The later build also has the new admission, longer leases and the newer module, which were not separated. It left out one repeat, and did not yet remember strain.
+The later build also has the new admission, longer leases and the newer module, which were not separated. † marks a build that left out one repeat, and did not yet remember strain.
 
 | Case | Figure | `12ca2795` | With placement | Target |
 |---|---|---|---|---|
-| `silent-two:module` | Ready p99; the longest line | 11.3 s; 126 | 1.45 s; 10 | 1 s |
-| | Doubts; of those, after the return | 84; 53 | 0; 0 | None |
-| `weak-three:etcd` | Sessions lost | 207 | 170 | Under 24 |
-| `weak-all:etcd` | Sessions lost | 265 to 339, [earlier](past-saturation-after-the-budget.md) | 32 | Under 24 |
+| `silent-two:module` | Ready p99; the longest line | 11.3 s; 126 | 1.45 s; 10† | 1 s |
+| | Doubts; of those, after the return | 84; 53 | 0; 0† | None |
+| `weak-three:etcd` | Sessions lost | 207 | 170†; 129, judged after 45 s | Under 24 |
+| `weak-all:etcd` | Sessions lost | 265 to 339, [earlier](past-saturation-after-the-budget.md) | 32†; 24 | Under 24 |
+| `burst:module` | All ready | 20 to 24 s, earlier | 14.5 s | 15 s |
 
 ## What is left
 
