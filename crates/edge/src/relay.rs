@@ -1,6 +1,9 @@
 //! The calls that an edge passes on whole, and its own answer to Status.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::{
@@ -10,16 +13,22 @@ use futures_util::{
 use tidewater_feed::proto::{self, answer::Outcome, question::Ask};
 use tidewater_host::uptime;
 use tidewater_node::FORMAT;
-use tidewater_server::backend::{Backend, Relay};
+use tidewater_server::backend::{Backend, Pending, Relay, RelayedGrant};
 use tidewater_state::Caller;
 use tidewater_wire::{Code, Method, Status, errors, frame::PREFIX_LEN, pb};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc},
+    time::sleep,
+};
 
 use crate::{
-    CALL_WINDOW,
+    BEAT, CALL_WINDOW,
     backend::Edge,
     shared::{Shared, Waiter},
 };
+
+/// A waiting candidate whose source has failed tries this long to join again.
+const RESUME_WITHIN: Duration = Duration::from_secs(7);
 
 const TOO_LONG: Status = Status::constant(
     Code::OutOfRange,
@@ -82,6 +91,37 @@ impl Relay for Edge {
     ) -> BoxStream<'static, Result<Bytes, Status>> {
         call(&self.0, method, &caller, request)
     }
+
+    fn contend(
+        &self,
+        method: Method,
+        caller: Caller,
+        request: Bytes,
+        may_resume: bool,
+    ) -> Pending<'_, RelayedGrant> {
+        Box::pin(async move {
+            let (mut token, mut give_up_at) = (0, Duration::ZERO);
+            loop {
+                let mut call = Call::start(&self.0, method, &caller, request.clone(), token);
+                let status = match call.next().await {
+                    Ok(Some(reply)) => return Ok(call.into_grant(reply)),
+                    Ok(None) => errors::TIMED_OUT,
+                    Err(status) => status,
+                };
+                if let Some(joined) = call.token.filter(|_| may_resume) {
+                    (token, give_up_at) = (joined, uptime() + RESUME_WITHIN);
+                }
+                drop(call);
+                if token == 0 || status.code != Code::Unavailable {
+                    return Err(status);
+                }
+                if uptime() >= give_up_at {
+                    return Err(errors::TIMED_OUT);
+                }
+                sleep(BEAT).await;
+            }
+        })
+    }
 }
 
 pub fn call(
@@ -90,21 +130,8 @@ pub fn call(
     caller: &Caller,
     request: Bytes,
 ) -> BoxStream<'static, Result<Bytes, Status>> {
-    let ask = Ask::Call(proto::Call {
-        method: method.path().into(),
-        caller: Some(caller.into()),
-        request,
-    });
-    let (sender, parts) = mpsc::unbounded_channel();
-    let call = Call {
-        id: shared.send(|outbox| outbox.questions.ask(ask, uptime(), Waiter::Call(sender))),
-        shared: Arc::clone(shared),
-        parts,
-        input: BytesMut::new(),
-        window: CALL_WINDOW,
-    };
     let next = async |mut call: Call| Ok(call.next().await?.map(|reply| (reply, call)));
-    stream::try_unfold(call, next).boxed()
+    stream::try_unfold(Call::start(shared, method, caller, request, 0), next).boxed()
 }
 
 struct Call {
@@ -114,6 +141,9 @@ struct Call {
     input: BytesMut,
     /// What the source may still send, with what waits in `parts`.
     window: usize,
+    /// The source waits to hear whether a client gets the grant.
+    is_candidate: bool,
+    token: Option<i64>,
 }
 
 /// A long reply, with its share of the edge's memory.
@@ -129,6 +159,44 @@ impl AsRef<[u8]> for Counted {
 }
 
 impl Call {
+    fn start(
+        shared: &Arc<Shared>,
+        method: Method,
+        caller: &Caller,
+        request: Bytes,
+        resumes: i64,
+    ) -> Self {
+        let ask = Ask::Call(proto::Call {
+            method: method.path().into(),
+            caller: Some(caller.into()),
+            request,
+            resumes,
+        });
+        let (sender, parts) = mpsc::unbounded_channel();
+        Self {
+            id: shared.send(|outbox| outbox.questions.ask(ask, uptime(), Waiter::Call(sender))),
+            shared: Arc::clone(shared),
+            parts,
+            input: BytesMut::new(),
+            window: CALL_WINDOW,
+            is_candidate: matches!(method, Method::Lock | Method::Campaign),
+            token: None,
+        }
+    }
+
+    fn into_grant(mut self, reply: Bytes) -> RelayedGrant {
+        let keep = Box::new(move || {
+            self.is_candidate = false;
+            self.shared.send(|outbox| {
+                // So that no cancellation follows.
+                outbox.questions.remove(self.id);
+                outbox.next.granted_calls.push(self.id);
+            });
+            drop(self);
+        });
+        RelayedGrant { reply, keep }
+    }
+
     async fn next(&mut self) -> Result<Option<Bytes>, Status> {
         if !self.receive(PREFIX_LEN).await? {
             return Ok(None);
@@ -172,6 +240,7 @@ impl Call {
                     self.window = self.window.saturating_sub(part.len());
                     self.input.extend_from_slice(&part);
                 }
+                Outcome::Joined(token) => self.token = Some(token),
                 _ => return Ok(false),
             }
         }
@@ -182,7 +251,7 @@ impl Call {
 impl Drop for Call {
     fn drop(&mut self) {
         let mut outbox = self.shared.outbox.lock();
-        if outbox.questions.remove(self.id).is_some() {
+        if outbox.questions.remove(self.id).is_some() || self.is_candidate {
             outbox.next.cancelled_calls.push(self.id);
             self.shared.has_output.notify_one();
         }

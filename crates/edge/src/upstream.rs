@@ -313,7 +313,7 @@ impl<'a> Upstream<'a> {
         for answer in down.answers {
             let (id, outcome) = (answer.id, answer.into_result());
             let mut outbox = shared.outbox.lock();
-            if let (Ok(Outcome::Part(_)), Some(Waiter::Call(call))) =
+            if let (Ok(Outcome::Part(_) | Outcome::Joined(_)), Some(Waiter::Call(call))) =
                 (&outcome, outbox.questions.waiter(id))
             {
                 drop(call.send(outcome));

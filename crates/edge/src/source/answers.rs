@@ -8,10 +8,10 @@ use tidewater_feed::{
     changes,
     proto::{self, Answer, answer::Outcome, question::Ask},
 };
-use tidewater_server::backend::{Backend, RelayedCall};
+use tidewater_server::backend::{Backend, Candidacy, RelayedCall};
 use tidewater_state::{Caller, Proposal, Reply};
 use tidewater_storage::{Long, Query};
-use tidewater_wire::{Code, LeaseId, Method, MethodKind, Status, errors};
+use tidewater_wire::{Code, LeaseId, Method, MethodKind, Revision, Status, errors};
 use tokio::{
     sync::{Notify, mpsc, oneshot},
     task::{spawn_blocking, spawn_local},
@@ -243,7 +243,10 @@ impl Session {
             return self.answer(Answer::new(id, Err(status)));
         };
         let (replies, chunks) = mpsc::channel(1);
+        let candidacy = matches!(method, Method::Lock | Method::Campaign)
+            .then(|| self.begin_candidacy(id, Revision(call.resumes)));
         let call = RelayedCall {
+            candidacy,
             method,
             caller: call.caller.unwrap_or_default().into(),
             address: self.address,
@@ -263,6 +266,23 @@ impl Session {
             session.answer(Answer::new(id, outcome));
         });
         (self.calls.borrow_mut()).insert(id, (task.abort_handle(), window));
+    }
+
+    fn begin_candidacy(self: &Rc<Self>, id: u64, resumes: Revision) -> Box<Candidacy> {
+        let ((joined, mut tokens), (abandon, abandoned)) =
+            (mpsc::unbounded_channel::<Revision>(), oneshot::channel());
+        self.candidates.borrow_mut().insert(id, abandon);
+        let session = Rc::clone(self);
+        spawn_local(async move {
+            while let Some(token) = tokens.recv().await {
+                session.answer(Answer::new(id, Ok(Outcome::Joined(token.0))));
+            }
+        });
+        Box::new(Candidacy {
+            resumes: Some(resumes).filter(|token| token.0 > 0),
+            joined,
+            abandoned,
+        })
     }
 
     async fn run_call(
@@ -297,6 +317,9 @@ impl Session {
     }
 
     pub(super) fn cancel(&self, id: u64) {
+        if let Some(abandon) = self.candidates.borrow_mut().remove(&id) {
+            _ = abandon.send(());
+        }
         if let Some((task, _)) = self.calls.borrow_mut().remove(&id) {
             task.abort();
         }

@@ -27,7 +27,7 @@ use tidewater_server::backend::SourceFront;
 use tidewater_state::Change;
 use tidewater_wire::Generation;
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::{Notify, Semaphore, oneshot},
     task::{AbortHandle, spawn_blocking, spawn_local},
     time::{sleep, timeout},
 };
@@ -101,6 +101,8 @@ struct Session {
     wake: Arc<Notify>,
     /// Each with the bytes that it may still send.
     calls: RefCell<HashMap<u64, (AbortHandle, Rc<answers::Window>)>>,
+    /// Lock and Campaign calls, until the edge says whether it passes their grants on.
+    candidates: RefCell<HashMap<u64, oneshot::Sender<()>>>,
     queue_room: Semaphore,
     disk_reads: Semaphore,
     half_retention: Cell<Option<i64>>,
@@ -126,6 +128,7 @@ async fn feed(
         feeder: RefCell::new(Feeder::new(FeederTuning::DEFAULT, &hello)),
         wake,
         calls: RefCell::default(),
+        candidates: RefCell::default(),
         queue_room: Semaphore::new(QUEUED_BYTES),
         disk_reads: Semaphore::new(DISK_READS),
         half_retention: Cell::default(),
@@ -208,6 +211,9 @@ impl Session {
             up.questions.into_iter().for_each(|it| self.take(it));
             up.windows.iter().for_each(|it| self.widen(it));
             up.cancelled_calls.iter().for_each(|id| self.cancel(*id));
+            for id in &up.granted_calls {
+                self.candidates.borrow_mut().remove(id);
+            }
             up.report.map_or(Ok(()), |it| self.take_report(it))?;
         }
     }

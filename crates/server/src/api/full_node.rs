@@ -2,7 +2,7 @@
 //! them whole, so the handlers that are named here may use the node itself.
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt};
 use prost::Message;
 use tidewater_host::uptime;
 use tidewater_state::State;
@@ -12,7 +12,9 @@ use tidewater_wire::{
     pb,
 };
 
-use super::{cluster, election, lease, maintenance, operator, pushes, queue, sharing};
+use super::{
+    CANCELLED, OVERDUE, cluster, election, lease, maintenance, operator, pushes, queue, sharing,
+};
 use crate::{
     API_VERSION,
     backend::{Relay, Whole},
@@ -117,22 +119,47 @@ async fn relay_at_length(
     outbound: &Outbound,
 ) -> Result<(), Status> {
     call.require_timely()?;
-    let candidate = match call.method {
-        Method::Lock => LeaseId(lockpb::LockRequest::decode(request.clone())?.lease),
-        Method::Campaign => LeaseId(electionpb::CampaignRequest::decode(request.clone())?.lease),
-        _ => LeaseId(0),
-    };
+    if matches!(call.method, Method::Lock | Method::Campaign) {
+        return relay_candidate(call, relay, request, outbound).await;
+    }
     let mut replies = relay.relay(call.method, call.caller()?, request);
     while let Some(reply) = replies.next().await.transpose()? {
-        if candidate.0 != 0 {
-            call.proposing(clear_grant(call, candidate, reply.len(), outbound))
-                .await?;
-        }
         // Only this front end knows whether its client needs authentication to be on.
         call.caller()?;
         outbound.send(Answer::encoded(reply)).await?;
     }
     Ok(())
+}
+
+async fn relay_candidate(
+    call: &Call,
+    relay: &dyn Relay,
+    request: Bytes,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let lease = LeaseId(match call.method {
+        Method::Lock => lockpb::LockRequest::decode(request.clone())?.lease,
+        _ => electionpb::CampaignRequest::decode(request.clone())?.lease,
+    });
+    let names_lease = lease.0 != 0;
+    let grant = (relay.contend(call.method, call.caller()?, request, names_lease)).await?;
+    let len = grant.reply.len();
+    match names_lease {
+        true => {
+            call.proposing(clear_grant(call, lease, len, outbound))
+                .await?
+        }
+        false => outbound.clear(len).await,
+    }
+    call.caller()?;
+    if call.is_overdue() {
+        return Err(OVERDUE);
+    }
+    if call.connection.has_hung_up() || outbound.closed().now_or_never().is_some() {
+        return Err(CANCELLED);
+    }
+    (grant.keep)();
+    outbound.send(Answer::encoded(grant.reply)).await
 }
 
 /// A grant may have waited on the link, or may wait for its client. This returns when it can leave at

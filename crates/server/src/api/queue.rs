@@ -115,14 +115,22 @@ pub(super) async fn acquire(
         value: value.clone().unwrap_or_default(),
         ..Join::default()
     };
-    let mut withdrawn = None;
+    let candidacy = call.candidacy.take();
+    // A call that resumes may take its own key again, or else joins as one that was withdrawn.
+    let mut withdrawn = (candidacy.as_ref()).and_then(|it| it.resumes.map(Revision::next));
     loop {
         let (place, is_fresh) = attendants
             .join(call, &request, value.as_ref(), withdrawn)
             .await?;
         withdrawn = Some(place.token);
+        if let Some(candidacy) = &candidacy {
+            _ = candidacy.joined.send(place.token);
+        }
         if let Some(revision) = reach_head(call, &place, is_fresh, outbound).await? {
-            attendants.dismiss();
+            match candidacy {
+                Some(candidacy) => attendants.dismiss_unless(candidacy.abandoned),
+                None => attendants.dismiss(),
+            }
             return Ok(Grant {
                 key: place.key,
                 lease,
@@ -232,6 +240,15 @@ impl Attendants {
 
     fn dismiss(self) {
         self.0.into_iter().for_each(|granted| _ = granted.send(()));
+    }
+
+    /// An edge may yet fail to pass the grant on. If its link breaks before it says, the key stays.
+    fn dismiss_unless(self, abandoned: oneshot::Receiver<()>) {
+        spawn_local(async move {
+            if abandoned.await.is_err() {
+                self.dismiss();
+            }
+        });
     }
 
     async fn default_lease(&mut self, call: &Call) -> Result<LeaseId, Status> {

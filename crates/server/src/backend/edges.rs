@@ -11,8 +11,8 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_node::{Node, NodeConfig};
 use tidewater_state::Caller;
-use tidewater_wire::{Method, Status, Url};
-use tokio::sync::{mpsc, watch};
+use tidewater_wire::{Method, Revision, Status, Url};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Backend;
 
@@ -58,6 +58,24 @@ pub struct RelayedCall {
     pub age: Duration,
     /// Gets gRPC-framed bytes, and then an error or its end. Dropping the receiver cancels the call.
     pub replies: mpsc::Sender<Result<Bytes, Status>>,
+    pub candidacy: Option<Box<Candidacy>>,
+}
+
+/// What a relayed Lock or Campaign call shares with its edge.
+pub struct Candidacy {
+    /// The token that the call had on the edge's last link.
+    pub resumes: Option<Revision>,
+    /// Gets each token that it has here.
+    pub joined: mpsc::UnboundedSender<Revision>,
+    /// Gets a message only if no client will ever hear of a grant.
+    pub abandoned: oneshot::Receiver<()>,
+}
+
+/// A grant that has come from the source. Dropping it withdraws the key.
+pub struct RelayedGrant {
+    pub reply: Bytes,
+    /// Call it before the reply is sent.
+    pub keep: Box<dyn FnOnce() + Send>,
 }
 
 /// The way to the shards' handlers for relayed calls.

@@ -34,7 +34,9 @@ use tidewater_wire::{
 };
 use tokio::sync::{oneshot, watch};
 
-pub use self::edges::{EdgeConfig, Edges, RelayedCall, Relays, SourceFront, StartedEdge};
+pub use self::edges::{
+    Candidacy, EdgeConfig, Edges, RelayedCall, RelayedGrant, Relays, SourceFront, StartedEdge,
+};
 
 /// A thread with nothing else to do should sleep, and leave its core to apply.
 const YIELDS_BEFORE_BLOCKING: usize = 3;
@@ -140,6 +142,14 @@ pub trait Relay: Sync {
         caller: Caller,
         request: Bytes,
     ) -> BoxStream<'static, Result<Bytes, Status>>;
+    /// The same for Lock and Campaign. A call that names its lease `may_resume` on another source.
+    fn contend(
+        &self,
+        method: Method,
+        caller: Caller,
+        request: Bytes,
+        may_resume: bool,
+    ) -> Pending<'_, RelayedGrant>;
 }
 
 /// A request that has been validated, and only reads.

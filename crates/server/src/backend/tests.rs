@@ -111,6 +111,17 @@ impl Relay for Partial {
         };
         stream::iter([reply.map(|it| it.encode_to_vec().into())]).boxed()
     }
+
+    fn contend(
+        &self,
+        method: Method,
+        _: Caller,
+        _: Bytes,
+        _: bool,
+    ) -> Pending<'_, super::RelayedGrant> {
+        let status = Status::new(Code::Aborted, format!("relayed {}", method.name()));
+        Box::pin(async { Err(status) })
+    }
 }
 
 /// Returns once the reply has `expected`, with the connection still open.

@@ -36,7 +36,7 @@ pub(crate) use unencoded::{InHand, Piped, Unencoded};
 use self::audit_trail::{AuditedWrite, Trail};
 use crate::{
     auth::{Shown, backup_role, cluster_time},
-    backend::{Backend, Read},
+    backend::{Backend, Candidacy, Read},
     front::{
         client_profile::ClientProfile,
         connection::{Connection, request_body::SHORT_REQUEST},
@@ -67,6 +67,8 @@ pub(crate) struct Call {
     caller: OnceCell<Caller>,
     has_proposed: Cell<bool>,
     unshared: Cell<Option<Box<unshared::Unshared>>>,
+    /// Only a Lock or Campaign call from an edge has one.
+    pub candidacy: Cell<Option<Box<Candidacy>>>,
     pub trail: Trail,
 }
 
@@ -107,6 +109,7 @@ impl Call {
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
             unshared: Cell::new(None),
+            candidacy: Cell::new(None),
             trail: Trail::default(),
         })
     }

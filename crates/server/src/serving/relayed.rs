@@ -12,7 +12,7 @@ use tokio::task::spawn_local;
 use crate::{
     api,
     auth::Credentials,
-    backend::RelayedCall,
+    backend::{Candidacy, RelayedCall},
     call::{Call, Inbound, MetadataNames, Outbound, Piped, Received},
     front::{
         clients::Clients,
@@ -31,7 +31,7 @@ static METADATA: MetadataNames = MetadataNames {
 
 pub(super) async fn serve(shard: Rc<Shard>, clients: Rc<Clients>) {
     let mut calls = shard.server.relays.add_shard();
-    while let Some(call) = calls.recv().await {
+    while let Some(mut call) = calls.recv().await {
         let start = Start::new(Rc::clone(&shard.scheduling), call.address.ip());
         // The edge has admitted its client.
         start.admit_out_of_turn();
@@ -44,11 +44,12 @@ pub(super) async fn serve(shard: Rc<Shard>, clients: Rc<Clients>) {
             false,
             false,
         ));
+        let candidacy = call.candidacy.take();
         spawn_local(async move {
             tokio::select! {
                 biased;
                 () = call.replies.closed() => {}
-                outcome = run(&connection, &call) => if let Err(status) = outcome {
+                outcome = run(&connection, &call, candidacy) => if let Err(status) = outcome {
                     drop(call.replies.send(Err(status)).await);
                 }
             }
@@ -57,9 +58,14 @@ pub(super) async fn serve(shard: Rc<Shard>, clients: Rc<Clients>) {
     }
 }
 
-async fn run(connection: &Rc<Connection>, relayed: &RelayedCall) -> Result<(), Status> {
+async fn run(
+    connection: &Rc<Connection>,
+    relayed: &RelayedCall,
+    candidacy: Option<Box<Candidacy>>,
+) -> Result<(), Status> {
     let headers = HeaderMap::new();
     let call = Call::new(Rc::clone(connection), relayed.method, &headers, &METADATA)?;
+    call.candidacy.set(candidacy);
     let (outbound, mut piped) = Outbound::pipe(&call, None);
     let request = Received {
         message: relayed.request.clone(),
