@@ -24,7 +24,7 @@ import (
 const (
 	// A longer upload needs the patience that a write gets, and must not hold up others' renewals.
 	mostJoinBytes = 32 << 10
-	// An unanswered join that lands later than this keeps the keys until its lease expires.
+	// An unanswered join that lands later than this keeps its keys and candidacies until its lease expires.
 	ghostsLast = 2 * time.Minute
 )
 
@@ -176,6 +176,9 @@ func (r *registrar) joined(e *entry, link *conn.Link, join *attach.Request) (*re
 // entered takes the answers to an entry's operations.
 func (r *registrar) entered(e *entry, call *conn.Call, answers []answer, before *run) (first *reading, err error) {
 	session := r.session
+	if len(r.strays) > 0 {
+		go session.sweep(r.strays, answers[0].from)
+	}
 	answers, r.strays = answers[len(r.strays):], nil
 	r.noteLook(answers)
 	isTheirs := func(put answer) bool {
@@ -201,6 +204,26 @@ func (r *registrar) entered(e *entry, call *conn.Call, answers []answer, before 
 		candidacy.setEntered(claim)
 	}
 	return first, nil
+}
+
+// sweep deletes the candidacies of unanswered joins if they turn up after from. Nobody works under one,
+// so it would leave its election without a leader until its lease expired.
+func (s *Session) sweep(strays []string, from feed.Origin) {
+	ctx, cancel := context.WithTimeout(s.ctx, ghostsLast)
+	defer cancel()
+	isThere := func(_ string, kv *mvccpb.KeyValue) bool { return kv != nil }
+	for ctx.Err() == nil {
+		s.awaitChange(ctx, from, clock.NewLatest(from.Sent), strays, isThere)
+		answers, err := s.read(ctx, strays)
+		if err == nil && slices.ContainsFunc(answers, func(a answer) bool { return keyIn(a.ResponseOp) != nil }) {
+			answers, err = s.transact(ctx, s.client.router.Insist(), len(strays), func(i int) clientv3.Op { return clientv3.OpDelete(strays[i]) })
+		}
+		if err != nil {
+			s.client.rejected(ctx, "cannot delete an earlier attempt's candidacy", err)
+			continue
+		}
+		from = answers[0].from
+	}
 }
 
 // encodeTxn returns the request that clientv3 would send, or nothing if there are no operations.

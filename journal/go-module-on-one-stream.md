@@ -31,7 +31,7 @@ So no error has a second form. The price is that a connection with one rejected 
 
 The client never learns that lease. So a candidacy is named after a random number, and the next attempt deletes it, on either path.
 A copy that is granted *after* its repeat takes the keys, which no condition can prevent. The instance would then have been "replaced" for a TTL, and unlisted when that lease ended.
-It takes back keys with its own values, once for each unanswered join, for two minutes. The late candidacy stands for its TTL.
+It takes back keys with its own values, once for each unanswered join, for two minutes. It also [deletes the late candidacy](bugs/clients/a-late-join-stood-in-an-election.md).
 
 ## Measured
 

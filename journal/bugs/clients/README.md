@@ -5,6 +5,7 @@ Written by `scripts/index-journal.py`.
 | Entry | Result | Status |
 |---|---|---|
 | [Clients with no budget left lost sessions to two frozen nodes](a-fault-after-the-budget-was-spent.md) | A late search got quick dials, which hasty ones have since replaced. The dial options move streams to a node that has answered | current |
+| [A join that landed late stood in an election](a-late-join-stood-in-an-election.md) | The Go module deletes an unanswered join's candidacies whenever they turn up, for two minutes | current |
 | [Java and Python wrote into a cluster that had taken over an old address](a-stranger-at-an-old-address.md) | Each new connection to a name checks the cluster's id | current |
 | [A search on advice waited at a replica that was cut off](advice-waited-at-a-cut-off-replica.md) | A late Go session looks once past a node that does not greet. More holders still doubt than with 0.5.0 | current |
 | [Hundreds of busy partitions starved a blocking Python client](busy-partitions-starved-python.md) | A partition's `is_held()`, which work calls before each step, asks the client's thread for a sign of life five times a second | current |

@@ -93,13 +93,13 @@ func TestRuleOfLogins(t *testing.T) {
 		require.NoError(t, err)
 		return s
 	}
-	scenario(t, "session outlasts its tokens", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "session outlasts its tokens", func(t *testing.T, member client) {
 		s := withLogin(t, member)
 		s.join("PASSWORD=secret", "KEY=instance")
 		s.untilMore("authenticate", 3)
 		s.untilMore("keepalive", 2)
 	})
-	scenario(t, "leader outlasts its tokens and failed logins", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "leader outlasts its tokens and failed logins", func(t *testing.T, member client) {
 		s := withLogin(t, member)
 		s.join("PASSWORD=secret", "KEY=instance", "ELECTION=e")
 		s.untilLeading(true)
@@ -110,7 +110,7 @@ func TestRuleOfLogins(t *testing.T) {
 		s.untilLeading(true)
 		require.Zero(t, s.state().thrown)
 	})
-	scenario(t, "leader outlasts a changed password", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "leader outlasts a changed password", func(t *testing.T, member client) {
 		s, folder := withLogin(t, member), t.TempDir()
 		change := func(from, to string) {
 			for _, password := range []string{from, to} {

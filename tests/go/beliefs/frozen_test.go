@@ -157,7 +157,7 @@ func TestRuleOfQuickDials(t *testing.T) {
 		s.until("it has tried every node", func() bool { return f.countReached() == ports })
 		require.Less(t, time.Since(began), ownTTL)
 	})
-	scenario(t, "second frozen node after a stall", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "second frozen node after a stall", func(t *testing.T, member client) {
 		s := member.site(t)
 		f, endpoints := s.freezer(3)
 		s.joinAt(endpoints, "KEY=instance")

@@ -28,7 +28,7 @@ import (
 // gate is a proxy for gRPC and JSON alike, at which a test meddles with calls. A call's kind is
 // "grant", "keepalive", "txn", "range", "put", "watch", "health" or "authenticate".
 // Each renewal counts as a call, even if it shares a stream with others. To keep the calls apart,
-// a gate lacks "attach", as etcd does, until that is set to passed.
+// a gate lacks "attach", as etcd does, until that is set.
 type gate struct {
 	*httptest.Server
 	// showsItself adds a Via header to the answers.

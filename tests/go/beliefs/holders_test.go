@@ -32,7 +32,7 @@ func TestRuleOfHolders(t *testing.T) {
 		s.untilLeading(true)
 		require.Zero(t, s.state().thrown)
 	})
-	scenario(t, "try after resigning", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "try after resigning", func(t *testing.T, member client) {
 		s := member.site(t)
 		s.join("KEY=instance", "ELECTION=e", "ONCE=1")
 		for _, end := range []string{"fail", "return", "fail", "return"} {
@@ -84,7 +84,7 @@ func TestRuleOfHolders(t *testing.T) {
 		s.do(clientv3.OpDelete("e/first"))
 		s.untilLeading(true)
 	})
-	scenario(t, "plain key further ahead", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "plain key further ahead", func(t *testing.T, member client) {
 		s := leading(t, member)
 		own := s.do(clientv3.OpGet("e/", clientv3.WithPrefix())).Get().Kvs[0]
 		lease, err := s.admin.Grant(s.ctx, 600)
@@ -94,7 +94,7 @@ func TestRuleOfHolders(t *testing.T) {
 		s.do(clientv3.OpDelete(string(own.Key)))
 		s.until("it is told", func() bool { return s.state().thrown > 0 })
 	})
-	scenario(t, "newer instance", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "newer instance", func(t *testing.T, member client) {
 		s := member.site(t)
 		s.join("KEY=instance")
 		has := func(key, value string) bool {

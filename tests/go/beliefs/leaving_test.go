@@ -74,7 +74,7 @@ func (r round) requireRevocation() {
 func TestRuleOfLeaving(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"leave", "session", "abandoned", "own"} {
-		scenario(t, "way out: "+way, func(t *testing.T, member client) {
+		scenarioOnBothPaths(t, "way out: "+way, func(t *testing.T, member client) {
 			s, kinds := member.leaver(t, endlessTTL, way), grantKinds
 			if member == "java" && way == "own" {
 				// Its other grants belong to no thread, so it waits for them as for work that never ends.
@@ -103,7 +103,7 @@ func TestRuleOfLeaving(t *testing.T) {
 		}
 	})
 	for _, way := range []string{"leave", "client"} {
-		scenario(t, "work never ends: "+way, func(t *testing.T, member client) {
+		scenarioOnBothPaths(t, "work never ends: "+way, func(t *testing.T, member client) {
 			s := member.leaver(t, "8", way)
 			s.leaveInMidStep("lock")
 			s.until("the lease expires", func() bool { return s.keysUnder("job/") == 0 })

@@ -24,6 +24,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -52,9 +53,26 @@ func scenario(t *testing.T, name string, play func(t *testing.T, member client))
 	}
 }
 
+// attachedScenario plays over Attach. Java and Python stay on etcd's API.
+func attachedScenario(t *testing.T, name string, play func(t *testing.T, member client)) {
+	for _, c := range attachedClients {
+		t.Run(string(c)+"/"+name, func(t *testing.T) { play(t, c) })
+	}
+}
+
+func scenarioOnBothPaths(t *testing.T, name string, play func(t *testing.T, member client)) {
+	scenario(t, name, play)
+	attachedScenario(t, name, play)
+}
+
 func (c client) site(t *testing.T, flags ...string) *memberSite {
 	r := newRig(t, cluster.Config{Size: 1, Flags: flags}, 4*patience)
-	return &memberSite{rig: r, admin: r.dial(r.Endpoints()...), front: r.gate(0), client: c}
+	s := &memberSite{rig: r, admin: r.dial(r.Endpoints()...), front: r.gate(0), client: c}
+	if c.isAttached() {
+		s.front.set("attach", s.front.countingRenewals)
+		t.Cleanup(func() { assert.NotZero(t, s.front.count("attach"), "it never used Attach") })
+	}
+	return s
 }
 
 // knownProxySite is for scenarios in which one stream of a connection is silent. The

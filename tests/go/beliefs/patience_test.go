@@ -30,7 +30,10 @@ type door struct {
 }
 
 // doorCounts is shared by all of a member's doors.
-type doorCounts struct{ dials, knocks, waiting atomic.Int32 }
+type doorCounts struct {
+	dials, knocks, waiting atomic.Int32
+	resetsKnocks           atomic.Bool
+}
 
 func (s *memberSite) doors(count int) (doors []*door, endpoints string, counts *doorCounts) {
 	var urls []string
@@ -54,7 +57,9 @@ func (d *door) serve(near net.Conn, gate string) {
 	defer near.Close()
 	sent := make([]byte, 1)
 	if _, err := near.Read(sent); err != nil {
-		d.knocks.Add(1)
+		if d.knocks.Add(1); d.resetsKnocks.Load() {
+			_ = near.(*net.TCPConn).SetLinger(0)
+		}
 		return
 	}
 	d.own.Add(1)

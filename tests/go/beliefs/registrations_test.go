@@ -80,11 +80,11 @@ func (s *memberSite) requireLeftAlone(newer clientv3.LeaseID) {
 
 func TestRuleOfRegistrations(t *testing.T) {
 	t.Parallel()
-	scenario(t, "newer instance with the same value", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "newer instance with the same value", func(t *testing.T, member client) {
 		s := registered(t, member)
 		s.requireLeftAlone(s.putAsNewer())
 	})
-	scenario(t, "newer instance after a restore", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "newer instance after a restore", func(t *testing.T, member client) {
 		s := registered(t, member)
 		s.restore()
 		newer := s.putAsNewer()
@@ -105,7 +105,7 @@ func TestRuleOfRegistrations(t *testing.T) {
 			return s.leaseOf(key) != 0
 		})
 	})
-	scenario(t, "restored key is taken back", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "restored key is taken back", func(t *testing.T, member client) {
 		s := registered(t, member)
 		s.restore()
 		held := s.leaseOf("instance")
@@ -113,7 +113,7 @@ func TestRuleOfRegistrations(t *testing.T) {
 		s.front.CloseClientConnections()
 		s.untilLeasedAnew("instance", held)
 	})
-	scenario(t, "newer instance beside a kept session", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "newer instance beside a kept session", func(t *testing.T, member client) {
 		s := registered(t, member)
 		s.giveWayTo(s.succeed("--keep-lease-ids"))
 		s.untilMore("keepalive", 4)
@@ -123,7 +123,7 @@ func TestRuleOfRegistrations(t *testing.T) {
 		require.Equal(t, "done", s.member.ask("leave"))
 		require.Equal(t, newer, s.leaseOf("instance"))
 	})
-	scenario(t, "leaving beside a newer instance after a restore", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "leaving beside a newer instance after a restore", func(t *testing.T, member client) {
 		s := registered(t, member)
 		s.restore()
 		newer := s.putAsNewer()
@@ -131,7 +131,7 @@ func TestRuleOfRegistrations(t *testing.T) {
 		require.Equal(t, "done", s.member.ask("leave"))
 		require.Equal(t, newer, s.leaseOf("instance"))
 	})
-	scenario(t, "leaving during the hold of an older backup", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "leaving during the hold of an older backup", func(t *testing.T, member client) {
 		s := member.site(t)
 		// The backup has the key of an earlier run.
 		s.putAsNewer()
@@ -144,7 +144,7 @@ func TestRuleOfRegistrations(t *testing.T) {
 		require.Equal(t, "done", s.member.ask("leave"))
 		require.Zero(t, s.leaseOf("instance"))
 	})
-	scenario(t, "leaving after a restore", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "leaving after a restore", func(t *testing.T, member client) {
 		s := registered(t, member)
 		s.restore()
 		s.do(clientv3.OpPut("instance2", "newer"))

@@ -84,7 +84,7 @@ func TestRuleOfResuming(t *testing.T) {
 		})
 		s.until("it has the older value", func() bool { return s.state().x == 1 })
 	})
-	scenario(t, "compacted cluster with the same keys", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "compacted cluster with the same keys", func(t *testing.T, member client) {
 		s := member.site(t)
 		s.do(clientv3.OpPut("v/x", "1"))
 		s.join("VIEWS=v/")

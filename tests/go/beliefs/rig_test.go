@@ -31,9 +31,16 @@ type client string
 
 var clients = []client{"rust", "go", "java", "python"}
 
+// attachedClients are the libraries that use Attach, behind a gate that has it.
+var attachedClients = []client{"rust" + attachedSuffix, "go" + attachedSuffix}
+
+const attachedSuffix = "-attached"
+
+func (c client) isAttached() bool { return strings.HasSuffix(string(c), attachedSuffix) }
+
 // playing returns the command line of the client's subject in a role.
 func (c client) playing(role string, args ...string) []string {
-	installed := filepath.Join(os.Getenv("COMPAT_TOOLS"), "believers", string(c))
+	installed := filepath.Join(os.Getenv("COMPAT_TOOLS"), "believers", strings.TrimSuffix(string(c), attachedSuffix))
 	command := []string{installed, role}
 	switch c {
 	case "java":

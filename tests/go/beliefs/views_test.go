@@ -110,7 +110,7 @@ func TestRuleOfViews(t *testing.T) {
 		s.untilKeys(0)
 		fill()
 	})
-	scenario(t, "rebuilt cluster", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "rebuilt cluster", func(t *testing.T, member client) {
 		s := member.site(t)
 		s.do(clientv3.OpPut("v/old", ""))
 		s.join("VIEWS=v/")

@@ -58,7 +58,7 @@ func TestRuleOfWaiters(t *testing.T) {
 		s.untilMore("keepalive", 2)
 		require.Less(t, asking.Load(), int64(usualStreams))
 	})
-	scenario(t, "readers of many names", func(t *testing.T, member client) {
+	scenarioOnBothPaths(t, "readers of many names", func(t *testing.T, member client) {
 		// A client that moves may repeat each of its 64 polls once.
 		const names, mostPolls = 150, 128
 		s := member.site(t)

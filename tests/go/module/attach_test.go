@@ -109,6 +109,27 @@ func TestAJoinThatArrivesLateDoesNotKeepTheKeys(t *testing.T) {
 	s.until("it is listed", func() bool { return instance.Registration() == tidewater.Listed })
 }
 
+// Nobody works under such a candidacy, so an election that it won would have no leader for a TTL.
+func TestAJoinThatArrivesLateDoesNotStand(t *testing.T) {
+	for _, keepsAttach := range []bool{true, false} {
+		t.Run(fmt.Sprint("the next node has Attach: ", keepsAttach), func(t *testing.T) {
+			s, p := startAttached(t)
+			late := make(chan func() *emptypb.Empty, 1)
+			p.meddleWithAttach(func(_ grpc.ServerStream, forward func() *emptypb.Empty) error {
+				p.hasAttach.Store(keepsAttach)
+				late <- forward
+				return errLost
+			})
+			instance := s.join(s.client(through(p)), tidewater.Plan{TTL: longTTL, Elections: map[string]string{"/leader": "a"}})
+			p.hangUp()
+
+			receive(s, late)()
+			s.untilCount("/leader/", 1)
+			require.EqualValues(t, must(instance.Session(s.ctx)).Lease(), s.list("/leader/").Kvs[0].Lease)
+		})
+	}
+}
+
 func TestAJoinThatIsAnsweredAfterItsCallerHasGoneIsRevoked(t *testing.T) {
 	s, p := startAttached(t)
 	ctx, giveUp := context.WithCancel(s.ctx)
