@@ -168,7 +168,7 @@ impl<'a> Upstream<'a> {
     }
 
     /// The first source to serve is usually the leader, and a voter that returns has no edges. But a move
-    /// would end the calls that wait for locks, so an edge that has any stays.
+    /// would cost the waiters for locks their places, so an edge that has any stays.
     async fn find_better(&self, link: &Link, url: &Url) -> Source {
         loop {
             sleep(rand::random_range(LOOK_AROUND)).await;

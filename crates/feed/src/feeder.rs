@@ -269,9 +269,7 @@ impl Feeder {
         while sent < through && out.len() < self.tuning.step_bytes {
             let before = out.len();
             let copy = |changes: &[&Change], reached: Revision| {
-                let mut wanted =
-                    (changes.iter()).take_while(|it| it.record.mod_revision() <= through);
-                (wanted.all(|change| self.copy(change, out))).then_some(reached.min(through))
+                self.copy_slice(changes, reached.min(through), out)
             };
             if let Some(reached) = history.feed(sent, SLICE, copy).flatten() {
                 sent = reached;
@@ -298,6 +296,28 @@ impl Feeder {
             return (is_whole && page.through > sent).then_some(page.through);
         }
         Some(sent)
+    }
+
+    /// Copies whole revisions up to `through`, until the step is full. Returns the revision reached, or
+    /// `None` if one is too long or needs a value that is not loaded.
+    fn copy_slice(
+        &self,
+        changes: &[&Change],
+        through: Revision,
+        out: &mut Vec<u8>,
+    ) -> Option<Revision> {
+        let revision = |change: &Change| change.record.mod_revision();
+        let revisions = changes.chunk_by(|a, b| revision(a) == revision(b));
+        for changes in revisions.take_while(|it| revision(it[0]) <= through) {
+            let most = out.len() + self.tuning.longest_revision_bytes;
+            if !(changes.iter()).all(|change| self.copy(change, out) && out.len() <= most) {
+                return None;
+            }
+            if out.len() >= self.tuning.step_bytes {
+                return Some(revision(changes[0]));
+            }
+        }
+        Some(through)
     }
 
     /// False if it needs a value that is not loaded.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_state::coverage::{Coverage, Level, bounds};
+use tidewater_state::coverage::{Coverage, Level, between, bounds};
 use tidewater_wire::{KeyRange, Revision};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,7 +21,7 @@ use crate::{
 
 /// Deeper directories are never merged into.
 const MAX_DEPTH: usize = 8;
-/// A range whose bounds are longer is read from the source.
+/// A range whose bounds are longer is read from the source, and watched as part of a wider one.
 const MAX_HELD_BOUND_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
@@ -161,6 +161,7 @@ impl<W> Wants<W> {
         now: Duration,
         waiter: impl FnOnce() -> W,
     ) -> KeyRange {
+        let range = &with_short_bounds(range);
         let pinned = self.covering(range, Level::Changes).unwrap_or_else(|| {
             let range = canonical(range);
             let stage = self.wants.get(&range).map(|want| want.changes.stage);
@@ -387,6 +388,21 @@ fn canonical(range: &KeyRange) -> KeyRange {
     }
 }
 
+/// `range`, or a slightly wider one. Bounds outlast their watches, here and in the source, and all of
+/// them must fit in one hello.
+fn with_short_bounds(range: &KeyRange) -> KeyRange {
+    if range.byte_len() <= MAX_HELD_BOUND_BYTES {
+        return range.clone();
+    }
+    let cut = |bound: &Bytes| bound.slice(..bound.len().min(MAX_HELD_BOUND_BYTES / 2));
+    let (start, end) = bounds(range);
+    let end = end.and_then(|end| match cut(&end) {
+        short if short == end => Some(end),
+        short => bounds(&KeyRange::prefix(short)).1,
+    });
+    between(cut(&start), end)
+}
+
 /// The prefixes that end with `/` and hold all of `range` and more, from the widest.
 fn directories(range: &KeyRange) -> impl Iterator<Item = Bytes> {
     let start = &range.start()[..range.start().len().min(MAX_HELD_BOUND_BYTES)];
@@ -403,4 +419,33 @@ fn directories(range: &KeyRange) -> impl Iterator<Item = Bytes> {
         .take(MAX_DEPTH)
         .map(|end| Bytes::copy_from_slice(&start[..end])))
     .filter(holds_more)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watch_on_long_keys_is_covered_by_a_range_with_short_ones() {
+        let long = |byte, len| Bytes::from(vec![byte; len]);
+        for range in [
+            KeyRange::Key(long(b'k', 1 << 20)),
+            KeyRange::Key(long(0xff, 1 << 20)),
+            KeyRange::From(long(b'k', 1 << 20)),
+            KeyRange::Between(long(b'k', 2000), long(b'k', 3000)),
+            KeyRange::Between(long(b'a', 1), long(0xff, 3000)),
+            KeyRange::Between(long(b'a', 3000), long(b'b', 1)),
+        ] {
+            let mut wants = Wants::new(Tuning::within(1 << 20));
+            let pinned = wants.watch(&range, Duration::ZERO, || ());
+            assert!(pinned.byte_len() <= MAX_HELD_BOUND_BYTES);
+            let mut coverage = Coverage::default();
+            coverage.set(&pinned, Level::Changes, Revision(0));
+            assert_eq!(coverage.least(&range), Level::Changes);
+            let [ask] = &wants.take_asks()[..] else {
+                panic!("it asks for one range");
+            };
+            assert_eq!(wants.settle(ask, true, Duration::ZERO).len(), 1);
+        }
+    }
 }

@@ -46,7 +46,8 @@ fn run(seed: u64, paths: &mut FeedPaths) {
     let (mut truth, mut sources) = (Truth::default(), [(); 3].map(|()| Source::new()));
     let (mut edge, mut link) = (Edge::new(random, paths), None::<Link>);
     let mut now = Duration::from_secs(1);
-    for step in 0..10 * STEPS {
+    // The slowest of 1,000 seeds comes to rest in 1.4 times as many steps as it was busy.
+    for step in 0..4 * STEPS {
         now += TICK;
         // After that there are no faults and no new work, and all must come to rest.
         let is_busy = step < STEPS;

@@ -135,3 +135,53 @@ impl Link {
             .push_back(Message::decode(&down.encode_to_vec()[..]).expect("it was just encoded"));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_state::{Op, coverage::Level};
+    use tidewater_wire::{KeyRange, pb};
+
+    use super::*;
+
+    #[test]
+    fn an_update_is_bounded_however_much_is_in_memory() {
+        let tuning = FeederTuning {
+            step_bytes: 1000,
+            most_behind: 100,
+            longest_revision_bytes: 12 << 10,
+        };
+        let hello = proto::Hello {
+            revision: 1,
+            covers: vec![proto::Cover::new(
+                &KeyRange::From("a".into()),
+                Level::Changes,
+            )],
+            ..Default::default()
+        };
+        let (mut source, mut feeder) = (Source::new(), Feeder::new(tuning, &hello));
+        let puts = ["a", "b", "c"].map(|key| {
+            Op::Put(pb::PutRequest {
+                key: key.into(),
+                value: vec![b'v'; 10 << 10].into(),
+                ..Default::default()
+            })
+        });
+        let delete = Op::DeleteRange(pb::DeleteRangeRequest {
+            key: "a".into(),
+            range_end: "z".into(),
+            ..Default::default()
+        });
+        for op in puts.iter().chain([&delete]) {
+            source.history.append(truth::apply(&mut source.state, op));
+        }
+        for revision in 2..=5 {
+            let look = feeder.look(&source.state, Duration::ZERO);
+            let update = feeder.step(look, &source.history).update;
+            assert!(update.changes.len() <= tuning.longest_revision_bytes);
+            assert_eq!(
+                (update.revision, update.is_reset),
+                (revision, revision == 5)
+            );
+        }
+    }
+}
