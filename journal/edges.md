@@ -55,6 +55,8 @@ The simulator passed 1,000 seeds, with 3,089 jumps, 15,219 compacted watches and
 - **The room for replies was a quarter of the edge's budget.** With 4 MiB, the recorded check could not make its last read. It now has a floor of 16 MiB.
 - **Commands missed edges,** until they were in the topology. Then `limit list` refused the source's header on a relayed reply.
 - **A grant could outlive its lease on a slow link.** The edge now checks the lease again, which costs a round trip.
+- **Two limits were missing, and each stopped an edge:** on [a watch's bounds](bugs/replicas/long-watch-keys-stopped-an-edge.md), and on [an update](bugs/replicas/large-deletion-stopped-edges.md). Both made a frame too long, with which every new link began again.
+- **[Waiters were lost with their source](bugs/replicas/edge-lost-its-waiters.md),** and undelivered grants kept their keys.
 
 ## What is left
 
@@ -63,8 +65,7 @@ The simulator passed 1,000 seeds, with 3,089 jumps, 15,219 compacted watches and
 | Run 400,000 with `scripts/bench-tenfold.py --edges`, beside 30 replicas | Nothing above shows the source's threads, or an edge's one feed thread, in a mass expiry |
 | Undo a merge that brings mostly unwatched changes | Clients that watch their own keys make an edge take the changes of `/hosts/` and `/status/` |
 | Send tokens' extensions as differences | The access rules are sent whole, at up to 1 MB a second |
-| Let a waiting Lock call survive a change of source | It now times out. So an edge that has one never moves by choice, even from the leader |
-| Withdraw a grant that the edge could not deliver | Its key stays until the call is repeated or the lease ends |
+| Keep a waiter's place in a move by choice | Its old source withdraws it. So an edge that has one never moves by choice, even from the leader |
 | Answer RangeStream, and the read of a waiter in etcd's recipes, from the mirror | Each is passed on whole |
 | Measure an edge's network queue, and let it say that it is slow | It reports its line, pace and losses, but is never listed as late |
 | Prefer a source in the edge's own site, and take the time-outs from the heartbeat flags | They suit one site |
