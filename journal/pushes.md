@@ -17,4 +17,5 @@ the old keys back silently overwrote a later fix. History lasts four hours, so i
 - **`revert` compares values, not revisions.** Otherwise undoing the newest push would count as an edit, and block the undoing of the one before.
 - **Records lie outside tenants' prefixes,** or watchers would get them. So they escape tenants' limits, and are capped together at an eighth of the quota. Dropping the oldest
   instead would let one tenant erase everybody's trail.
+- **The limit is the same for old values as for new,** since an undo is a push. See [the bug](bugs/operations/push-too-large-to-undo.md).
 - `render` already read every key at one revision, and needed no change.

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use prost::Message;
 use tidewater_state::{
-    AuthOp, Caller, Change, Chunk, Credentials, IndexEncoder, Join, Op, Past, Proposal, QuietSpan,
-    QuietSpanList, Record, State, Undone, WatchedId, Withdraw, Withdrawal,
+    AuthOp, Caller, Change, Chunk, Credentials, IndexEncoder, Join, Op, Past, Proposal, Push,
+    QuietSpan, QuietSpanList, Record, State, Undone, WatchedId, Withdraw, Withdrawal,
 };
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, authpb, errors, mvccpb,
+    operatorpb::{Edit, PushRequest},
     pb::{self, request_op::Request},
 };
 
@@ -117,7 +118,7 @@ fn apply(proposal: Proposal) -> (State, Vec<Change>) {
     let (mut state, mut changes, terms) = (State::default(), Vec::new(), proposal.terms());
     for command in proposal.commands {
         tidewater_state::validate(&command.op, &Default::default()).ok();
-        let is_txn = matches!(command.op, Op::Txn(_) | Op::Join(_));
+        let is_txn = matches!(command.op, Op::Txn(_) | Op::Join(_) | Op::Push(_));
         let before = state.hash();
         match state
             .apply(command, terms, true, &mut changes)
@@ -201,6 +202,20 @@ pub fn sample_proposal() -> Proposal {
         },
         may_be_granted: false,
     };
+    let push = |id: u8, value: Option<&'static str>| {
+        let request = PushRequest {
+            prefix: "p/".into(),
+            id: id.into(),
+            message: "why".into(),
+            base_revision: 99,
+            base_keys: id.into(),
+            edits: vec![Edit {
+                key: "p/a".into(),
+                value: value.map(Into::into),
+            }],
+        };
+        Op::Push(Box::new(Push { request, time: 1 }))
+    };
     let span = |id, from, to| QuietSpan::new(WatchedId(id), Revision(from), Revision(to));
     let ops = [
         Op::LeaseGrant(pb::LeaseGrantRequest { id: 1, ttl: 5 }),
@@ -219,6 +234,8 @@ pub fn sample_proposal() -> Proposal {
             Request::RequestTxn(nested),
         ])),
         Op::Put(put("d", 0)),
+        push(0, Some("value")),
+        push(1, None),
         Op::NoteQuiet(QuietSpanList {
             spans: vec![span(1, 1, 3), span(1, 4, 6), span(2, 0, 5)],
         }),

@@ -10,7 +10,7 @@ use tidewater_wire::{
     Code, KeyRange, Revision, Status,
     operatorpb::{Edit, PushChange, PushLogRequest, PushLogResponse, PushRecord, PushRequest},
     pb::{self, request_op::Request},
-    pushes::{LONGEST_MESSAGE, MOST_BYTES, MOST_EDITS, RECORDS},
+    pushes::{LONGEST_MESSAGE, MOST_BYTES, MOST_EDITS, RECORDS, size_of_edit},
 };
 
 use crate::{
@@ -21,8 +21,8 @@ use crate::{
     write::{Output, Writer},
 };
 
-/// Of the values that one push replaces. A page of the log also ends after reading so much.
-const MOST_OLD_BYTES: usize = 3 * MOST_BYTES;
+/// A page of the log ends after reading so much.
+const PAGE_BYTES: usize = 2 * MOST_BYTES;
 /// Records are outside their pushers' prefixes and so outside tenants' limits. Together they may take
 /// this part of the quota.
 const PART_OF_QUOTA: u64 = 8;
@@ -32,7 +32,7 @@ const fn invalid(message: &'static str) -> Status {
 }
 
 const TOO_LARGE: Status = invalid(
-    "tidewater: a push may change at most 10,000 keys, with 4 MiB of keys and new values, and 12 MiB of old ones",
+    "tidewater: a push may change at most 10,000 keys, which may take 4 MiB with their old values, and 4 MiB with their new ones",
 );
 const LONG_MESSAGE: Status = invalid("tidewater: a push's message may have at most 4,096 bytes");
 const BAD_EDITS: Status = invalid(
@@ -43,7 +43,7 @@ const OVER_RECORDS: Status = invalid(
 );
 const RECORDS_FULL: Status = Status::constant(
     Code::FailedPrecondition,
-    "tidewater: the records of pushes fill an eighth of the quota: delete old ones under tidewater/pushes/",
+    "tidewater: the records of pushes would take over an eighth of the quota: delete old ones under tidewater/pushes/, or push less",
 );
 
 #[derive(Clone, PartialEq, Message)]
@@ -68,10 +68,25 @@ impl Push {
         }
     }
 
+    fn new_bytes(&self) -> usize {
+        let size = |edit: &Edit| size_of_edit(&edit.key, edit.value.as_ref());
+        self.request.edits.iter().map(size).sum()
+    }
+
+    fn old_bytes(&self, state: &State) -> usize {
+        let size = |edit: &Edit| edit.key.len() + state.get(&edit.key).map_or(0, Record::value_len);
+        self.request.edits.iter().map(size).sum()
+    }
+
+    /// About the size of its record, which copies both values of each key.
+    pub(crate) fn copied_bytes(&self, state: &State) -> usize {
+        self.new_bytes() + self.old_bytes(state).min(MOST_BYTES)
+    }
+
     pub(crate) fn validate(&self) -> Result<(), Status> {
         let PushRequest { prefix, edits, .. } = &self.request;
         require(
-            edits.len() <= MOST_EDITS && self.request.encoded_len() <= MOST_BYTES,
+            edits.len() <= MOST_EDITS && self.new_bytes() <= MOST_BYTES,
             TOO_LARGE,
         )?;
         require(self.request.message.len() <= LONGEST_MESSAGE, LONG_MESSAGE)?;
@@ -153,6 +168,7 @@ impl State {
         let plan = self.plan(&Caller::Server, &txn, &mut 0)?;
         let (puts, deletions) = (plan.puts(), Deletions::of(plan.deleted_ranges()));
         self.admit_puts(caller, &puts, &deletions, terms)?;
+        self.effort.kept_bytes += push.copied_bytes(self);
         Ok(Writer::new(self, out).txn(&plan))
     }
 
@@ -171,8 +187,7 @@ impl State {
     fn record_of(&self, caller: &Caller, push: &Push, terms: Terms) -> Result<Edit, Status> {
         let (request, revision) = (&push.request, self.revision.next().0);
         let old = request.edits.iter().map(|edit| self.get(&edit.key));
-        let old_bytes: usize = old.clone().flatten().map(Record::value_len).sum();
-        require(old_bytes <= MOST_OLD_BYTES, TOO_LARGE)?;
+        require(push.old_bytes(self) <= MOST_BYTES, TOO_LARGE)?;
         let change = |(edit, old): (&Edit, Option<&Record>)| PushChange {
             key: edit.key.clone(),
             before: old.map(|it| Bytes::copy_from_slice(it.value())),
@@ -216,7 +231,7 @@ impl State {
         let (mut page, mut read_bytes) = (PushLogResponse::default(), 0);
         for &record in records.iter().rev() {
             let has_enough = request.limit > 0 && page.pushes.len() >= request.limit as usize;
-            if has_enough || read_bytes >= MOST_OLD_BYTES {
+            if has_enough || read_bytes >= PAGE_BYTES {
                 page.next = record.create_revision().0;
                 break;
             }

@@ -166,6 +166,9 @@ impl Op {
     /// The most bytes of values that it keeps, and so copies. Few keep any, and the rest do not
     /// ask for the `state`.
     pub fn kept_bytes<S: Deref<Target = State>>(&self, state: impl FnOnce() -> S) -> usize {
+        if let Op::Push(push) = self {
+            return push.copied_bytes(&state());
+        }
         let (state, mut bytes) = (LazyCell::new(state), 0);
         for_each_put(self, |put| {
             if put.ignore_value {

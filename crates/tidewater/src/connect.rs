@@ -12,6 +12,8 @@ use tidewater_client::{
     Client, Config, Credentials,
     transport::{Endpoint, Options, TlsFiles},
 };
+use tidewater_x509::Outline;
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -131,6 +133,15 @@ impl ConnectArgs {
 
     pub fn has_certificate(&self) -> bool {
         self.cert.is_some()
+    }
+
+    /// The user that a node takes this client for: its login's, or else its certificate's.
+    pub fn user_name(&self) -> Option<String> {
+        if self.user.is_some() {
+            return Some(self.identity());
+        }
+        let certificate = CertificateDer::from_pem_file(self.cert.as_ref()?).ok()?;
+        Some(Outline::parse(&certificate).ok()?.common_name()?.into())
     }
 
     /// Who the client logs in as: the user's name, or else the certificate's path, or else nothing.

@@ -13,6 +13,7 @@ Written by `scripts/index-journal.py`.
 | [A position file was resumed on another cluster](position-of-another-cluster.md) | The file names its cluster | current |
 | [Processes that outlived their lock or their revision](processes-that-outlived-their-turn.md) | The command runs under the supervisor that `lock` uses | current |
 | [The nginx file missed a service, and the HAProxy file lengthened an outage (clients-61, clients-64)](proxy-files-missed-a-service.md) | nginx routes the service, and HAProxy checks a dead node ten times a second | current |
+| [A push could be too large to undo](push-too-large-to-undo.md) | Old values have the same limit as new ones, and a record's bytes are claimed from the disk | current |
 | [Two recipes that other tools read differently](recipes-that-other-tools-read-differently.md) | The shipped authorities have a key usage, and the image names its data folder's owner | current |
 | [A rollout deleted a third pod of five](rollout-ended-the-majority.md) | Kubernetes' rolling update is off, and a script evicts one pod at a time | current |
 | [The second of two upgrades hung at its first node](second-upgrade-hung.md) | The link answers each dropped message with a report that has only this build's format, and says that the node is recovering and not serving | current |

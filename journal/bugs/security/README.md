@@ -13,6 +13,7 @@ Written by `scripts/index-journal.py`.
 | [Connections outlived their certificates by up to a day](connections-end-with-their-certificates.md) | Each connection leaves at a random moment of its certificate's last 10 minutes, and the pacing after expiry is gone | current |
 | [One user could end or keep out another's sessions](leases-of-other-users.md) | From format 3 on, with authentication on, it notes each lease's user | current |
 | [The client port's metrics named tenants without a login](metrics-named-tenants.md) | The client port numbers tenants in place of naming them | current |
+| [`auth apply --prune` deleted its own caller, and `cluster plan` replaced a missing authority](prune-deleted-its-caller.md) | Both refuse before they change anything | current |
 | [A removed member's certificate attached a replica, and read everything](removed-member-read-everything.md) | From format 6 on, each member logs the SHA-256 of the certificate that it dials with | current |
 | [A revoked certificate, or one that a client had signed, was let in](revocations.md) | Issuers' names are compared without their encoding | current |
 | [Any writer could end root's lease while it had no keys](roots-lease-was-open.md) | For a lease that is granted in format 6, only the keys that the user's roles name count as shared | current |

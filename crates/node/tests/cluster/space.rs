@@ -9,9 +9,9 @@ use tidewater_node::{
         WriteAdmission, compaction_due,
     },
 };
-use tidewater_state::Op;
+use tidewater_state::{Op, Push};
 use tidewater_storage::{Disk, HistoryOptions, LogOptions};
-use tidewater_wire::{KeyRange, NodeId, Status, errors, pb};
+use tidewater_wire::{KeyRange, NodeId, Status, errors, operatorpb::Edit, pb};
 
 use crate::{manual::*, support::*};
 
@@ -250,6 +250,20 @@ async fn room_that_a_checkpoint_has_just_taken_is_not_promised_to_kept_values() 
     disk.set_capacity(Some(disk.used_bytes() + live_bytes / 2));
     assert!(admits(1));
     assert!(!admits(2000));
+    // A push's record has a copy of each value that it deletes.
+    let admits_push = |keys| {
+        let delete = |number| Edit {
+            key: key(number).into(),
+            value: None,
+        };
+        let mut push = Push::default();
+        push.request.edits = (0..keys).map(delete).collect();
+        let mut proposal = proposal([Op::Push(Box::new(push))]);
+        drop(admission.admit(&mut proposal));
+        !proposal.commands.is_empty()
+    };
+    assert!(admits_push(1));
+    assert!(!admits_push(2000));
 }
 
 #[tokio::test]

@@ -118,7 +118,7 @@ impl Call {
     pub fn max_message_bytes(&self) -> usize {
         match self.method {
             Method::LeaseKeepAlive => SHORT_REQUEST / 2,
-            Method::Push => tidewater_wire::pushes::MOST_BYTES,
+            Method::Push => tidewater_wire::pushes::MOST_REQUEST_BYTES,
             _ => self.server().config.limits.max_message_bytes(),
         }
     }

@@ -275,9 +275,7 @@ pub async fn auth(args: Admin<Auth>) -> anyhow::Result<ExitCode> {
     let (client, format) = (args.connect.client()?, args.format);
     let change = Change(&client, format);
     match args.action {
-        Auth::Apply(file) => {
-            access_file::apply(file, &client, args.connect.has_certificate(), format).await
-        }
+        Auth::Apply(file) => access_file::apply(file, &client, &args.connect, format).await,
         Auth::Enable => {
             change
                 .make(Method::AuthEnable, &(), "authentication enabled")

@@ -11,7 +11,11 @@ use std::{
 use serde_json::{Value, json};
 use tidewater_client::{
     Operation, Revision, Txn,
-    wire::{Method, pb},
+    wire::{
+        Method,
+        operatorpb::{Edit, PushRequest},
+        pb,
+    },
 };
 
 use crate::{
@@ -142,7 +146,10 @@ async fn the_largest_push_is_one_revision_and_a_bad_one_changes_nothing() {
         folder(&cluster, [("a", vec![0; 4 << 20])]),
         folder(&cluster, [("", ""); 0]),
     );
+    let broken = folder(&cluster, [("a", "")]);
+    symlink("nowhere", broken.join("\x1b[2J")).unwrap();
     for (folder, prefix, reason) in [
+        (&broken, "/pay/", "\\u{1b}[2J"),
         (&many, "/pay/", "this one changes 10001"),
         (&large, "/pay/", "4 MiB"),
         (&empty, "/pay/", "--allow-empty"),
@@ -162,6 +169,34 @@ async fn the_largest_push_is_one_revision_and_a_bad_one_changes_nothing() {
     assert_eq!(keys(&cluster).lines().count(), 10_000);
     cluster.run(&["revert", "/pay/", "2"]);
     assert_eq!(keys(&cluster), "");
+}
+
+#[tokio::test]
+async fn a_push_is_taken_only_if_it_can_be_undone() {
+    let cluster = TestCluster::start(1).await;
+    let fullest = vec![b'x'; (4 << 20) - "/pay/a".len()];
+    let (full, empty) = (
+        folder(&cluster, [("a", fullest)]),
+        folder(&cluster, [("", ""); 0]),
+    );
+    succeed(&mut apply(&cluster, &full, "/pay/"));
+    let emptied = revision_of(apply(&cluster, &empty, "/pay/").arg("--allow-empty"));
+    cluster.run(&["revert", "/pay/", &emptied, "-m", &"why".repeat(1000)]);
+    cluster.run(&["put", "/pay/b", ""]);
+    let error = fail(apply(&cluster, &empty, "/pay/").arg("--allow-empty"), 1);
+    assert!(error.contains("4194310 bytes before"), "{error}");
+    let request = PushRequest {
+        prefix: "/pay/".into(),
+        base_revision: 5,
+        base_keys: 2,
+        edits: Vec::from(["/pay/a", "/pay/b"].map(|key| Edit {
+            key: key.into(),
+            value: None,
+        })),
+        ..Default::default()
+    };
+    let reply = cluster.client().write::<()>(Method::Push, &request).await;
+    assert!(reply.unwrap_err().to_string().contains("old values"));
 }
 
 #[tokio::test]

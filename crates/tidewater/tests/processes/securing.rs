@@ -46,6 +46,10 @@ async fn a_planned_cluster_is_secured_by_a_file_that_can_be_applied_again() {
         .mode();
     assert_eq!(mode & 0o777, 0o600);
     assert!(fail(&mut plan("one.more"), 1).contains("other hosts"));
+    fs::rename(dir.join("plan/authorities"), dir.join("safe")).unwrap();
+    assert!(fail(&mut plan("--user ops"), 1).contains("put it back"));
+    fs::rename(dir.join("safe"), dir.join("plan/authorities")).unwrap();
+    succeed(&mut plan("--user ops"));
     let serve = "set -a; . ./tidewater.env; tidewater init && exec tidewater serve 2>log";
     let start = |n| Background::start(shell(&dir.join(format!("plan/n{n}")), serve));
     let mut nodes = Vec::from_iter((1..=3).map(start));
@@ -62,6 +66,10 @@ async fn a_planned_cluster_is_secured_by_a_file_that_can_be_applied_again() {
     assert_eq!(succeed(&mut by("root", "auth apply roles.toml")), "");
     succeed(&mut by("billing", "put /billing/rate 3"));
     assert!(fail(&mut by("billing", "put /payroll/rate 3"), 1).contains("permission denied"));
+    fs::write(dir.join("ops.toml"), "[users.ops]\nroles = ['root']").unwrap();
+    succeed(&mut by("root", "auth apply ops.toml"));
+    assert!(fail(&mut by("ops", "auth apply roles.toml --prune"), 1).contains("would lose"));
+    assert_eq!(succeed(&mut by("ops", "auth apply roles.toml")), "");
 
     drop(nodes.remove(0));
     fs::remove_file(dir.join("plan/users/billing/client.pem")).unwrap();
@@ -88,6 +96,7 @@ async fn a_bad_file_changes_nothing_and_root_is_never_locked_out() {
         ("[role.a]", "unknown field"),
         ("[roles.a]\nread = ['/a/']", "end it with *"),
         ("[roles.a]\nread = ['/*/a']", "not at its end"),
+        ("[roles.root]\nread = ['/a']", "takes no keys"),
         ("[users.a]\nroles = ['b']", "not under [roles]"),
         ("[users.a]\npassword-file = 'absent'", "absent"),
         ("[users.a]", "root could never log in"),

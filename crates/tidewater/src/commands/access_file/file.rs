@@ -34,7 +34,7 @@ struct Contents {
     users: BTreeMap<String, User>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, PartialEq)]
 #[serde(default, deny_unknown_fields)]
 struct Role {
     read: Vec<String>,
@@ -70,7 +70,10 @@ pub fn read(path: &Path) -> anyhow::Result<Wanted> {
         !roles.contains_key("") && !users.contains_key(""),
         "a name is empty"
     );
-    roles.entry(ROOT.into()).or_default();
+    ensure!(
+        *roles.entry(ROOT.into()).or_default() == Role::default(),
+        "the role root may do everything, so it takes no keys"
+    );
     users
         .entry(ROOT.into())
         .or_default()

@@ -10,7 +10,7 @@ use serde_json::json;
 use tidewater_client::{Client, Error};
 
 use self::steps::Rules;
-use crate::output::Format;
+use crate::{connect::ConnectArgs, output::Format};
 
 /// The rules are read again so many times after a step whose outcome is unknown.
 const TRIES: u32 = 5;
@@ -30,7 +30,7 @@ pub struct ApplyArgs {
 pub async fn apply(
     args: ApplyArgs,
     client: &Client,
-    has_certificate: bool,
+    connect: &ConnectArgs,
     format: Format,
 ) -> anyhow::Result<ExitCode> {
     let wanted =
@@ -40,9 +40,17 @@ pub async fn apply(
         tries += 1;
         let present = Rules::read(client).await?;
         ensure!(
-            has_certificate || present.has_root() || wanted.passwords.contains_key("root"),
+            connect.has_certificate()
+                || present.has_root()
+                || wanted.passwords.contains_key("root"),
             "root could never log in: connect with a certificate, or give [users.root] a password-file"
         );
+        if let Some(caller) = connect.user_name() {
+            ensure!(
+                !present.would_demote(&caller, &wanted, args.prune),
+                "{caller:?} would lose the root role, and could not finish: give it that role in the file, or connect as root"
+            );
+        }
         let steps = present.steps_to(&wanted, args.prune);
         if steps.is_empty() {
             eprintln!("nothing {}to change", if tries > 1 { "more " } else { "" });

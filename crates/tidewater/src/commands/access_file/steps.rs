@@ -66,6 +66,11 @@ impl Rules {
         self.users.contains_key(ROOT)
     }
 
+    /// Whether the steps would end this user's right to take them.
+    pub fn would_demote(&self, user: &str, wanted: &Wanted, prunes: bool) -> bool {
+        self.is_enabled && (wanted.users.get(user)).map_or(prunes, |roles| !roles.contains(ROOT))
+    }
+
     /// Rights are given before any is withdrawn, so a running client keeps those that it has before and after.
     pub fn steps_to(&self, wanted: &Wanted, prunes: bool) -> Vec<Step> {
         let (mut giving, mut taking) = (Vec::new(), Vec::new());

@@ -70,6 +70,12 @@ pub fn run(Cluster::Plan(args): Cluster) -> anyhow::Result<ExitCode> {
         escape(planned.trim().as_bytes())
     );
     let [peers, clients] = ["peer-ca", "client-ca"].map(|name| {
+        // The members would trust nothing that a new authority signs.
+        let (key, copy) = (format!("authorities/{name}.key"), format!("n1/{name}.pem"));
+        ensure!(
+            args.out.join(&key).exists() || !args.out.join(copy).exists(),
+            "that folder's plan was made with {key}, which is missing: put it back"
+        );
         let pair = out.pair(&format!("authorities/{name}"), |key| {
             certificates::authority(name, key)
         })?;

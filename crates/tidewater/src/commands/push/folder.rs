@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs::File, io::Read, os::unix::ffi::OsStrExt, path::Path};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use walkdir::WalkDir;
 
@@ -27,7 +27,12 @@ pub fn read(folder: &Path, prefix: &[u8]) -> anyhow::Result<Files> {
         let entry = match entry {
             // An editor's lock is a hidden link that leads nowhere.
             Err(error) if error.path().is_some_and(is_hidden) => continue,
-            entry => entry.context("cannot read the folder")?,
+            entry => entry.map_err(|error| {
+                anyhow!(
+                    "cannot read the folder: {}",
+                    escape(error.to_string().as_bytes())
+                )
+            })?,
         };
         let (path, kind) = (entry.path(), entry.file_type());
         if kind.is_dir() {

@@ -9,14 +9,13 @@ use std::{ffi::OsString, path::PathBuf, process::ExitCode};
 
 use anyhow::{bail, ensure};
 use bytes::Bytes;
-use prost::Message;
 use serde_json::json;
 use tidewater_client::{
     Client, Error, Revision,
     wire::{
         Code, Method,
         operatorpb::{Edit, PushChange, PushRequest, PushResponse},
-        pushes::{MOST_BYTES, MOST_EDITS},
+        pushes::{MOST_BYTES, MOST_EDITS, size_of_edit},
     },
 };
 
@@ -141,7 +140,7 @@ impl Pusher {
                 base_keys: base.unleased_keys(),
                 edits: changes.iter().map(edit).collect(),
             };
-            check_size(&request)?;
+            check_size(&changes)?;
             if self.dry_run {
                 show::changes(self.format, &changes)?;
                 eprintln!("{}; nothing was pushed", show::Counts::of(&changes));
@@ -176,13 +175,16 @@ impl Pusher {
     }
 }
 
-fn check_size(request: &PushRequest) -> anyhow::Result<()> {
-    let (edits, bytes) = (request.edits.len(), request.encoded_len());
+fn check_size(changes: &[PushChange]) -> anyhow::Result<()> {
+    let size = |value: fn(&PushChange) -> &Option<Bytes>| -> usize {
+        let each = |change: &PushChange| size_of_edit(&change.key, value(change).as_ref());
+        changes.iter().map(each).sum()
+    };
+    let (edits, old, new) = (changes.len(), size(|it| &it.before), size(|it| &it.after));
     ensure!(
-        edits <= MOST_EDITS && bytes <= MOST_BYTES,
-        "a push may change {MOST_EDITS} keys and send {} MiB, but this one changes {edits} and sends {:.1} MiB",
-        MOST_BYTES >> 20,
-        bytes as f64 / f64::from(1 << 20)
+        edits <= MOST_EDITS && old.max(new) <= MOST_BYTES,
+        "a push may change {MOST_EDITS} keys, which take up to {} MiB before it and after it, but this one changes {edits}, which take {old} bytes before and {new} after",
+        MOST_BYTES >> 20
     );
     Ok(())
 }
