@@ -7,6 +7,7 @@
 use std::{
     any::Any,
     cell::{Cell, LazyCell, RefCell},
+    iter::successors,
     rc::Rc,
     sync::Arc,
     time::Instant,
@@ -40,10 +41,13 @@ use crate::{
 /// The most that the updates of one response may have. Beside a join's reply, that is under the 4 MiB
 /// that gRPC's clients accept.
 const UPDATE_BYTES: usize = (3 << 20) - (128 << 10);
-/// While the node's budget for events lacks that. A running instance's updates are far shorter.
+/// However little of the node's budget for events is free. A running instance's updates are far shorter.
 const SHORT_UPDATE_BYTES: usize = 64 << 10;
 /// Nothing announces that the budget has room again.
 const LOOK_FOR_ROOM: Duration = Duration::from_millis(20);
+/// Slow readers can keep the budget full for as long as they like. After this, views begin with what
+/// room there is.
+const ROOM_PATIENCE: Duration = Duration::from_millis(500);
 /// A buffer that has held more is not kept.
 const SPARE_BYTES: usize = 256 << 10;
 
@@ -153,9 +157,13 @@ impl Viewer {
         answer: AttachResponse,
     ) {
         let (shard, backend) = (self.shard(), self.shard().backend());
+        let patient_until = Instant::now() + ROOM_PATIENCE;
         loop {
             self.outbound.room().await;
-            if self.update_bytes() < UPDATE_BYTES {
+            if specs.is_empty() {
+                break;
+            }
+            if self.update_bytes() < UPDATE_BYTES && Instant::now() < patient_until {
                 sleep(LOOK_FOR_ROOM).await;
                 continue;
             }
@@ -210,11 +218,10 @@ impl Viewer {
     }
 
     fn update_bytes(&self) -> usize {
-        let memory = &self.connection.memory;
-        match memory.node_has_room(Use::Events, UPDATE_BYTES) {
-            true => UPDATE_BYTES,
-            false => SHORT_UPDATE_BYTES,
-        }
+        let halves = successors(Some(UPDATE_BYTES), |bytes| Some(bytes / 2));
+        (halves.take_while(|&bytes| bytes > SHORT_UPDATE_BYTES))
+            .find(|&bytes| self.connection.memory.node_has_room(Use::Events, bytes))
+            .unwrap_or(SHORT_UPDATE_BYTES)
     }
 
     /// A response that answers nothing is sent only if it has updates.

@@ -1,6 +1,6 @@
-//! The Attach call, frame by frame. `library::joining` has it through the client.
+//! The Attach call, frame by frame. `library::attached` has it through the client.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use prost::Message;
@@ -17,7 +17,10 @@ use tidewater_client::{
     },
 };
 use tidewater_cluster::Spec;
-use tokio::time::timeout;
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use crate::{
     audit::Stream,
@@ -381,4 +384,54 @@ async fn bad_frames_and_large_views_cost_no_other_stream_anything() {
     assert_eq!(gauge(&cluster, "tidewater_views").await, 1.0);
     drop(good);
     eventually(async || gauge(&cluster, "tidewater_view_memory_bytes").await == 0.0).await;
+}
+
+/// Sends one request, and takes what comes at 20 KB a second, which is enough not to be cut off.
+async fn read_slowly(address: SocketAddr, request: Bytes) -> Option<()> {
+    let socket = TcpStream::connect(address).await.ok()?;
+    let mut client = h2::client::Builder::new();
+    let handshake = client.initial_window_size(1024).handshake(socket);
+    let (mut calls, connection) = handshake.await.ok()?;
+    tokio::spawn(connection);
+    let head = http::Request::post(format!("http://{address}{}", Method::Attach.path()));
+    let head = head.header("content-type", "application/grpc").body(());
+    let (response, mut body) = calls.send_request(head.ok()?, false).ok()?;
+    body.send_data(request, false).ok()?;
+    let mut replies = response.await.ok()?.into_body();
+    loop {
+        let taken = replies.data().await?.ok()?.len();
+        sleep(Duration::from_millis(50)).await;
+        replies.flow_control().release_capacity(taken).ok()?;
+    }
+}
+
+#[tokio::test]
+async fn slow_readers_that_fill_the_budget_keep_nobody_from_joining() {
+    const READERS: usize = 80;
+    let cluster = TestCluster::start(1).await;
+    let (client, mut views) = (cluster.client(), Vec::new());
+    for view in 0..3 {
+        let (key, mut value) = (format!("/big/{view}"), vec![0; 990_000]);
+        SmallRng::seed_from_u64(view.into()).fill_bytes(&mut value);
+        client.put(&key, value).await.unwrap();
+        views.push(follow(view, KeyRange::Key(key.into())));
+    }
+    let open = Some(Open {
+        follow: views,
+        ..Open::default()
+    });
+    let (id, lease) = (1, 0);
+    let request = frame::encode(&AttachRequest { id, open, lease });
+    for _ in 0..READERS {
+        tokio::spawn(read_slowly(cluster.client_address(0), request.clone()));
+    }
+    let held = async || gauge(&cluster, "tidewater_client_memory_bytes").await;
+    eventually(async || held().await > 149e6).await;
+
+    let mut stream = Attached::new(&Caller::at(&cluster, 0).await);
+    let views = [follow(0, prefix("/s/"))];
+    stream.open(joining("/s/me"), &views).await.unwrap();
+    assert_eq!(stream.keys(0).len(), 1);
+    stream.ask(None, 0).await.unwrap();
+    assert!(held().await < 200e6);
 }
