@@ -11,10 +11,13 @@ use tidewater_wire::{
     attach::{Join, OF_THE_GRANT},
     pb::{self, response_op::Response},
 };
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{
-    LeaseId, Revision,
+    KeyRange, LeaseId, Revision,
     client::calls::{Attempts, Client, revision_of},
     join::plan::Plan,
     recipes::queue::first_entry,
@@ -24,7 +27,11 @@ use crate::{
         failure::Failure,
         retry::Backoff,
     },
-    session::{handle::Session, lease::Renewal},
+    session::{
+        handle::Session,
+        lease::{Renewal, delete_claim},
+    },
+    task::Task,
     transport::NO_ANSWER,
     txn::{Operation, Txn},
     watch::{attached::Follower, board::Scribe},
@@ -33,6 +40,8 @@ use crate::{
 /// A join that is given up is heard out for this long, so that its session can be revoked. One that
 /// still waits in a node's line is then withdrawn.
 const HEAR_OUT: Duration = Duration::from_secs(1);
+/// For how long an unanswered join is expected to land.
+const GHOSTS_LAST: Duration = Duration::from_mins(2);
 
 pub(crate) enum Start {
     Made(Made),
@@ -84,6 +93,21 @@ pub(crate) async fn start(client: &Client, plan: &Plan, mut scribe: Scribe) -> S
         }
     }
     Start::NotMade
+}
+
+/// Deletes the candidacy of an unanswered join if it turns up after revision `seen`. Nobody works under
+/// it, so it would leave its election without a leader until its lease expired.
+pub(crate) fn sweep(client: &Client, orphan: Bytes, seen: Revision) -> Task<()> {
+    let client = client.patient();
+    let sweep = async move {
+        // It is put at most once. If it cannot be watched, it may be there by now.
+        let range = KeyRange::Key(orphan.clone());
+        drop(client.wait_for_event(range, seen, |_| true).await);
+        if let Err(error) = delete_claim(&client, orphan).await {
+            tracing::warn!(%error, "cannot delete an earlier attempt's candidacy");
+        }
+    };
+    Task::spawn(async { _ = timeout(GHOSTS_LAST, sweep).await })
 }
 
 fn request(plan: &Plan, claim_keys: &[Bytes]) -> Join {

@@ -173,7 +173,7 @@ impl Joined {
                     let outcome = outcome.map(Arc::new);
                     registered.send_replace(Some(outcome.clone()));
                     match outcome {
-                        Ok(_) => return sessions.keep_replacing().await,
+                        Ok(_) => break,
                         Err(Error::SessionLost) => return,
                         Err(error) => tracing::error!(%error, "cannot register"),
                     }
@@ -183,6 +183,11 @@ impl Joined {
                     }
                     rejections.pause().await;
                 }
+                // The start's own write has deleted those that were there before this.
+                let seen = sessions.latest().map(|it| it.lease().granted_at);
+                let sweep = |orphan| Some(at_once::sweep(&client, orphan, seen?));
+                let _sweeps = Vec::from_iter(orphans.into_iter().flatten().map(sweep));
+                sessions.keep_replacing().await;
             }
         };
         let saving = view_file
