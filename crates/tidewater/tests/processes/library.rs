@@ -1,5 +1,6 @@
 //! The client library against real nodes.
 
+mod attached;
 mod cancelling;
 mod gate;
 mod joining;

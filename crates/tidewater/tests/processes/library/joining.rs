@@ -13,20 +13,15 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    gate::{Fault, Gate},
-    queue_reaches,
-    relay::Relay,
-    revoke,
-};
+use super::{gate::Gate, queue_reaches, relay::Relay, revoke};
 use crate::{shortcuts::*, support::*};
 
-fn topic(number: usize) -> KeyRange {
+pub(super) fn topic(number: usize) -> KeyRange {
     KeyRange::prefix(format!("topic/{number}/").into())
 }
 
 /// An instance of the drill's fleet: three keys, twenty topics and an election.
-fn plan(name: &str) -> Plan {
+pub(super) fn plan(name: &str) -> Plan {
     let plan = Plan::new(LONG_TTL)
         .register("api", name, "address")
         .key(format!("hosts/{name}"), "")
@@ -39,12 +34,12 @@ fn plan(name: &str) -> Plan {
         .only_given_endpoints()
 }
 
-async fn join(client: &Client, plan: Plan) -> Joined {
+pub(super) async fn join(client: &Client, plan: Plan) -> Joined {
     soon(client.join(plan)).await.unwrap()
 }
 
 /// Its views do not confirm themselves while a test counts requests.
-fn client_behind(gate: &Gate) -> Client {
+pub(super) fn client_behind(gate: &Gate) -> Client {
     client_at([gate.endpoint.clone()]).with_stale_after(PATIENCE * 30)
 }
 
@@ -121,117 +116,6 @@ async fn a_start_whose_replies_are_lost_takes_effect_once() {
         line[1].create_revision,
         "it has kept its place"
     );
-}
-
-#[tokio::test]
-async fn with_attach_one_round_trip_makes_an_instance_ready_and_one_stream_does_the_rest() {
-    let cluster = TestCluster::start(1).await;
-    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
-    direct.put("topic/3/k", "v").await.unwrap();
-    let client = client_behind(&gate);
-    let (joined, ()) = tokio::join!(join(&client, plan("a")), gate.pass(&[(Method::Attach, 1)]));
-    let grant = soon(joined.campaign("e")).await.unwrap();
-    assert_eq!(joined.state(), RegistrationState::Listed);
-    assert_eq!(joined.view(&topic(3)).unwrap().entries().len(), 1);
-    assert_eq!(joined.service("api").unwrap().instances().len(), 1);
-
-    direct.put("topic/4/k", "v").await.unwrap();
-    shows(&mut joined.view(&topic(4)).unwrap(), &["topic/4/k"]).await;
-    direct.delete(prefix("e/")).await.unwrap();
-    soon(grant.gone()).await;
-    let methods = [
-        Method::Attach,
-        Method::Watch,
-        Method::LeaseKeepAlive,
-        Method::Txn,
-    ];
-    assert_eq!(methods.map(|method| gate.calls_of(method)), [1, 0, 0, 0]);
-}
-
-#[tokio::test]
-async fn a_join_whose_answer_is_lost_leaves_no_candidate_ahead_of_its_repeat() {
-    let cluster = TestCluster::start(1).await;
-    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
-    let client = client_behind(&gate);
-    let (joined, ()) = tokio::join!(join(&client, plan("a")), async {
-        queue_reaches(&direct, "e", 1).await;
-        gate.open(Some(errors::LEADER_CHANGED));
-        gate.called_again(Method::LeaseGrant, 0).await;
-        gate.open_for_good();
-    });
-    let grant = soon(joined.campaign("e")).await.unwrap();
-    assert!(grant.is_held());
-    let (lease, all) = (
-        joined.session().unwrap().id(),
-        direct.list(prefix("")).await,
-    );
-    let leases = Vec::from_iter(all.unwrap().entries.iter().map(|entry| entry.lease));
-    assert_eq!(leases, [lease.0; 4]);
-}
-
-#[tokio::test]
-async fn a_join_that_lands_late_takes_no_leadership_and_its_keys_return() {
-    let cluster = TestCluster::start(1).await;
-    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
-    gate.open_for_good();
-    gate.spoil(Method::Attach, Fault::Late(errors::LEADER_CHANGED));
-    let client = client_behind(&gate);
-    let (joined, ()) = tokio::join!(join(&client, plan("a")), async {
-        eventually(async || gate.has_late_calls()).await;
-        gate.mend(Method::Attach);
-    });
-    let grant = soon(joined.campaign("e")).await.unwrap();
-    gate.land_late_calls().await;
-    grant.put("k", "v").await.unwrap();
-    let lease = joined.session().unwrap().id();
-    eventually(async || {
-        let all = direct.list(prefix("")).await.unwrap().entries;
-        all.iter().filter(|entry| entry.lease == lease.0).count() == 4
-    })
-    .await;
-    assert!(grant.is_held());
-}
-
-#[tokio::test]
-async fn an_instance_changes_paths_as_its_nodes_do() {
-    let cluster = TestCluster::start(1).await;
-    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
-    let joined = join(&gate.client(), plan("a")).await;
-    let mut view = joined.view(&topic(0)).unwrap();
-    let grant = soon(joined.campaign("e")).await.unwrap();
-    for has_attach in [true, false, true] {
-        // Only the one path can bring the change.
-        match has_attach {
-            true => gate.spoil(Method::Watch, Fault::Mute),
-            false => gate.mend(Method::Watch),
-        }
-        gate.restart(has_attach);
-        direct.delete(topic(0)).await.unwrap();
-        let key = format!("topic/0/{has_attach}");
-        direct.put(&key, "").await.unwrap();
-        shows(&mut view, &[&key]).await;
-        direct.put("topic/0/z", "").await.unwrap();
-        shows(&mut view, &[&key, "topic/0/z"]).await;
-    }
-    grant.put("k", "v").await.unwrap();
-}
-
-#[tokio::test]
-async fn a_session_that_is_held_up_behind_its_views_takes_a_stream_of_its_own() {
-    let cluster = TestCluster::start(1).await;
-    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
-    gate.open_for_good();
-    gate.spoil(Method::Attach, Fault::FallSilent);
-    let client = gate.client();
-    let plan = Plan::new(Duration::from_secs(8)).only_given_endpoints();
-    let _joined = join(&client, plan.follow(topic(0))).await;
-    // These bytes stand for those of an update that never ends.
-    direct.put("long", vec![0; 50_000]).await.unwrap();
-    eventually(async || {
-        client.get("long").await.unwrap();
-        gate.calls_of(Method::LeaseKeepAlive) > 0
-    })
-    .await;
 }
 
 #[tokio::test]
