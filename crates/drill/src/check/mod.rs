@@ -319,6 +319,9 @@ impl Case<'_> {
     /// Views that may skip states have no events to count. Instead, every state that they showed is judged.
     fn states(&self) -> Check {
         let judge = |instance: &InstanceEvidence| {
+            if let Some(error) = &instance.bad_update {
+                return Some(format!("{}: {error}", instance.name()));
+            }
             let (views, mut reached) = (instance.views.iter().flatten(), 0);
             let is_wrong = |&&(revision, digest): &&(i64, u32)| {
                 let point = |view: &View| self.record.point(view.topic, revision).list_digest;
@@ -331,7 +334,8 @@ impl Case<'_> {
                 "the views of {name} went back, or were wrong, at revision {revision}"
             ))
         };
-        let attached = self.instances.iter().filter(|it| !it.states.is_empty());
+        let attached =
+            (self.instances.iter()).filter(|it| !it.states.is_empty() || it.bad_update.is_some());
         Check::new("views were right after every response", "instances")
             .judging(attached.map(judge))
     }

@@ -184,6 +184,8 @@ fn a_view_that_skips_states_may_show_no_wrong_or_earlier_one() {
     let wrong = ["views were right after every response"];
     assert_eq!(failures_with(&[(4, &[0]), (6, &[2])]), wrong);
     assert_eq!(failures_with(&[(6, &[2]), (3, &[0])]), wrong);
+    let unreadable = failures_after(|story| story.b.bad_update = Some("malformed".into()));
+    assert_eq!(unreadable, wrong);
 }
 
 #[test]

@@ -339,6 +339,10 @@ impl Stream<'_> {
         }
         let (instance, topics) = (self.instance, &self.instance.role.topics);
         let (mut luggage, now) = (instance.luggage.borrow_mut(), instance.world.clock.now());
+        let unreadable = |error: BadUpdate| {
+            instance.evidence.borrow_mut().bad_update = Some(error.to_string());
+            Status::new(Code::DataLoss, error.to_string())
+        };
         let (had_views, is_listing) = (self.has_views.get(), luggage.revision == 0);
         let mut measures = instance.world.measures.borrow_mut();
         luggage.mirrors.resize_with(topics.len(), Mirror::default);
@@ -417,8 +421,4 @@ fn unless_newer(put: pb::PutRequest) -> Request {
         compare: vec![is_older],
         ..requests::batch([Request::RequestPut(put)])
     })
-}
-
-fn unreadable(error: BadUpdate) -> Status {
-    Status::new(Code::DataLoss, error.to_string())
 }
