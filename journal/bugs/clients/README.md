@@ -30,6 +30,7 @@ Written by `scripts/index-journal.py`.
 | [Java and its Spring starter failed in documented use](java-and-spring-in-plain-use.md) | The starter has a reactive client, and parses more addresses | current |
 | [The Java recipe kept its first certificates, and gave up a late answer (core-62, clients-67, clients-68)](java-recipe-kept-its-certificates.md) | A connection stays open for a second after a timeout, for the late answer | current |
 | [After a full heap, a Java instance stayed unlisted or stale for good](java-stuck-after-a-full-heap.md) | A failed step sets a flag, which takes no memory | current |
+| [A Rust join that landed late stood in its elections](late-join-stood-in-rust.md) | The client watches the candidacies of an unanswered join for two minutes, and deletes any that turns up | current |
 | [The leads that the tests of the libraries left](leads-about-the-libraries.md) | Each lead was followed up, with a fix and a test where it was a bug | current |
 | [After a restore, a leaver deleted its replacement's key](leaver-deleted-its-replacement.md) | A leaver deletes a key only under its own renamed lease, or while grants are paused | current |
 | [Leaving deleted puts that it should have kept, and missed keys that it should have deleted](leaving-and-late-puts.md) | The clean-up takes only keys that the registration itself put | current |

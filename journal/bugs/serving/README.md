@@ -27,6 +27,7 @@ Written by `scripts/index-journal.py`.
 | [A reset cut off the replies of writes that had been applied](reset-cut-replies-off.md) | A connection that ends in good order discards its input until the client closes, or until 0.5 s after everything has been acknowledged, for 20 s at most (`front/connection/parting.rs`) | current |
 | [Unread streams silenced their neighbours, and slow clients passed for stopped ones](slow-and-unread-streams.md) | A stream pauses just beyond its window, and progress is counted in bytes | current |
 | [A starting node left a slow probe unanswered](slow-probe.md) | A silent connection is looked at again when it speaks | current |
+| [Slow readers on `Attach` kept everybody from joining](slow-readers-stopped-joins.md) | Views wait half a second for room, and then begin with what there is | current |
 | [Slow watchers of large revisions starved a fast one](slow-watchers-took-all-the-room.md) | Claims are granted from one line (`crates/flow/src/memory/line.rs`) | current |
 | [Statuses that made a client repeat an applied write](statuses-that-repeat-a-write.md) | One rule turns every status that a client repeats into a time-out, once a write may have been applied | current |
 | [A node whose disk hung did not exit on SIGTERM (stop-1)](stop-on-a-hung-disk.md) | A thread with its own signal handlers ends the process after 20 s | current |
