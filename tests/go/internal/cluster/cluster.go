@@ -47,6 +47,8 @@ const (
 	startTimeout = 60 * time.Second
 	probeTimeout = time.Second
 	pollInterval = 50 * time.Millisecond
+	// lateProbeTimeout outlasts the 1.8 s for which a node that wants no clients holds its greeting.
+	lateProbeTimeout = 3 * time.Second
 )
 
 // Config describes a cluster to start.
@@ -372,34 +374,48 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 
 // Leader waits for a node that says it leads. A deposed leader may still say so, so the claim
 // must come from the highest term that any node reports.
+//
+// A leader can be one of the nodes that greet late, so a search that has gone on waits for those.
 func (c *Cluster) Leader(ctx context.Context) (*Node, error) {
-	for {
-		if leader := c.claimant(ctx); leader != nil {
+	var heard []string
+	for began, timeout := time.Now(), probeTimeout; ; {
+		if time.Since(began) > lateProbeTimeout {
+			timeout = lateProbeTimeout
+		}
+		leader, answers := c.claimant(ctx, timeout)
+		if leader != nil {
 			return leader, nil
+		}
+		if ctx.Err() == nil {
+			heard = answers
 		}
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("no node leads: %w", ctx.Err())
+			return nil, fmt.Errorf("no node leads (answers: %q): %w", heard, ctx.Err())
 		case <-time.After(pollInterval):
 		}
 	}
 }
 
-func (c *Cluster) claimant(ctx context.Context) *Node {
+// claimant also returns what each node answered.
+func (c *Cluster) claimant(ctx context.Context, timeout time.Duration) (leader *Node, answers []string) {
 	nodes := c.Nodes()
 	statuses := make([]*clientv3.StatusResponse, len(nodes))
 	var probes sync.WaitGroup
 	for i, node := range nodes {
 		if node.Running() && !node.Paused() {
 			// A node that does not answer makes no claim.
-			probes.Go(func() { statuses[i], _ = node.Status(ctx) })
+			probes.Go(func() { statuses[i], _ = node.statusWithin(ctx, timeout) })
 		}
 	}
 	probes.Wait()
-	var leader *Node
 	var term uint64
 	for i, status := range statuses {
-		if status == nil || status.RaftTerm < term {
+		if status == nil {
+			continue
+		}
+		answers = append(answers, fmt.Sprintf("%v: term %d, leader %x", nodes[i], status.RaftTerm, status.Leader))
+		if status.RaftTerm < term {
 			continue
 		}
 		if status.RaftTerm > term {
@@ -409,7 +425,7 @@ func (c *Cluster) claimant(ctx context.Context) *Node {
 			leader = nodes[i]
 		}
 	}
-	return leader
+	return leader, answers
 }
 
 // Close kills every node and closes the proxies. The files stay.

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"io"
+	"net"
 	"path/filepath"
 	"testing"
 	"time"
@@ -45,4 +47,31 @@ func TestFaultsTakeEffect(t *testing.T) {
 	require.NoError(t, leader.Restart())
 	require.NoError(t, c.WaitReady(ctx))
 	require.NoError(t, leader.Crashed())
+}
+
+func TestLeaderIsFoundThoughItGreetsLate(t *testing.T) {
+	c := StartT(t, Config{Size: 1})
+	node := c.Nodes()[0]
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	address := Address(node.ClientURL)
+	node.ClientURL = "http://" + listener.Addr().String()
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			time.AfterFunc(1800*time.Millisecond, func() {
+				defer client.Close()
+				if server, err := net.Dial("tcp", address); err == nil {
+					defer server.Close()
+					go io.Copy(client, server)
+					io.Copy(server, client)
+				}
+			})
+		}
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	leader, err := c.Leader(ctx)
+	require.NoError(t, err)
+	require.Same(t, node, leader)
 }

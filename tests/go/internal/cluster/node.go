@@ -244,8 +244,12 @@ func (n *Node) Client() (*clientv3.Client, error) { return Dial(n.ClientURL) }
 
 // Status asks the node for its status once, over a new connection.
 func (n *Node) Status(ctx context.Context) (*clientv3.StatusResponse, error) {
+	return n.statusWithin(ctx, probeTimeout)
+}
+
+func (n *Node) statusWithin(ctx context.Context, timeout time.Duration) (*clientv3.StatusResponse, error) {
 	var status *clientv3.StatusResponse
-	err := n.probe(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+	err := n.probe(ctx, timeout, func(ctx context.Context, client *clientv3.Client) (err error) {
 		status, err = client.Status(ctx, n.ClientURL)
 		return err
 	})
@@ -286,13 +290,13 @@ func (n *Node) Metric(name string) (float64, error) {
 }
 
 // probe uses a new connection, because gRPC backs off for long on one that has failed.
-func (n *Node) probe(ctx context.Context, call func(context.Context, *clientv3.Client) error) error {
+func (n *Node) probe(ctx context.Context, timeout time.Duration, call func(context.Context, *clientv3.Client) error) error {
 	client, err := n.Client()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return call(ctx, client)
 }
@@ -301,7 +305,7 @@ func (n *Node) probe(ctx context.Context, call func(context.Context, *clientv3.C
 // once if the node exits.
 func (n *Node) WaitReady(ctx context.Context) error {
 	for {
-		err := n.probe(ctx, func(ctx context.Context, client *clientv3.Client) error {
+		err := n.probe(ctx, probeTimeout, func(ctx context.Context, client *clientv3.Client) error {
 			_, err := client.Get(ctx, "ready")
 			return err
 		})
