@@ -30,5 +30,6 @@ Written by `scripts/index-journal.py`.
 | [Resident memory doubled on a snapshot](snapshot-doubles-memory.md) | Every arena is purged once the old state is dropped | current |
 | [Starved nodes abstained, so the lease clock ran on](starved-nodes-abstained.md) | A node also counts once its own clock shows that it has run for 75 ms since its last burst | current |
 | [A stop beside paused voters took 20 s, and blamed the disk](stop-beside-paused-voters.md) | The next voter is called after a short wait, while earlier calls go on, and a try ends after 4 s | current |
+| [A writer that waited for a watch on another node was four times slower](watch-waited-for-silence.md) | After a silence that no entry ends, everyone is told of the next commits | current |
 | [A watch waits for history that only a silent member may have](watch-waits-for-a-silent-member.md) | Open by choice: every other answer is false, or loses history | current |
 | [The node that was read reported its clock's steps, and not the one that dated the log](wrong-node-reported-a-step.md) | A leader watches the date that it gives to entries, after the voters have had their say | current |

@@ -4,6 +4,9 @@
 //! entries follow each other closely, a commit is announced only to the nodes whose batches or reads need
 //! it. The rest hear with their next append, or after [`LONGEST_SILENCE`].
 //!
+//! A writer may wait until a watch on another node has seen its put. No entry then follows to carry the
+//! news. So after a silence that has run its length, everyone is told of the next entries.
+//!
 //! This changes only when messages leave. Everyone is told of a batch whose [`Urgency`] asks for that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +23,9 @@ use crate::proto::{Batch, Content};
 const LONGEST_SILENCE: Duration = Duration::from_millis(4);
 /// So many entries in a row from one node are taken for a lone client's.
 const LONE_STREAK: u32 = 4;
+/// For how many entries everyone is told after a vain silence. It doubles while those keep coming.
+const LEAST_CANDOUR: u32 = 4;
+const MOST_CANDOUR: u32 = 256;
 
 /// What a leader knows for one term.
 #[derive(Default)]
@@ -33,6 +39,31 @@ pub struct Audience {
     last_entry_at: Duration,
     /// The last sender, and how many close entries in a row it alone has filled.
     streak: (Option<NodeId>, u32),
+    candour: Candour,
+}
+
+/// Suspends the silences while they are in vain.
+#[derive(Default)]
+struct Candour {
+    was_last_kept: bool,
+    /// How many entries the last vain silence made public, less one for each that has paid since.
+    length: u32,
+    left: u32,
+}
+
+impl Candour {
+    /// Whether the next entry's commit is kept from those who do not wait for it.
+    fn keeps(&mut self, is_close: bool, is_routine: bool) -> bool {
+        if self.was_last_kept && is_close {
+            self.length = self.length.saturating_sub(1);
+        } else if self.was_last_kept {
+            self.length = (2 * self.length).clamp(LEAST_CANDOUR, MOST_CANDOUR);
+            self.left = self.length;
+        }
+        self.was_last_kept = is_close && is_routine && self.left == 0;
+        self.left = self.left.saturating_sub(1);
+        self.was_last_kept
+    }
 }
 
 #[derive(Default)]
@@ -62,7 +93,8 @@ impl Audience {
         let is_close = now < std::mem::replace(&mut self.last_entry_at, now) + LONGEST_SILENCE;
         let is_write = |batch: &Batch| matches!(batch.content, Some(Content::Payload(_)));
         let has_only_writes = !batches.is_empty() && batches.iter().all(is_write);
-        if self.is_next_prompt || !is_close || !has_only_writes || bytes >= FULL_ROUND_BYTES {
+        let is_routine = !self.is_next_prompt && has_only_writes && bytes < FULL_ROUND_BYTES;
+        if !self.candour.keeps(is_close, is_routine) {
             self.public_through = index;
         }
         let sole = (self.senders.first().copied()).filter(|_| self.senders.len() == 1);

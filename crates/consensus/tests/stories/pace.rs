@@ -67,6 +67,21 @@ fn a_bystander_hears_of_a_prompt_write_at_once_and_of_a_routine_one_soon() {
 }
 
 #[test]
+fn a_writer_that_waits_for_a_watch_on_another_node_is_hardly_slowed() {
+    for pairs in [[(2, 5), (2, 5)], [(2, 5), (5, 2)]] {
+        let [prompt, routine] = [Urgency::Prompt, Urgency::Routine].map(|urgency| {
+            let mut cluster = Cluster::new(5);
+            let write = |(writer, watcher)| {
+                let text = propose(&mut cluster, writer, urgency);
+                await_payload(&mut cluster, watcher, &text)
+            };
+            (pairs.repeat(250).into_iter().map(write)).sum::<Duration>()
+        });
+        assert!(routine < prompt * 11 / 10, "{routine:?}, {prompt:?}");
+    }
+}
+
+#[test]
 fn a_reader_is_sent_what_was_kept_from_its_node() {
     let mut cluster = Cluster::new(5);
     take_turns(&mut cluster, Urgency::Routine);
