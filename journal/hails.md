@@ -45,6 +45,7 @@ A crash leaves a key between its claim's leaving and its grant, as before, and e
 
 Nine clients took one lock on three nodes, and a follower was killed after 0.2 s. No client repeated a failed Lock call. **A key was left in 9 of 60 trials with either build.** Both made about 220
 hand-overs a second in that short time, so this does not show what twice the rate costs. By count it is twice the share.
+On a busier machine a key was left in 2 of 40 trials at 80 hand-overs a second before the change, and in 4 of 40 at 106 after it. That is too few to tell them apart.
 
 Our libraries make no Lock or Campaign call. They create their own key, repeat that safely, and delete it if they give up. So K24 does not touch them.
 `TestBusyLockGoesOnThroughACrash` kills a leader and a follower under the Go module, and under Lock calls that are repeated.
