@@ -135,12 +135,12 @@ func (s scene) keepLine(node *cluster.Node, length int) (end func()) {
 	return end
 }
 
-// probe makes a put as a new client that checks the node's health while it waits. It must keep its
-// connection and its place.
-func (s scene) probe(node *cluster.Node, key string) error {
+// probe makes a put as a new client that checks the node's health while it waits. A refusal must
+// come with a hint. The client has no other node, so it comes back on time, and must then be served.
+func (s scene) probe(node *cluster.Node, key string) (refused bool, err error) {
 	c, err := s.newcomer(node)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer c.Close()
 	waiting, answered := context.WithCancel(s.ctx)
@@ -152,8 +152,15 @@ func (s scene) probe(node *cluster.Node, key string) error {
 		return err
 	})
 	put := c.Put(s.ctx, key, 0, 0)
+	if refused = put.Outcome == history.Refused; refused {
+		if c.Hint() != time.Second {
+			err = fmt.Errorf("a hint of %v came with %v", c.Hint(), put)
+		}
+		time.Sleep(c.Hint())
+		put = c.Put(s.ctx, key, 0, 0)
+	}
 	answered()
-	return errors.Join(succeeded(put), checks.Wait())
+	return refused, errors.Join(err, succeeded(put), checks.Wait())
 }
 
 // move brings sessions to the node on new connections. Each client sends a put and a renewal
@@ -218,7 +225,14 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 			fillLink(t, s.Cluster, node)
 			endLine := s.keepLine(node, line)
 			moved, renewedAt := s.move(leader, node, movers)
-			s.must(each(probers, probers, func(i int) error { return s.probe(node, s.Load.Key("prober/%d", i)) }))
+			var refusals atomic.Int64
+			s.must(each(probers, probers, func(i int) error {
+				refused, err := s.probe(node, s.Load.Key("prober/%d", i))
+				if refused {
+					refusals.Add(1)
+				}
+				return err
+			}))
 			endNews()
 			endLine()
 			s.settle(audience...)
@@ -238,6 +252,9 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 			slices.Sort(renewedAt)
 			earlyPuts := countOps(moved, func(put history.Op) bool { return put.Return < renewedAt[movers*3/4] })
 			require.Less(t, earlyPuts, movers/2, "renewals waited for a turn, or the other calls did not")
+			if role == "member" { // The lone replica has no neighbour to send anyone to.
+				require.Positive(t, refusals.Load(), "clients that probe were left in line")
+			}
 			require.Empty(t, check.SessionsSurvive(&history.Record{Ops: ops}))
 
 			var watches []*history.Watch

@@ -406,13 +406,22 @@ impl Dialler {
         }
     }
 
-    fn errand(&self, left: Option<SocketAddr>) -> Errand {
-        let (mut options, cluster) = (self.options.clone(), self.cluster.load(Relaxed));
-        if let Some(tls) = options.tls.as_mut().filter(|_| cluster != 0) {
+    /// For a connection whose handshake must not wait in a node's line of newcomers.
+    pub fn pressing_options(&self) -> Options {
+        let mut options = self.options.clone();
+        if let Some(tls) = &mut options.tls {
             Arc::make_mut(tls).alpn_protocols.push(WAS_SERVED.to_vec());
         }
+        options
+    }
+
+    fn errand(&self, left: Option<SocketAddr>) -> Errand {
+        let cluster = self.cluster.load(Relaxed);
         Errand {
-            options,
+            options: match cluster {
+                0 => self.options.clone(),
+                _ => self.pressing_options(),
+            },
             generation: self.generation.clone(),
             cluster,
             left,

@@ -339,9 +339,9 @@ impl Router {
         }
     }
 
-    /// A connection to one node, apart from the route in use.
+    /// A connection to one node, apart from the route in use. Operators ask so, above all when it is full.
     pub async fn visit(&self, endpoint: &Endpoint) -> Result<(Connection, Metadata), Status> {
-        let connection = Connection::connect(endpoint, &self.dialler.options)
+        let connection = Connection::connect(endpoint, &self.dialler.pressing_options())
             .await
             .map_err(|error| Status::new(Code::Unavailable, error.to_string()))?;
         let metadata = Metadata {

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::World;
-use crate::access::{Dialer, Headers, Link, decode};
+use crate::access::{Backoff, Dialer, Headers, Link, decode};
 
 const DIAL_LIMIT: Duration = Duration::from_secs(20);
 const FIRST_DIAL_PAUSE: Duration = Duration::from_secs(1);
@@ -28,6 +28,7 @@ pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// The application gives each call this long, and then repeats it within `LONGEST_REPEAT_PAUSE`.
 pub(super) const CALL_LIMIT: Duration = Duration::from_secs(5);
 const LONGEST_REPEAT_PAUSE: Duration = Duration::from_millis(200);
+const HINT_TO_MOVE: Duration = Duration::from_secs(1);
 
 pub const CALL_TIMED_OUT: Status = Status::constant(Code::DeadlineExceeded, "a call timed out");
 
@@ -77,6 +78,7 @@ impl Channel {
 
     pub async fn call_raw(&self, method: Method, request: &impl Message) -> Result<Bytes, Status> {
         match self {
+            Self::One(link) if method == Method::LeaseGrant => Box::pin(grant(link, request)).await,
             Self::One(link) => link.call_raw(method, request).await,
             Self::Rotation { rotation, .. } => {
                 Box::pin(rotation.call(method, frame::encode(request))).await
@@ -140,6 +142,22 @@ impl Channel {
                 rotation.links.take().iter().for_each(|link| link.cut());
             }
         }
+    }
+}
+
+/// A newcomer that is told to wait for long takes that as advice to try another node, as the libraries do.
+async fn grant(link: &Link, request: &impl Message) -> Result<Bytes, Status> {
+    let first = link.attempt_logged_in(Method::LeaseGrant, frame::encode(request));
+    match first.await {
+        Err(status)
+            if status.is(&errors::REFUSED)
+                && !link.is_closed()
+                && status.retry_after < Some(HINT_TO_MOVE) =>
+        {
+            Backoff::default().wait(&status).await;
+            link.call_raw(Method::LeaseGrant, request).await
+        }
+        outcome => outcome,
     }
 }
 

@@ -6,11 +6,14 @@ use rustls::{
     ContentType,
     server::{Acceptor, ClientHello},
 };
-use tidewater_flow::starts::Waiting;
-use tokio::net::TcpStream;
+use tidewater_flow::{Tuning, starts::Waiting};
+use tokio::{net::TcpStream, time::sleep};
 use tokio_rustls::{LazyConfigAcceptor, server::StartHandshake};
 
-use crate::front::{connection::socket::UnderTls, scheduling::connection_admission::Start};
+use crate::{
+    front::{connection::socket::UnderTls, scheduling::connection_admission::Start},
+    resources::connection_limit::ConnectionLimit,
+};
 
 /// Tidewater's libraries list one of these among their protocols. Neither is ever chosen.
 const HAS_SESSION: &[u8] = b"tidewater-session";
@@ -24,7 +27,23 @@ pub(super) async fn read(stream: TcpStream) -> io::Result<Hello> {
 }
 
 /// Fails if the client hangs up first, or says that it will, so that no handshake is spent on it.
-pub(super) async fn await_turn(hello: &Hello, start: &Start) -> io::Result<()> {
+///
+/// Newcomers wait for as long as it takes. So they give way when connections run short, or their line
+/// would shut sessions and operators out.
+pub(super) async fn await_turn(
+    hello: &Hello,
+    start: &Start,
+    limit: &ConnectionLimit,
+) -> io::Result<()> {
+    let line = line_for(&hello.client_hello());
+    let crowded_out = async {
+        loop {
+            sleep(Tuning::DEFAULT.patience).await;
+            if limit.is_near() {
+                return io::ErrorKind::QuotaExceeded.into();
+            }
+        }
+    };
     let hung_up = async {
         let mut record = [0];
         match hello.io.0.peek(&mut record).await {
@@ -36,7 +55,8 @@ pub(super) async fn await_turn(hello: &Hello, start: &Start) -> io::Result<()> {
     tokio::select! {
         biased;
         error = hung_up => Err(error),
-        () = start.turn_for_handshake(line_for(&hello.client_hello())) => Ok(()),
+        () = start.turn_for_handshake(line) => Ok(()),
+        error = crowded_out, if line == Waiting::New => Err(error),
     }
 }
 

@@ -150,6 +150,7 @@ impl Connection {
             // A stock client waits for all its nodes' greetings at once, so a new one has found no other.
             // One that has begun goes first here.
             let may_change_lines = self.client.get().is_some_and(|client| client.has_declared)
+                || self.start.has_polled()
                 || self.shard.plan.get().stance == Stance::Stopped;
             if self.refuses(may_change_lines) {
                 return;

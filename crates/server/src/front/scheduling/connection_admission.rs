@@ -30,6 +30,7 @@ pub(crate) struct Start {
     /// sign of a start elsewhere.
     has_checked_health: Cell<bool>,
     has_watched_health: Cell<bool>,
+    has_polled: Cell<bool>,
     /// When a client that waited for its greeting got it.
     greeted_at: Cell<Option<Instant>>,
 }
@@ -56,6 +57,7 @@ impl Start {
             has_begun: Cell::new(false),
             has_checked_health: Cell::new(false),
             has_watched_health: Cell::new(false),
+            has_polled: Cell::new(false),
             greeted_at: Cell::new(None),
         }
     }
@@ -186,6 +188,13 @@ impl Start {
 
     pub fn note_health_check(&self) {
         self.has_checked_health.set(true);
+        self.has_polled.update(|has| has || self.is_in_line());
+    }
+
+    /// Whether a newcomer has checked health while its call stood in line. So does a client that uses one
+    /// node at a time, and is ready to leave it.
+    pub fn has_polled(&self) -> bool {
+        self.has_polled.get() && !self.has_begun.get()
     }
 
     pub fn note_health_watch(&self) {
@@ -327,6 +336,20 @@ mod tests {
         starts[1].note_health_check();
         let _calls = starts.each_ref().map(call);
         assert_eq!(admitted(&starts), [2, 0, 1]);
+    }
+
+    #[test]
+    fn only_a_newcomer_that_checks_health_while_it_waits_has_polled() {
+        let starts = starts::<3>();
+        starts[0].note_health_check();
+        let _calls = starts.each_ref().map(call);
+        starts[1].note_health_check();
+        starts[2].note_health_check();
+        starts[2].note_renewal();
+        assert_eq!(
+            starts.each_ref().map(Start::has_polled),
+            [false, true, false]
+        );
     }
 
     #[test]
