@@ -19,6 +19,8 @@ One member, 30,000 pods of 10 KB overwritten in turn at 10 MB/s. MB/s passed to 
 
 Overwriting in turn is the best case: no merge at all. In a model of random overwrites, merges fall from over 3 bytes for each one written to under 1. A flood of new keys is unchanged, at 3.6. With 2 GB in 28 runs, a start from a cold cache took 0.92 s, and 0.95 s before.
 
+**Crashes at these sizes.** Three members with 240 MB in runs of up to 229 MB went through 17 power cuts with torn writes, of one member or all, during 100,000 random overwrites. Every value was right after each, after a wiped member's snapshot, and after a backup and restore. Restarts took at most 1.5 s. On a volume that another program filled, with four kills, nothing was lost either. There the runs reached three times the live data, as they do under the old rule.
+
 kubeadm passes `--snapshot-count=10000`, which asked for a checkpoint, with its whole index, after each 4 MB of pods. Counts from there up are now ignored. That was not measured by itself with this rule; with the old one it made no difference to the bytes.
 
 ## What stands in the way

@@ -8,7 +8,7 @@ A RangeStream took a snapshot, and so kept alive every value that was replaced w
 
 ## What ships
 
-A stream keeps its next key and its revision. Each page is read on a worker from the live tree, with later changes undone from history. It is counted at its true size, and queued as one whole message, so a status always follows a message that can be read. While memory is short, pages have 32 KiB and the stream waits. A *hold* lengthens a compaction's grace to at most ten minutes, unless the disk is tight.
+A stream keeps its next key and its revision. Each page is read on a worker from the live tree, with later changes undone from history. It is counted at its true size, and queued as one whole message, so a status always follows a message that can be read. While memory is short, pages have 32 KiB and the stream waits. A *hold* lengthens a compaction's grace to at most ten minutes, unless it takes [too much of the disk](bugs/storage/stalled-list-filled-the-disk.md).
 
 | Option | Why not |
 |---|---|

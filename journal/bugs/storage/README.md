@@ -34,5 +34,6 @@ Written by `scripts/index-journal.py`.
 | [A node was ready before it had its history (K8)](ready-without-history.md) | A new check, `history`, fails from a member's start until it has the history that others offer | current |
 | [Two commands named a revision that could not be used (operator-63, operator-69)](revisions-that-cannot-be-used.md) | The messages say what can be used | current |
 | [A node with under 4 GiB did not start without /proc](small-node-needed-proc.md) | A first fix warned, named the variable that has the same effect, and served | current |
+| [A stalled list kept history until the disk was nearly full](stalled-list-filled-the-disk.md) | Held history takes no more of the disk than it leaves free | current |
 | [A full disk refused a transaction that would have freed it](transaction-on-a-full-disk.md) | The node looks at its state, and takes a transaction if each branch would delete at least twice what it may put | current |
 | [Two volumes of one size pass for one disk (open)](two-volumes-of-one-size.md) | Open: no fix was tried | current |

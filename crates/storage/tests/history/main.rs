@@ -262,6 +262,21 @@ fn a_hold_keeps_compacted_changes_until_it_is_dropped_but_not_for_ever() {
 }
 
 #[test]
+fn a_hold_takes_no_more_of_the_disk_than_it_leaves_free() {
+    let mut model = Model::new(1, 300);
+    let (disk, history) = sealed(&mut model, 6000);
+    let (before, _hold) = (disk.used_bytes(), history.hold(START));
+    disk.set_capacity(Some(before + before / 2));
+    assert!(!history.is_tight());
+    history.compact(history.head());
+    // Each turn removes one file, and a hold lasts for forty graces.
+    for now in 0..30 * OPTIONS.compaction_grace.as_secs() {
+        history.maintain(seconds(now as _)).unwrap();
+    }
+    assert!(disk.used_bytes() < before / 3);
+}
+
+#[test]
 fn a_revision_that_outweighs_recent_history_leaves_memory_on_a_quiet_node() {
     let (disk, value) = (
         MemDisk::new(),
