@@ -7,6 +7,7 @@ Written by `scripts/index-journal.py`.
 | [Commands that gave a pipeline the wrong thing](commands-in-pipelines.md) | `-`, pipes and devices get the bytes as they come | current |
 | [Commands quit at a limit, waited for a body, or passed a mistyped name](commands-quit-or-passed-a-mistake.md) | Commands retry at a limit | current |
 | [Nodes that could not work passed for healthy](faults-that-nothing-reported.md) | A node whose writes get nowhere is told so by its upstream | current |
+| [`status` failed for good on kubeadm's first member](found-before-never-lapsed-in-status.md) | The warning of a second founding ends at the time of `--found-before` | current |
 | [Without two kernel modules, a local cluster did not form and did not say why](kernel-without-socket-diagnostics.md) | A failed greeting names `inet_diag` and `tcp_diag` if the kernel lacks them | current |
 | [A registration that nobody finds, and a leader that is no session](names-that-mislead.md) | `register` warns, and a key without a lease is no leader | current |
 | [The shipped pod could not be reached over IPv6](pod-unreachable-over-ipv6.md) | `0.0.0.0` is dual-stack unless `--allow-unauthenticated` is given | current |

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,23 @@ func TestStatusFailsWhileAMembersFlagsWouldFoundAgain(t *testing.T) {
 	leaveOutClusterState(founder)
 	s.must(founder.Restart())
 	s.eventually(founder, func() error { return status().Run() })
+}
+
+func TestLeaveToFoundLapsesInARunningMemberAndAfterALostDisk(t *testing.T) {
+	s := layOutSite(t, 1)
+	founder := s.nodes[0]
+	leaveOutClusterState(founder)
+	end := time.Now().Add(10 * time.Second)
+	founder.SetFlag("--found-before", end.UTC().Format(time.RFC3339))
+	s.start(founder)
+	s.serve(founder)
+	s.addMember(s.nodes)
+
+	time.Sleep(time.Until(end))
+	s.eventually(founder, func() error {
+		return exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv), "status", "--endpoints="+founder.ClientURL).Run()
+	})
+	s.wipe(founder)
+	s.Isolate(founder)
+	s.refuseToStart("tidewater init", founder)
 }

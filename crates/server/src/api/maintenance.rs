@@ -1,6 +1,9 @@
 //! The Maintenance service.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use tidewater_node::{FORMAT, Node, NodeStatus, Role};
 use tidewater_state::{Caller, Op, State};
@@ -109,7 +112,8 @@ pub(super) async fn status(call: &FullCall<'_>) -> Result<Answer, Status> {
             site: server.config.node.site.clone(),
             leader_sites: server.config.node.leader_sites.clone(),
             member_sites: node.member_sites(),
-            would_found_again: node.would_found_again(),
+            would_found_again: node.would_found_again()
+                && (server.config.found_before).is_none_or(|end| SystemTime::now() < end),
             is_edge: false,
             predecessor: node.ancestry().map_or(0, |it| it.predecessor.0),
         }),

@@ -9,12 +9,16 @@ use super::{ConfigError, settings::Settings};
 /// A later time would be a standing permission. So would any, for a clock that a power cut has reset.
 const LONGEST: Duration = Duration::from_hours(24);
 
-/// Whether an empty node may found a cluster `now`.
-pub fn is_allowed(settings: &Settings, now: SystemTime) -> Result<bool, ConfigError> {
+/// Until when an empty node may found a cluster, if this flag lets it `now`.
+pub fn allowed_until(
+    settings: &Settings,
+    now: SystemTime,
+) -> Result<Option<SystemTime>, ConfigError> {
     let parse = |text: &str| {
         humantime::parse_rfc3339(text)
             .map_err(|_| "expected a time in UTC, such as 2027-01-31T15:00:00Z")
     };
-    let left = (settings.get("found-before", parse)?).and_then(|end| end.duration_since(now).ok());
-    Ok(left.is_some_and(|left| left <= LONGEST))
+    let is_near = |end: &SystemTime| end.duration_since(now).is_ok_and(|left| left <= LONGEST);
+    let end = settings.get("found-before", parse)?.filter(is_near);
+    Ok(end.filter(|_| settings.text("initial-cluster-state").is_none()))
 }

@@ -18,7 +18,12 @@ mod sites;
 mod tests;
 mod wildcards;
 
-use std::{collections::HashSet, env, path::PathBuf, time::Duration};
+use std::{
+    collections::HashSet,
+    env,
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use tidewater_node::NodeConfig;
 use tracing::Level;
@@ -48,6 +53,8 @@ pub struct Config {
     pub advertise_client_urls: Vec<Url>,
     pub listen_metrics_urls: Vec<Url>,
     pub freeze_guard: bool,
+    /// When the node's leave to found a cluster lapses, if it has one that does.
+    pub found_before: Option<SystemTime>,
     /// Empty unless this is an edge.
     pub edge_of: Vec<Url>,
     pub edge_bytes: Option<u64>,
@@ -153,6 +160,7 @@ impl Config {
             listen_metrics_urls: wildcards::widen(&settings, &listen_metrics_urls)?,
             peer_tls: TlsConfig::for_peers(&settings, &peers)?,
             freeze_guard: settings.switch("freeze-guard")?.unwrap_or(true),
+            found_before: founding::allowed_until(&settings, SystemTime::now())?,
             edge_bytes: settings.number("edge-memory-bytes", 4 << 20..=1 << 50)?,
             edge_of: peers.edge_of,
             limits: Limits::read(&settings)?,

@@ -146,7 +146,7 @@ pub fn read(
         "initial-cluster-state",
         &[("new", false), ("existing", true)],
     )?;
-    let may_found_now = super::founding::is_allowed(settings, SystemTime::now())?;
+    let may_found_now = super::founding::allowed_until(settings, SystemTime::now())?.is_some();
     let (site, leader_sites) = super::sites::read(settings)?;
     let config = NodeConfig {
         name: name(settings).to_owned(),

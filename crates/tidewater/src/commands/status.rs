@@ -39,7 +39,7 @@ const ANOTHER_CLUSTER: Status = Status::constant(
     "a node of another cluster answers at its URL",
 );
 const WOULD_FOUND_AGAIN: &str = "would found a second cluster if it lost its data: restart it \
-    without --initial-cluster-state new";
+    without --initial-cluster-state new, or let its --found-before pass";
 const REFUSES_LOGINS: &str =
     "is up, but logs nobody in: it has no majority, is catching up, or is overloaded";
 const NOBODY_LOGS_IN: &str = "a login with a password takes a majority, so the members cannot be \
