@@ -14,7 +14,7 @@ Waiting on all connections would hold a joiner's first lists to 64 KiB a round t
 
 ## Who slows whom
 
-`flow::credit::readers` adds no tuned number: it uses the share, the tolerated delay and the longest pause.
+`flow::credit::readers` adds no tuned number: it uses the share, the tolerated delay and the longest pause. The node's rate has since been [limited to root's streams, and in time](bugs/overload/two-readers-limited-a-node.md).
 
 | Option | Why not |
 |---|---|

@@ -146,6 +146,48 @@ func TestWritersAreSlowedOnlyForFastReadersThatFallBehind(t *testing.T) {
 	}
 }
 
+// owedMuch opens two streams that each take 5 MB a second, and are owed 400 MB by one put.
+func (s *secured) owedMuch(reader context.Context) (taken *atomic.Int64) {
+	const watches, valueBytes = 4000, 100_000
+	taken = new(atomic.Int64)
+	for range 2 {
+		stream, err := pb.NewWatchClient(s.connect(s.first, smallWindow)).Watch(reader)
+		s.must(err)
+		for range watches {
+			s.must(watchOn(stream))
+		}
+		go func() {
+			for reply, err := stream.Recv(); err == nil; reply, err = stream.Recv() {
+				taken.Add(int64(len(reply.Events) * valueBytes))
+				time.Sleep(time.Duration(len(reply.Events)) * valueBytes * time.Second / 5e6)
+			}
+		}()
+	}
+	_, err := pb.NewKVClient(s.connect(s.first)).Put(s.root, &pb.PutRequest{Key: []byte("line-key"), Value: noise(valueBytes)})
+	s.must(err)
+	return taken
+}
+
+func (r *rig) areWritesLimited() bool {
+	limit, err := r.first.Metric("tidewater_write_rate_limit_bytes")
+	assert.NoError(r.t, err)
+	return limit > 0
+}
+
+func TestTenantsWatchesSlowNobodyElse(t *testing.T) {
+	s := newSecured(t, 1)
+	taken := s.owedMuch(s.app)
+	s.await("the readers", func() bool { return !assert.False(t, s.areWritesLimited()) || taken.Load() > 30e6 })
+}
+
+func TestWritersAreNotSlowedForLongByReadersThatStayBehind(t *testing.T) {
+	s := newSecured(t, 1)
+	taken := s.owedMuch(s.root)
+	s.await("a limit", s.areWritesLimited)
+	s.await("the readers", func() bool { return taken.Load() > 120e6 })
+	require.False(t, s.areWritesLimited())
+}
+
 // windowSpy notes the window that a Go client announces as it measures the link.
 type windowSpy struct {
 	net.Conn

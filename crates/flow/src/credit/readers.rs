@@ -4,8 +4,15 @@
 //! pause. One that is stuck or slow does not, nor does an instance of a fleet, however late its few
 //! events are. A fast reader is *outrun* if it has kept up before, and is now owed changes that are
 //! older than a write's tolerated delay. So a catch-up holds nobody back.
+//!
+//! Other clients' writes wait for it only as long as a stall lasts. If it is still late then, it has
+//! many watches on the same keys, or the writers use other nodes, and waiting would not end.
 
-use std::{collections::VecDeque, iter::Sum, time::Instant};
+use std::{
+    collections::VecDeque,
+    iter::Sum,
+    time::{Duration, Instant},
+};
 
 use super::Tuning;
 
@@ -18,6 +25,7 @@ pub struct Reader {
     /// When it was last owed nothing.
     current_at: Option<Instant>,
     has_kept_up: bool,
+    late_since: Option<Instant>,
 }
 
 /// Connections, of one shard or of the node.
@@ -31,6 +39,10 @@ pub struct Readers {
 #[derive(Debug)]
 pub struct Heads<R>(VecDeque<(Instant, R)>);
 
+fn stall(tuning: &Tuning) -> Duration {
+    tuning.longest_pause * tuning.parts as u32
+}
+
 impl Reader {
     /// Counts bytes that were sent. True if it has just shown itself to be fast.
     #[inline]
@@ -42,7 +54,7 @@ impl Reader {
         let now = now();
         let is_fast = self.is_fast(tuning, now);
         // A hiccup must not excuse it for good, since it may never be current again.
-        let stall = tuning.longest_pause * tuning.parts as u32;
+        let stall = stall(tuning);
         let has_stalled = (self.last_lap.max(self.current_at)).is_none_or(|at| now - at > stall);
         (self.bytes, self.last_lap) = (0, Some(now));
         self.has_kept_up &= !has_stalled;
@@ -52,7 +64,7 @@ impl Reader {
     /// It is owed nothing. A sudden flood may leave it behind before it has shown itself to be fast.
     #[inline]
     pub fn note_current(&mut self, now: Instant) {
-        (self.current_at, self.has_kept_up) = (Some(now), true);
+        (self.current_at, self.has_kept_up, self.late_since) = (Some(now), true, None);
     }
 
     pub fn is_fast(&self, tuning: &Tuning, now: Instant) -> bool {
@@ -65,9 +77,15 @@ impl Reader {
     }
 
     /// Whether a fast reader is outrun.
-    pub fn judge(&mut self, is_late: bool) -> bool {
+    pub fn judge(&mut self, is_late: bool, now: Instant) -> bool {
         self.has_kept_up |= !is_late;
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         is_late && self.has_kept_up
+    }
+
+    /// Whether other clients' writes may still wait for it.
+    pub fn is_worth_waiting_for(&self, tuning: &Tuning, now: Instant) -> bool {
+        (self.late_since).is_none_or(|since| now - since <= stall(tuning))
     }
 }
 
@@ -104,8 +122,6 @@ impl<R: Copy> Heads<R> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const TUNING: &Tuning = &Tuning::DEFAULT;
@@ -133,19 +149,31 @@ mod tests {
         let (reader, now) = (&mut Reader::default(), &mut Instant::now());
         reads(reader, 50 << 20, now);
         assert_eq!(
-            [true, false, true].map(|late| reader.judge(late)),
+            [true, false, true].map(|late| reader.judge(late, *now)),
             [false, false, true]
         );
 
         *now += Duration::from_secs(30);
         reads(reader, 50 << 20, now);
         assert_eq!(
-            [true, false, true].map(|late| reader.judge(late)),
+            [true, false, true].map(|late| reader.judge(late, *now)),
             [false, false, true]
         );
 
         reader.excuse();
-        assert!(!reader.judge(true));
+        assert!(!reader.judge(true, *now));
+    }
+
+    #[test]
+    fn others_wait_for_a_reader_only_until_it_has_been_late_for_long() {
+        let (reader, start) = (&mut Reader::default(), Instant::now());
+        let steps = [(0, true), (7, true), (9, true), (20, false), (21, true)];
+        let is_awaited = steps.map(|(seconds, is_late)| {
+            let now = start + Duration::from_secs(seconds);
+            reader.judge(is_late, now);
+            reader.is_worth_waiting_for(TUNING, now)
+        });
+        assert_eq!(is_awaited, [true, true, false, true, true]);
     }
 
     #[test]
@@ -154,7 +182,7 @@ mod tests {
             let (reader, now) = (&mut Reader::default(), &mut Instant::now());
             reader.note_current(*now);
             *now += Duration::from_secs(if stalls { 30 } else { 3 });
-            reads(reader, 50 << 20, now) && reader.judge(true)
+            reads(reader, 50 << 20, now) && reader.judge(true, *now)
         });
         assert_eq!(outrun, [true, false]);
     }

@@ -98,6 +98,8 @@ pub(super) async fn watch(
         if creations.peek().is_some() {
             outlet.reader.borrow_mut().excuse();
             rights.check(creations).await?;
+            let is_root = |caller| call.backend().auth().require_root(&caller).is_ok();
+            outlet.may_slow_others.set(call.caller().is_ok_and(is_root));
         }
         let handled = requests.len();
         for request in requests {
@@ -109,7 +111,7 @@ pub(super) async fn watch(
                 outlet.reader.borrow_mut().note_current(Instant::now());
             }
         }
-        if notice_due {
+        if notice_due && rights.are_confirmed() {
             stream.subscription.notify_idle(&mut out);
             stream.start_progress_timer();
         }

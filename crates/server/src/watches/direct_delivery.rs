@@ -31,6 +31,8 @@ pub(crate) struct Outlet {
     pub(super) outbound: Rc<Outbound>,
     pub(super) stream: StreamId,
     pub reader: RefCell<Reader>,
+    /// Only a caller who could stop all writes anyway, or one tenant would slow the rest.
+    pub may_slow_others: Cell<bool>,
     /// While the handler rests, the access rules that it checked the watches against.
     open_under: Cell<Option<RulesVersion>>,
     /// Messages for the handler to send before any other.
@@ -42,6 +44,7 @@ impl Outlet {
         Rc::new_cyclic(|itself| Self {
             itself: itself.clone(),
             reader: RefCell::default(),
+            may_slow_others: Cell::new(false),
             connection: Rc::clone(connection),
             outbound: Rc::clone(outbound),
             stream,

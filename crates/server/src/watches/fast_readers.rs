@@ -47,9 +47,17 @@ impl Outlet {
     }
 }
 
+/// Whose writes wait for a connection's watches.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Slows {
+    Nobody,
+    Itself,
+    Node,
+}
+
 async fn judge_while_any(shard: Rc<Shard>) {
     let mut heads = Heads::starting_at(shard.hub.borrow().head(), Instant::now());
-    let mut judged = HashMap::<*const Connection, (Rc<Connection>, bool)>::new();
+    let mut judged = HashMap::<*const Connection, (Rc<Connection>, Slows)>::new();
     loop {
         sleep(TUNING.part_time()).await;
         let (now, hub) = (Instant::now(), shard.hub.borrow());
@@ -67,21 +75,29 @@ async fn judge_while_any(shard: Rc<Shard>) {
             }
             let (owner, is_late) = hub.lags(outlet.stream, due);
             let is_held = owner.due.held.get().is_some() && outlet.outbound.has_room();
-            let is_outrun = reader.judge(is_late) && !is_held && !is_fleet_starting;
+            let is_outrun = reader.judge(is_late, now) && !is_held && !is_fleet_starting;
+            let slows = if !is_outrun {
+                Slows::Nobody
+            } else if outlet.may_slow_others.get() && reader.is_worth_waiting_for(TUNING, now) {
+                Slows::Node
+            } else {
+                Slows::Itself
+            };
             let connection = &outlet.connection;
             let entry = judged.entry(Rc::as_ptr(connection));
-            entry.or_insert_with(|| (Rc::clone(connection), false)).1 |= is_outrun;
+            let (_, most) = entry.or_insert_with(|| (Rc::clone(connection), slows));
+            *most = slows.max(*most);
             true
         });
         for (_, (gone, _)) in earlier.iter().filter(|(key, _)| !judged.contains_key(key)) {
             gone.is_outrun.set(false);
         }
-        for (connection, is_outrun) in judged.values() {
-            connection.is_outrun.set(*is_outrun);
+        for (connection, slows) in judged.values() {
+            connection.is_outrun.set(*slows != Slows::Nobody);
         }
         let readers = Readers {
             fast: judged.len(),
-            outrun: judged.values().filter(|(_, is_outrun)| *is_outrun).count(),
+            outrun: judged.values().filter(|it| it.1 == Slows::Node).count(),
         };
         shard.server.credit.set_readers(shard.index, readers);
         if fast.is_empty() {
