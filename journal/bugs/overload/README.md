@@ -6,10 +6,12 @@ Written by `scripts/index-journal.py`.
 |---|---|---|
 | [Calls kept gigabytes outside the memory budget](calls-kept-uncounted-memory.md) | A request is charged for its decoded size before it is decoded | current |
 | [A fleet that filled the voters' links lost its sessions](full-link-lost-sessions.md) | The discount for level delay is gone, and lost packets shrink the window | current |
+| [A line of handshakes could take every descriptor](handshake-line-took-every-descriptor.md) | Newcomers that wait for a handshake give way while fewer than 2% of the connections are free | current |
 | [Every list was finished just after its caller had given up](lists-finished-for-nobody.md) | One mechanism, `crates/flow/src/long_work.rs`, admits work to both | current |
 | [Some long lists still all began at once](lists-that-passed-the-gate.md) | While four long replies share a connection, another begins only when the connection has nothing waiting to leave | current |
 | [Logins steered streams to a cut-off node](login-steered-streams.md) | A cut-off node that gets such a stream sends GOAWAY, and withholds its greeting from that address for 4 s, or until it is no longer cut off | current |
 | [Paths that grow by 20 ms make an idle cluster start a fleet slowly](longer-path-stalls-a-fleet.md) | Open: the change that was tried lost sessions on a narrow link | current |
 | [Moving sessions were still passed over in one storm of five](moving-sessions-passed-over.md) | A line of moving sessions that is 1 s late gets eight times the turns, which leaves one such storm in 96 | current |
 | [A few clients on a slow path kept others from listing](slow-path-starved-lists.md) | While replies are abandoned and the link shows no queue, a reply also stands in a second line if its address has had no slow reply for a minute | current |
+| [Under TLS, `status` waited behind newcomers](status-waited-behind-newcomers.md) | A question to one node lists `tidewater-session`, so its handshake does not wait | current |
 | [Two readers could limit a node's writes for as long as they liked](two-readers-limited-a-node.md) | Only root's watches slow other clients, and each for at most 8 s on end | current |
