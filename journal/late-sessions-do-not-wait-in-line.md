@@ -37,6 +37,17 @@ Python has no greeting to wait for. It knocks on the others quickly while it is 
 `crowd:module` on the server as it was before `Attach`, in one run: none lost, 49 starts a second and 2.6 dials for each instance. Before it was 42 and 2.6, on a quiet machine.
 A late client among full nodes now makes up to 14 dials in its first minute, where it made 6. Under TLS a node of 0.5.0 pays a handshake for each.
 
+Where no knock is answered for 6.4 s, it makes 66 dials a minute, where it made 13. To see whether that feeds an overload, late fleets were played on five voters under mutual TLS.
+These are single runs of `blip:module` on a busy machine. The script was changed to kill the nodes.
+
+| Fault | Server | Earlier module | This one |
+|---|---|---|---|
+| 1,200 instances. Each node has 1.2% of a core for 20 s | 0.5.0 | None lost, 15 dials and knocks each, settled 8 s after | None lost, 28 each, settled 5 s after |
+| 1,400 instances. All nodes are dead for 10 s, and have 15% of a core | 0.5.0 | 424 lost | 364 lost |
+| The same | That module's own | 286 lost | None lost |
+
+So a starved node gets about twice the connections, and the fleet recovered no later.
+
 ## Signals to and from the node
 
 A client that has been served says so among its ALPN protocols, so a node need not keep it in line. grpc-java has no way to add one.
@@ -47,4 +58,4 @@ A reset knock makes the client dial the next node at once. One that has yet to b
 Java gets past the JVM's cache by spelling a name with other capitals. With `jdk.net.hosts.file` the JVM matches the exact spelling, so no address was ever confirmed (java-names-1).
 The client now reads that file itself. Falling back on the usual spelling would have trusted an answer of up to 30 s before.
 
-**Tests.** `TestRuleOfQuickDials`, `TestRuleOfNames`, and the models in `go/internal/pilot` and `crates/client/src/routing`. No shared scenario has a cut-off site.
+**Tests.** `TestRuleOfQuickDials`, `TestRuleOfNames`, `TestRuleOfSignals`, and the models in `go/internal/pilot` and `crates/client/src/routing`. No shared scenario has a cut-off site.
