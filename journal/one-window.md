@@ -68,7 +68,7 @@ The later builds also have lengthened leases, and the drill's cases the placemen
 - **Ten times the load still collapses.** Each node gets 125 connections a second, and I count some 25 packets for each before it is silent. That is the whole link, before any start.
   The drill's clients then take the losses for dead nodes and redial. A node cannot refuse a packet that has already come. The Go module was not measured there, since the generator fell behind.
 - **`load-x1` got worse, and `single-cores` does not finish.** In both, the weak nodes keep lines of 150 to 450 while the others have none. Come-back times used to send the drill's waiting
-  clients on, and placement moves only clients that declare `moves`, which the drill's stock start does not.
+  clients on, and placement moves only clients that declare `moves`, which the drill's stock start does not. [That is mended](bugs/overload/pollers-stayed-in-a-long-line.md).
 - In the search, etcd's client still lost 181 and 214 sessions in the two seeds with silent replicas.
 - No run had an election. That is too few to call quota-1 cured, and nothing here aims at it.
 

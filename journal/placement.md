@@ -19,7 +19,7 @@ Figures are single runs of [the benchmark](saturation-benchmark.md) on four core
 | | **Reset its knock** | Chosen. Our libraries already knock after 0.1 s, and keep their first dial |
 | Which waiting calls are refused? | Those of every client that can move | It failed `TestLongLineAtOneNodeHoldsUpNoInstance`, whose line never repeats a call. A new stock client has waited at all its nodes, so it has no better one |
 | | Also those that began elsewhere, or check health | etcd's client checks health once as it dials, and the tests of full links require that none of these is refused. The drill took no hint without GOAWAY |
-| | **Only those that declare `moves`** | Chosen. The drill's stock start has one connection and declares nothing, so it stays in lines of 150 beside empty nodes: `load-x1:drill` starts 37 a second, where 0.5.0 started 85 |
+| | **Only those that declare `moves`** | Chosen, and [then widened](bugs/overload/pollers-stayed-in-a-long-line.md) to those that check health while they wait. Without that, the drill's stock start has one connection and declares nothing, so it stays in lines of 150 beside empty nodes: `load-x1:drill` starts 37 a second, where 0.5.0 started 85 |
 | How is etcd's client kept off a sick node? | GOAWAY, and a late greeting | 450 new connections take a link of 700 packets a second for 8 s, and the client is back after 1.8 s |
 | | **Refuse its calls until it insists** | Chosen. One that pauses for 2 s is asked anew |
 | When does evening out give up? | When the node's own count does not fall | Two full nodes beside one that no client knows passed sessions to and fro |

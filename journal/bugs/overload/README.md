@@ -12,6 +12,7 @@ Written by `scripts/index-journal.py`.
 | [Logins steered streams to a cut-off node](login-steered-streams.md) | A cut-off node that gets such a stream sends GOAWAY, and withholds its greeting from that address for 4 s, or until it is no longer cut off | current |
 | [Paths that grow by 20 ms make an idle cluster start a fleet slowly](longer-path-stalls-a-fleet.md) | Open: the change that was tried lost sessions on a narrow link | current |
 | [Moving sessions were still passed over in one storm of five](moving-sessions-passed-over.md) | A line of moving sessions that is 1 s late gets eight times the turns, which leaves one such storm in 96 | current |
+| [Clients with one connection stayed in a weak node's line](pollers-stayed-in-a-long-line.md) | A newcomer that checks health while its call waits may be sent on, and `load-x1` starts 70 instances a second, not 37 | current |
 | [A few clients on a slow path kept others from listing](slow-path-starved-lists.md) | While replies are abandoned and the link shows no queue, a reply also stands in a second line if its address has had no slow reply for a minute | current |
 | [Under TLS, `status` waited behind newcomers](status-waited-behind-newcomers.md) | A question to one node lists `tidewater-session`, so its handshake does not wait | current |
 | [Two readers could limit a node's writes for as long as they liked](two-readers-limited-a-node.md) | Only root's watches slow other clients, and each for at most 8 s on end | current |
