@@ -51,6 +51,7 @@ impl Story {
             instance.stages[Stage::Entered as usize] = Some(at_ms(1));
             instance.sessions.push(Session {
                 lease,
+                renewed: at_ms(0),
                 safe_until: at_ms(safe_ms),
                 told_gone: None,
                 gave_up: None,

@@ -57,6 +57,7 @@ impl Instance {
     pub fn begin_session(&self, lease: i64, sent: Moment) {
         let session = Session {
             lease,
+            renewed: sent,
             safe_until: sent + self.world.fleet.shape.ttl,
             told_gone: None,
             gave_up: None,
@@ -85,7 +86,7 @@ impl Instance {
 
     pub async fn wait_for_first_renewal(&self) {
         let ttl = self.world.fleet.shape.ttl;
-        let granted = self.session().map(|session| session.safe_until - ttl);
+        let granted = self.session().map(|session| session.renewed);
         if let Some(granted) = granted {
             self.world
                 .clock
@@ -175,6 +176,7 @@ impl Instance {
             .renewal
             .record(sent, self.world.clock.now());
         if let Some(mut session) = self.session() {
+            session.renewed = session.renewed.max(sent);
             session.safe_until = session.safe_until.max(sent + ttl);
         }
     }

@@ -153,7 +153,8 @@ impl Observations<'_> {
         first
     }
 
-    /// For each service, when its dead candidates' TTLs had run out and a live one was due.
+    /// For each service, when its dead candidates' TTLs had run out and a live one was due. Those are the
+    /// granted TTLs, so a node that lengthens them adds to the lag.
     fn legal_moments(&self) -> Vec<Moment> {
         let mut legal = vec![None; self.fleet.shape.services as usize];
         for instance in self.measured() {
@@ -165,7 +166,7 @@ impl Observations<'_> {
             *legal = instance
                 .sessions
                 .last()
-                .map(|session| session.safe_until)
+                .map(|session| session.renewed + self.fleet.shape.ttl)
                 .max(*legal);
         }
         legal
@@ -516,7 +517,9 @@ mod tests {
         });
         instance.sessions.push(Session {
             lease: 1,
-            safe_until: at_ms(safe_ms),
+            // The TTL is 5 s, and its last renewal was lengthened.
+            renewed: at_ms(safe_ms.saturating_sub(5000)),
+            safe_until: at_ms(safe_ms + 10_000),
             told_gone: None,
             gave_up: None,
             win,
@@ -535,7 +538,7 @@ mod tests {
         };
         let observations = Observations {
             cold_cache: false,
-            fleet: &crate::fleet::tests::fleet("failover --instances 2 --services 2"),
+            fleet: &crate::fleet::tests::fleet("failover --instances 2 --services 2 --ttl 5"),
             origin: at_ms(0),
             end: at_ms(8500),
             fault_at: Some(at_ms(6001)),
