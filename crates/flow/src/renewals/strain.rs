@@ -8,8 +8,13 @@
 //! lose every one, and say nothing of the living. But such a connection may carry only its answers, so
 //! that a loss shows a whole renewal later. While a queue stands on the link, the machine's count of all
 //! packets therefore serves too. The queue alone would not do, since a longer path looks the same.
+//!
+//! One client machine with a bad link can have any number of connections. Its losses count only if no
+//! other machine renews here.
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
+
+use tidewater_wire::lengthening::LONGEST_LENGTHENED;
 
 use crate::Tuning;
 
@@ -22,8 +27,8 @@ const STRAINED_ROUND: Duration = Duration::from_millis(750);
 /// A connection is lossy if one in this many packets is sent again, and a shard if one in this many
 /// connections is.
 const LOSSY_ONE_IN: u32 = 6;
-/// Fewer repeats on a connection, lossy connections on a shard, or lossy looks in a row at a link are
-/// chance. One event for a whole fleet can cost a quarter of its connections a packet each.
+/// Fewer repeats on a connection, lossy connections or changes of host on a shard, or lossy looks in a row
+/// at a link are chance. One event for a whole fleet can cost a quarter of its connections a packet each.
 const LEAST_SIGNS: u32 = 3;
 
 /// One shard's. Times are as in [`crate::freshness`].
@@ -35,7 +40,12 @@ pub struct Strain {
     /// The connections that have lately been looked at, and the lossy ones. Both fade.
     connections: f64,
     lossy: f64,
+    /// How often one of those was of another host than the one before. It fades too.
+    changes_of_host: f64,
     counted_at: Duration,
+    last_host: Option<IpAddr>,
+    last_lossy_host: Option<IpAddr>,
+    several_hosts_until: Duration,
     machine: Sample,
     lossy_looks: u32,
 }
@@ -115,11 +125,12 @@ impl Strain {
         }
     }
 
-    /// A renewal has come on the connection of `last`, which has been sent these `packets`.
+    /// A renewal has come on the connection of `last`, from `host`, which has been sent these `packets`.
     /// Returns those since the last look, if it was time for another.
     pub fn note_renewal(
         &mut self,
         last: &mut Sample,
+        host: IpAddr,
         now: Duration,
         packets: impl FnOnce() -> Option<(u32, u32)>,
     ) -> Option<(u32, u32)> {
@@ -127,8 +138,18 @@ impl Strain {
         let passed = now.saturating_sub(std::mem::replace(&mut self.counted_at, now));
         let kept = (-passed.div_duration_f64(EVIDENCE)).exp();
         self.connections = self.connections * kept + 1.0;
-        self.lossy = self.lossy * kept + f64::from(is_lossy(lately, LOSSY_ONE_IN));
-        if self.lossy >= f64::from(LEAST_SIGNS).max(self.connections / f64::from(LOSSY_ONE_IN)) {
+        let is_lossy = is_lossy(lately, LOSSY_ONE_IN);
+        self.lossy = self.lossy * kept + f64::from(is_lossy);
+        let differs = |last: &mut Option<_>| last.replace(host).is_some_and(|it| it != host);
+        let has_changed = is_lossy && differs(&mut self.last_lossy_host);
+        self.changes_of_host = self.changes_of_host * kept + f64::from(has_changed);
+        if differs(&mut self.last_host) {
+            self.several_hosts_until = now + LONGEST_LENGTHENED;
+        }
+        let least = f64::from(LEAST_SIGNS);
+        if self.lossy >= least.max(self.connections / f64::from(LOSSY_ONE_IN))
+            && (self.changes_of_host >= least || now >= self.several_hosts_until)
+        {
             self.until = now + AFTERMATH;
         }
         Some(lately)
@@ -141,13 +162,27 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
+    fn host(number: usize) -> IpAddr {
+        IpAddr::from((number as u32).to_be_bytes())
+    }
+
     /// Lets `clients` renew in turn, one each 10 ms, for `millis`. The first `lossy` lose half their packets.
     fn renew(strain: &mut Strain, from: u32, millis: u32, clients: usize, lossy: usize) {
+        renew_from(host, strain, from, millis, (clients, lossy));
+    }
+
+    fn renew_from(
+        host_of: impl Fn(usize) -> IpAddr,
+        strain: &mut Strain,
+        from: u32,
+        millis: u32,
+        (clients, lossy): (usize, usize),
+    ) {
         let mut samples = vec![Sample::default(); clients];
         for (turn, at) in (from..from + millis).step_by(10).enumerate() {
             let (client, sent) = (turn % clients, 10 * (1 + turn / clients) as u32);
             let packets = || Some((sent, u32::from(client < lossy) * sent / 2));
-            strain.note_renewal(&mut samples[client], at * MS, packets);
+            strain.note_renewal(&mut samples[client], host_of(client), at * MS, packets);
         }
     }
 
@@ -173,6 +208,23 @@ mod tests {
     }
 
     #[test]
+    fn one_lossy_host_lengthens_only_if_no_other_renews() {
+        for (lossy_hosts, lossy, lengthens) in [(1, 100, false), (2, 100, true), (1, 200, true)] {
+            let mut strain = Strain::default();
+            let host_of = |client| {
+                host(if client < lossy {
+                    client % lossy_hosts
+                } else {
+                    client
+                })
+            };
+            renew_from(host_of, &mut strain, 0, 2000, (200, 0));
+            renew_from(host_of, &mut strain, 2000, 20_000, (200, lossy));
+            assert_eq!(strain.until > Duration::ZERO, lengthens, "{lossy_hosts}");
+        }
+    }
+
+    #[test]
     fn a_queue_on_the_link_lengthens_only_if_packets_are_lost_too() {
         for (queue_ms, resent, lengthens) in [(30, 100, true), (30, 10, false), (0, 100, false)] {
             let mut strain = Strain::default();
@@ -190,7 +242,7 @@ mod tests {
         for turn in 0..2000 {
             let (now, renewals) = (turn * 10 * MS, 1 + turn / 200);
             let packets = || Some((3 * renewals, 2 * renewals));
-            strain.note_renewal(&mut samples[turn as usize % 200], now, packets);
+            strain.note_renewal(&mut samples[turn as usize % 200], host(0), now, packets);
             // Each 5 s, it fills the link for 300 ms.
             let queue = u32::from(turn % 500 < 30) * 50 * MS;
             strain.note_link(queue, now, || Some((turn * 100, turn * 20)));

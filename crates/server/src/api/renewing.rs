@@ -51,7 +51,8 @@ impl<'a> Renewing<'a> {
         let packets = || connection.packets().map(|it| (it.sent, it.resent));
         let mut strain = self.call.shard().rounds.strain.borrow_mut();
         let sample = &mut connection.losses.borrow_mut();
-        if let Some((sent, resent)) = strain.note_renewal(sample, uptime(), packets) {
+        let host = connection.credentials.address.ip();
+        if let Some((sent, resent)) = strain.note_renewal(sample, host, uptime(), packets) {
             (self.call.server().placing.meter.lock()).note_packets(sent, resent);
         }
         let counted = Counted::among(&connection.renewals);
