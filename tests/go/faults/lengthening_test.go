@@ -1,6 +1,10 @@
 package faults
 
 import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +13,7 @@ import (
 
 	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/history"
+	"tidewater/tests/internal/load"
 	"tidewater/tests/internal/trial"
 )
 
@@ -47,4 +52,65 @@ func TestLengthenedLeaseOutlastsAShorterRenewalAndAFailover(t *testing.T) {
 	require.Greater(t, time.Since(sent), 3*ttl)
 	lease = s.insist(func() history.Op { return s.On(slow).Grant(s.ctx, ttl) }).Lease
 	require.Equal(t, ttl, tell(slow, lease), "the lengthening outlasted the strain")
+}
+
+// The reprieve and the grace are part of the state, so a refilled node and an archive must agree on them.
+func TestReprieveOfALeaseOutlastsAFailoverAndReplaysFromAnArchive(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, Replicas: 1, PlainDisks: true})
+	slow := s.Replicas[0]
+	s.narrow(slow)
+	leader, followers := s.roles()
+	calm, archive := s.On(followers[0]), filepath.Join(t.TempDir(), "archive")
+	s.must(os.MkdirAll(filepath.Join(archive, "log"), 0o700))
+	upload := func() {
+		tidewater(t, "backup", "--to", archive, "--endpoints="+strings.Join(cluster.Endpoints(followers), ","))
+	}
+	upload()
+
+	s.SetLinks(s.Nodes(), []*cluster.Node{slow}, cluster.Link{Delay: 800 * time.Millisecond})
+	other := s.abandon(followers[0]).Lease
+	s.await(trial.Patience, "strain", func() bool {
+		reply, err := s.On(slow).Etcd.KeepAliveOnce(s.ctx, clientv3.LeaseID(other))
+		return err == nil && time.Duration(reply.TTL)*time.Second > sessionTTL
+	})
+	straining, relieve := context.WithCancel(s.ctx)
+	defer relieve()
+	go func() {
+		for load.Sleep(straining, pause) {
+			_, _ = s.On(slow).Etcd.KeepAliveOnce(straining, clientv3.LeaseID(other)) // Only its delay matters.
+		}
+	}()
+
+	// Both holders are punctual, and then fall silent.
+	dead, late := s.abandon(followers[0]).Lease, s.abandon(followers[0]).Lease
+	awaitSecondsLeft := func(most int64) {
+		s.await(trial.Patience, "the lease clock", func() bool {
+			left, err := calm.Etcd.TimeToLive(s.ctx, clientv3.LeaseID(late))
+			return err == nil && left.TTL <= most
+		})
+	}
+	awaitSecondsLeft(6)
+	renewed := time.Now()
+	require.Equal(t, history.OK, calm.Renew(s.ctx, dead))
+	require.Equal(t, history.OK, calm.Renew(s.ctx, late))
+	awaitSecondsLeft(2)
+	reply, err := s.On(slow).Etcd.KeepAliveOnce(s.ctx, clientv3.LeaseID(late))
+	s.must(err)
+	require.Equal(t, 3*sessionTTL, time.Duration(reply.TTL)*time.Second)
+	relieve()
+	s.SetLinks(s.Nodes(), []*cluster.Node{slow}, cluster.Link{})
+
+	s.Kill(leader)
+	s.must(s.Wipe(leader))
+	s.must(s.Mend())
+	s.await(3*sessionTTL+longestLife, "the abandoned lease to go", func() bool {
+		return s.On(leader).Inspect(s.ctx, dead).Outcome == history.NoLease
+	})
+	require.Greater(t, time.Since(renewed), 3*sessionTTL, "the lease got no reprieve")
+	upload()
+	tidewater(t, "backup", "verify", archive)
+	fulls, err := os.ReadDir(filepath.Join(archive, "full"))
+	s.must(err)
+	require.Len(t, fulls, 1, "the log was not replayed")
 }
