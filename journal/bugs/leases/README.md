@@ -9,6 +9,7 @@ Written by `scripts/index-journal.py`.
 | [A resumed node applied an abandoned write (late-1)](abandoned-write-applied.md) | Batches expire by a clock that counts pauses, and the leader drops late ones | current |
 | [A dead waiter blocked a shared name](dead-waiter-on-a-shared-name.md) | If a shared claim heads the line, the leader withdraws such a key once its node has been silent for the grace, unless a live Lock call waits ahead of it | current |
 | [Deferred grace cost live holders their leases](deferred-grace.md) | Deferred grace was removed | current |
+| [The drill's leadership lag hid a needless lengthening](drill-hid-lengthening.md) | Leadership lag counts from the end of the granted TTL | current |
 | [Holders that connect only to renew got no grace](holders-without-a-connection.md) | A grant or a renewal counts as a client for its TTL | current |
 | [A silent node without clients gave no grace](idle-node-gave-no-grace.md) | Any node that falls silent stops the clock for a second | current |
 | [A worker that did not ask left its share without an owner](idle-worker-kept-its-share.md) | A node notes which workers leave partitions free | current |
@@ -24,6 +25,7 @@ Written by `scripts/index-journal.py`.
 | [What is left of the bugs in locks](lock-remainders.md) | A waiter on a silent node loses its place, since the alternative blocks the name | current |
 | [The guard against a waiter from a lost history had two holes (core-61, core-64)](lost-waiter-guard.md) | A range is also a queue if its oldest key since the jump has a lease | current |
 | [Observe skipped a leader](observer-skipped-a-leader.md) | The observer compares the key too | current |
+| [One client machine with a bad link tripled everybody's leases](one-lossy-host-lengthened-all.md) | Lost packets count as strain only if they are those of several hosts, or no other host renews on the shard | current |
 | [Waiters of other recipes won after their keys had gone](other-recipes-waiters-won.md) | The guard covers the reads of `RWMutex` and of npm's client too | current |
 | [An overtaken load report delayed an expiry](overtaken-load-report.md) | A report is dropped if a newer one from the same process is at hand | current |
 | [Partitions were recalled in a full store, and not given back under a limit](partitions-in-a-full-store.md) | An owner keeps its surplus while nobody could take it | current |
