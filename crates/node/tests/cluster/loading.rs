@@ -8,9 +8,13 @@ use tidewater_node::{
     Fatal,
     machine::{self, Backfiller, Disks, Progress},
 };
-use tidewater_state::{Op, Past};
+use tidewater_state::{Caller, Op, Past, Push};
 use tidewater_storage::{Checkpoints, Gap, Query};
-use tidewater_wire::{KeyRange, NodeId, Revision, pb};
+use tidewater_wire::{
+    KeyRange, NodeId, Revision,
+    operatorpb::{Edit, PushLogRequest, PushRequest},
+    pb,
+};
 
 use crate::{manual::*, support::*};
 
@@ -38,6 +42,40 @@ async fn a_start_reads_no_value_and_each_need_reads_one_block() {
     assert!((KEYS - 3 * 60..KEYS - 3).contains(&node.cold_count()));
     assert!(node.store.capture_whole().is_none());
     node.assert_holds(|number| usize::from(number == 200));
+}
+
+#[tokio::test]
+async fn a_push_records_cold_values_and_its_cold_record_is_shown() {
+    let mut warm = Manual::filled(1).await;
+    let mut cold = warm.restarted(0);
+    let delete = |number| Edit {
+        key: key(number).into(),
+        value: None,
+    };
+    let request = PushRequest {
+        prefix: "key".into(),
+        base_revision: warm.store.state().revision().0,
+        base_keys: KEYS as u64,
+        edits: (100..300).map(delete).collect(),
+        ..Default::default()
+    };
+    let push = Op::Push(Box::new(Push { request, time: 1 }));
+    warm.apply([push.clone()]);
+    cold.apply([push]);
+    assert_eq!(cold.store.state().hash(), warm.store.state().hash());
+
+    cold.checkpoint().unwrap();
+    let store = cold.restarted(1).store;
+    let request = PushLogRequest {
+        with_values: true,
+        ..Default::default()
+    };
+    let state = store.state().clone();
+    let page = state
+        .push_log(&Caller::Server, &request, &*store.history)
+        .unwrap();
+    let before = page.pushes[0].changes.iter().flat_map(|it| &it.before);
+    assert!(before.eq(&originals(100..300)));
 }
 
 #[tokio::test]
