@@ -69,6 +69,10 @@ A move resumes the session and the views in one round trip. The instance's keys 
 The blip's nodes were at or near their CPU quota either way, so it cannot show the target of 0.1 s. A client passes two dark addresses in 0.3 s.
 The dial options' crowd lost one session on that server, and none in two runs once it lengthened leases. The options did not change.
 
+**Quicker first dials** were [tried](patches/quick-first-dials.patch): a client that has yet to be served waits 25 ms for TCP, and spends no patience on that.
+With two voters silent, ready p99 was 1.01 and 1.15 s, against 1.30 and 1.34 s beside it. Each run had an election.
+That still misses 1 s. It is also unsafe as it is: past a round trip of 25 ms, each dial beside a dark one would be hung up before it connects.
+
 ## Wrong at first
 
 - The transaction was built before the wait for a connection. An instance that resigned meanwhile still stood.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +39,9 @@ func init() {
 			}
 		}()
 		client, direct := connect(relay.Addr().String()), connect(c.Clients[0])
-		instance := must(client.Join(within(time.Minute), tidewater.Plan{TTL: time.Hour, Keys: map[string]string{key: value}}))
+		// A plan this large joins over etcd's API, where the lost write has the session's own lease.
+		keys := map[string]string{key: value, "/peers/padding": strings.Repeat("x", 40<<10)}
+		instance := must(client.Join(within(time.Minute), tidewater.Plan{TTL: time.Hour, Keys: keys}))
 		lease := must(instance.Session(bg)).Lease()
 		must(0, instance.Leave(bg, func(context.Context) error {
 			must(0, instance.Deregistered(bg))
