@@ -507,17 +507,21 @@ async fn an_election_is_waited_out_but_a_cut_off_or_slow_node_is_left() {
 
 #[tokio::test]
 async fn nodes_that_all_time_out_cost_only_a_few_moves() {
-    let failures = std::iter::repeat_with(|| Answer::Fail(errors::TIMED_OUT));
-    let (config, script) = nodes(3, failures.take(1000)).await;
-    let client = Client::new(config).unwrap();
-    assert!(
-        client
-            .with_timeout(Duration::from_secs(5))
-            .get("k")
-            .await
-            .is_err()
-    );
-    assert!(script.lock().unwrap().connections <= 4);
+    let connections = async |was_served| {
+        let (config, script) = nodes(3, []).await;
+        let client = Client::new(config).unwrap();
+        if was_served {
+            client.get("k").await.unwrap();
+        }
+        let failures = std::iter::repeat_with(|| Answer::Fail(errors::TIMED_OUT));
+        script.lock().unwrap().answers.extend(failures.take(1000));
+        let hasty = client.with_timeout(Duration::from_secs(5));
+        assert!(hasty.get("k").await.is_err());
+        script.lock().unwrap().connections
+    };
+    // A newcomer moves until its patience has doubled to the ceiling.
+    let (served, newcomer) = tokio::join!(connections(true), connections(false));
+    assert!(served <= 4 && newcomer <= 6, "{served}, {newcomer}");
 }
 
 #[tokio::test]
