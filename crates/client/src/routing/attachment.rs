@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeMap,
+    future::poll_fn,
     sync::{
         Arc, Mutex, Weak,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -28,7 +29,7 @@ use crate::{
     clock::Moment,
     routing::{link::LinkId, route::Route},
     task::Task,
-    transport::{Receiver, SILENT_STREAM, Sender},
+    transport::{Receiver, SILENT_STREAM, Sender, decode},
 };
 
 /// How often a wait looks whether the node has turned out to be a proxy.
@@ -52,6 +53,7 @@ pub(crate) struct Stream {
     orders: mpsc::UnboundedSender<Order>,
     end: watch::Receiver<Option<Status>>,
     next_view: AtomicU32,
+    pieces: Arc<AtomicU32>,
     _task: Task<()>,
 }
 
@@ -125,8 +127,10 @@ impl Attachment {
         }
         let ((orders, inbox), (ending, end)) = (mpsc::unbounded_channel(), watch::channel(None));
         let (used, lacking) = (route.clone(), self.lacking.clone());
+        let mut desk = Desk::default();
+        let pieces = desk.pieces.clone();
         let task = Task::spawn(async move {
-            let (mut inbox, mut desk) = (inbox, Desk::default());
+            let mut inbox = inbox;
             let Err(status) = used.unless_left(desk.run(&used, &mut inbox)).await;
             if status.code == Code::Unimplemented {
                 *lacking.lock().unwrap() = Some(used.id());
@@ -139,6 +143,7 @@ impl Attachment {
             orders,
             end,
             next_view: AtomicU32::new(0),
+            pieces,
             _task: task,
         });
         *latest = Arc::downgrade(&stream);
@@ -162,6 +167,11 @@ impl Stream {
         let mut end = self.end.clone();
         let status = end.wait_for(Option::is_some).await;
         status.ok().and_then(|it| it.clone()).unwrap_or(ENDED)
+    }
+
+    /// Changes whenever more of a response has come, and not yet all of it.
+    pub fn pieces(&self) -> u32 {
+        self.pieces.load(Relaxed)
     }
 
     pub async fn renew(&self, lease: i64) -> Result<Answer, Status> {
@@ -243,6 +253,7 @@ impl Drop for Following {
 #[derive(Default)]
 struct Desk {
     last_id: u64,
+    pieces: Arc<AtomicU32>,
     unanswered: Vec<Asked>,
     /// By the number of the first view.
     groups: BTreeMap<u32, Group>,
@@ -282,10 +293,17 @@ impl Desk {
         let (mut requests, mut replies): (Sender, Receiver) =
             (route.connection()).lasting_stream(Method::Attach, &route.metadata)?;
         loop {
+            let response = poll_fn(|cx| {
+                let (heard, polled) = (replies.heard(), replies.poll_raw(cx));
+                if polled.is_pending() && replies.heard() != heard {
+                    self.pieces.fetch_add(1, Relaxed);
+                }
+                polled
+            });
             tokio::select! {
                 biased;
-                response = replies.next::<AttachResponse>() => {
-                    let response = response?.ok_or(ENDED)?;
+                response = response => {
+                    let response: AttachResponse = decode(response?.ok_or(ENDED)?)?;
                     route.note_cluster(response.header.unwrap_or_default().cluster_id);
                     self.pass_on(response)?;
                 }

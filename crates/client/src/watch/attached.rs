@@ -1,6 +1,6 @@
 //! Following ranges over an instance's Attach stream, from node to node.
 
-use std::{future::pending, time::Duration};
+use std::{future::pending, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use tidewater_wire::{
@@ -101,9 +101,16 @@ impl Client {
                 last.sleep_for(period).await;
                 continue;
             }
-            let answer = timeout(self.stale_after.max(LEAST_MUTE), stream.confirm()).await;
-            if let Err(status) = answer.unwrap_or(Err(errors::TIMED_OUT)) {
-                return Stop::Failed(status);
+            let mut answer = pin!(stream.confirm());
+            loop {
+                let pieces = stream.pieces();
+                match timeout(self.stale_after.max(LEAST_MUTE), &mut answer).await {
+                    Ok(Ok(())) => break,
+                    Ok(Err(status)) => return Stop::Failed(status),
+                    // It stands behind a long update, which a new stream would have to begin again.
+                    Err(_) if stream.pieces() != pieces => {}
+                    Err(_) => return Stop::Failed(errors::TIMED_OUT),
+                }
             }
         }
         pending().await

@@ -6,6 +6,11 @@ use tidewater_client::{
     Plan, RegistrationState,
     wire::{Method, errors},
 };
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy},
+    net::{TcpListener, TcpStream},
+    time::sleep,
+};
 
 use super::{
     gate::{Fault, Gate},
@@ -125,4 +130,41 @@ async fn a_session_that_is_held_up_behind_its_views_takes_a_stream_of_its_own() 
         gate.calls_of(Method::LeaseKeepAlive) > 0
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_long_update_on_a_narrow_link_is_not_given_up() {
+    let cluster = TestCluster::start(1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = client_at([format!("http://{}", listener.local_addr().unwrap())]);
+    // Only one connection is ever served, at 50 KB a second.
+    let relay = async {
+        let (mut near, _) = listener.accept().await.ok()?;
+        let mut far = TcpStream::connect(cluster.client_address(0)).await.ok()?;
+        let ((mut requests, mut to_client), (mut replies, mut to_node)) =
+            (near.split(), far.split());
+        let trickle = async {
+            let mut piece = [0; 5000];
+            while let Ok(length @ 1..) = replies.read(&mut piece).await {
+                to_client.write_all(&piece[..length]).await.ok()?;
+                sleep(Duration::from_millis(100)).await;
+            }
+            Some(())
+        };
+        tokio::select! {
+            ended = trickle => ended,
+            _ = copy(&mut requests, &mut to_node) => None,
+        }
+    };
+    let follow = async {
+        let plan = Plan::new(LONG_TTL).follow(topic(0)).standby();
+        let joined = join(&client, plan.only_given_endpoints()).await;
+        let direct = cluster.client();
+        direct.put("topic/0/k", vec![0; 850_000]).await.unwrap();
+        shows(&mut joined.view(&topic(0)).unwrap(), &["topic/0/k"]).await;
+    };
+    tokio::select! {
+        () = follow => {}
+        _ = relay => panic!("the client has hung up"),
+    }
 }
