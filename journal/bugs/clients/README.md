@@ -36,6 +36,7 @@ Written by `scripts/index-journal.py`.
 | [Leaving deleted puts that it should have kept, and missed keys that it should have deleted](leaving-and-late-puts.md) | The clean-up takes only keys that the registration itself put | current |
 | [Leaving let a lock go under its work, hung, or released nothing](leaving-under-a-lock.md) | Each library's lease counts the grants that it has handed out | current |
 | [Libraries passed stale data for fresh, or misread an answer](libraries-answered-wrongly.md) | A view lists again if the cluster's id differs, among other fixes | current |
+| [A Rust client gave up a long update of its views](long-update-given-up.md) | A confirmation is waited for as long as a response keeps arriving | current |
 | [A mute watch kept Rust and Go views stale for 75 s](mute-watch-kept-views-stale.md) | A silence counts from the question | current |
 | [With the dial options, thousands of watches hung for good](pipelined-watches-hung.md) | Sending on a stream of pipelined watches never blocks | current |
 | [Java and Python lost sessions behind proxies that send no header](proxies-that-send-no-header.md) | Java knows such a proxy by its members' ids, and Python's loan pays for five extra renewals | current |
