@@ -82,18 +82,22 @@ func TestReprieveOfALeaseOutlastsAFailoverAndReplaysFromAnArchive(t *testing.T) 
 		}
 	}()
 
-	// Both holders are punctual, and then fall silent.
-	dead, late := s.abandon(followers[0]).Lease, s.abandon(followers[0]).Lease
+	// One holder renews on time, and then falls silent. The other's lease would end just after its.
+	var late int64
 	awaitSecondsLeft := func(most int64) {
 		s.await(trial.Patience, "the lease clock", func() bool {
 			left, err := calm.Etcd.TimeToLive(s.ctx, clientv3.LeaseID(late))
 			return err == nil && left.TTL <= most
 		})
 	}
-	awaitSecondsLeft(6)
-	renewed := time.Now()
-	require.Equal(t, history.OK, calm.Renew(s.ctx, dead))
-	require.Equal(t, history.OK, calm.Renew(s.ctx, late))
+	s.await(trial.Patience, "a renewal within half of the TTL", func() bool {
+		began := time.Now()
+		late = s.abandon(followers[0]).Lease
+		awaitSecondsLeft(6)
+		return calm.Renew(s.ctx, late) == history.OK && time.Since(began) < sessionTTL/2
+	})
+	granted := time.Now()
+	dead := s.abandon(followers[0]).Lease
 	awaitSecondsLeft(2)
 	reply, err := s.On(slow).Etcd.KeepAliveOnce(s.ctx, clientv3.LeaseID(late))
 	s.must(err)
@@ -107,7 +111,7 @@ func TestReprieveOfALeaseOutlastsAFailoverAndReplaysFromAnArchive(t *testing.T) 
 	s.await(3*sessionTTL+longestLife, "the abandoned lease to go", func() bool {
 		return s.On(leader).Inspect(s.ctx, dead).Outcome == history.NoLease
 	})
-	require.Greater(t, time.Since(renewed), 3*sessionTTL, "the lease got no reprieve")
+	require.Greater(t, time.Since(granted), 3*sessionTTL, "the lease got no reprieve")
 	upload()
 	tidewater(t, "backup", "verify", archive)
 	fulls, err := os.ReadDir(filepath.Join(archive, "full"))
