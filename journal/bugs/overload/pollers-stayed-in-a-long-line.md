@@ -23,6 +23,9 @@ Single runs of a build with assertions, on 4 cores of a busy machine:
 | `load-x1`: goodput; not ready at the end | 37; 36 | 70; none |
 | `load-x4`: goodput; sessions lost | 66 to 75 | 71; none |
 
+An optimized build started 86 a second in `load-x1`. In `single-cores`, side by side, all were ready after 50 s with the change and 54 s without, for 1.6 dials each against 1.0.
+That case follows the host: with 56% of the CPU withheld, and not 20%, 882 were never ready.
+
 0.5.0's Go module gets no come-back times any more, so it was played in `crowd:module`, beside `12ca2795`. It started 32 a second against 26, dialled 10 times each against 17,
 and lost no session against 172. Leases now lengthen too, and neither run finished.
 
