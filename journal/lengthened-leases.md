@@ -23,6 +23,8 @@ A node could keep a lease longer in silence, but etcd's client gives its session
 Holding every lease while most nodes are strained would delay the leaders of any blip that strains them. So the evidence is a punctual holder that had lapsed and
 then gets through to a strained node. A dead fleet gives none.
 At first the reprieve ended 4 s after the last such holder. But the drill jammed every link for 15 s, no renewal got through, and 70 sessions ended. It now takes a calm renewal to end it.
+So where nobody renews, it lasts its whole minute, and covers leases that are granted meanwhile. That is the likely cause of one failure in 80 `gray-failures` seeds: 45 s after the last fault, a lease
+outlived its end by 0.8 s of the lease clock. The simulator's check of grace now begins with a calm renewal.
 
 ## Numbers
 
