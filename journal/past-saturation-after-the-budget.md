@@ -1,6 +1,6 @@
 # Past saturation, after the clients' budget and riding events
 
-> Area: performance. Status: current. Result: The Go module no longer feeds an overload. etcd's own client gains nothing yet.
+> Area: performance. Status: superseded. Result: The Go module no longer feeds an overload. etcd's own client gains nothing yet.
 
 `25792395` and `a88f251f`, each with its own Go clients, on [the benchmark of small machines](saturation-benchmark.md). The drill was the newer one for both.
 They ran alternately, three times each with seed 1, without link-time optimization, on a machine of 32 cores that ran nothing else. Six cases ran at a time, on 5 cores each.

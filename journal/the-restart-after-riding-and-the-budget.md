@@ -1,6 +1,6 @@
 # The restart on separate machines, after riding events and the clients' budget
 
-> Area: performance. Status: current. Result: The module's burst takes a third less time. A stock blip still sends as many packets, and those set its time.
+> Area: performance. Status: superseded. Result: The module's burst takes a third less time. A stock blip still sends as many packets, and those set its time.
 
 **The question, written before the machines were borrowed.** Events now ride on renewals under pressure, and our clients wait in silence and move from a budget.
 On one machine each cuts packets or dials. Do they shorten the tunnel's queue and the time to ready of 40,000 real clients, and does a burst stop feeding itself?

@@ -16,12 +16,13 @@ Written by `scripts/index-journal.py`.
 | [Three load shapes from other stores' bug reports](../load-shapes.md) | Watches share round trips under logins, credit follows the path, and a quiet node frees memory | current |
 | [The full-size drill after the redesign](../one-machine.md) | Every run of the full-size drill after the redesign | superseded |
 | [The packets of a stock blip, by kind](../packets-of-a-stock-blip.md) | Starts and TCP's acknowledgements are most of them, so no rule for events brings etcd's client to 0.5 s on these machines | current |
-| [Past saturation, after the clients' budget and riding events](../past-saturation-after-the-budget.md) | The Go module no longer feeds an overload. etcd's own client gains nothing yet | current |
+| [Past saturation, after the clients' budget and riding events](../past-saturation-after-the-budget.md) | The Go module no longer feeds an overload. etcd's own client gains nothing yet | superseded |
 | [What existing stores do, and what we do differently](../prior-art.md) | Counts the load of a blip, and compares existing stores against it | current |
 | [Many small machines on one large one](../saturation-benchmark.md) | One machine shows the burst and the silent voters that only separate machines had shown | current |
 | [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed | current |
 | [The finds about memory, at ten times their load](../ten-times-the-finds.md) | Runs each memory bug's script with ten times its clients or keys | current |
 | [400,000 instances, through a failover](../tenfold.md) | Not achieved: 0.4.0 loses sessions at 400,000, and gets 200,000 through slowly | current |
-| [The restart on separate machines, after riding events and the clients' budget](../the-restart-after-riding-and-the-budget.md) | The module's burst takes a third less time. A stock blip still sends as many packets, and those set its time | current |
+| [The restart on separate machines, after riding events and the clients' budget](../the-restart-after-riding-and-the-budget.md) | The module's burst takes a third less time. A stock blip still sends as many packets, and those set its time | superseded |
+| [The restart on separate machines, with one window and Attach](../the-restart-with-one-window-and-attach.md) | Bursts take a half to a quarter of the time on sound machines, and no fault cost a session. A starved voter now sets the tail | current |
 | [A blip with two voters cut off](../two-cut-off.md) | Traces a blip of 40,000 on the three voters that are left | current |
 | [Where a restart's time goes](../where-the-time-goes.md) | On one machine, the blip ends when its last instance arrives | current |
