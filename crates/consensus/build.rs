@@ -19,7 +19,7 @@ const ALWAYS_SENT: [&str; 7] = [
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let mut descriptors = protox::compile(["peer.proto"], ["proto"])?;
+    let mut descriptors = protox::compile(["peer.proto", "edge.proto"], ["proto"])?;
     for message in descriptors
         .file
         .iter_mut()

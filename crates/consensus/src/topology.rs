@@ -18,6 +18,9 @@ const FEW: usize = 4;
 /// In order of id. It is only advice, and may be a second or two old, or older without a leader.
 pub type Topology = Arc<[Listing]>;
 
+/// The term of the leader that made a topology, and the time by its clock.
+pub type Edition = (u64, u64);
+
 impl Listing {
     /// Whether it should be given clients, and replicas to feed.
     pub fn is_fit(&self) -> bool {

@@ -14,7 +14,7 @@ use tidewater_feed::{
 };
 use tidewater_flow::{credit::Grant, renewals::LeaseTerm};
 use tidewater_host::uptime;
-use tidewater_node::{Applied, ChangeListener, Health, Listing, Topology};
+use tidewater_node::{Applied, ChangeListener, Health, Topology, written_weight};
 use tidewater_server::backend::{
     Backend, Delays, Following, Patience, Pending, Read, Report, Whole,
 };
@@ -25,10 +25,7 @@ use tidewater_wire::{
 };
 use tokio::sync::watch;
 
-use crate::{
-    choice, micros, reads,
-    shared::{CURRENT_FOR, Shared},
-};
+use crate::{choice, reads, shared::Shared};
 
 /// For an answer of the wrong kind. It leaves open what happened.
 const UNEXPECTED: Status = errors::TIMED_OUT;
@@ -86,7 +83,8 @@ impl Backend for Edge {
     }
 
     fn excess_staleness(&self) -> Option<Duration> {
-        Some(self.0.staleness()).filter(|&age| age > CURRENT_FOR)
+        let current_for = self.0.config.node.timing().health.current_for;
+        Some(self.0.staleness()).filter(|&age| age > current_for)
     }
 
     fn delays(&self) -> Delays {
@@ -94,40 +92,25 @@ impl Backend for Edge {
         Delays {
             round_trip: Duration::from_micros(self.0.round_trip.load(Relaxed)),
             sync: Duration::from_micros(standing.sync_delay),
-            apply: Duration::from_micros(standing.apply_lag),
+            apply: Duration::from_micros(standing.apply_lag) + self.0.vitals.backlog(),
         }
     }
 
-    /// An edge does not measure it.
     fn network_queue(&self) -> Duration {
-        Duration::ZERO
+        self.0.vitals.network_queue()
     }
 
     fn topology(&self) -> Topology {
-        self.0.topology.lock().clone()
+        self.0.vitals.monitor.lock().topology().clone()
     }
 
     fn report(&self, report: Report) {
+        let mut monitor = self.0.vitals.monitor.lock();
         match report {
             Report::Load {
                 lag, has_clients, ..
-            } => {
-                let listing = Listing {
-                    is_serving: self.0.health.borrow().serving,
-                    ..self.0.listing.lock().clone()
-                };
-                let report = proto::Report {
-                    lag: micros(lag),
-                    has_clients,
-                    listing: listing.encode_to_vec().into(),
-                    sent_ms: uptime().as_millis() as u64,
-                };
-                self.0.send(|outbox| outbox.next.report = Some(report));
-            }
-            Report::Clients(reading) => {
-                let mut listing = self.0.listing.lock();
-                *listing = listing.clone().with_reading(reading);
-            }
+            } => monitor.report_front_end(lag, has_clients),
+            Report::Clients(reading) => monitor.report_clients(reading),
         }
     }
 
@@ -198,22 +181,21 @@ impl Backend for Edge {
     }
 
     fn credit(&self) -> Grant {
-        let standing = self.standing();
-        Grant {
-            nodes: standing.credit_parts,
-            rate: standing.credit_rate,
-            fleet_size: standing.fleet_size,
-        }
+        self.0.vitals.monitor.lock().grant()
     }
 
     /// It gives no reply after a time-out. Only the calls that it relays need one.
     fn propose(&self, proposal: Proposal, patience: Option<Patience>) -> Pending<'static, Applied> {
+        let encoded = proposal.encode();
+        (self.0.vitals.monitor.lock()).report_written(written_weight(&proposal, &encoded));
+        let round = (!proposal.renewals.is_empty()).then(|| self.0.begin_renewals());
         let ask = Ask::Propose(proto::Propose {
-            proposal: proposal.encode(),
+            proposal: encoded,
             is_repeatable: proposal.commands.is_empty(),
         });
         let answer = self.0.ask(ask, patience.map_or_else(uptime, |it| it.since));
         Box::pin(async {
+            let _round = round;
             let Outcome::Applied(applied) = answer.await? else {
                 return Err(UNEXPECTED);
             };

@@ -5,18 +5,21 @@
 //! | Module | Job |
 //! |---|---|
 //! | `backend`, `reads`, `relay` | What the front end of an edge calls |
-//! | `upstream` | An edge's thread: its link, and its health |
+//! | `upstream` | An edge's thread: its link to its source |
+//! | `control`, `vitals` | Its pings and reports, and what it measures of itself |
 //! | `choice` | Which source to take |
 //! | `shared` | What that thread and the shards share |
 //! | `source` | On a full node, a thread for each edge |
 
 mod backend;
 mod choice;
+mod control;
 mod reads;
 mod relay;
 mod shared;
 mod source;
 mod upstream;
+mod vitals;
 
 use std::{io, time::Duration};
 

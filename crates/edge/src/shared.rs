@@ -14,13 +14,13 @@ use tidewater_feed::{
     proto::{self, answer::Outcome, question::Ask},
 };
 use tidewater_host::uptime;
-use tidewater_node::{ChangeListeners, Health, Listing, Topology};
+use tidewater_node::{ChangeListeners, Health};
 use tidewater_server::backend::EdgeConfig;
 use tidewater_wire::{NodeId, Status, errors};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 
-/// An edge serves for this long after its last confirmed read, as a node does.
-pub const CURRENT_FOR: Duration = Duration::from_secs(3);
+use crate::vitals::Vitals;
+
 /// Ten seconds of the changes that are watched in the restart of 400,000 instances.
 const MAX_HISTORY_BYTES: u64 = 512 << 20;
 /// However little of the store an edge keeps, it passes on a reply of this size.
@@ -43,9 +43,7 @@ pub struct Shared {
     /// Everything that was committed before this uptime has been applied. In microseconds, as is the next.
     pub complete_at: AtomicU64,
     pub round_trip: AtomicU64,
-    /// What the edge says of itself, but for its health.
-    pub listing: Mutex<Listing>,
-    pub topology: Mutex<Topology>,
+    pub vitals: Vitals,
     /// A permit for each KiB of the long replies that are being passed on.
     pub reply_room: Arc<Semaphore>,
     pub outbox: Mutex<Outbox>,
@@ -73,12 +71,6 @@ impl Shared {
     pub fn new(config: EdgeConfig) -> Self {
         let quarter = config.memory_bytes / 4;
         let id = NodeId(rand::random_range(1..=u64::MAX));
-        let listing = Listing {
-            id: id.0,
-            boot: id.0,
-            profile: config.node.profile(id),
-            ..Listing::default()
-        };
         Self {
             id,
             mirror: Mirror::new((quarter / 3 * 2).min(MAX_HISTORY_BYTES)),
@@ -90,8 +82,7 @@ impl Shared {
             term: AtomicU64::default(),
             complete_at: AtomicU64::default(),
             round_trip: AtomicU64::default(),
-            listing: Mutex::new(listing),
-            topology: Mutex::default(),
+            vitals: Vitals::new(id, &config.node),
             reply_room: Arc::new(Semaphore::new(Self::longest_reply_within(&config) >> 10)),
             outbox: Mutex::new(Outbox {
                 questions: Questions::default(),

@@ -15,9 +15,9 @@ use tidewater_feed::{
     proto::{self, answer::Outcome, question::Ask},
 };
 use tidewater_host::uptime;
-use tidewater_node::{Health, LinkReader, LinkWriter, Listing, Move, Priority, Role};
+use tidewater_node::{Health, LinkReader, LinkWriter, Priority};
 use tidewater_server::backend::{EdgeConfig, StartedEdge};
-use tidewater_wire::{NodeId, Status, Term, Url};
+use tidewater_wire::Status;
 use tokio::{
     sync::{Notify, oneshot},
     time::{sleep, timeout},
@@ -27,8 +27,8 @@ use crate::{
     BEAT,
     backend::Edge,
     choice::{self, Source},
-    invalid, micros,
-    shared::{CURRENT_FOR, Shared, Waiter},
+    control, invalid, micros,
+    shared::{Shared, Waiter},
 };
 
 /// A source that says nothing for this long is left. So is the link of an edge that was paused for
@@ -61,6 +61,10 @@ pub async fn start(config: EdgeConfig) -> anyhow::Result<StartedEdge> {
         };
         for_thread.health.send_replace(Health::default());
         drop(fail.send(error));
+    })?;
+    let for_thread = Arc::clone(&shared);
+    crate::spawn("control", Priority::Commit, || {
+        control::keep_links(for_thread)
     })?;
     let history = Arc::clone(&shared.mirror.history);
     crate::spawn("history", Priority::Upkeep, async move || {
@@ -130,11 +134,13 @@ impl<'a> Upstream<'a> {
                 .get_or_init(|| source.offer.cluster.unwrap_or_default());
             tracing::info!(source = name, address = %url, "is fed by a source");
             shared.source.lock().clone_from(&name);
+            shared.vitals.source.send_replace(Some(source.place));
             let opened_at = uptime();
             match self.run(source).await {
                 Ok(better) => next = better,
                 Err(error) => tracing::warn!(source = name, %error, "has lost its source"),
             }
+            shared.vitals.source.send_replace(None);
             let lost = shared.outbox.lock().questions.note_broken_link();
             self.fail(lost);
             left = Some(url);
@@ -155,7 +161,7 @@ impl<'a> Upstream<'a> {
         tokio::select! {
             Err(error) = self.read(&link, &mut source.reader) => Err(error),
             Err(error) = self.write(&link, &mut source.writer) => Err(error),
-            better = self.find_better(&link, &source.url) => Ok(Some(better)),
+            better = self.find_better(&link, source.place) => Ok(Some(better)),
             () = self.outlast_stop(&link) => Ok(None),
         }
     }
@@ -169,12 +175,12 @@ impl<'a> Upstream<'a> {
 
     /// The first source to serve is usually the leader, and a voter that returns has no edges. But a move
     /// would cost the waiters for locks their places, so an edge that has any stays.
-    async fn find_better(&self, link: &Link, url: &Url) -> Source {
+    async fn find_better(&self, link: &Link, place: usize) -> Source {
         loop {
             sleep(rand::random_range(LOOK_AROUND)).await;
             let oldest = self.shared.outbox.lock().questions.oldest_effect();
             if oldest.is_none_or(|since| uptime() < since + MOVE_STALL)
-                && let Some(better) = choice::better_than(self.shared, url).await
+                && let Some(better) = choice::better_than(self.shared, place).await
             {
                 link.is_parting.set(true);
                 if self.await_effects(MOVE_STALL).await {
@@ -212,12 +218,6 @@ impl<'a> Upstream<'a> {
         if self.has_state.get() {
             hello = shared.mirror.resume(hello);
         }
-        // The source that it has left then stops counting it, and so does not take it for dead.
-        shared.listing.lock().last_move = Some(Move {
-            boot: shared.id.0,
-            at_ms: link.opened_at.as_millis() as u64,
-        });
-        shared.outbox.lock().next.report = None;
         let first = proto::Up {
             hello: Some(hello),
             ..Default::default()
@@ -304,10 +304,6 @@ impl<'a> Upstream<'a> {
                 shared.listeners.announce(history, before);
             }
         }
-        if !down.topology.is_empty() {
-            let listings = down.topology.into_iter().map(Listing::decode);
-            *shared.topology.lock() = listings.collect::<Result<_, _>>().map_err(invalid)?;
-        }
         shared.term.fetch_max(standing.term, Relaxed);
         *shared.standing.lock() = standing;
         for answer in down.answers {
@@ -353,7 +349,7 @@ impl<'a> Upstream<'a> {
                 // One that waited out an election says nothing about the next.
                 let took = uptime() - asked.since;
                 let usual = took.min(self.last_probe_took.replace(took));
-                shared.round_trip.store(micros(usual), Relaxed);
+                shared.note_round_trip(usual);
             }
         }
     }
@@ -388,19 +384,7 @@ impl<'a> Upstream<'a> {
     }
 
     fn judge_health(&self) {
-        let (shared, standing) = (self.shared, *self.shared.standing.lock());
-        let has_served = shared.complete_at.load(Relaxed) > 0;
-        let serving = has_served && shared.staleness() < CURRENT_FOR;
-        let leader = Some(NodeId(standing.leader)).filter(|id| serving && id.0 != 0);
-        let health = Health {
-            leader,
-            leader_term: leader.map(|_| Term(standing.term)),
-            role: Role::Replica,
-            serving,
-            cut_off: has_served && !serving,
-            has_leader: leader.is_some(),
-            ..Health::default()
-        };
+        let (shared, health) = (self.shared, self.shared.examine());
         (shared.health).send_if_modified(|old| std::mem::replace(old, health) != health);
     }
 }

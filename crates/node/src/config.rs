@@ -112,7 +112,7 @@ impl Default for NodeConfig {
 pub(crate) const RESERVE_DIVISOR: u64 = 16;
 
 impl NodeConfig {
-    pub(crate) fn timing(&self) -> Timing {
+    pub fn timing(&self) -> Timing {
         Timing::new(self.heartbeat, self.election_timeout)
     }
 

@@ -3,19 +3,21 @@
 //! An edge speaks for its callers, so it passes the same checks as any peer: a peer certificate, or
 //! without TLS the same user on the same machine.
 
-use std::{io, os::fd::AsFd};
+use std::{io, os::fd::AsFd, time::Duration};
 
 use bytes::{Bytes, BytesMut};
-use tidewater_wire::{LogIndex, Url};
+use tidewater_state::Proposal;
+use tidewater_wire::{LogIndex, Status, Url};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     net::TcpStream,
+    sync::oneshot,
 };
 
 use crate::{
-    EdgeReport, Node, NodeConfig,
+    Applied, EdgeAdvice, EdgeReport, Edition, Node, NodeConfig,
     peer::{AsyncStream, CertificateTrust, Connection, Credentials, Lane, Stream, frame},
-    runtime::Input,
+    runtime::{Input, Writer},
 };
 
 /// Read at once, at the least.
@@ -23,6 +25,12 @@ const READ_BYTES: usize = 64 << 10;
 
 /// A connection between an edge and its source, both of which have proved themselves.
 pub struct EdgeLink(pub(crate) Connection);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EdgeLane {
+    Feed,
+    Control,
+}
 
 pub struct LinkReader {
     stream: ReadHalf<Box<dyn AsyncStream>>,
@@ -34,13 +42,24 @@ pub struct LinkWriter(WriteHalf<Box<dyn AsyncStream>>);
 
 impl EdgeLink {
     /// Dials a peer URL with the peer TLS settings of `config`.
-    pub async fn dial(config: &NodeConfig, url: &Url) -> io::Result<Self> {
+    pub async fn dial(config: &NodeConfig, url: &Url, lane: EdgeLane) -> io::Result<Self> {
         let credentials = Credentials {
             tls: config.peer_tls.clone(),
             same_user_only: config.same_user_peers,
             ..Credentials::default()
         };
-        credentials.dial(url, None, Lane::Edge).await.map(Self)
+        let lane = match lane {
+            EdgeLane::Feed => Lane::Edge,
+            EdgeLane::Control => Lane::EdgeControl,
+        };
+        credentials.dial(url, None, lane).await.map(Self)
+    }
+
+    pub fn lane(&self) -> EdgeLane {
+        match self.0.lane {
+            Lane::EdgeControl => EdgeLane::Control,
+            _ => EdgeLane::Feed,
+        }
     }
 
     pub fn socket(&mut self) -> &mut TcpStream {
@@ -107,9 +126,23 @@ impl Node {
         self.shared.feed_edge.get_or_init(|| Box::new(feed));
     }
 
-    /// For an edge that this node feeds.
-    pub fn report_edge(&self, report: EdgeReport) {
-        self.shared.send(Input::Edge(Box::new(report)));
+    /// For an edge that this node feeds, and that it has `told` of one topology.
+    pub async fn hear_edge(&self, report: EdgeReport, told: Edition) -> Result<EdgeAdvice, Status> {
+        (self.ask(|answer| Input::Edge(Box::new(report), told, answer))).await
+    }
+
+    /// As [`write_patiently`](Self::write_patiently), but on the edge's own credit.
+    pub fn write_for_edge(
+        &self,
+        proposal: Proposal,
+        since: Duration,
+        overdue: oneshot::Sender<()>,
+    ) -> impl Future<Output = Result<Applied, Status>> + use<> {
+        (self.shared).submit(proposal, since, Some(overdue), Writer::Edge)
+    }
+
+    pub fn site(&self) -> &str {
+        &self.shared.config.site
     }
 
     pub fn applied(&self) -> LogIndex {

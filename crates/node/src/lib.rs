@@ -25,17 +25,21 @@ pub use backup::{
     BACKUP_MAGIC, Backup, BackupChunks, BackupContents, BackupError, BackupHeader, read_backup,
 };
 pub use config::{NodeConfig, PeerCheck, PeerTls, Retention};
-pub use edges::{EdgeLink, LinkReader, LinkWriter};
+pub use edges::{EdgeLane, EdgeLink, LinkReader, LinkWriter};
 pub use error::{Fatal, StartError};
 pub use founding::Founding;
 pub use machine::Applied;
 pub use node::Node;
+pub use peer::queueing::Queueing;
 pub use priority::Priority;
-pub use runtime::{ChangeListener, ChangeListeners, HailListener, WAKE_ALL_INTERVAL};
+pub use runtime::{
+    ChangeListener, ChangeListeners, HailListener, WAKE_ALL_INTERVAL, written_weight,
+};
 pub use runtime::{Despite, TakeoverError, VouchError, take_over, vouch};
 pub use status::{Health, NodeStatus};
 pub use tidewater_consensus::{
-    EdgeReport, FORMAT, Listing, Move, Profile, QUIET_LAG, Role, Shedding, Topology,
+    EdgeAdvice, EdgeMonitor, EdgeReport, EdgeSigns, Edition, FORMAT, Listing, MAX_LISTINGS,
+    Profile, QUIET_LAG, Role, Serve, Shedding, Topology,
 };
 
 /// Set by a program whose allocator keeps freed memory for the thread that had it. The values of a

@@ -288,7 +288,7 @@ impl Node {
         since: Duration,
         overdue: oneshot::Sender<()>,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
-        self.shared.submit(proposal, since, Some(overdue))
+        (self.shared).submit(proposal, since, Some(overdue), crate::runtime::Writer::Node)
     }
 
     /// The clock by which writes time out. It counts pauses of the process, and those of the machine
@@ -347,7 +347,7 @@ impl Node {
         self.shared.hails.listen(token)
     }
 
-    fn ask<T, F>(&self, input: F) -> impl Future<Output = Result<T, Status>> + use<T, F>
+    pub(crate) fn ask<T, F>(&self, input: F) -> impl Future<Output = Result<T, Status>> + use<T, F>
     where
         F: FnOnce(Answer<T>) -> Input,
     {

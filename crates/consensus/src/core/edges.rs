@@ -1,52 +1,28 @@
-//! Edges have no part in consensus. But their clients need the lease clock held as any node's do, and
-//! operators and clients find them in the topology.
-
-use std::time::Duration;
+//! A source's side of its [edges'](crate::EdgeMonitor) reports.
 
 use tidewater_wire::NodeId;
 
 use super::Core;
-use crate::Listing;
-use crate::clock::Loads;
-use crate::health::LagMonitor;
-use crate::proto::Load;
-
-/// What an edge says of itself, about once a heartbeat.
-#[derive(Clone, Debug)]
-pub struct EdgeReport {
-    /// Each run of an edge has a new id. Its last move is to this source.
-    pub listing: Listing,
-    /// By the clock that dates its moves.
-    pub sent_ms: u64,
-    /// As in [`Core::report_front_end`].
-    pub lag: Duration,
-    pub has_clients: bool,
-}
+use crate::{EdgeAdvice, EdgeReport, Edition};
 
 impl Core {
-    /// For an edge that this node feeds. It counts like a replica, so its silence earns its clients the
-    /// same grace. It takes no place in the tiers.
-    pub fn report_edge(&mut self, report: EdgeReport) {
-        let (now, timing, id) = (self.cx.now, &self.cx.timing, report.listing.id);
-        let (mut own, mut monitor) = (Loads::new(timing), LagMonitor::default());
-        monitor.front_end = report.lag;
-        monitor.note_renewal_delay(now, report.lag, &timing.health);
-        if report.has_clients {
-            own.note_clients(now);
+    /// For an edge that this node feeds, and that has been `told` of one topology. It counts like a
+    /// replica, so its silence earns its clients the same grace. It takes no place in the tiers.
+    pub fn hear_edge(&mut self, report: EdgeReport, told: Edition) -> EdgeAdvice {
+        (self.loads).report(self.cx.now, NodeId(report.id), report.load);
+        self.gossip.hear(&self.cx, Vec::from_iter(report.listing));
+        EdgeAdvice {
+            grant: self.grants.latest,
+            fleet_size: self.grants.fleet_size,
+            voters: self.members.current.voters().count() as u32,
+            topology: self.gossip.for_edge(told),
         }
-        own.observe(now, &monitor, true);
-        let load = Load {
-            boot: id,
-            sent_ms: report.sent_ms,
-            ..own.sum(now, monitor.symptoms(now))
-        };
-        self.loads.report(now, NodeId(id), load);
-        let listing = Listing {
-            is_replica: true,
-            source: None,
-            wants_assignment: false,
-            ..report.listing
-        };
-        self.gossip.hear(&self.cx, vec![listing]);
+    }
+}
+
+impl EdgeAdvice {
+    /// That of its topology, if it has one.
+    pub fn edition(&self) -> Option<Edition> {
+        self.topology.as_ref().map(|it| (it.term, it.made_ms))
     }
 }

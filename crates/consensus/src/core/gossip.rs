@@ -65,31 +65,20 @@ impl Core {
     fn own_listing(&self) -> Option<Listing> {
         let source = self.role.source();
         let health = self.checkup().own_health();
-        let listing = Listing {
-            id: self.cx.config.id.0,
-            profile: self.gossip.profile.clone()?,
-            is_replica: self.cx.config.replica,
+        let has_served = self.reads.current_at.is_some();
+        Some(Listing {
             source: source.and_then(|source| Some(source.peer()?.0)),
             wants_assignment: source.is_some_and(|source| source.wants_assignment),
-            assigned_source: None,
             is_serving: self.status.serving,
-            is_slow: self.cx.config.replica && self.monitors.lag.is_slow(self.cx.now),
             is_badly_linked: health.has(Symptom::LinksLate) || health.has(Symptom::Stuttering),
-            boot: self.cx.config.boot,
-            bounds: self.gossip.bounds,
             last_move: source
                 .and_then(|source| source.peer())
                 .map(|_| self.gossip.last_move(&self.cx)),
             transit_delay_ms: self.monitors.transit.delay_ms(),
             shunned_relay: source.and_then(|source| Some(source.shunned_relay(self.cx.now)?.0)),
             write_demand: self.grants.meter.demand(self.cx.now),
-            // One that is starting lags too, and says nothing of the load.
-            is_strained: self.cx.config.replica
-                && self.reads.current_at.is_some()
-                && self.monitors.lag.is_strained(self.cx.now),
-            ..Listing::default()
-        };
-        Some(listing.with_reading(self.gossip.reading()))
+            ..(self.gossip).own_listing(&self.cx, &self.monitors.lag, has_served)?
+        })
     }
 
     fn adopt_topology(&mut self, topology: proto::Topology, mut pass_to: Vec<NodeId>) {
@@ -97,21 +86,14 @@ impl Core {
         for peer in pass_to {
             self.cx.send(peer, Body::Topology(topology.clone()));
         }
-        if topology.is_crowded {
-            self.monitors.lag.forgive(self.cx.now);
-        }
         let elsewhere = (topology.listings.iter())
             .filter(|listing| listing.source != Some(self.cx.config.id.0))
             .filter_map(|listing| Some((NodeId(listing.id), listing.last_move?)));
         self.loads.note_elsewhere(elsewhere.collect());
-        self.gossip.adopt(topology, self.cx.now);
-        let listings = self.gossip.topology();
-        let own = Listing::find(listings, self.cx.config.id);
-        self.grants.demand = own.map(|own| own.demand(listings)).unwrap_or_default();
+        (self.gossip).adopt(&self.cx, topology, &mut self.monitors.lag, &mut self.grants);
         if let Some(source) = self.role.source_mut() {
+            let own = Listing::find(self.gossip.topology(), self.cx.config.id);
             source.assigned_source = own.and_then(|own| own.assigned_source).map(NodeId);
-            self.monitors.lag.is_slow_replica =
-                own.is_some_and(|own| own.is_slow && !own.is_needed);
         }
     }
 }

@@ -311,8 +311,7 @@ impl Core {
 
     /// Reports lapse, so send one about every heartbeat.
     pub fn report_front_end(&mut self, lag: Duration, has_clients: bool) {
-        self.monitors.lag.front_end = lag;
-        (self.monitors.lag).note_renewal_delay(self.cx.now, lag, &self.cx.timing.health);
+        (self.monitors.lag).note_front_end(self.cx.now, lag, &self.cx.timing.health);
         if has_clients {
             self.loads.note_clients(self.cx.now);
         }

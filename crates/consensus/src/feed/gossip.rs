@@ -17,9 +17,11 @@ use tidewater_wire::{NodeId, Term};
 
 use crate::clock::Loads;
 use crate::context::Context;
+use crate::health::LagMonitor;
 use crate::proto::{self, Body};
 use crate::topology::MAX_LISTINGS;
-use crate::{Bounds, Listing, Move, Profile, Topology, tiers};
+use crate::voter::grants::Grants;
+use crate::{Bounds, Edition, Listing, Move, Profile, Topology, tiers};
 
 /// The gap between a node's listings, and between topologies.
 const PERIOD_HEARTBEATS: u32 = 5;
@@ -46,8 +48,8 @@ pub struct TopologyGossip {
     /// Or a node's losses. Its link may soon carry no permit at all.
     has_heard_of_losses: bool,
     topology: Topology,
-    /// The topology's term and its time on that leader's clock, and when it came.
-    edition: (u64, u64),
+    is_crowded: bool,
+    edition: Edition,
     came_at: Duration,
 }
 
@@ -56,8 +58,20 @@ impl TopologyGossip {
         &self.topology
     }
 
-    pub fn reading(&self) -> Reading {
-        self.reading
+    /// What any kind of node says of itself. One that is starting lags too, and says nothing of the
+    /// load until it `has_served`.
+    pub fn own_listing(&self, cx: &Context, lag: &LagMonitor, has_served: bool) -> Option<Listing> {
+        let listing = Listing {
+            id: cx.config.id.0,
+            profile: self.profile.clone()?,
+            is_replica: cx.config.replica,
+            is_slow: cx.config.replica && lag.is_slow(cx.now),
+            is_strained: cx.config.replica && has_served && lag.is_strained(cx.now),
+            boot: cx.config.boot,
+            bounds: self.bounds,
+            ..Listing::default()
+        };
+        Some(listing.with_reading(self.reading))
     }
 
     /// A change for the worse is listed at once.
@@ -190,10 +204,47 @@ impl TopologyGossip {
             || cx.now >= self.came_at + period(cx) * LAPSE_PERIODS
     }
 
-    pub fn adopt(&mut self, topology: proto::Topology, now: Duration) {
-        (self.edition, self.came_at) = ((topology.term, topology.made_ms), now);
-        self.topology = topology.listings.into();
+    /// Also takes the leader's word on this node's `lag`, and on its share of the credit.
+    pub fn adopt(
+        &mut self,
+        cx: &Context,
+        topology: proto::Topology,
+        lag: &mut LagMonitor,
+        grants: &mut Grants,
+    ) {
+        (self.edition, self.came_at) = ((topology.term, topology.made_ms), cx.now);
+        (self.topology, self.is_crowded) = (topology.listings.into(), topology.is_crowded);
         (self.has_heard_of_move, self.has_heard_of_losses) = (false, false);
+        if self.is_crowded {
+            lag.forgive(cx.now);
+        }
+        let own = Listing::find(&self.topology, cx.config.id);
+        grants.demand = (own.map(|own| own.demand(&self.topology))).unwrap_or_default();
+        lag.is_slow_replica = own.is_some_and(|own| own.is_slow && !own.is_needed);
+    }
+
+    /// The topology, unless the edge has been `told` of it. Every edge gets every listing, so these
+    /// have only what placement needs.
+    pub fn for_edge(&self, told: Edition) -> Option<proto::Topology> {
+        let brief = |listing: &Listing| {
+            let mut profile = Profile {
+                member: listing.profile.member,
+                ..Profile::default()
+            };
+            profile.placement.site = listing.site().into();
+            Listing {
+                profile,
+                bounds: None,
+                last_move: None,
+                ..listing.clone()
+            }
+        };
+        (told != self.edition).then(|| proto::Topology {
+            listings: self.topology.iter().map(brief).collect(),
+            term: self.edition.0,
+            made_ms: self.edition.1,
+            is_crowded: self.is_crowded,
+        })
     }
 }
 

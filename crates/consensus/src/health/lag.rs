@@ -39,6 +39,11 @@ impl LagMonitor {
         }
     }
 
+    pub fn note_front_end(&mut self, now: Duration, lag: Duration, timing: &HealthTiming) {
+        self.front_end = lag;
+        self.note_renewal_delay(now, lag, timing);
+    }
+
     /// Judges the three lags as they now stand.
     pub fn observe(&mut self, now: Duration, is_current: bool, timing: &HealthTiming) {
         let lags = self.apply.max(self.front_end).max(self.link) >= LAGGING;

@@ -21,7 +21,7 @@ use prost::Message;
 use tidewater_feed::{Feeder, FeederTuning, proto};
 use tidewater_host::uptime;
 use tidewater_node::{
-    ChangeListener, EdgeLink, EdgeReport, LinkReader, LinkWriter, Node, Priority, Role, Topology,
+    ChangeListener, EdgeLane, EdgeLink, LinkReader, LinkWriter, MAX_LISTINGS, Node, Priority, Role,
 };
 use tidewater_server::backend::SourceFront;
 use tidewater_state::Change;
@@ -32,7 +32,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{BEAT, invalid, micros};
+use crate::{BEAT, control, invalid, micros};
 
 /// Each has a thread.
 const MAX_LINKS: usize = 256;
@@ -75,7 +75,18 @@ pub fn accept_edges(node: &Node, front: SourceFront) {
         links: AtomicU64::default(),
     });
     node.add_change_listener(source.wakers.clone());
+    let control_links = Arc::new(Semaphore::new(MAX_LISTINGS));
     node.accept_edges(move |link| {
+        if link.lane() == EdgeLane::Control {
+            let source = Arc::clone(&source);
+            if let Ok(slot) = Arc::clone(&control_links).try_acquire_owned() {
+                tokio::spawn(async move {
+                    let _slot = slot;
+                    control::answer(&source.node, &source.front, link).await
+                });
+            }
+            return;
+        }
         if source.wakers.0.lock().len() >= MAX_LINKS {
             return;
         }
@@ -167,6 +178,7 @@ impl Source {
                 epoch_micros: generation.epoch_micros,
             }),
             name: node.name().into(),
+            site: node.site().into(),
             is_serving: health.serving && !*self.front.stopping.borrow(),
             is_leader: health.role == Role::Leader,
             edges: self.front.edges.load(Relaxed),
@@ -214,23 +226,12 @@ impl Session {
             for id in &up.granted_calls {
                 self.candidates.borrow_mut().remove(id);
             }
-            up.report.map_or(Ok(()), |it| self.take_report(it))?;
         }
-    }
-
-    fn take_report(&self, report: proto::Report) -> io::Result<()> {
-        self.node().report_edge(EdgeReport {
-            listing: Message::decode(report.listing).map_err(invalid)?,
-            sent_ms: report.sent_ms,
-            lag: Duration::from_micros(report.lag),
-            has_clients: report.has_clients,
-        });
-        Ok(())
     }
 
     async fn write(self: &Rc<Self>, writer: &mut LinkWriter) -> io::Result<Infallible> {
         let (node, mut written_at, mut told) = (self.node(), Duration::ZERO, None);
-        let (mut topology, mut applied) = (Topology::default(), 0);
+        let mut applied = 0;
         loop {
             let (now, mut down) = (uptime(), proto::Down::default());
             let (mut is_due, mut wait) = (now >= written_at + BEAT, BEAT);
@@ -253,13 +254,6 @@ impl Session {
             if is_due {
                 told = down.update.as_ref().map(|it| it.revision);
                 down.standing = Some(self.standing(applied));
-                if !Arc::ptr_eq(
-                    &std::mem::replace(&mut topology, node.topology()),
-                    &topology,
-                ) {
-                    down.topology =
-                        Vec::from_iter(topology.iter().map(|it| it.encode_to_vec().into()));
-                }
                 node.report_sent(writer.write(&down).await? as u64);
                 written_at = now;
                 (self.queue_room).add_permits(down.answers.iter().map(answers::queued_bytes).sum());
@@ -290,8 +284,7 @@ impl Session {
 
     fn standing(&self, applied: u64) -> proto::Standing {
         let node = self.node();
-        let (health, grant) = (*node.health().borrow(), node.grant());
-        let edges = self.source.front.edges.load(Relaxed);
+        let health = *node.health().borrow();
         proto::Standing {
             clock: micros(node.write_clock()),
             is_serving: health.serving,
@@ -299,14 +292,8 @@ impl Session {
             term: node.led_term().0,
             sync_delay: micros(node.sync_delay()),
             apply_lag: micros(node.apply_lag()),
-            // Its edges write on this node's share.
-            credit_parts: grant.nodes.saturating_mul(edges.max(1)),
-            credit_rate: grant.rate,
-            fleet_size: grant.fleet_size,
             half_retention: self.half_retention.get(),
             applied,
-            is_leader: health.role == Role::Leader,
-            edges,
             is_stopping: *self.source.front.stopping.borrow(),
         }
     }

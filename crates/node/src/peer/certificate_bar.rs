@@ -43,7 +43,9 @@ impl CertificateBar {
     ) -> Result<(), &'static str> {
         match lane {
             Lane::Control | Lane::Calls => Ok(()),
-            Lane::Bulk | Lane::Answers | Lane::Edge => self.check_for_data(chain, member, own),
+            Lane::Bulk | Lane::Answers | Lane::Edge | Lane::EdgeControl => {
+                self.check_for_data(chain, member, own)
+            }
         }
     }
 

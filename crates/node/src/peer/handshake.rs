@@ -48,6 +48,8 @@ pub enum Lane {
     Answers = 3,
     /// The feed of an edge, which belongs to no cluster until its source has told it of one.
     Edge = 4,
+    /// An edge's pings and reports, which must not wait behind its feed.
+    EdgeControl = 5,
 }
 
 #[derive(Clone, prost::Message)]
@@ -77,7 +79,7 @@ struct Hello {
 impl Hello {
     fn is_looking(&self) -> bool {
         self.cluster == 0
-            && [Lane::Calls, Lane::Edge]
+            && [Lane::Calls, Lane::Edge, Lane::EdgeControl]
                 .map(i32::from)
                 .contains(&self.lane)
     }

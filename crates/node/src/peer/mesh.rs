@@ -347,7 +347,12 @@ impl Tasks {
                         let connection = tasks.greet(socket, address, secure).await;
                         drop(place);
                         match connection {
-                            Some(call) if matches!(call.lane, Lane::Calls | Lane::Edge) => {
+                            Some(call)
+                                if matches!(
+                                    call.lane,
+                                    Lane::Calls | Lane::Edge | Lane::EdgeControl
+                                ) =>
+                            {
                                 (tasks.answer_calls)(call);
                             }
                             Some(call) if call.lane == Lane::Answers => {

@@ -17,7 +17,7 @@ impl Queueing {
         self.0.lock().get(now)
     }
 
-    pub(super) fn observe(&self, wait: Duration, now: Instant) {
+    pub fn observe(&self, wait: Duration, now: Instant) {
         self.0.lock().observe(wait, now);
     }
 }

@@ -190,7 +190,7 @@ impl Consensus {
             Input::Vouch => core.vouch(),
             Input::AcceptLoss => core.accept_loss(),
             Input::VouchDespiteLaterRun => core.vouch_despite_later_run(),
-            Input::Edge(report) => core.report_edge(*report),
+            Input::Edge(report, told, answer) => reply(answer, Ok(core.hear_edge(*report, told))),
             Input::Wake => {}
         }
     }

@@ -45,7 +45,7 @@ mod vouching;
 
 pub use change_listeners::{ChangeListener, ChangeListeners, WAKE_ALL_INTERVAL};
 pub use hails::HailListener;
-pub use shared::{Answer, Input, Shared};
+pub use shared::{Answer, Input, Shared, Writer, written_weight};
 pub use start::{Threads, start};
 pub use takeover::{TakeoverError, take_over};
 pub use vouching::{Despite, VouchError, vouch};

@@ -67,9 +67,27 @@ pub enum Input {
     VouchDespiteLaterRun,
     /// The operator has accepted the loss of any write that no voter has.
     AcceptLoss,
-    Edge(Box<crate::EdgeReport>),
+    Edge(
+        Box<crate::EdgeReport>,
+        crate::Edition,
+        Answer<crate::EdgeAdvice>,
+    ),
     /// Something changed that the thread would otherwise notice only at its next deadline.
     Wake,
+}
+
+/// On whose credit a proposal is made.
+#[derive(Clone, Copy)]
+pub enum Writer {
+    Node,
+    Edge,
+}
+
+/// What a proposal, which is `encoded` so, adds to its writer's demand for credit.
+pub fn written_weight(proposal: &Proposal, encoded: &[u8]) -> u64 {
+    let commands = proposal.commands.len();
+    let each = |bytes| credit::weight(bytes, 0) * commands as u64;
+    encoded.len().checked_div(commands).map_or(0, each)
 }
 
 /// What the threads and the [`Node`](crate::Node) handles share.
@@ -160,7 +178,7 @@ impl Shared {
         &self,
         proposal: Proposal,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
-        self.submit(proposal, self.write_clock(), None)
+        self.submit(proposal, self.write_clock(), None, Writer::Node)
     }
 
     pub fn submit(
@@ -168,6 +186,7 @@ impl Shared {
         mut proposal: Proposal,
         since: Duration,
         overdue: Option<oneshot::Sender<()>>,
+        writer: Writer,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
         let refused = self.admission.admit(&mut proposal);
         let (answer, answered) = oneshot::channel();
@@ -187,9 +206,9 @@ impl Shared {
             &proposal,
         ) {
             reply(answer, Ok(applied));
-            self.queue(&proposal, since, oneshot::channel().0, None);
+            self.queue(&proposal, since, oneshot::channel().0, None, writer);
         } else {
-            self.queue(&proposal, since, answer, late);
+            self.queue(&proposal, since, answer, late, writer);
         }
         let failed = self.metrics.proposals_failed.clone();
         async move {
@@ -211,7 +230,13 @@ impl Shared {
     /// Commits an entry that changes nothing.
     pub async fn write_nothing(&self) -> Result<(), Status> {
         let (answer, answered) = oneshot::channel();
-        self.queue(&Proposal::default(), self.write_clock(), answer, None);
+        self.queue(
+            &Proposal::default(),
+            self.write_clock(),
+            answer,
+            None,
+            Writer::Node,
+        );
         answered.await.unwrap_or(Err(errors::STOPPED)).map(drop)
     }
 
@@ -221,12 +246,14 @@ impl Shared {
         since: Duration,
         answer: Answer<Applied>,
         late: Option<Answer<Applied>>,
+        writer: Writer,
     ) {
         let payload = proposal.encode();
-        let commands = proposal.commands.len();
-        let each = |bytes| credit::weight(bytes, 0) * commands as u64;
         self.send(Input::Write(Write {
-            weight: payload.len().checked_div(commands).map_or(0, each),
+            weight: match writer {
+                Writer::Node => written_weight(proposal, &payload),
+                Writer::Edge => 0,
+            },
             payload,
             outlook: proposal.outlook(|| self.store.try_state()),
             since,

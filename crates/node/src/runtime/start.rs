@@ -382,7 +382,7 @@ fn call_answerer(
 ) -> impl Fn(Connection) + Send + Sync + use<> {
     let shared = shared.clone();
     move |connection| {
-        if connection.lane == peer::Lane::Edge {
+        if matches!(connection.lane, peer::Lane::Edge | peer::Lane::EdgeControl) {
             let link = crate::EdgeLink(connection);
             return shared.feed_edge.get().map_or((), |feed| feed(link));
         }
