@@ -320,7 +320,7 @@ pub enum Role {
     Replaced,
     /// Its committed entries are not the leader's. The node should stop, and stay stopped.
     Diverged,
-    /// A majority of the voters is of another lineage. The node should stop.
+    /// Most voters, and most of all who are to vote, are of another lineage. The node should stop.
     Foreign,
 }
 

@@ -124,6 +124,11 @@ impl Membership {
         self.members.get(&id).is_some_and(|member| !member.learner)
     }
 
+    /// Whether it votes, or will once it has caught up.
+    pub(crate) fn is_entitled(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_some_and(Member::is_entitled)
+    }
+
     pub fn majority(&self) -> usize {
         self.voters().count() / 2 + 1
     }

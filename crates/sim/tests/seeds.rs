@@ -117,6 +117,18 @@ fn the_bound_on_expiry_counts_a_long_slack() {
     assert_passes(82_073_121);
 }
 
+/// The check of late expiry once held a lease under a reprieve to the bound for a calm cluster.
+#[test]
+fn a_reprieve_ends_before_the_bound_on_expiry_is_checked() {
+    assert_passes(771_015_751);
+}
+
+/// The only voter of a restored cluster starts on another cluster's folders, and the rest once stopped.
+#[test]
+fn a_lone_voter_on_the_wrong_disk_stops_no_other_member() {
+    assert_passes(771_013_253);
+}
+
 #[test]
 fn the_operator_vouches_beside_a_rolled_back_voter_that_has_a_dead_learner() {
     assert_passes(82_094_993);

@@ -166,6 +166,11 @@ impl State {
         self.leases.len()
     }
 
+    /// Whether a lease that came due now could be put off by a reprieve.
+    pub fn is_reprieving(&self) -> bool {
+        self.leases.now_ms() < self.leases.grace.reprieve_ends_ms
+    }
+
     /// How long the lease clock has run since the cluster was founded.
     pub fn lease_clock(&self) -> std::time::Duration {
         std::time::Duration::from_millis(self.leases.now_ms())

@@ -18,6 +18,7 @@ Written by `scripts/index-journal.py`.
 | [A leader stays on a slow uplink with a short queue (partly open)](leader-on-a-slow-uplink.md) | The followers do send that traffic, in small amounts (`health/inflow.rs`) | current |
 | [A node that answered heartbeats counted as one that works](leader-that-answers-but-cannot-work.md) | Followers report their headway, and the leader judges by it (`core/headway.rs`, `leader/fitness.rs`, `leader/roll_call.rs`) | current |
 | [A sound majority committed nothing behind its leader (0.4/raft-2)](leader-that-commits-nothing.md) | After 3 s without a commit the leader steps down, whatever the cause, and asks a follower that is waiting for it to stand | current |
+| [One voter on the wrong disk stopped the four members that were right](lone-voter-on-the-wrong-disk.md) | A node takes itself for the stranger only if most of all who are to vote differ from it | current |
 | [A peer, and the scrub, read a vast deletion in one piece](long-revision-for-peers.md) | A page of history can end inside a revision | current |
 | [A long list on a busy node never finished](lost-wake-up.md) | The line stores the waker of every poll | current |
 | [Writes were lost on the way to the leader, and nobody said so](lost-writes-that-nobody-reported.md) | Relays are judged like any node whose writes are lost | current |

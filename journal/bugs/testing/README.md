@@ -14,4 +14,5 @@ Written by `scripts/index-journal.py`.
 | [Two tests of a lagging watcher failed on a busy machine](lagging-watcher-tests.md) | The tests write first, and then start and pause the watcher | current |
 | [A fault test found no leader in a cluster that had one](leader-that-greets-late.md) | The search for the leader now waits for a late greeting, and reports what each node said | current |
 | [A node of `dev`, the drill or a test could find its port taken](port-taken.md) | Ports come from outside the kernel's own range | current |
+| [The simulator held a reprieved lease to the bound for a calm cluster](reprieve-passed-for-slow-nodes.md) | The check ends any reprieve first, and keeps its bound | current |
 | [The test of a storm failed by chance (K44)](storm-test-clock.md) | The workload is the same, and the clock is now the count of the storm's answers | current |

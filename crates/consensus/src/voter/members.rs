@@ -29,8 +29,8 @@ pub struct Members {
     next_farewell: Duration,
     /// Once removed: a later change has committed, so a majority had heard of this one.
     is_superseded: bool,
-    /// The voters at whose URLs, or in whose names, another lineage last spoke, and from when
-    /// until when it was heard.
+    /// The voters, present or awaited, at whose URLs or in whose names another lineage last spoke, and
+    /// from when until when it was heard.
     foreign: BTreeMap<NodeId, RangeInclusive<Duration>>,
     /// By member: who last answered at its URL in place of another incarnation, and when.
     occupants: BTreeMap<NodeId, (NodeId, Duration)>,
@@ -83,13 +83,16 @@ impl Members {
         (self.current.member_of(incarnation)).or_else(|| self.previous.member_of(incarnation))
     }
 
-    /// Strangers that came and went in turn were never a majority.
+    /// Strangers that came and went in turn were never a majority. Nor is one on the wrong disk a
+    /// majority of a restored cluster, whose other members have yet to get their votes.
     pub fn was_outnumbered_at(&self, moment: Duration) -> bool {
-        let present = self
-            .foreign
-            .values()
-            .filter(|heard| heard.contains(&moment));
-        present.count() >= self.current.majority()
+        let current = &self.current;
+        let is_stranger = |id: &NodeId| self.foreign.get(id).is_some_and(|it| it.contains(&moment));
+        let entitled = || (current.members.iter()).filter(|(_, seat)| seat.is_entitled());
+        let all = BTreeSet::from_iter(entitled().map(|(_, seat)| seat.id));
+        let strangers = entitled().filter_map(|(id, seat)| is_stranger(id).then_some(seat.id));
+        current.voters().filter(is_stranger).count() >= current.majority()
+            && BTreeSet::from_iter(strangers).len() > all.len() / 2
     }
 
     /// Voters who have not heard that the removal committed may still need this node for a majority.
@@ -207,7 +210,7 @@ impl Members {
     }
 
     fn note_foreign(&mut self, cx: &Context, peer: NodeId) {
-        if !self.current.is_voter(peer) {
+        if !self.current.is_entitled(peer) {
             return;
         }
         let heard = self.foreign.entry(peer).or_insert_with(|| {
@@ -299,7 +302,7 @@ impl Members {
             is_first || membership.version > self.current.version,
             "memberships only move on"
         );
-        self.foreign.retain(|id, _| membership.is_voter(*id));
+        self.foreign.retain(|id, _| membership.is_entitled(*id));
         // Each was seen against the incarnations of its time.
         self.occupants.clear();
         let own = self.current.members.get(&cx.config.id);

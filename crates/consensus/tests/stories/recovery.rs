@@ -364,6 +364,18 @@ fn strangers_that_come_and_go_in_turn_outnumber_nobody() {
 }
 
 #[test]
+fn a_restored_clusters_only_voter_on_the_wrong_disk_outnumbers_nobody() {
+    let mut cluster = Cluster::stopped(5);
+    for (id, seat) in &mut cluster.membership.members {
+        (seat.learner, seat.awaits_vote) = (id.0 != 5, id.0 != 5);
+    }
+    cluster.start(1);
+    assert!(!meet_strangers_at(&mut cluster, &[5], 5 * SECOND));
+    assert!(!meet_strangers_at(&mut cluster, &[4, 5], 5 * SECOND));
+    assert!(meet_strangers_at(&mut cluster, &[3, 4, 5], 3 * SECOND));
+}
+
+#[test]
 fn a_node_that_was_down_while_the_voters_changed_is_not_outnumbered_at_their_old_urls() {
     let mut cluster = Cluster::new(3);
     let founders = cluster.membership.clone();

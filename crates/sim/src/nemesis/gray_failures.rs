@@ -122,13 +122,7 @@ impl World {
         self.run_for_heartbeats(CALM_HEARTBEATS);
         let leader = self.leader().expect("P8: a calm cluster has no leader");
         let follower = usize::from(leader == 0);
-        // The faults may have begun a reprieve, which lasts a minute unless somebody renews.
-        let lease = self.grant_a_lease(follower);
-        self.run_until(self.now + TTL / 4);
-        self.renew_once(follower, lease);
-        self.demand("P7: an abandoned lease did not expire", |world| {
-            world.oracle.leases() == 0
-        });
+        self.end_any_reprieve(follower);
         let life = TTL + self.abandon_a_lease(follower);
         // The lease ages by the leader's clock, which may be a tenth slow.
         let clock = &self.machines[leader].clock;

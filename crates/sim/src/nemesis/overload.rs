@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewater_wire::lengthening::LONGEST_LENGTHENED;
+
 use crate::clients::TTL;
 use crate::dice::{MS, SECOND};
 use crate::process::Input;
@@ -33,6 +35,22 @@ impl World {
         }
     }
 
+    /// The faults may have begun a reprieve, which has a bound of its own and lasts a minute unless
+    /// somebody renews. Every machine must be healed, and no lease alive.
+    pub fn end_any_reprieve(&mut self, machine: usize) {
+        let deadline = self.now + LONGEST_LENGTHENED / 2;
+        while self.oracle.state().is_reprieving() {
+            assert!(self.now < deadline, "P7: calm renewals ended no reprieve");
+            self.count("run: a reprieve outlasted the clients");
+            let lease = self.grant_a_lease(machine);
+            self.run_until(self.now + TTL / 4);
+            self.renew_once(machine, lease);
+            self.demand("P7: an abandoned lease did not expire", |world| {
+                world.oracle.leases() == 0
+            });
+        }
+    }
+
     /// Every machine must be healed, and no lease alive.
     pub fn check_a_slow_minority_is_bounded(&mut self) {
         let mut nodes: Vec<_> = (0..self.machines.len())
@@ -40,6 +58,7 @@ impl World {
             .collect();
         // A sync that was made to fail earlier may have stopped a node just now, or may yet.
         self.await_whole(&nodes);
+        self.end_any_reprieve(nodes[0]);
         self.dice.shuffle(&mut nodes);
         let (slow, healthy) = nodes.split_at((nodes.len() / 2).min(2));
         for &index in slow {
