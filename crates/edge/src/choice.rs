@@ -1,16 +1,20 @@
 //! Which source an edge takes. Without one it dials all at once, so that dark ones cost no time.
 
+mod prospects;
+
 use std::{collections::HashMap, io, time::Duration};
 
 use anyhow::anyhow;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use prost::Message;
 use tidewater_feed::proto::{Cluster, Offer};
+use tidewater_host::uptime;
 use tidewater_node::{EdgeLane, EdgeLink, LinkReader, LinkWriter};
 use tidewater_wire::{ClusterId, Generation, Url};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{control::Prospect, invalid, shared::Shared};
+pub use self::prospects::{Prospect, Prospects};
+use crate::{invalid, shared::Shared};
 
 /// After the first good offer, others are awaited for this long.
 const LATER_OFFERS: Duration = Duration::from_millis(25);
@@ -19,9 +23,6 @@ const OTHER_SOURCES: Duration = Duration::from_millis(250);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(100);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
-
-/// A source whose reads take this long keeps its edges' renewals waiting.
-const LAGGING: Duration = Duration::from_millis(250);
 
 pub struct Source {
     /// Among the configured ones.
@@ -76,50 +77,26 @@ pub async fn choose(shared: &Shared, left: Option<&Url>) -> anyhow::Result<Sourc
         }
         dials.push(dial(place, REDIAL));
     }
-    // Chance spreads the edges that start together, and so all see the same counts.
-    let rank = |it: &Source| {
-        let load = it.offer.edges.saturating_add(rand::random_range(0..2));
-        (
-            left == Some(&it.url),
-            is_far(shared, &it.offer.site),
-            it.offer.is_leader,
-            load,
-            rand::random::<u32>(),
-        )
-    };
-    Ok(offers
-        .into_iter()
-        .min_by_key(rank)
-        .expect("it waits for an offer"))
+    let (prospects, now) = (shared.vitals.prospects.lock(), uptime());
+    let ranked = offers.into_iter().map(|it| {
+        let cost = prospects.cost_of_joining(it.place, rand::random(), now);
+        ((left == Some(&it.url), cost), it)
+    });
+    let best = ranked.reduce(|best, it| if it.0 < best.0 { it } else { best });
+    Ok(best.expect("it waits for an offer").1)
 }
 
-/// A source with a lesser drawback than the `present` one, or with the same and at least two edges fewer.
+/// A source that would cost this edge less than the `present` one does.
 pub async fn better_than(shared: &Shared, present: usize) -> Option<Source> {
-    let prospects = shared.vitals.prospects.lock().clone();
-    let drawback = |it: &Prospect| {
-        let lags = Duration::from_micros(it.lag) >= LAGGING;
-        (lags, is_far(shared, &it.site), it.is_leader)
-    };
-    let (&place, best) = (prospects.iter())
-        .filter(|(_, it)| it.is_serving)
-        .min_by_key(|(_, it)| (drawback(it), it.edges, rand::random::<u32>()))?;
-    let own = prospects.get(&present)?;
-    let gains = |edges: u32| (drawback(best), edges.saturating_add(1)) < (drawback(own), own.edges);
-    if !gains(best.edges) {
-        return None;
-    }
-    // Other edges may have gone there since its last echo.
+    let prospects = &shared.vitals.prospects;
+    let place = (prospects.lock()).better_than(present, rand::random, uptime())?;
     let source = timeout(OTHER_SOURCES, dial(shared, place))
         .await
         .ok()?
         .ok()?;
-    (gains(source.offer.edges) && matches!(judge(shared, &source.offer), Ok(None)))
-        .then_some(source)
-}
-
-fn is_far(shared: &Shared, site: &str) -> bool {
-    let own = &shared.config.node.site;
-    !own.is_empty() && own != site
+    // Its offer shows whether other edges have just gone there.
+    let gains = prospects.lock().gain(present, place, uptime()) > 0.0;
+    (gains && matches!(judge(shared, &source.offer), Ok(None))).then_some(source)
 }
 
 async fn dial(shared: &Shared, place: usize) -> io::Result<Source> {
@@ -134,6 +111,8 @@ async fn dial(shared: &Shared, place: usize) -> io::Result<Source> {
         }
     };
     let offer = timeout(OFFER_TIMEOUT, offer).await??;
+    let prospect = Prospect::decode(&offer.prospect[..]).map_err(invalid)?;
+    (shared.vitals.prospects.lock()).hear(place, prospect, Duration::ZERO, uptime());
     Ok(Source {
         place,
         url: url.clone(),

@@ -14,13 +14,14 @@ use std::{
 use futures_util::future::join_all;
 use prost::Message;
 use tidewater_flow::delay::Baseline;
+use tidewater_host::uptime;
 use tidewater_node::{
     EdgeAdvice, EdgeLane, EdgeLink, EdgeReport, Edition, LinkReader, LinkWriter, Node, Role,
 };
 use tidewater_server::backend::SourceFront;
 use tokio::time::{sleep, timeout};
 
-use crate::{invalid, micros, shared::Shared};
+use crate::{choice::Prospect, invalid, micros, shared::Shared};
 
 /// A link that brings nothing for this long is dropped. It is as long as a peer is given.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -44,22 +45,6 @@ struct Echo {
     prospect: Prospect,
 }
 
-/// What a possible source says of itself.
-#[derive(Clone, Message)]
-pub struct Prospect {
-    #[prost(bool, tag = "1")]
-    pub is_serving: bool,
-    #[prost(bool, tag = "2")]
-    pub is_leader: bool,
-    #[prost(uint32, tag = "3")]
-    pub edges: u32,
-    #[prost(string, tag = "4")]
-    pub site: String,
-    /// How long its reads take to be confirmed and applied, in microseconds.
-    #[prost(uint64, tag = "5")]
-    pub lag: u64,
-}
-
 /// The edge's end of them all.
 pub async fn keep_links(shared: Arc<Shared>) {
     let (shared, count) = (&*shared, shared.config.sources.len());
@@ -72,7 +57,7 @@ pub async fn keep_links(shared: Arc<Shared>) {
         loop {
             let Err(error) = run_link(shared, place, &mut is_counted).await;
             tracing::debug!(address = %shared.config.sources[place], %error, "has no control link");
-            shared.vitals.prospects.lock().remove(&place);
+            shared.vitals.prospects.lock().lose(place);
             sleep(heartbeat).await;
         }
     };
@@ -125,8 +110,9 @@ async fn take_echoes(
         let echo: Echo = receive(reader).await?;
         let now = Instant::now();
         let trip = (now - opened).saturating_sub(Duration::from_micros(echo.stamp));
-        vitals.queueing.observe(path.wait_in(trip, now), now);
-        vitals.prospects.lock().insert(place, echo.prospect);
+        let waited = path.wait_in(trip, now);
+        vitals.queueing.observe(waited, now);
+        (vitals.prospects.lock()).hear(place, echo.prospect, waited, uptime());
         if let Some(advice) = echo.advice {
             vitals.monitor.lock().take_advice(advice);
         }
@@ -143,20 +129,23 @@ pub async fn answer(node: &Node, front: &SourceFront, link: EdgeLink) -> io::Res
             None => None,
         };
         told = advice.as_ref().and_then(|it| it.edition()).unwrap_or(told);
-        let health = *node.health().borrow();
-        let prospect = Prospect {
-            is_serving: health.serving && !*front.stopping.borrow(),
-            is_leader: health.role == Role::Leader,
-            edges: front.edges.load(Relaxed),
-            site: node.site().into(),
-            lag: micros(node.round_trip() + node.apply_lag()),
-        };
         let echo = Echo {
             stamp,
             advice,
-            prospect,
+            prospect: prospect(node, front),
         };
         timeout(SILENCE, writer.write(&echo)).await??;
+    }
+}
+
+pub fn prospect(node: &Node, front: &SourceFront) -> Prospect {
+    let health = *node.health().borrow();
+    Prospect {
+        is_serving: health.serving && !*front.stopping.borrow(),
+        is_leader: health.role == Role::Leader,
+        edges: front.edges.load(Relaxed),
+        site: node.site().into(),
+        lag: micros(node.round_trip() + node.apply_lag()),
     }
 }
 

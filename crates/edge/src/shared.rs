@@ -82,7 +82,7 @@ impl Shared {
             term: AtomicU64::default(),
             complete_at: AtomicU64::default(),
             round_trip: AtomicU64::default(),
-            vitals: Vitals::new(id, &config.node),
+            vitals: Vitals::new(id, &config),
             reply_room: Arc::new(Semaphore::new(Self::longest_reply_within(&config) >> 10)),
             outbox: Mutex::new(Outbox {
                 questions: Questions::default(),

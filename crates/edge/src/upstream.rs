@@ -40,9 +40,13 @@ const STALL: Duration = Duration::from_secs(2);
 const LONGEST_STALL: Duration = Duration::from_secs(8);
 /// A source that is stopping has this long to answer the writes that it has.
 const PARTING: Duration = Duration::from_secs(1);
-/// An edge looks for a better source about this often, and holds its questions up this long to move.
-const LOOK_AROUND: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
+/// An edge looks for a better source about this often.
+const LOOK_AROUND: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(400);
+/// To move, it holds its questions up for this long and twice its source's lag, within the second figure.
 const MOVE_STALL: Duration = Duration::from_millis(100);
+const LONGEST_MOVE_STALL: Duration = Duration::from_secs(2);
+/// A source that is so far behind is left even if waiters then lose their places.
+const INTOLERABLE_LAG: Duration = Duration::from_millis(500);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(25);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
@@ -173,21 +177,25 @@ impl<'a> Upstream<'a> {
         self.await_effects(PARTING).await;
     }
 
-    /// The first source to serve is usually the leader, and a voter that returns has no edges. But a move
-    /// would cost the waiters for locks their places, so an edge that has any stays.
+    /// The edge moves once its writes are answered, so that none fails. A move would cost the waiters for
+    /// locks their places, so an edge that has any stays if it can.
     async fn find_better(&self, link: &Link, place: usize) -> Source {
         loop {
             sleep(rand::random_range(LOOK_AROUND)).await;
+            let lag = self.shared.vitals.prospects.lock().lag(place, uptime());
+            let patience = (MOVE_STALL + 2 * lag).min(LONGEST_MOVE_STALL);
+            let must_leave = lag >= INTOLERABLE_LAG;
             let oldest = self.shared.outbox.lock().questions.oldest_effect();
-            if oldest.is_none_or(|since| uptime() < since + MOVE_STALL)
+            if (must_leave || oldest.is_none_or(|since| uptime() < since + patience))
                 && let Some(better) = choice::better_than(self.shared, place).await
             {
                 link.is_parting.set(true);
-                if self.await_effects(MOVE_STALL).await {
+                if self.await_effects(patience).await || must_leave {
                     return better;
                 }
                 link.is_parting.set(false);
                 self.shared.has_output.notify_one();
+                sleep(10 * patience).await;
             }
         }
     }

@@ -9,19 +9,19 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_flow::delay::Baseline;
 use tidewater_host::uptime;
-use tidewater_node::{EdgeMonitor, EdgeSigns, Health, NodeConfig, Queueing, Role, Serve};
+use tidewater_node::{EdgeMonitor, EdgeSigns, Health, Queueing, Role, Serve};
+use tidewater_server::backend::EdgeConfig;
 use tidewater_wire::{NodeId, Term};
 use tokio::sync::watch;
 
-use crate::{control::Prospect, shared::Shared};
+use crate::{choice::Prospects, shared::Shared};
 
 pub struct Vitals {
     pub monitor: Mutex<EdgeMonitor>,
     pub queueing: Queueing,
     /// The present source's place among the configured ones.
     pub source: watch::Sender<Option<usize>>,
-    /// What each of those has last said of itself, while it answers.
-    pub prospects: Mutex<BTreeMap<usize, Prospect>>,
+    pub prospects: Mutex<Prospects>,
     trips: Mutex<Trips>,
     /// When each round of renewals that is under way was proposed, by its number.
     renewals: Mutex<BTreeMap<u64, Duration>>,
@@ -38,7 +38,8 @@ struct Trips {
 pub struct RenewalRound(Arc<Shared>, u64);
 
 impl Vitals {
-    pub fn new(id: NodeId, node: &NodeConfig) -> Self {
+    pub fn new(id: NodeId, config: &EdgeConfig) -> Self {
+        let (node, sources) = (&config.node, config.sources.len());
         let monitor = EdgeMonitor::new(
             node.profile(id),
             node.heartbeat,
@@ -49,7 +50,7 @@ impl Vitals {
             monitor: Mutex::new(monitor),
             queueing: Queueing::default(),
             source: watch::Sender::new(None),
-            prospects: Mutex::default(),
+            prospects: Mutex::new(Prospects::new(sources, node.site.clone(), node.heartbeat)),
             trips: Mutex::new(Trips {
                 path: Baseline::new(Instant::now()),
                 own: Duration::ZERO,

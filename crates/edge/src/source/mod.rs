@@ -21,7 +21,7 @@ use prost::Message;
 use tidewater_feed::{Feeder, FeederTuning, proto};
 use tidewater_host::uptime;
 use tidewater_node::{
-    ChangeListener, EdgeLane, EdgeLink, LinkReader, LinkWriter, MAX_LISTINGS, Node, Priority, Role,
+    ChangeListener, EdgeLane, EdgeLink, LinkReader, LinkWriter, MAX_LISTINGS, Node, Priority,
 };
 use tidewater_server::backend::SourceFront;
 use tidewater_state::Change;
@@ -168,7 +168,7 @@ async fn next_message(reader: &mut LinkReader) -> io::Result<proto::Up> {
 
 impl Source {
     fn offer(&self) -> proto::Offer {
-        let (node, health) = (&self.node, *self.node.health().borrow());
+        let (node, prospect) = (&self.node, control::prospect(&self.node, &self.front));
         let generation = Generation::of(node.cluster_id(), node.ancestry());
         proto::Offer {
             cluster: Some(proto::Cluster {
@@ -178,10 +178,8 @@ impl Source {
                 epoch_micros: generation.epoch_micros,
             }),
             name: node.name().into(),
-            site: node.site().into(),
-            is_serving: health.serving && !*self.front.stopping.borrow(),
-            is_leader: health.role == Role::Leader,
-            edges: self.front.edges.load(Relaxed),
+            is_serving: prospect.is_serving,
+            prospect: prospect.encode_to_vec().into(),
         }
     }
 }

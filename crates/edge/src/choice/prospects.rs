@@ -1,0 +1,236 @@
+//! What an edge knows of its possible sources, and what each would cost it.
+//!
+//! A cost is in *shares*: the edges that each serving follower would feed if all were alike.
+//!
+//! | A source | Costs |
+//! |---|---|
+//! | Feeds edges | Their number |
+//! | Leads | One share more, so it feeds edges only when followers are behind |
+//! | Is behind, or answers late | One share for each 250 ms |
+//! | Is in another site | More than all the edges together |
+//!
+//! The present source is judged by its lag now, and the others by their worst of late. So edges leave
+//! at once, and come back one by one.
+
+use std::time::Duration;
+
+use prost::Message;
+
+/// Any busy node lags by this much.
+const TOLERATED: Duration = Duration::from_millis(50);
+const LAG_PER_SHARE: Duration = Duration::from_millis(250);
+/// A lag is averaged over the first, and its worst fades over the second.
+const AVERAGED_OVER: Duration = Duration::from_millis(400);
+const REMEMBERED_FOR: Duration = Duration::from_secs(15);
+/// An edge is sure to move for a gain of so many shares. For less it leaves that to chance, or all that see
+/// the same figures would move together.
+const SURE_GAIN: f64 = 2.0;
+
+/// What a possible source says of itself.
+#[derive(Clone, Message)]
+pub struct Prospect {
+    #[prost(bool, tag = "1")]
+    pub is_serving: bool,
+    #[prost(bool, tag = "2")]
+    pub is_leader: bool,
+    #[prost(uint32, tag = "3")]
+    pub edges: u32,
+    #[prost(string, tag = "4")]
+    pub site: String,
+    /// How long its reads take to be confirmed and applied, in microseconds.
+    #[prost(uint64, tag = "5")]
+    pub lag: u64,
+}
+
+/// By their places among the configured sources.
+pub struct Prospects {
+    known: Vec<Known>,
+    site: String,
+    heartbeat: Duration,
+}
+
+#[derive(Clone, Default)]
+struct Known {
+    prospect: Prospect,
+    heard_at: Duration,
+    lag: Duration,
+    worst: Duration,
+}
+
+impl Prospects {
+    /// For an edge in `site`, which hears from each source once a `heartbeat`.
+    pub fn new(sources: usize, site: String, heartbeat: Duration) -> Self {
+        Self {
+            known: vec![Known::default(); sources],
+            site,
+            heartbeat,
+        }
+    }
+
+    /// Takes an answer that `waited` so much longer than usual on its way.
+    pub fn hear(&mut self, place: usize, prospect: Prospect, waited: Duration, now: Duration) {
+        let known = &mut self.known[place];
+        let passed = now.saturating_sub(std::mem::replace(&mut known.heard_at, now));
+        let kept = |memory| (-passed.div_duration_f64(memory)).exp();
+        let (lag, old) = (
+            Duration::from_micros(prospect.lag) + waited,
+            kept(AVERAGED_OVER),
+        );
+        known.lag = known.lag.mul_f64(old) + lag.mul_f64(1.0 - old);
+        known.worst = known.lag.max(known.worst.mul_f64(kept(REMEMBERED_FOR)));
+        known.prospect = prospect;
+    }
+
+    pub fn lose(&mut self, place: usize) {
+        self.known[place].prospect = Prospect::default();
+    }
+
+    pub fn lag(&self, place: usize, now: Duration) -> Duration {
+        let known = &self.known[place];
+        (known.lag).max(now.saturating_sub(known.heard_at + 2 * self.heartbeat))
+    }
+
+    /// For an edge without a source. `chance`, from 0 to 1, spreads those that choose together.
+    pub fn cost_of_joining(&self, place: usize, chance: f64, now: Duration) -> f64 {
+        let lag = self.lag(place, now).max(self.known[place].worst);
+        self.cost(place, 1, lag) + chance
+    }
+
+    /// Where an edge that is fed from `present` should now go, if anywhere. Ask a few times a second.
+    pub fn better_than(
+        &self,
+        present: usize,
+        mut chance: impl FnMut() -> f64,
+        now: Duration,
+    ) -> Option<usize> {
+        if !self.known[present].prospect.is_serving {
+            return None;
+        }
+        let (place, gain) = (0..self.known.len())
+            .filter(|&it| it != present && self.known[it].prospect.is_serving)
+            .map(|it| (it, self.gain(present, it, now)))
+            .filter(|&(_, gain)| gain > 0.0)
+            .map(|(it, gain)| (it, gain, gain * chance()))
+            .max_by(|a, b| a.2.total_cmp(&b.2))
+            .map(|(it, gain, _)| (it, gain))?;
+        (chance() * SURE_GAIN < gain).then_some(place)
+    }
+
+    /// What a move would save, beyond half an edge.
+    pub fn gain(&self, present: usize, other: usize, now: Duration) -> f64 {
+        let staying = self.cost(present, 0, self.lag(present, now));
+        staying - self.cost_of_joining(other, 0.0, now) - 0.5 / self.share()
+    }
+
+    fn share(&self) -> f64 {
+        let edges: u64 = self
+            .known
+            .iter()
+            .map(|it| u64::from(it.prospect.edges))
+            .sum();
+        let is_follower = |it: &&Known| it.prospect.is_serving && !it.prospect.is_leader;
+        let followers = self.known.iter().filter(is_follower).count().max(1);
+        edges.max(1).div_ceil(followers as u64) as f64
+    }
+
+    fn cost(&self, place: usize, newcomers: u32, lag: Duration) -> f64 {
+        let it = &self.known[place].prospect;
+        let is_far = !self.site.is_empty() && self.site != it.site;
+        (f64::from(it.edges) + f64::from(newcomers)) / self.share()
+            + f64::from(u8::from(it.is_leader))
+            + (lag.saturating_sub(TOLERATED)).div_duration_f64(LAG_PER_SHARE)
+            + f64::from(u8::from(is_far)) * (self.known.len() + 1) as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+    use super::*;
+
+    const BEAT: Duration = Duration::from_millis(100);
+
+    /// Edges under five voters, of which the last leads. All hear the same figures, a beat late.
+    struct Fleet {
+        prospects: Prospects,
+        places: Vec<usize>,
+        now: Duration,
+        rng: Xoshiro256PlusPlus,
+    }
+
+    impl Fleet {
+        fn on(places: impl Iterator<Item = usize>) -> Self {
+            Self {
+                prospects: Prospects::new(5, String::new(), BEAT),
+                places: places.collect(),
+                now: Duration::ZERO,
+                rng: SeedableRng::seed_from_u64(1),
+            }
+        }
+
+        fn counts(&self) -> [u32; 5] {
+            std::array::from_fn(|it| self.places.iter().filter(|&&at| at == it).count() as u32)
+        }
+
+        /// `lag_ms` takes a voter and its edges. Returns the number of moves.
+        fn run(&mut self, seconds: usize, lag_ms: impl Fn(usize, u32) -> u32) -> usize {
+            let mut moves = 0;
+            for beat in 0..10 * seconds {
+                self.now += BEAT;
+                for (place, edges) in self.counts().into_iter().enumerate() {
+                    let prospect = Prospect {
+                        is_serving: true,
+                        is_leader: place == 4,
+                        edges,
+                        site: String::new(),
+                        lag: u64::from(lag_ms(place, edges) + self.rng.random_range(0..40)) * 1000,
+                    };
+                    (self.prospects).hear(place, prospect, Duration::ZERO, self.now);
+                }
+                for place in self.places.iter_mut().skip(beat % 2).step_by(2) {
+                    let better =
+                        (self.prospects).better_than(*place, || self.rng.random(), self.now);
+                    moves += usize::from(better.is_some());
+                    *place = better.unwrap_or(*place);
+                }
+            }
+            moves
+        }
+    }
+
+    #[test]
+    fn edges_spread_over_the_followers_and_then_stay() {
+        for share in [1, 15, 37] {
+            let mut fleet = Fleet::on((0..4 * share).map(|_| 4));
+            fleet.run(20, |_, _| 0);
+            assert_eq!(fleet.counts(), [share, share, share, share, 0]);
+            assert_eq!(fleet.run(60, |_, _| 0), 0);
+        }
+    }
+
+    #[test]
+    fn followers_that_are_behind_lose_their_edges_and_the_leader_takes_a_few() {
+        let mut fleet = Fleet::on((0..60).map(|it| it % 4));
+        let lag_ms = |place, _| if place < 2 { 1000 } else { 0 };
+        fleet.run(1, lag_ms);
+        assert_eq!(fleet.counts()[..2], [0, 0]);
+        fleet.run(20, lag_ms);
+        assert_eq!(fleet.counts(), [0, 0, 25, 25, 10]);
+        fleet.run(90, |_, _| 0);
+        assert_eq!(fleet.counts(), [15, 15, 15, 15, 0]);
+    }
+
+    #[test]
+    fn a_follower_that_lags_only_under_its_edges_does_not_make_them_flap() {
+        let mut fleet = Fleet::on((0..60).map(|it| it % 4));
+        let moves = fleet.run(60, |place, edges| u32::from(place == 0 && edges > 5) * 1000);
+        assert!(moves < 60, "{moves}");
+    }
+
+    #[test]
+    fn nobody_moves_when_all_are_behind() {
+        let mut fleet = Fleet::on((0..60).map(|it| it % 4));
+        assert_eq!(fleet.run(30, |_, _| 1000), 0);
+    }
+}
