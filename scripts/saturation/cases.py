@@ -19,6 +19,12 @@ class Trouble:
     cores: float | None = None
     # The share of their packets that is lost.
     loss: float = 0
+    # They get their share of a core in turns this far apart, so they are paused for most of that.
+    turn_ms: int = 0
+    # They are killed at its start, and stay down.
+    killed: bool = False
+    # It is of the voters, though others serve the clients.
+    of_voters: bool = False
 
     def is_on(self, second: int) -> bool:
         return self.from_s <= second and (self.until_s is None or second < self.until_s)
@@ -42,6 +48,10 @@ class Case:
     voters: int = 3
     # If there are any, the clients use only these.
     replicas: int = 8
+    # Whether those are edges.
+    edges: bool = False
+    # The limit on open files of each that serves. 0 leaves it as it is.
+    descriptors: int = 0
     mutual_tls: bool = False
     history: str = "6s"
     serve_flags: str = ""
@@ -170,4 +180,44 @@ def voter_cases() -> dict[str, Case]:
     return cases
 
 
-CASES = replica_cases() | voter_cases()
+def edge_cases() -> dict[str, Case]:
+    """Ten very unequal edges under five voters. The leader and two edges die in the ramp."""
+    kills = (Trouble((8, 9), 6, killed=True), Trouble((4,), 6, killed=True, of_voters=True))
+    troubles = {
+        "calm": (),
+        "failover": kills,
+        "unequal": (
+            Trouble((0,), 0, cores=0.02),
+            Trouble((1,), 0, cores=0.03, turn_ms=700),
+            Trouble((2,), 0, link=1500),
+            *kills,
+        ),
+        "slow-sources": (Trouble((0, 1), 3, cores=0.02, turn_ms=600, of_voters=True),),
+        "full-links": (Trouble(tuple(range(10)), 0, link=2500), *kills),
+    }
+    cases = {}
+    for client in ("drill", *GO_CLIENTS):
+        base = Case(
+            client,
+            instances=2400 if client == "drill" else 1500,
+            seconds=40,
+            after_blip=client != "drill",
+            endpoints_each=4,
+            voters=5,
+            replicas=10,
+            edges=True,
+            history="4h",
+            link=8000,
+            round_trip_ms=2,
+            peer_packet_cost=0.05,
+        )
+        for name, it in troubles.items():
+            late = ("clock_late_s", 4 if it else 1)
+            targets = (("lost", 0), ("unready", 0), late)
+            cases[f"edges-{name}:{client}"] = replace(base, troubles=it, targets=targets)
+    # The seven that are well could hold the fleet, with a tenth to spare.
+    cases["edges-few-files:drill"] = replace(cases["edges-unequal:drill"], descriptors=800)
+    return cases
+
+
+CASES = replica_cases() | voter_cases() | edge_cases()

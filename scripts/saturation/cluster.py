@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import shlex
+import signal
 import ssl
 import subprocess
 import time
@@ -61,7 +62,9 @@ class Cluster:
         members = ",".join(f"{name}={url}" for name, url in peers.items())
         founding = [f"--initial-cluster={members}", "--initial-cluster-state=new"]
         self.voters = self._start_all(voters, founding)
-        self.replicas = self._start_all(replicas, [f"--replica-of={','.join(peers.values())}"])
+        follows = f"--{'edge' if case.edges else 'replica'}-of={','.join(peers.values())}"
+        self.replicas = self._start_all(replicas, [follows])
+        self._killed: list[Node] = []
         self.put_leader_last()
         if case.after_failover:
             self._move_leader()
@@ -89,21 +92,36 @@ class Cluster:
         return connection.getresponse()
 
     def limit(self, second: int | None) -> None:
-        """Gives each serving node what it has at that second of the case. None lifts all limits."""
+        """Gives each node what it has at that second of the case. None lifts all limits."""
         for place, node in enumerate(self.serving()):
-            link, cores, loss = 0, 0.0, 0.0
-            if second is not None:
-                link, cores = self._case.link, self._case.cores
-                for it in self._case.troubles:
-                    if place in it.nodes and it.is_on(second):
-                        link, cores, loss = it.link or link, it.cores or cores, it.loss or loss
-            self._network.limit(node.machine, link, loss)
-            node.group.limit_cores(cores)
+            self._limit(node, second, place, is_behind_others=False)
+        for place, node in enumerate(self.voters if self.replicas else []):
+            self._limit(node, second, place, is_behind_others=True)
 
     def check_alive(self) -> None:
         for node in self.voters + self.replicas:
-            if node.process.poll() is not None:
+            if node.process.poll() is not None and node not in self._killed:
                 raise RuntimeError(f"{node.machine.name} has ended: {self._log_tail(node)}")
+
+    def untroubled_voter(self) -> Node:
+        """Returns the leader, unless it is a source in trouble."""
+        troubled = {place for it in self._case.troubles if it.of_voters for place in it.nodes}
+        return [it for place, it in enumerate(self.voters) if place not in troubled][-1]
+
+    def _limit(self, node: Node, second: int | None, place: int, is_behind_others: bool) -> None:
+        link, cores, loss, turn_ms = 0, 0.0, 0.0, 0
+        if second is not None:
+            if not is_behind_others:
+                link, cores = self._case.link, self._case.cores
+            for it in self._case.troubles:
+                if it.of_voters == is_behind_others and place in it.nodes and it.is_on(second):
+                    link, cores, loss = it.link or link, it.cores or cores, it.loss or loss
+                    turn_ms = it.turn_ms or turn_ms
+                    if it.killed and node not in self._killed:
+                        self._killed.append(node)
+                        os.killpg(node.process.pid, signal.SIGKILL)
+        self._network.limit(node.machine, link, loss)
+        node.group.limit_cores(cores, turn_ms)
 
     def _move_leader(self) -> None:
         follower, leader = self.voters[0], self.voters[-1]
@@ -149,19 +167,22 @@ class Cluster:
         client, peer = self._url(machine, CLIENT_PORT), self._url(machine, PEER_PORT)
         flags = [
             f"--name={machine.name}",
-            f"--data-dir={data}/data",
             f"--listen-client-urls={client}",
             f"--advertise-client-urls={client}",
-            f"--listen-peer-urls={peer}",
-            f"--initial-advertise-peer-urls={peer}",
             f"--listen-metrics-urls=http://{machine.host}:{METRICS_PORT}",
             f"--auto-compaction-retention={case.history}",
         ]
+        is_voter = machine.name.startswith("v")
+        if is_voter or not case.edges:
+            flags += [f"--data-dir={data}/data", f"--listen-peer-urls={peer}"]
+            flags += [f"--initial-advertise-peer-urls={peer}"]
         for side in ("--", "--peer-") if case.mutual_tls else ():
             files = ["cert-file=all.pem", "key-file=all.key", "trusted-ca-file=ca.pem"]
             flags += [side + flag for flag in [*files, "client-cert-auth"]]
         flags += ["--allow-unauthenticated", *role, *shlex.split(case.serve_flags)]
         pinned = ["taskset", "-c", str(next(self._cores))]
+        if case.descriptors and not (is_voter and case.replicas):
+            pinned += ["prlimit", f"--nofile={case.descriptors}"]
         command = [*group.enter(), *machine.enter(), *pinned, str(self._server), "serve", *flags]
         with open(self._folder / f"{machine.name}.log", "w") as log:
             process = spawn(self._cleanup, command, cwd=self._folder, stdout=log, stderr=log)

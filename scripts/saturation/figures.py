@@ -22,6 +22,7 @@ MEANINGS = {
     "ready_p99_s": "",
     "put_p50_ms": "of the Go fleet's background writes",
     "lost": "live sessions: deleted by the cluster or given up by their clients, whichever is more",
+    "clock_late_s": "the most that the lease clock lost in 10 s, and so delayed dead holders' ends",
     "doubts": "times that a session of the module was in doubt",
     "doubts_after": "those after the shortage had ended",
     "dials": "connections opened for each instance",
@@ -170,6 +171,7 @@ def work_out(outcome: Outcome) -> Figures:
     case, testimony = outcome.case, outcome.testimony
     figures = start_figures(outcome) | traffic_figures(outcome) | rig_figures(outcome)
     figures["lost"] = max(outcome.sessions_deleted, testimony.sessions_given_up)
+    figures["clock_late_s"] = max(it.clock_late_s for it in outcome.samples)
     figures["wrong_answers"] = testimony.wrong_answers.total()
     if testimony.put_seconds:
         figures["put_p50_ms"] = 1000 * quantile(testimony.put_seconds, 0.5)

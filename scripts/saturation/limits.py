@@ -41,9 +41,10 @@ class Group:
         """Sets its claim on a contested core, where an ordinary process has 1."""
         self._write("cpu.shares", 1024 * weight)
 
-    def limit_cores(self, cores: float) -> None:
-        self._write("cpu.cfs_period_us", max(PERIOD_US, round(1000 / cores) if cores else 0))
-        self._write("cpu.cfs_quota_us", max(1000, round(cores * PERIOD_US)) if cores else -1)
+    def limit_cores(self, cores: float, turn_ms: int = 0) -> None:
+        period_us = 1000 * turn_ms or PERIOD_US
+        self._write("cpu.cfs_period_us", max(period_us, round(1000 / cores) if cores else 0))
+        self._write("cpu.cfs_quota_us", max(1000, round(cores * period_us)) if cores else -1)
 
     def limit_disk(self, folder: Path, mib_per_s: int, operations_per_s: int) -> None:
         device = folder.stat().st_dev

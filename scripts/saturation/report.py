@@ -24,7 +24,8 @@ def show(value: float) -> str:
 
 def limits_of(case: Case) -> dict[str, float]:
     # Load alone must cause no election, but a leader in trouble may be replaced.
-    may_elect = not case.replicas and any(case.voters - 1 in it.nodes for it in case.troubles)
+    of_voters = (it for it in case.troubles if it.of_voters or not case.replicas)
+    may_elect = any(case.voters - 1 in it.nodes for it in of_voters)
     return dict(case.targets) | {"wrong_answers": 0} | ({} if may_elect else {"elections": 0})
 
 

@@ -16,6 +16,7 @@ from .fleets import Fleet
 from .network import Network, Traffic
 
 LINES = ("tidewater_connections_waiting", "tidewater_handshakes_waiting")
+CLOCK_LATE = "tidewater_expiry_lag_seconds"
 SCRAPE_LEAD_S = 0.25
 
 
@@ -32,6 +33,8 @@ class NodeSample:
 @dataclass(frozen=True)
 class Sample:
     nodes: list[NodeSample]
+    # How far the lease clock has fallen behind in the last ten seconds.
+    clock_late_s: float
     lost: int
     dials: int
     fleet_packets: int
@@ -48,7 +51,8 @@ class Sampler:
         self._cluster, self._network, self._fleet = cluster, network, fleet
         self._metrics: dict[str, dict[str, float]] = {}
         self._is_finished = threading.Event()
-        for node in cluster.serving():
+        self._voter = cluster.untroubled_voter()
+        for node in cluster.serving() + [self._voter] * bool(cluster.replicas):
             self._scrape(node)
             threading.Thread(target=self._keep_scraping, args=[node], daemon=True).start()
         # Threads that have ended stay here, so that the sums never fall.
@@ -62,6 +66,7 @@ class Sampler:
         dials = sum(read_tcp(["ActiveOpens"], it.holder)["ActiveOpens"] for it in machines)
         return Sample(
             nodes=[self._read_node(it, traffic[it.machine.name]) for it in nodes],
+            clock_late_s=self._metrics.get(self._voter.machine.name, {}).get(CLOCK_LATE, 0),
             lost=self._deletions.count,
             dials=dials,
             fleet_packets=sum(traffic[it.name].packets for it in machines),
@@ -104,14 +109,14 @@ def ran_s(threads: dict[str, list[float]]) -> float:
 
 
 class Deletions:
-    """Counts the deletions under a prefix, by a watch on the leader.
+    """Counts the deletions under a prefix, by a watch on a voter.
 
     Nobody in the fleet dies, so each is a live session that was lost, even if its client never hears.
     """
 
     def __init__(self, cluster: Cluster, prefix: str, is_finished: threading.Event) -> None:
         self.count = 0
-        self._cluster, self._node = cluster, cluster.voters[-1]
+        self._cluster, self._node = cluster, cluster.untroubled_voter()
         self._is_finished, self._has_gap = is_finished, False
         end = prefix[:-1] + chr(ord(prefix[-1]) + 1)
         key, range_end = (base64.b64encode(it.encode()).decode() for it in (prefix, end))
