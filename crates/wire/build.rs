@@ -18,6 +18,7 @@ const FILES: &[&str] = &[
     "operator.proto",
     "sharing.proto",
     "pushes.proto",
+    "moving.proto",
     "attach.proto",
 ];
 

@@ -1,4 +1,4 @@
-//! Why no data folder or snapshot was made.
+//! Why no data folder or snapshot was made, or why a move did not go on.
 
 use std::io;
 
@@ -24,6 +24,8 @@ pub enum Error {
     Unfit(String),
     #[error(transparent)]
     Cluster(#[from] tidewater_client::Error),
+    #[error("etcd: {0}")]
+    Etcd(tidewater_client::Error),
     #[error("interrupted")]
     Cancelled,
 }

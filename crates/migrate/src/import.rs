@@ -17,7 +17,7 @@ use prost::Message;
 use tidewater_node::{Founding, NodeConfig};
 use tidewater_state::{Beginning, Builder, Change, Inheritance, Unsettled};
 use tidewater_storage::Gap;
-use tidewater_wire::{LeaseId, Revision, authpb};
+use tidewater_wire::{ClusterId, LeaseId, Revision, operatorpb::MovedRules};
 
 use crate::{
     Error, Founded, METHOD,
@@ -49,6 +49,9 @@ pub struct ImportOptions {
     /// have two holders. Turn it on when etcd took no client's write after the snapshot. See
     /// `journal/bugs/backup/import-kept-lost-holders.md`.
     pub keep_sessions: bool,
+    /// The id of the snapshot's etcd, if the cluster is to [follow](crate::live) it. Nothing is then
+    /// skipped or ended, and the options above but for `epoch` do not apply.
+    pub follow: Option<ClusterId>,
 }
 
 /// Makes `config.data_dir` from an etcd snapshot. Every lease starts again with its full TTL.
@@ -66,6 +69,14 @@ pub fn import(
         ));
     }
     let epoch = epoch::agreed(options.epoch, config, now)?;
+    if let Some(etcd) = options.follow {
+        let recipe = format!("{epoch:?} {etcd}");
+        let lineage = derive_number("follow", [&source.checksum, recipe.as_bytes(), METHOD]);
+        let founding = Founding::begin(config, lineage)?.following(etcd, epoch);
+        let mut builder = source.checking_meanwhile(|| read(&source, &founding, progress))?;
+        builder.follow(etcd.0);
+        return write_state(founding, builder, progress);
+    }
     let floor = epoch::floor(options.min_revision)?;
     let recipe = format!(
         "{epoch:?} {floor} {:?} {}",
@@ -151,18 +162,22 @@ fn read(source: &Source, founding: &Founding, progress: Progress) -> Result<Buil
     let leases = messages::<Lease>(&database, buckets::LEASES)?.into_iter();
     builder.set_leases(leases.map(|lease| (LeaseId(lease.id), lease.ttl)));
     builder.note_possible_locks();
-    copy_auth(&database, &mut builder)?;
+    let (enabled, rules) = read_rules(&database)?;
+    builder.set_auth(enabled, rules.revision, rules.users, rules.roles);
     Ok(builder)
 }
 
-fn copy_auth(database: &Database, builder: &mut Builder) -> Result<(), Error> {
+/// Whether authentication is on, and the users and roles.
+pub(crate) fn read_rules(database: &Database) -> Result<(bool, MovedRules), Error> {
     let enabled = setting(database, buckets::AUTH, buckets::AUTH_ENABLED)?
         .is_some_and(|byte| byte == [1][..]);
     let revision = number(setting(database, buckets::AUTH, buckets::AUTH_REVISION)?)?;
-    let users: Vec<authpb::User> = messages(database, buckets::USERS)?;
-    let roles: Vec<authpb::Role> = messages(database, buckets::ROLES)?;
-    builder.set_auth(enabled, revision.cast_unsigned(), users, roles);
-    Ok(())
+    let rules = MovedRules {
+        revision: revision.cast_unsigned(),
+        users: messages(database, buckets::USERS)?,
+        roles: messages(database, buckets::ROLES)?,
+    };
+    Ok((enabled, rules))
 }
 
 /// The entries of a bucket that etcd may not have made yet.

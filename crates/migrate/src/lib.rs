@@ -1,5 +1,6 @@
 //! Making a data folder from a file: an etcd snapshot ([`import`]) or a backup ([`restore`]). And the way
 //! back: an etcd snapshot from a cluster ([`export_cluster`]) or a backup ([`export_backup`]).
+//! An import can also go on [following](live) its etcd.
 //!
 //! Each member of the new cluster makes its folder by itself, on the same file. They must end up with
 //! the same state without talking, so nothing here draws a random number, and only a lone member
@@ -12,6 +13,7 @@ mod epoch;
 mod error;
 mod export;
 mod import;
+pub mod live;
 mod new_file;
 mod progress;
 mod replay;

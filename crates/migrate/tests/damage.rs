@@ -25,6 +25,7 @@ const IMPORT: ImportOptions = ImportOptions {
     min_revision: None,
     hold_grants: Some(Duration::from_secs(60)),
     keep_sessions: false,
+    follow: None,
 };
 
 /// A file, and a data folder that does not exist yet.

@@ -19,7 +19,7 @@ use std::{
 
 use tidewater_state::{Change, State};
 use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
-use tidewater_wire::{Ancestry, ClusterId, Revision};
+use tidewater_wire::{Ancestry, ClusterId, Generation, Revision};
 
 use crate::{
     BackupHeader, NodeConfig, StartError,
@@ -124,6 +124,18 @@ impl Founding {
         }
         self.identity.membership.ancestry = Some(ancestry);
         Ok(self)
+    }
+
+    /// Records that the new cluster succeeds an etcd, so that clients' watches go on in it.
+    pub fn following(mut self, etcd: ClusterId, epoch: Duration) -> Self {
+        let ancestry = Ancestry {
+            predecessor: etcd,
+            generation: Generation::of(etcd, None).successor(epoch.as_micros() as u64),
+        };
+        self.identity.membership.notice =
+            Plan::notice_of_restore(self.cluster(), ancestry, Vec::new());
+        self.identity.membership.ancestry = Some(ancestry);
+        self
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -74,8 +74,11 @@ impl State {
     }
 
     /// Returns the TTL to tell the holder, or 0 if the lease is gone. Front ends check
-    /// [`State::may_renew`] first.
+    /// [`State::may_renew`] first. A cluster that follows an etcd gives [`crate::NOT_RENEWED`].
     pub fn renew(&mut self, id: LeaseId, terms: Terms) -> i64 {
+        if self.move_stage() == tidewater_wire::operatorpb::MoveStage::Following {
+            return crate::NOT_RENEWED;
+        }
         // An export that was taken in this mode must know the longest TTL that any holder is told.
         let lengthens = terms.lengthens && !self.is_read_only();
         (self.leases.renew(id, Terms { lengthens, ..terms })).unwrap_or(0)
@@ -205,7 +208,12 @@ impl State {
             Op::ShowCertificate(shown) => self.certificates.note(shown),
             Op::SwitchReadOnly(request) => {
                 self.auth.require_root(&caller)?;
+                require(!self.is_moving(), crate::moving::MOVING)?;
                 self.apply_read_only_switch(request);
+            }
+            Op::Move(request) => {
+                self.auth.require_root(&caller)?;
+                self.take_move_step(*request, terms, out.changes)?;
             }
         }
         Ok(Reply::ready(self.revision, body))
@@ -273,7 +281,7 @@ impl State {
         Ok(reply)
     }
 
-    fn compact(&mut self, caller: &Caller, revision: Revision) -> Result<(), Status> {
+    pub(crate) fn compact(&mut self, caller: &Caller, revision: Revision) -> Result<(), Status> {
         self.auth.require_root(caller)?;
         require(
             revision > self.compacted,

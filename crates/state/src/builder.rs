@@ -6,7 +6,7 @@ use tidewater_wire::{LeaseId, Revision, authpb};
 
 use crate::{
     Auth, Change, MIN_TTL, Record, Rules, State,
-    auth::{AuthSettings, User},
+    auth::AuthSettings,
     lease::millis_up,
     queue::EmptyCandidates,
     queues::parse_lease,
@@ -168,18 +168,16 @@ impl Builder {
             revision: revision.max(1),
             ..AuthSettings::default()
         };
-        for mut user in users {
-            user.roles.sort();
-            auth.put_user(User {
-                name: String::from_utf8_lossy(&user.name).into_owned(),
-                password_hash: user.password.into(),
-                no_password: user.options.is_some_and(|options| options.no_password),
-                roles: user.roles,
-                ..User::default()
-            });
-        }
+        users
+            .into_iter()
+            .for_each(|user| auth.put_user(user.into()));
         roles.into_iter().for_each(|role| auth.put_role(role));
         self.state.auth = auth;
+    }
+
+    /// Has the cluster [follow](crate::moving) the etcd whose snapshot this is. Set the access rules first.
+    pub fn follow(&mut self, etcd_cluster: u64) {
+        self.state.begin_move(etcd_cluster);
     }
 
     /// Refuses new leases and new leased keys until the cluster has run for `hold`, so that

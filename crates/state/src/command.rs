@@ -143,6 +143,9 @@ pub enum Op {
     /// A node of an older format than 7 cannot read it.
     #[prost(message, tag = "60")]
     Push(Box<crate::Push>),
+    /// A node of an older format than 7 cannot read it.
+    #[prost(message, tag = "70")]
+    Move(Box<tidewater_wire::operatorpb::MoveStepRequest>),
 }
 
 impl Op {
@@ -264,6 +267,7 @@ const SHOW_CERTIFICATE: u32 = 40;
 const SWITCH_READ_ONLY: u32 = 41;
 const NOTE_QUIET: u32 = 50;
 const PUSH: u32 = 60;
+const MOVE: u32 = 70;
 /// Each set of rules has a field of its own, so that a node that lacks them stops.
 const RULES: [(u32, Rules); 5] = [
     (18, Rules::Format3),
@@ -346,6 +350,7 @@ impl Proposal {
                 | SHOW_CERTIFICATE
                 | SWITCH_READ_ONLY
                 | PUSH
+                | MOVE
                 | NOTE_QUIET => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;

@@ -106,7 +106,8 @@ impl State {
             false => lag / 2,
         };
         let step = step_micros / clock.micros_per_revision();
-        if is_new || step < 2 || (is_late && self.epoch.0 == 0) {
+        // A cluster that follows an etcd has that one's revisions, and no other cluster goes on from them.
+        if is_new || self.is_moving() || step < 2 || (is_late && self.epoch.0 == 0) {
             return false;
         }
         if self.epoch_micros != 0 && self.skipped.end != self.revision {

@@ -47,13 +47,15 @@ impl State {
 }
 
 impl Op {
-    /// Whether it leaves alone all that an export carries, and lets no call win a lock.
+    /// Whether it leaves alone all that an export carries, and lets no call win a lock. The steps of a
+    /// [move](crate::moving) have their own rule.
     pub fn suits_read_only(&self) -> bool {
         match self {
             Self::Alarm(_)
             | Self::PublishMember(_)
             | Self::ShowCertificate(_)
             | Self::NoteQuiet(_)
+            | Self::Move(_)
             | Self::SwitchReadOnly(_) => true,
             Self::Auth(AuthChange { op }) => {
                 matches!(op, Some(AuthOp::ExtendTokens(_) | AuthOp::RotateSecret(_)))

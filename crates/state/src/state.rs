@@ -55,6 +55,8 @@ pub struct State {
     pub(crate) inherited_ttl_ms: u64,
     /// Odd in [read-only mode](crate::read_only).
     pub(crate) read_only_switches: u64,
+    /// See [`crate::moving`].
+    pub(crate) moving: tidewater_wire::operatorpb::MoveState,
     /// Sorted by id.
     pub(crate) members: Arc<Vec<pb::Member>>,
     /// Only in a backup: see [`State::peer_urls`]. It is saved but not hashed.
@@ -102,6 +104,7 @@ impl Default for State {
             grants_from_ms: 0,
             inherited_ttl_ms: 0,
             read_only_switches: 0,
+            moving: Default::default(),
             members: Arc::default(),
             peer_urls: Vec::new(),
             certificates: Default::default(),
@@ -440,6 +443,7 @@ impl State {
         }
         if self.read_only_switches > 0 {
             hasher.update(&self.read_only_switches.to_le_bytes());
+            hasher.update(&self.moving.encode_to_vec());
         }
         for member in self.members() {
             hasher.update(&member.encode_length_delimited_to_vec());

@@ -3,6 +3,7 @@
 use std::{cell::LazyCell, collections::BTreeSet, ops::Deref};
 
 use prost::Message;
+use tidewater_wire::operatorpb::move_step_request::Step;
 use tidewater_wire::{
     Code, KeyRange, Status, errors,
     pb::{
@@ -45,6 +46,8 @@ pub fn validate(op: &Op, limits: &Limits) -> Result<(), Status> {
         Op::DeleteRange(delete) => require_key(&delete.key)?,
         Op::Txn(txn) => return validate_txn(txn, limits),
         Op::Push(push) => return push.validate(),
+        // One of etcd's revisions may be a little larger than its request. The transport has a limit too.
+        Op::Move(_) => return Ok(()),
         Op::Alarm(request) => _ = alarm_of(request)?,
         _ => {}
     }
@@ -100,6 +103,7 @@ pub fn may_grow(op: &Op) -> bool {
     }
     match op {
         Op::Txn(txn) => puts(txn),
+        Op::Move(request) => matches!(request.step, Some(Step::Changes(_))),
         op => matches!(op, Op::Put(_) | Op::Join(_) | Op::Push(_)) || op.is_grant(),
     }
 }
@@ -186,7 +190,7 @@ impl Op {
     ) -> bool {
         let mut fits = match self {
             Op::Join(join) => join.prefix.len() + join.value.len() <= SESSION_KEY_BYTES,
-            Op::Push(_) => false,
+            Op::Push(_) | Op::Move(_) => false,
             _ => self.asked_ttl().is_none_or(|ttl| ttl <= SESSION_TTL),
         };
         for_each_put(self, |put| {

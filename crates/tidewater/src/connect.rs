@@ -84,6 +84,31 @@ impl ConnectArgs {
         self.client_with(endpoints, Vec::new())
     }
 
+    /// The same settings for another store, which may have certificates of its own.
+    pub fn elsewhere(
+        &self,
+        endpoints: Vec<Endpoint>,
+        cacert: Option<PathBuf>,
+        identity: Option<(PathBuf, PathBuf)>,
+    ) -> Self {
+        let (cert, tls_key) = identity.unzip();
+        Self {
+            endpoints,
+            remote_endpoints: Vec::new(),
+            cacert: cacert.or(self.cacert.clone()),
+            cert: cert.or(self.cert.clone()),
+            tls_key: tls_key.or(self.tls_key.clone()),
+            ..self.clone()
+        }
+    }
+
+    pub fn without_login(&self) -> Self {
+        Self {
+            user: None,
+            ..self.clone()
+        }
+    }
+
     fn client_with(
         &self,
         endpoints: Vec<Endpoint>,

@@ -29,8 +29,8 @@ use std::{env, ffi::OsString, path::Path, process::ExitCode};
 use clap::{CommandFactory, Parser};
 use commands::{
     Admin, access, assign, backup, cluster, completions, dev, discover, drain, export, fleet,
-    found, history, keys, kick, limit, lock, locks, member, push, read_only, register, render,
-    resolver, revoke, rotate_secret, status, takeover, top, vouch, watch,
+    found, history, keys, kick, limit, lock, locks, member, moving, push, read_only, register,
+    render, resolver, revoke, rotate_secret, status, takeover, top, vouch, watch,
 };
 
 #[global_allocator]
@@ -103,6 +103,8 @@ enum Command {
     Restore(found::RestoreArgs),
     /// Make a member's data folder from an etcd snapshot
     Import(found::ImportArgs),
+    /// Follow a running etcd, and take its place without losing a session
+    Move(Box<moving::MoveArgs>),
     /// Write a snapshot that etcd can restore
     Export(export::ExportArgs),
     /// Stop or resume writes on the whole cluster, while sessions stay alive
@@ -184,6 +186,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(found::restore(args)),
         Command::Import(args) => block_on(found::import(args)),
+        Command::Move(args) => block_on(moving::run(*args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::ReadOnly(args) => block_on(read_only::run(args)),
         Command::Member(args) => block_on(member::run(args)),

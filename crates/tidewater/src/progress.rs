@@ -28,12 +28,24 @@ impl ProgressBar {
         Self::new(label, None, "{msg:9} {bytes} at {bytes_per_sec}")
     }
 
+    pub fn of_bytes(label: &'static str, total: u64) -> Self {
+        let template = "{msg:9} {wide_bar} {bytes}/{total_bytes}, {eta} left";
+        Self::new(label, Some(total), template)
+    }
+
+    pub fn of_keys(label: &'static str, total: u64) -> Self {
+        let template = "{msg:9} {wide_bar} {pos}/{len} keys, {eta} left";
+        let mut bar = Self::new(label, Some(total), template);
+        bar.amount = |count| format!("{count} keys");
+        bar
+    }
+
     fn bounded(stage: Stage, total: u64) -> Self {
-        let bar = |template| Self::new(label(stage), Some(total), template);
         if stage != Stage::History {
-            return bar("{msg:9} {wide_bar} {bytes}/{total_bytes}, {eta} left");
+            return Self::of_bytes(label(stage), total);
         }
-        let mut bar = bar("{msg:9} {wide_bar} {pos}/{len} revisions, {eta} left");
+        let template = "{msg:9} {wide_bar} {pos}/{len} revisions, {eta} left";
+        let mut bar = Self::new(label(stage), Some(total), template);
         bar.amount = |count| format!("{count} revisions");
         bar
     }

@@ -82,6 +82,12 @@ pub const SESSION_EXPIRED: Status = Status::constant(Code::Unknown, "mutex: sess
 pub const REFUSED: Status = Status::constant(Code::Unavailable, REFUSAL);
 const REFUSAL: &str = "there is no connection available";
 
+/// A step of a move, for a cluster that is not on it.
+pub const OTHER_ETCD: Status = Status::constant(
+    Code::FailedPrecondition,
+    "tidewater: the cluster does not follow this etcd",
+);
+
 /// [`REFUSED`] by a cluster in read-only mode. A stock client repeats the write, and so carries it to
 /// whichever store takes writes next. Ours do too, and stay on their node.
 pub const READ_ONLY: Status = Status {

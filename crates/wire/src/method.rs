@@ -147,6 +147,11 @@ methods! {
         Push = "Push", Unary;
         PushLog = "PushLog", Unary;
     }
+    "tidewaterpb.Moving" {
+        MoveGet = "MoveGet", Unary;
+        MoveStep = "MoveStep", Unary;
+        MoveCopy = "MoveCopy", Unary;
+    }
     "tidewaterpb.Sharing" {
         Turn = "Turn", Unary;
         Assign = "Assign", Unary;

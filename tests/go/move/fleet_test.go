@@ -35,8 +35,7 @@ type instance struct {
 	seen atomic.Int64
 }
 
-func (s *store) startInstance(ctx context.Context, tasks *sync.WaitGroup, login string, lock int) *instance {
-	client := s.dial(login)
+func startInstance(ctx context.Context, t *testing.T, tasks *sync.WaitGroup, client *clientv3.Client, lock int) *instance {
 	session := must(concurrency.NewSession(client, concurrency.WithTTL(ttlSeconds)))
 	it := &instance{session: session, mutex: concurrency.NewMutex(session, fmt.Sprint("/app/lock/", lock)), locked: make(chan error, 1)}
 	tasks.Go(func() { it.locked <- it.mutex.Lock(ctx) })
@@ -45,9 +44,9 @@ func (s *store) startInstance(ctx context.Context, tasks *sync.WaitGroup, login 
 	tasks.Go(func() {
 		for reply := range events {
 			for _, event := range reply.Events {
-				assert.Equal(s.t, it.seen.Add(1), event.Kv.Version, "an event was lost or repeated")
+				assert.Equal(t, it.seen.Add(1), event.Kv.Version, "an event was lost or repeated")
 			}
-			assert.True(s.t, ctx.Err() != nil || reply.Err() == nil, "the watch of %q failed: %v", login, reply.Err())
+			assert.True(t, ctx.Err() != nil || reply.Err() == nil, "the watch of %q failed: %v", client.Username, reply.Err())
 		}
 	})
 	return it
@@ -122,21 +121,23 @@ func TestAFleetMovesToAnEtcdThatStartedAhead(t *testing.T) {
 func forward(t *testing.T, from, to string) {
 	listener := must(net.Listen("tcp", from))
 	t.Cleanup(func() { listener.Close() })
+	go relay(listener, func() string { return to })
+}
+
+func relay(listener net.Listener, to func() string) {
 	pass := func(sink, source net.Conn) {
 		defer sink.Close()
 		_, _ = io.Copy(sink, source) // Any error ends the connection.
 	}
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			server, err := net.Dial("tcp", to)
-			if err != nil {
-				client.Close()
-				continue
-			}
-			go pass(client, server)
-			go pass(server, client)
+	for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+		server, err := net.Dial("tcp", to())
+		if err != nil {
+			client.Close()
+			continue
 		}
-	}()
+		go pass(client, server)
+		go pass(server, client)
+	}
 }
 
 // moveFleet calls prepare with the export, and then what that returns, which must put etcd in Tidewater's place.
@@ -155,9 +156,9 @@ func moveFleet(t *testing.T, prepare func(s *store, file string) (cutOver func()
 	var holders, waiters []*instance
 	for lock := range pairs {
 		logins := []string{"", "pw:word"}
-		holders = append(holders, s.startInstance(ctx, tasks, logins[lock%2], lock))
+		holders = append(holders, startInstance(ctx, t, tasks, s.dial(logins[lock%2]), lock))
 		require.NoError(t, <-holders[lock].locked)
-		waiters = append(waiters, s.startInstance(ctx, tasks, logins[lock/2%2], lock))
+		waiters = append(waiters, startInstance(ctx, t, tasks, s.dial(logins[lock/2%2]), lock))
 	}
 	eventually(t, "the waiters are in line", func() bool {
 		return must(root.Get(ctx, "/app/lock/", clientv3.WithPrefix())).Count == 2*pairs

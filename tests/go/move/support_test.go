@@ -1,4 +1,4 @@
-// Package move tests the way from Tidewater back to etcd, with the real etcd and etcdutl.
+// Package move tests the way in from a live etcd and the way back, with the real etcd and etcdutl.
 //
 // Both are built from this module's version. MOVE_ETCD_DIR may name a folder with others.
 package move
@@ -73,6 +73,10 @@ func (s *store) dial(login string) *clientv3.Client {
 // secure switches on mutual TLS and authentication. "app" and "pw" may use the keys under /app/.
 func (s *store) secure() {
 	s.files = s.SecureT(s.t)
+	s.addUsers()
+}
+
+func (s *store) addUsers() {
 	ctx, admin := s.t.Context(), s.dial("")
 	must(admin.RoleAdd(ctx, "root"))
 	must(admin.RoleAdd(ctx, "apps"))

@@ -16,6 +16,13 @@ const INTERVAL: Duration = Duration::from_secs(300);
 const MOST_REPLICAS: usize = 8;
 
 impl Client {
+    /// Whether `cluster`, which has just answered, goes on from the cluster `first` after a move from
+    /// etcd, a takeover or a restore. It then refuses those of `first`'s revisions that it lacks.
+    pub fn descends_from(&self, cluster: u64, first: u64) -> bool {
+        let first = tidewater_wire::Generation::of(tidewater_wire::ClusterId(first), None);
+        self.router.dialler.generation.of(cluster).supersedes(first)
+    }
+
     pub(crate) async fn keep_learning_nodes(self) {
         let jittered = |usual: Duration| usual.mul_f64(rand::random_range(0.5..1.5));
         if self.router.dialler.given().len() >= ENOUGH_ENDPOINTS {

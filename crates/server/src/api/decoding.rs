@@ -23,6 +23,7 @@ pub(super) fn list_bytes(
             vec_bytes::<operatorpb::Limit>(parts(request).count())
         }
         Method::Push => vec_bytes::<operatorpb::Edit>(parts(request).count()),
+        Method::MoveStep | Method::MoveCopy => move_bytes(request),
         Method::LeaseHolders | Method::DateRevisions => vec_bytes::<i64>(request.len()),
         _ => return Ok(0),
     };
@@ -48,6 +49,15 @@ fn attach_bytes(request: &[u8]) -> usize {
     let drops: usize = opens().map(|it| it.len() * size_of::<u32>()).sum();
     let lists: usize = txns.map(|txn| txn_bytes(txn, 2 * MAX_TXN_DEPTH)).sum();
     lists + drops + vec_bytes::<attach::Follow>(follows)
+}
+
+fn move_bytes(request: &[u8]) -> usize {
+    // No item of a step's lists is larger, and none has a list of larger ones.
+    let items = || parts(request).flat_map(|(_, step)| parts(step));
+    let rules = parts(request).filter(|(field, _)| *field == 5);
+    let rules = rules.flat_map(|(_, step)| parts(step));
+    let inner: usize = rules.map(|(_, rule)| parts(rule).count()).sum();
+    vec_bytes::<operatorpb::MovedChange>(items().count() + inner)
 }
 
 fn txn_bytes(txn: &[u8], depth_left: usize) -> usize {

@@ -5,6 +5,7 @@ mod limits;
 mod chronicle;
 
 mod clients;
+mod moving;
 mod read_log;
 mod read_only;
 mod sessions;
@@ -59,6 +60,8 @@ pub(super) async fn answer_from_node(
         Method::DateRevisions => chronicle::date_revisions(call, Message::decode(request)?).await,
         Method::ReadLog => read_log::read(call, Message::decode(request)?).await,
         Method::ReadOnlySet => read_only::set(call, Message::decode(request)?).await,
+        Method::MoveGet => moving::get(call, Message::decode(request)?).await,
+        Method::MoveStep | Method::MoveCopy => moving::step(call, Message::decode(request)?).await,
         Method::ReadOnlyGet => read_only::get(call).await,
         other => Err(Status::new(Code::Unimplemented, other.path())),
     }

@@ -89,7 +89,12 @@ impl<'a> Renewing<'a> {
     }
 
     pub fn first_answer(&self) -> Option<Result<(Fresh<i64>, Revision), Status>> {
-        self.in_rounds.front()?.answer()
+        Some(match self.in_rounds.front()?.answer()? {
+            Ok((ttl, _)) if ttl.value == tidewater_state::NOT_RENEWED => {
+                Err(tidewater_wire::errors::READ_ONLY)
+            }
+            answer => answer,
+        })
     }
 
     /// Takes the first, which has been answered.

@@ -5,6 +5,7 @@
 //! authentication is off, every check passes.
 
 mod change;
+mod copies;
 mod coverage;
 mod extensions;
 mod limits;

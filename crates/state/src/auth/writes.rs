@@ -38,6 +38,7 @@ impl Auth {
             | Op::PublishMember(_)
             | Op::ShowCertificate(_)
             | Op::SwitchReadOnly(_)
+            | Op::Move(_)
             | Op::Claim(_)
             | Op::Withdraw(_) => self.require_root(caller),
         }

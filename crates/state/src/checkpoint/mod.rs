@@ -134,6 +134,8 @@ struct Head {
     last_empty_candidate: Option<i64>,
     #[prost(uint64, tag = "60")]
     read_only_switches: u64,
+    #[prost(message, optional, tag = "61")]
+    moving: Option<tidewater_wire::operatorpb::MoveState>,
     #[prost(message, optional, tag = "65")]
     grace: Option<Grace>,
 }
@@ -325,6 +327,7 @@ impl State {
             grants_from_ms: self.grants_from_ms,
             inherited_ttl_ms: self.inherited_ttl_ms,
             read_only_switches: self.read_only_switches,
+            moving: Some(self.moving).filter(|it| *it != Default::default()),
             members: self.members.to_vec(),
             peer_urls: self.peer_urls.clone(),
             certificates: self.certificates.0.to_vec(),
@@ -356,6 +359,7 @@ impl State {
             grants_from_ms: head.grants_from_ms,
             inherited_ttl_ms: head.inherited_ttl_ms,
             read_only_switches: head.read_only_switches,
+            moving: head.moving.unwrap_or_default(),
             members: Arc::new(head.members),
             peer_urls: head.peer_urls,
             certificates: crate::Certificates(Arc::new(head.certificates)),

@@ -127,10 +127,15 @@ impl Chronicle {
         self.causes.note(next, cause as i64);
     }
 
+    /// Leaves `next` and the revisions after it without a cause.
+    pub(crate) fn note_unknown_cause(&mut self, next: Revision) {
+        self.causes.note(next, 0);
+    }
+
     /// Leaves `next` and the revisions after it without a date or a cause.
     pub(crate) fn note_ignorance(&mut self, next: Revision) {
         self.note_time(next, None);
-        self.causes.note(next, 0);
+        self.note_unknown_cause(next);
         if self.lags.latest().is_some() {
             self.lags.note(next, UNDATED);
         }

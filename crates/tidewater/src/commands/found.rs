@@ -12,7 +12,7 @@ use tidewater_client::Revision;
 use tidewater_migrate::{Founded, ImportOptions, Progress, RestoreOptions};
 use tidewater_node::{Node, NodeConfig};
 use tidewater_server::config::{Config, ServeArgs};
-use tidewater_wire::lengthening::lengthened;
+use tidewater_wire::{ClusterId, lengthening::lengthened};
 
 use super::{
     archive::RebuildArgs,
@@ -88,6 +88,14 @@ pub struct ImportArgs {
     /// Keep etcd's sessions, locks and tokens. Safe only if no client wrote after the snapshot
     #[arg(long, conflicts_with = "hold_grants")]
     keep_sessions: bool,
+    /// Make a cluster that follows the running etcd with this id, as `tidewater move begin` prints it
+    #[arg(
+        long,
+        value_name = "ID",
+        value_parser = |text: &str| u64::from_str_radix(text, 16).map(ClusterId),
+        conflicts_with_all = ["hold_grants", "keep_sessions", "min_revision"]
+    )]
+    follow: Option<ClusterId>,
 }
 
 #[derive(clap::Args)]
@@ -147,6 +155,7 @@ pub async fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
         min_revision: args.found.min_revision.map(Revision),
         hold_grants: args.found.hold_grants,
         keep_sessions: args.keep_sessions,
+        follow: args.follow,
     };
     let job = move |config: &_, progress: Progress| {
         tidewater_migrate::import(&file, config, options, SystemTime::now(), progress)

@@ -23,6 +23,7 @@ pub mod lock;
 pub mod locks;
 pub mod member;
 mod moment;
+pub mod moving;
 mod nodes;
 mod permission;
 mod position;

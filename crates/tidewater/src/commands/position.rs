@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Error, Revision};
+use tidewater_client::{Client, Error, Revision};
 
 use super::{Keys, bytes};
 use crate::output::escape;
@@ -34,10 +34,13 @@ pub struct Saved {
 }
 
 impl Saved {
-    /// Another cluster's revisions mean something else.
-    pub fn check_cluster(&self, cluster: u64) -> Result<(), Error> {
+    /// Another cluster's revisions mean something else, unless it has taken that one's place.
+    pub fn check_cluster(&self, client: &Client, cluster: u64) -> Result<(), Error> {
+        let is_ancestor = |saved| {
+            u64::from_str_radix(saved, 16).is_ok_and(|it| client.descends_from(cluster, it))
+        };
         match &self.cluster {
-            Some(saved) if *saved != hex(cluster) => Err(Error::Replaced),
+            Some(saved) if *saved != hex(cluster) && !is_ancestor(saved) => Err(Error::Replaced),
             _ => Ok(()),
         }
     }

@@ -57,7 +57,9 @@ pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
     };
     let open = async || client.watch(args.keys.range(), options).await;
     let mut watch = when_available(args.wait.give_up(&args.connect), open).await?;
-    saved.map_or(Ok(()), |saved| saved.check_cluster(watch.cluster()))?;
+    saved.map_or(Ok(()), |saved| {
+        saved.check_cluster(&client, watch.cluster())
+    })?;
     // With a position to keep, stop only between batches, so that none is printed twice.
     let stops_gently = args.position_file.is_some() || !args.command.is_empty();
     let mut interrupts = stops_gently.then(Interrupts::catch).transpose()?;
@@ -183,7 +185,9 @@ impl WatchArgs {
             Ok((page.revision, scan.cluster()))
         };
         let (now, cluster) = when_available(self.wait.give_up(&self.connect), look).await?;
-        saved.check_cluster(cluster).with_context(unusable)?;
+        saved
+            .check_cluster(client, cluster)
+            .with_context(unusable)?;
         // A watch from the future would wait in silence, skipping everything until then.
         let through = saved.through;
         ensure!(

@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
-use tidewater_state::{Change, Op, ParallelWriter, Proposal, Record, Reply, Rules, State, Sweep};
+use tidewater_state::{Change, ParallelWriter, Proposal, Record, Reply, Rules, State, Sweep};
 use tidewater_storage::{Loading, Pace, StorageError};
 use tidewater_wire::{Code, LogIndex, NodeId, Revision, Status, errors};
 
@@ -304,7 +304,7 @@ impl Writer<'_> {
             let coming = [&command].into_iter().chain(commands.as_slice());
             self.parallel.look_ahead(&self.state, coming.chain(later));
             let before = self.unpublished();
-            let changes_rules = matches!(command.op, Op::Auth(_));
+            let changes_rules = command.op.changes_rules();
             let mut sweep = None;
             let reply = self.parallel.apply(
                 &mut self.state,

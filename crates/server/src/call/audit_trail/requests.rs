@@ -31,7 +31,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | RoleAdd | RoleDelete | RoleGrantPermission | RoleRevokePermission
         | MemberAdd | MemberRemove | MemberUpdate | MemberPromote
         | MoveLeader | Compact | Kick | Alarm
-        | LimitSet | LimitRemove | ReadOnlySet => Some(Kind::Admin),
+        | LimitSet | LimitRemove | ReadOnlySet | MoveStep => Some(Kind::Admin),
         Range | RangeStream | Put | DeleteRange | Txn | Watch
         | LeaseGrant | LeaseKeepAlive | LeaseTimeToLive | LeaseLeases
         | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign | Turn | Assign | Attach
@@ -39,7 +39,8 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | AuthStatus | UserGet | UserList | RoleGet | RoleList
         | Clients | LeaseHolders | Sessions | Locks
         | HealthCheck | HealthWatch
-        | Space | FindTime | DateRevisions | LimitList | ReadOnlyGet | Push | PushLog => None,
+        | Space | FindTime | DateRevisions | LimitList | ReadOnlyGet | Push | PushLog
+        | MoveGet | MoveCopy => None,
     }
 }
 
@@ -159,6 +160,17 @@ fn describe_cluster(method: Method, request: Bytes, line: &mut Line) -> Result<(
             "prefix",
             &operatorpb::PushLogRequest::decode(request)?.prefix,
         ),
+        Method::MoveStep => {
+            use operatorpb::{MoveStage, move_step_request::Step};
+            let step = match operatorpb::MoveStepRequest::decode(request)?.step {
+                Some(Step::Rules(_)) => "rules",
+                Some(Step::Seal(_)) => "seal",
+                Some(Step::Enter(stage)) if stage == MoveStage::Open as i32 => "open",
+                Some(Step::Enter(_)) => "follow",
+                _ => "copy",
+            };
+            line.text("step", step)
+        }
         Method::ReadOnlySet => {
             let set = operatorpb::ReadOnlySetRequest::decode(request)?;
             line.text("mode", if set.read_only { "on" } else { "off" })
