@@ -26,7 +26,7 @@ struct Side {
 impl Side {
     fn new(client: &Client, revision: Revision) -> Self {
         Self {
-            scan: client.scan(KeyRange::From(Bytes::new()), Some(revision)),
+            scan: client.scan(KeyRange::prefix(Bytes::new()), Some(revision)),
             page: VecDeque::new(),
         }
     }

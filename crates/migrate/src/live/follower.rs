@@ -95,7 +95,7 @@ impl Move<'_> {
             from: Some(at.revision().next()),
             previous_values: false,
         };
-        let watching = (self.etcd.client).watch(KeyRange::From(Bytes::new()), options);
+        let watching = (self.etcd.client).watch(KeyRange::prefix(Bytes::new()), options);
         let mut watch = watching.await.map_err(lost)?;
         let room = tokio::sync::Semaphore::new(KIB_AHEAD);
         let (sender, mut arrivals) = mpsc::channel(REPLIES_AHEAD);
