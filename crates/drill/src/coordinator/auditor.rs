@@ -48,9 +48,10 @@ impl Auditor {
                     let (now, mut record) = (clock.now(), shared.lock());
                     reply.for_each_event(|event| record.apply(&event, now))
                 };
-                let Err(failure) =
-                    async { follow(&*pool.pick()?, &watch, clock, Moment::default(), apply).await }
-                        .await;
+                let job = |link| async move {
+                    follow(&link, &watch, clock, Moment::default(), apply).await
+                };
+                let Err(failure) = pool.apart(job).await;
                 Backoff::default().wait(&failure).await;
                 pool.note(failure);
             }

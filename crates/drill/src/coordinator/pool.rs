@@ -157,18 +157,44 @@ impl Pool {
     }
 
     /// A node at random, and if possible one that knows a leader and says that it serves.
-    pub fn pick(&self) -> Result<Arc<Link>, Status> {
+    fn pick(&self) -> Result<(usize, Arc<Link>), Status> {
         let state = self.state.lock();
         let among = |need_leader: bool| {
             let nodes = state
                 .nodes
                 .iter()
-                .filter(|node| (node.has_leader && node.is_healthy) || !need_leader);
+                .enumerate()
+                .filter(|(_, node)| (node.has_leader && node.is_healthy) || !need_leader);
             nodes
-                .filter_map(|node| node.link.as_ref())
+                .filter_map(|(place, node)| Some((place, node.link.as_ref()?)))
                 .choose(&mut rand::rng())
         };
-        among(true).or_else(|| among(false)).cloned().ok_or(NO_NODE)
+        let (place, link) = among(true).or_else(|| among(false)).ok_or(NO_NODE)?;
+        Ok((place, link.clone()))
+    }
+
+    /// Runs `job` on a connection of its own, until it fails or the pool gives that node up.
+    ///
+    /// A node stops reading a connection that has too many writes queued, which stalls its streams.
+    pub async fn apart<Job: Future<Output = Result<Infallible, Status>>>(
+        &self,
+        job: impl FnOnce(Link) -> Job,
+    ) -> Result<Infallible, Status> {
+        let (place, shared) = self.pick()?;
+        let given_up = async {
+            while !shared.is_closed() {
+                sleep(MONITOR_INTERVAL / 10).await;
+            }
+        };
+        let work = async {
+            let link = self.dialer.connect(place).await?;
+            link.log_in().await?;
+            job(link).await
+        };
+        tokio::select! {
+            outcome = work => outcome,
+            () = given_up => Err(CLOSED),
+        }
     }
 
     /// Repeats the request on other nodes until one answers, so it may take effect twice.
@@ -176,7 +202,12 @@ impl Pool {
         let framed = frame::encode(request);
         let (started, mut backoff) = (Instant::now(), Backoff::default());
         loop {
-            let attempt = async { self.pick()?.attempt_logged_in(method, framed.clone()).await };
+            let attempt = async {
+                self.pick()?
+                    .1
+                    .attempt_logged_in(method, framed.clone())
+                    .await
+            };
             match timeout(ATTEMPT_LIMIT, attempt)
                 .await
                 .unwrap_or(Err(NO_ANSWER))
