@@ -246,6 +246,8 @@ pub struct ApplyTime {
     pub runway: Option<Duration>,
     /// Nothing waits for the clock in the next minute, so an idle leader may log it seldom.
     pub is_quiet: bool,
+    /// The shortest TTL that any lease was granted for, or zero.
+    pub shortest_ttl: Duration,
     /// The most leases that the state has lately held.
     pub fleet_size: u64,
 }

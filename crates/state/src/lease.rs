@@ -6,7 +6,7 @@
 mod grace;
 mod wheel;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tidewater_wire::{LeaseId, lengthening::lengthened_seconds, planted::Bug};
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +31,8 @@ const FIRST_PICKED_ID: i64 = 1 << 60;
 pub(crate) struct Leases {
     by_id: LeaseMap<Lease>,
     by_deadline: Wheel,
+    /// How many leases were granted for each TTL.
+    by_ttl: BTreeMap<i64, usize>,
     /// The sum of every lease's digest.
     digest: u64,
     pub owners: Owners,
@@ -55,6 +57,7 @@ impl Default for Leases {
         Self {
             by_id: LeaseMap::default(),
             by_deadline: Wheel::default(),
+            by_ttl: BTreeMap::new(),
             digest: 0,
             owners: Owners::default(),
             grantees: Grantees::default(),
@@ -68,6 +71,11 @@ impl Default for Leases {
 impl Leases {
     pub fn len(&self) -> usize {
         self.by_id.len()
+    }
+
+    pub fn shortest_ttl(&self) -> Option<Duration> {
+        let (seconds, _) = self.by_ttl.first_key_value()?;
+        Some(Duration::from_secs(seconds.unsigned_abs()))
     }
 
     pub fn digest(&self) -> u64 {
@@ -187,6 +195,7 @@ impl Leases {
     pub fn insert(&mut self, id: LeaseId, lease: Lease) {
         self.digest = self.digest.wrapping_add(lease.digest(id));
         self.by_deadline.insert((lease.deadline_ms, id));
+        *self.by_ttl.entry(lease.ttl).or_default() += 1;
         self.by_id.insert(id, lease);
     }
 
@@ -223,6 +232,11 @@ impl Leases {
         self.by_deadline
             .remove((lease.deadline_ms, id), is_live(&self.by_id));
         self.digest = self.digest.wrapping_sub(lease.digest(id));
+        let alike = self.by_ttl.get_mut(&lease.ttl).expect("it was counted");
+        *alike -= 1;
+        if *alike == 0 {
+            self.by_ttl.remove(&lease.ttl);
+        }
         self.owners.forget(id);
         self.grantees.forget(id);
     }

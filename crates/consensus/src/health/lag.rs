@@ -5,10 +5,11 @@ use std::time::Duration;
 use super::{Report, Symptom};
 use crate::timing::HealthTiming;
 
-/// A node this far behind may be sitting on renewals that are about to be needed.
-const LAGGING: Duration = Duration::from_millis(500);
-/// A node this far behind is about to lose its clients.
-const FAR_BEHIND: Duration = Duration::from_secs(2);
+/// A node this far behind may be sitting on renewals that are about to be needed. Longer lags are told
+/// in steps of this.
+pub const LAGGING: Duration = Duration::from_millis(500);
+/// A node this many steps behind is about to lose its clients.
+pub const FAR_BEHIND: u32 = 4;
 
 #[derive(Default)]
 pub struct LagMonitor {
@@ -20,8 +21,8 @@ pub struct LagMonitor {
     pub link: Duration,
     /// The leader has found this replica slow while most others are not.
     pub is_slow_replica: bool,
-    lagging_until: Duration,
-    far_behind_until: Duration,
+    /// Until when it counts as one step behind, two steps, and so on.
+    lagging_until: [Duration; FAR_BEHIND as usize],
     /// When the node last did not lag.
     kept_up_at: Duration,
     slow_until: Duration,
@@ -31,12 +32,15 @@ pub struct LagMonitor {
 impl LagMonitor {
     /// Takes how long a renewal would now be held up at one point on its way through this node.
     pub fn note_renewal_delay(&mut self, now: Duration, delay: Duration, timing: &HealthTiming) {
-        if delay >= LAGGING {
-            self.lagging_until = now + timing.silent_after;
+        let steps = delay.div_duration_f64(LAGGING) as usize;
+        for until in self.lagging_until.iter_mut().take(steps) {
+            *until = now + timing.silent_after;
         }
-        if delay >= FAR_BEHIND {
-            self.far_behind_until = now + timing.silent_after;
-        }
+    }
+
+    /// How long renewals have lately been held up, up to [`FAR_BEHIND`].
+    pub fn steps(&self, now: Duration) -> u32 {
+        self.lagging_until.partition_point(|until| now < *until) as u32
     }
 
     pub fn note_front_end(&mut self, now: Duration, lag: Duration, timing: &HealthTiming) {
@@ -64,8 +68,8 @@ impl LagMonitor {
 
     pub fn symptoms(&self, now: Duration) -> Report {
         Report::default()
-            .with(Symptom::Lagging, now < self.lagging_until)
-            .with(Symptom::FarBehind, now < self.far_behind_until)
+            .with(Symptom::Lagging, self.steps(now) > 0)
+            .with(Symptom::FarBehind, self.steps(now) == FAR_BEHIND)
             .with(Symptom::SlowReplica, self.is_slow_replica)
     }
 

@@ -30,7 +30,7 @@ mod transit;
 pub use self::apply::{ApplyMonitor, WAIT_UNIT};
 pub use self::bulk_lane::{BulkLaneMonitor, WAITING_REPORT_GAP};
 pub use self::inflow::{ENTRIES_LATE_AFTER, InflowMonitor, MOST_PADDING};
-pub use self::lag::LagMonitor;
+pub use self::lag::{FAR_BEHIND, LAGGING, LagMonitor};
 pub use self::leader::LeaderMonitor;
 pub use self::links::LinkMonitor;
 pub use self::reach::{Findings, ReachMonitor};

@@ -114,6 +114,49 @@ fn a_lagging_node_holds_it_only_within_the_budget() {
     assert!(lost_in(&mut cluster, 20 * SECOND, lag) < 4200 * MS);
 }
 
+/// The lagging replica reports through a follower.
+#[test]
+fn a_lag_holds_it_only_from_a_quarter_of_the_shortest_ttl_or_two_seconds() {
+    for (ttl, harmless, harmful) in [
+        (2, 499, 500),
+        (5, 999, 1000),
+        (8, 1999, 2000),
+        (60, 1999, 2000),
+    ] {
+        let mut cluster = Cluster::with_two_tiers(8);
+        let time = ApplyTime {
+            shortest_ttl: ttl * SECOND,
+            ..ApplyTime::default()
+        };
+        let now = cluster.now;
+        cluster.core(1).report_apply(time, now);
+        let mut lost_beside = |lagging, millis, time| {
+            lost_in(&mut cluster, time, |cluster| {
+                report(cluster, &replicas(8), lagging, millis * MS)
+            })
+        };
+        assert!(lost_beside(8, harmless, 10 * SECOND) < 100 * MS, "{ttl}");
+        assert!(lost_beside(1, harmful, 3 * SECOND) > 2800 * MS, "{ttl}");
+    }
+}
+
+/// Its clients may have little time left when they reach the node that lags.
+#[test]
+fn any_lag_holds_it_just_after_a_node_has_died() {
+    let mut cluster = settled();
+    let time = ApplyTime {
+        shortest_ttl: 8 * SECOND,
+        ..ApplyTime::default()
+    };
+    let now = cluster.now;
+    cluster.core(1).report_apply(time, now);
+    let lag = |cluster: &mut Cluster| report(cluster, &[2, 1, 3, 4, 5], 1, 600 * MS);
+    assert!(lost_in(&mut cluster, 5 * SECOND, lag) < 100 * MS);
+    cluster.stop(5);
+    let lost = lost_in(&mut cluster, 10 * SECOND, lag);
+    assert!(lost.abs_diff(3 * SECOND) < 200 * MS, "{lost:?}");
+}
+
 #[test]
 fn a_node_that_falls_silent_holds_it_for_a_second_whether_or_not_it_had_clients() {
     for (id, has_clients) in [(2, false), (2, true), (REPLICA, false), (REPLICA, true)] {

@@ -20,7 +20,7 @@ use tidewater_wire::NodeId;
 use super::apply_meter::ApplyMeter;
 use super::{Hold, Move, Stretch};
 use crate::ApplyTime;
-use crate::health::{LagMonitor, LeaseHold, Report};
+use crate::health::{FAR_BEHIND, LAGGING, LagMonitor, LeaseHold, Report};
 use crate::proto::{Census, Load};
 use crate::timing::{LeaseClockTiming, Timing};
 
@@ -34,6 +34,10 @@ const SPREAD: u32 = 3;
 const LEFT_BEHIND_ONE_IN: u64 = 10;
 /// Idle nodes could take a slow one's clients, so they are counted too until there are this many.
 const LEAST_COUNTED: u32 = 5;
+
+/// A lag matters once it is this share of the shortest TTL. Among many nodes one always lags a little,
+/// and the budget buys a holder as much time if it is spent later.
+const LAG_DIVISOR: u32 = 4;
 
 /// Sums up this node and the nodes that report to it.
 #[derive(Default)]
@@ -50,6 +54,9 @@ pub struct Loads {
     apply: ApplyMeter,
     apply_lag: Duration,
     front_end_lag: Duration,
+    lag_steps: u32,
+    /// Only the leader learns it.
+    shortest_ttl: Duration,
     below: BTreeMap<NodeId, ReceivedLoad>,
     /// The replicas that the topology shows at other sources, and when each went there.
     elsewhere: BTreeMap<NodeId, Move>,
@@ -81,6 +88,7 @@ impl Loads {
 
     pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
         self.apply.record(now, time);
+        self.shortest_ttl = time.shortest_ttl;
         if !time.busy.is_zero() {
             self.advances_until = now + self.timing.long_grace;
         }
@@ -94,6 +102,7 @@ impl Loads {
     /// Call it in each poll, before the loads are summed.
     pub fn observe(&mut self, now: Duration, lag: &LagMonitor, is_current: bool) {
         (self.apply_lag, self.front_end_lag) = (lag.apply, lag.front_end);
+        self.lag_steps = lag.steps(now);
         if is_current {
             self.had_clients = now < self.has_clients_until;
             self.shed_until =
@@ -183,6 +192,7 @@ impl Loads {
             lagging: own.needs(LeaseHold::StopOnBudget) && !own.needs(LeaseHold::Ignore),
             ..Load::default()
         };
+        let mut lag_steps = self.lag_steps.max(1) * u32::from(sum.lagging);
         let mut census = Census::default();
         match (!own.needs(LeaseHold::StopIfMost), now < self.shed_until) {
             (_, true) => census.count(self.own_stretch(own), 1),
@@ -197,7 +207,10 @@ impl Loads {
             census.silent = census.silent.saturating_add(is_missed.into());
             if now < *at + self.silence + self.timing.grace {
                 sum.has_clients |= load.has_clients;
-                sum.lagging |= is_missed || load.lagging && now < *at + self.silence;
+                if is_missed || load.lagging && now < *at + self.silence {
+                    let told = load.lag_steps.filter(|_| !is_missed);
+                    (sum.lagging, lag_steps) = (true, lag_steps.max(told.unwrap_or(FAR_BEHIND)));
+                }
                 sum.misses_idle_node |= match now < *at + self.silence {
                     true => load.misses_idle_node,
                     false => !load.has_clients,
@@ -206,6 +219,7 @@ impl Loads {
             }
         }
         sum.lagging |= census.silent > 1;
+        sum.lag_steps = sum.lagging.then_some(lag_steps);
         if now < self.counted_elsewhere_until {
             census.abstain();
         }
@@ -236,12 +250,15 @@ impl Loads {
         // That pace gives a lagging node's clients time enough, so the budget is kept for a death.
         let is_slow = most >= Stretch::of(LAGGING_STRETCH);
         let is_free = most > Stretch::REAL_TIME;
+        let matters =
+            |steps| steps >= FAR_BEHIND || LAGGING * (steps + 1) * LAG_DIVISOR > self.shortest_ttl;
         Hold {
             pace: slowest.clamp(most, most.times(SPREAD)),
             is_free,
             misses_idle_node: sum.misses_idle_node && !is_free,
             misses_node: census.silent > 0,
-            rescue: sum.lagging && (census.silent > 0 || !is_slow),
+            rescue: sum.lagging
+                && (census.silent > 0 || !is_slow && sum.lag_steps.is_some_and(matters)),
             keeps_runway: !own.needs(LeaseHold::StopIfMost),
         }
     }

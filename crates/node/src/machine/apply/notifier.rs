@@ -77,6 +77,7 @@ impl<W, R> ApplyNotifier<W, R> {
         if leads {
             time.runway = self.runway.after(time.advance, &state);
             time.is_quiet = self.runway.is_quiet;
+            time.shortest_ttl = state.shortest_ttl().unwrap_or_default();
         }
         drop(state);
 
