@@ -16,6 +16,11 @@ pub(crate) fn is_large(keys: &Tree) -> bool {
 }
 
 impl State {
+    /// The shortest TTL that any present lease was granted for.
+    pub fn shortest_ttl(&self) -> Option<std::time::Duration> {
+        self.leases.shortest_ttl()
+    }
+
     /// Ends the lease that is longest overdue, in one revision. False if none is due.
     pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
         let mut sweep = None;
