@@ -14,6 +14,7 @@ use crate::access::Access;
 use crate::fleet::{Campaign, FULL_SIZE, Shape, Start};
 use crate::generator::Assignment;
 use crate::keys::KeyStyle;
+use crate::profile::Profile;
 use crate::values::Values;
 use crate::workload::Workload;
 
@@ -22,6 +23,8 @@ use crate::workload::Workload;
 pub const ASSIGNMENT_VARIABLE: &str = "TIDEWATER_DRILL_ASSIGNMENT";
 
 const INSTANCES_PER_SERVICE: u32 = 50;
+const WATCHED_SERVICES: u32 = 8;
+const WATCHED_CONFIG_KEYS: u32 = 11;
 const FULL_DATA_KEYS: u32 = 2_000_000;
 const DAY_SECONDS: f64 = 86_400.0;
 const USUAL_RAMP: Duration = Duration::from_secs(30);
@@ -29,8 +32,8 @@ const USUAL_RAMP: Duration = Duration::from_secs(30);
 /// Rehearse a power blip, or another workload, and check every answer
 #[derive(Args, Clone, Debug)]
 pub struct DrillArgs {
-    /// Workloads to run, one after another on the same cluster
-    #[arg(value_enum, default_value = "blip")]
+    /// Workloads to run, one after another on the same cluster. With --find-limit the default is blip two-down
+    #[arg(value_enum, default_value = "blip", default_values_if("find_limit", "true", ["blip", "two-down"]))]
     pub(crate) workloads: Vec<Workload>,
     /// Repeat an earlier run's fleet [default: a fresh seed for each workload]
     #[arg(long)]
@@ -52,6 +55,8 @@ pub struct DrillArgs {
     #[command(flatten)]
     pub(crate) timing: TimingArgs,
     #[command(flatten)]
+    pub(crate) search: SearchArgs,
+    #[command(flatten)]
     pub(crate) own: OwnClusterArgs,
     #[command(flatten)]
     pub(crate) given: GivenClusterArgs,
@@ -62,6 +67,14 @@ pub struct DrillArgs {
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "The fleet")]
 pub(crate) struct FleetArgs {
+    /// Play the fleet in this file, which `tidewater profile` writes
+    #[arg(long, value_name = "FILE", conflicts_with_all = [
+        "services", "ttl", "value_size", "put_size", "put_rate", "data_keys", "data_size",
+        "config_keys", "key_style", "key_padding", "start", "go_client",
+    ])]
+    like: Option<PathBuf>,
+    #[arg(skip)]
+    pub profile: Option<Profile>,
     /// Services, hosts, data and the put rate scale with it [default: what this machine can hold]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub instances: Option<u32>,
@@ -153,6 +166,20 @@ pub(crate) struct TimingArgs {
     /// Hold the blip until this Unix time, to line it up with faults made from outside
     #[arg(long, value_name = "UNIX_TIME")]
     pub blip_at: Option<u32>,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Headroom")]
+pub(crate) struct SearchArgs {
+    /// Grow the fleet until the cluster cannot hold it. Never on a cluster that is in use
+    #[arg(long, requires = "like", conflicts_with_all = ["listen", "join", "blip_at", "starts", "history", "after_failover"])]
+    pub find_limit: bool,
+    /// A fleet is held if every check passes, and 99% of it is ready this soon after it is due
+    #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = nonzero_seconds, requires = "find_limit")]
+    pub ready_within: Duration,
+    /// Try at most this many times the fleet
+    #[arg(long, value_name = "TIMES", default_value_t = 16.0, value_parser = times, requires = "find_limit")]
+    pub up_to: f64,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -282,6 +309,10 @@ fn exponent(text: &str) -> Result<f64, String> {
     number_in(0.0..=2.0, text)
 }
 
+fn times(text: &str) -> Result<f64, String> {
+    number_in(0.1..=10_000.0, text)
+}
+
 fn seconds(text: &str) -> Result<Duration, String> {
     number_in(0.0..=DAY_SECONDS, text).map(Duration::from_secs_f64)
 }
@@ -291,6 +322,16 @@ fn nonzero_seconds(text: &str) -> Result<Duration, String> {
 }
 
 impl DrillArgs {
+    /// Reads the file of `--like`, whose size is then the default.
+    pub(crate) fn read_profile(&mut self) -> anyhow::Result<()> {
+        if let Some(path) = &self.fleet.like {
+            let profile = Profile::read(path).with_context(|| path.display().to_string())?;
+            self.fleet.instances.get_or_insert(profile.instances);
+            self.fleet.profile = Some(profile);
+        }
+        Ok(())
+    }
+
     /// What to do as a generator. Empty for a coordinator.
     pub(crate) fn assignments(&self) -> anyhow::Result<Vec<Assignment>> {
         if let Ok(text) = std::env::var(ASSIGNMENT_VARIABLE) {
@@ -337,29 +378,22 @@ impl DrillArgs {
             services <= instances,
             "{services} services need at least as many instances, not {instances}"
         );
-        ensure!(
-            fleet.go_client.is_none() || workload != Workload::BlipSilent,
-            "blip-silent cannot be played with --go-client"
-        );
-        let plays_other_client =
-            fleet.go_client.is_some() || fleet.stream_per_watch || fleet.campaign == Campaign::Call;
-        ensure!(
-            fleet.start == Start::Stock || !plays_other_client,
-            "--start quick cannot be played with --go-client, --stream-per-watch or --campaign call, nor can attach"
-        );
-        ensure!(
-            fleet.start != Start::Attach || workload != Workload::SlowWatchers,
-            "an Attach stream that is not read renews nothing, so play this with another --start"
-        );
         let usual_ramp = if workload == Workload::Burst {
             Duration::from_secs(1)
         } else {
             USUAL_RAMP
         };
-        Ok(Shape {
+        let mut shape = Shape {
             workload,
             instances,
             services,
+            elections: services,
+            leased_keys: 3,
+            watched_services: WATCHED_SERVICES.min(services),
+            watched_keys: 1 + WATCHED_CONFIG_KEYS.min(fleet.config_keys),
+            config_rate: 20.0,
+            global_rate: 0.2,
+            config_bytes: fleet.put_size,
             hosts: (instances * 3).div_ceil(10),
             data_keys: fleet
                 .data_keys
@@ -388,11 +422,39 @@ impl DrillArgs {
                 .default_outage()
                 .map_or(Duration::ZERO, |usual| timing.outage.unwrap_or(usual)),
             patience: timing.patience,
-        })
+        };
+        if let Some(profile) = &fleet.profile {
+            shape = profile.mould(shape, &self.given.choose_prefix());
+        }
+        ensure!(
+            shape.go_endpoints.is_none() || workload != Workload::BlipSilent,
+            "blip-silent cannot be played with --go-client"
+        );
+        let plays_other_client = shape.go_endpoints.is_some()
+            || fleet.stream_per_watch
+            || fleet.campaign == Campaign::Call;
+        ensure!(
+            shape.start == Start::Stock || !plays_other_client,
+            "--start quick cannot be played with --go-client, --stream-per-watch or --campaign call, nor can attach"
+        );
+        ensure!(
+            shape.start != Start::Attach || workload != Workload::SlowWatchers,
+            "an Attach stream that is not read renews nothing, so play this with another --start"
+        );
+        Ok(shape)
     }
 }
 
 impl GivenClusterArgs {
+    /// What starts every key. Unless it was given, it is drawn anew.
+    pub fn choose_prefix(&self) -> String {
+        match &self.prefix {
+            _ if self.endpoints.is_empty() => String::new(),
+            Some(prefix) => format!("{}/", prefix.strip_suffix('/').unwrap_or(prefix)),
+            None => format!("/tidewater-drill/{:08x}/", rand::random::<u32>()),
+        }
+    }
+
     pub fn access(&self) -> Access {
         Access {
             endpoints: self.endpoints.clone(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use clap::ValueEnum;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
@@ -13,8 +14,6 @@ use crate::values::Values;
 use crate::workload::Workload;
 
 pub const FULL_SIZE: u32 = 40_000;
-const WATCHED_SERVICES: u32 = 8;
-const WATCHED_CONFIG_KEYS: u32 = 11;
 const WAVE: Duration = Duration::from_secs(1);
 
 /// Everything that the coordinator and the generators must agree on.
@@ -23,10 +22,21 @@ pub struct Shape {
     pub workload: Workload,
     pub instances: u32,
     pub services: u32,
+    /// The services below this number hold elections.
+    pub elections: u32,
     pub hosts: u32,
+    /// For each instance, without its candidacy.
+    pub leased_keys: u32,
+    pub watched_services: u32,
+    /// The global key, and then config keys.
+    pub watched_keys: u32,
+    /// Puts a second.
+    pub config_rate: f64,
+    pub global_rate: f64,
     pub data_keys: u32,
     pub data_bytes: u32,
     pub config_keys: u32,
+    pub config_bytes: u32,
     pub put_rate: u32,
     pub put_bytes: u32,
     pub value_bytes: u32,
@@ -58,6 +68,17 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// About what its keys count against a quota, with the dead fleet's beside the new one's.
+    pub fn stored_bytes(&self) -> u64 {
+        const KEY_AND_OVERHEAD_BYTES: u32 = 128;
+        let bytes = |keys: u32, value: u32| {
+            u64::from(keys) * u64::from(value + self.key_padding + KEY_AND_OVERHEAD_BYTES)
+        };
+        bytes(self.data_keys, self.data_bytes)
+            + bytes(self.config_keys, self.config_bytes)
+            + 2 * bytes(self.instances * self.leased_keys, self.value_bytes)
+    }
+
     /// From the blip until the new fleet begins to start.
     pub fn fleet_delay(&self) -> Duration {
         match self.workload {
@@ -153,12 +174,12 @@ impl Fleet {
         let services = self.services_in_starting_order(generation);
         let role = |number: u32| {
             let mut rng = self.rng((generation, number));
-            let mut topics = vec![Topic::Global];
+            let mut topics = Vec::from_iter((shape.watched_keys > 0).then_some(Topic::Global));
             let watched =
-                Zipf::new(shape.services, shape.skew).distinct(WATCHED_SERVICES, &mut rng);
+                Zipf::new(shape.services, shape.skew).distinct(shape.watched_services, &mut rng);
             topics.extend(watched.into_iter().map(Topic::Service));
-            let watched =
-                Zipf::new(shape.config_keys, shape.skew).distinct(WATCHED_CONFIG_KEYS, &mut rng);
+            let watched = Zipf::new(shape.config_keys, shape.skew)
+                .distinct(shape.watched_keys.saturating_sub(1), &mut rng);
             topics.extend(watched.into_iter().map(Topic::Config));
             Role {
                 generation,
@@ -172,6 +193,23 @@ impl Fleet {
             }
         };
         numbers.map(role).collect()
+    }
+
+    /// The keys that an instance puts under its lease, without its candidacy.
+    pub fn leased_keys(&self, role: &Role) -> Vec<Bytes> {
+        let usual = self.keys.leased(role.service, role.host, role.id);
+        let key = |number: u32| match usual.get(number as usize) {
+            Some(key) => key.clone(),
+            None => [&usual[2], format!("/{number}").as_bytes()].concat().into(),
+        };
+        (0..self.shape.leased_keys).map(key).collect()
+    }
+
+    /// How many leased keys there are once a whole generation is up.
+    pub fn all_leased_keys(&self, generation: Generation) -> u64 {
+        let services = self.services_in_starting_order(generation).into_iter();
+        let keys = |service| self.shape.leased_keys + u32::from(service < self.shape.elections);
+        services.map(keys).map(u64::from).sum()
     }
 
     fn services_in_starting_order(&self, generation: Generation) -> Vec<u32> {
@@ -248,12 +286,16 @@ impl Zipf {
         (u64::from(self.draw(rng)) * STRIDE % u64::from(self.count)) as u32
     }
 
-    fn distinct(&self, wanted: u32, rng: &mut impl Rng) -> Vec<u32> {
-        let mut drawn = Vec::new();
-        while drawn.len() < wanted.min(self.count) as usize {
+    /// They repeat only if there are too few, or the rest are hardly ever drawn.
+    pub fn distinct(&self, wanted: u32, rng: &mut impl Rng) -> Vec<u32> {
+        const MOST_MISSES: u32 = 10_000;
+        let (mut drawn, mut misses) = (Vec::new(), 0);
+        while drawn.len() < wanted as usize {
             let number = self.draw(rng);
-            if !drawn.contains(&number) {
-                drawn.push(number);
+            let may_repeat = misses == MOST_MISSES || drawn.len() >= self.count as usize;
+            match may_repeat || !drawn.contains(&number) {
+                true => drawn.push(number),
+                false => misses += 1,
             }
         }
         drawn

@@ -28,6 +28,7 @@ mod latency;
 mod meeting;
 #[doc(hidden)]
 pub mod parts;
+pub mod profile;
 mod report;
 mod requests;
 mod scan;
@@ -45,7 +46,8 @@ pub use coordinator::slow_disk::{DiskSpeed, SlowDisk};
 ///
 /// Call it outside any async runtime, from a program whose `drill` subcommand leads here: it pins
 /// the calling thread, and starts copies of the program as generators.
-pub fn run(args: DrillArgs) -> anyhow::Result<ExitCode> {
+pub fn run(mut args: DrillArgs) -> anyhow::Result<ExitCode> {
+    args.read_profile()?;
     tidewater_host::raise_descriptor_limit().context("cannot raise the limit on open files")?;
     let assignments = args.assignments()?;
     if assignments.is_empty() {

@@ -10,7 +10,7 @@ use tidewater_wire::{
     Code, KeyRange, Revision, Status,
     operatorpb::{Edit, PushChange, PushLogRequest, PushLogResponse, PushRecord, PushRequest},
     pb::{self, request_op::Request},
-    pushes::{LONGEST_MESSAGE, MOST_BYTES, MOST_EDITS, RECORDS, size_of_edit},
+    pushes::{MOST_BYTES, MOST_EDITS, RECORDS, check_heading, size_of_edit},
 };
 
 use crate::{
@@ -34,12 +34,8 @@ const fn invalid(message: &'static str) -> Status {
 const TOO_LARGE: Status = invalid(
     "tidewater: a push may change at most 10,000 keys, which may take 4 MiB with their old values, and 4 MiB with their new ones",
 );
-const LONG_MESSAGE: Status = invalid("tidewater: a push's message may have at most 4,096 bytes");
 const BAD_EDITS: Status = invalid(
     "tidewater: a push needs edits, in key order, each of a different key under its prefix",
-);
-const OVER_RECORDS: Status = invalid(
-    "tidewater: a push's prefix must not overlap tidewater/pushes/, where pushes are recorded",
 );
 const RECORDS_FULL: Status = Status::constant(
     Code::FailedPrecondition,
@@ -89,8 +85,7 @@ impl Push {
             edits.len() <= MOST_EDITS && self.new_bytes() <= MOST_BYTES,
             TOO_LARGE,
         )?;
-        require(self.request.message.len() <= LONGEST_MESSAGE, LONG_MESSAGE)?;
-        require(!overlap(prefix, RECORDS.as_bytes()), OVER_RECORDS)?;
+        check_heading(prefix, &self.request.message)?;
         let are_sound = edits.is_sorted_by(|one, next| one.key < next.key)
             && edits.iter().all(|edit| edit.key.starts_with(prefix));
         require(are_sound && !edits.is_empty(), BAD_EDITS)
@@ -113,10 +108,6 @@ fn operation(edit: &Edit) -> pb::RequestOp {
     pb::RequestOp {
         request: Some(request),
     }
-}
-
-fn overlap(prefix: &[u8], other: &[u8]) -> bool {
-    prefix.starts_with(other) || other.starts_with(prefix)
 }
 
 /// Records sort by revision.

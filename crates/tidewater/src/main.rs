@@ -29,8 +29,8 @@ use std::{env, ffi::OsString, path::Path, process::ExitCode};
 use clap::{CommandFactory, Parser};
 use commands::{
     Admin, access, assign, backup, cluster, completions, dev, discover, drain, export, fleet,
-    found, history, keys, kick, limit, lock, locks, member, moving, push, read_only, register,
-    render, resolver, revoke, rotate_secret, status, takeover, top, vouch, watch,
+    found, history, keys, kick, limit, lock, locks, member, moving, profile, push, read_only,
+    register, render, resolver, revoke, rotate_secret, status, takeover, top, vouch, watch,
 };
 
 #[global_allocator]
@@ -49,6 +49,8 @@ enum Command {
     Init(found::InitArgs),
     /// Rehearse a power blip, or another workload, and check every answer
     Drill(Box<tidewater_drill::DrillArgs>),
+    /// Describe the running fleet, without its keys or values, for the drill to play
+    Profile(profile::ProfileArgs),
     /// Run a whole cluster on this machine until Ctrl-C
     Dev(dev::DevArgs),
     /// Print a key's value, or the keys under a prefix
@@ -160,6 +162,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cluster(args) => cluster::run(args),
         Command::Init(args) => found::init(&args),
         Command::Drill(args) => tidewater_drill::run(*args),
+        Command::Profile(args) => block_on(profile::run(args)),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Get(args) => block_on(keys::get(args)),
         Command::Put(args) => block_on(keys::put(args)),

@@ -87,7 +87,7 @@ pub fn escape(bytes: &[u8]) -> String {
     let mut text = String::with_capacity(bytes.len());
     for chunk in bytes.utf8_chunks() {
         for character in chunk.valid().chars() {
-            if character.is_control() || character == '\\' {
+            if character.is_control() || is_hidden(character) || character == '\\' {
                 text.extend(character.escape_default());
             } else {
                 text.push(character);
@@ -96,6 +96,15 @@ pub fn escape(bytes: &[u8]) -> String {
         text.extend(chunk.invalid().escape_ascii().map(char::from));
     }
     text
+}
+
+/// Those that reorder or break a line, or take no room in it. The two joiners, which some scripts need, are not.
+fn is_hidden(character: char) -> bool {
+    matches!(
+        character,
+        '\u{ad}' | '\u{61c}' | '\u{180e}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}'
+            | '\u{2060}'..='\u{206f}' | '\u{feff}' | '\u{fff9}'..='\u{fffb}' | '\u{e0000}'..='\u{e007f}'
+    )
 }
 
 /// Adds a field of bytes to a JSON object.
@@ -151,6 +160,14 @@ mod tests {
         assert_eq!(
             escape(b"a\tb\n\x1b[2J\\n\xffcaf\xc3\xa9"),
             r"a\tb\n\u{1b}[2J\\n\xffcafé"
+        );
+    }
+
+    #[test]
+    fn text_cannot_be_reordered_or_hidden() {
+        assert_eq!(
+            escape("a\u{202e}b\u{2066}\u{200b}\u{2028} שלום हिंदी".as_bytes()),
+            r"a\u{202e}b\u{2066}\u{200b}\u{2028} שלום हिंदी"
         );
     }
 

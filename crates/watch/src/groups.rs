@@ -84,6 +84,10 @@ impl Groups {
         }
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Group> + Clone {
+        self.groups.iter().map(|(_, group)| group)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.index.lock().is_empty()
     }

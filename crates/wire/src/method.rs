@@ -131,6 +131,7 @@ methods! {
         Clients = "Clients", Unary;
         LeaseHolders = "LeaseHolders", Unary;
         Sessions = "Sessions", Unary;
+        Habits = "Habits", Unary;
         Kick = "Kick", Unary;
         Locks = "Locks", Unary;
         Space = "Space", Unary;

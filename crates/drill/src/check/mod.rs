@@ -18,6 +18,10 @@ pub use faults::{NodeLife, Sightings};
 use record::Candidacy;
 pub use record::Record;
 
+const DEAD_SESSIONS: &str = "dead sessions expired";
+const FINAL_VIEWS: &str = "final views are complete";
+const NO_ELECTION: &str = "load caused no election";
+
 /// The outcome of one check.
 #[derive(Clone, Debug, Serialize)]
 pub struct Check {
@@ -76,6 +80,11 @@ impl Check {
         }
     }
 
+    /// Whether it found what even a cluster that is loaded past its limit must never do.
+    pub fn found_a_lie(&self) -> bool {
+        self.failed > self.late && ![DEAD_SESSIONS, FINAL_VIEWS, NO_ELECTION].contains(&self.name)
+    }
+
     pub fn passed(&self) -> bool {
         self.failed == 0
     }
@@ -91,7 +100,8 @@ pub struct Case<'a> {
     pub views: &'a [View],
     /// The revision that every live watch had to reach.
     pub final_revision: i64,
-    pub services: u32,
+    /// The services below this number hold elections.
+    pub elections: u32,
     /// How far two processes' clocks may differ.
     pub clock_error: Duration,
     /// Whether the nodes run on the drill's machine.
@@ -155,10 +165,9 @@ impl Case<'_> {
     }
 
     fn leaderships(&self) -> Check {
-        let mut led = vec![false; self.services as usize];
-        for (instance, session) in self.sessions() {
-            led[instance.service as usize] |=
-                !instance.killed && session.win.is_some() && session.is_held();
+        let mut led = vec![false; self.elections as usize];
+        for (instance, session) in self.sessions().filter(|(_, it)| it.win.is_some()) {
+            led[instance.service as usize] |= !instance.killed && session.is_held();
         }
         let judge = |(service, led): (usize, bool)| {
             (!led).then(|| format!("service {service} ended with no live leader"))
@@ -222,7 +231,7 @@ impl Case<'_> {
 
     fn dead_sessions(&self) -> Check {
         let dead = self.sessions().filter(|(instance, _)| instance.killed);
-        Check::new("dead sessions expired", "sessions").judging(dead.map(|(instance, session)| {
+        Check::new(DEAD_SESSIONS, "sessions").judging(dead.map(|(instance, session)| {
             let lingers = self.record.lease(session.lease)?.expired.is_none();
             lingers.then(|| format!("the keys of {} outlived the run", instance.name()))
         }))
@@ -348,7 +357,7 @@ impl Case<'_> {
             live.flat_map(|instance| instance.views.iter().flatten())
         };
         let judge = |view: &View| self.missing_tail(view.topic, view.through);
-        Check::new("final views are complete", "views")
+        Check::new(FINAL_VIEWS, "views")
             .judging(views(false).map(judge))
             .of_speed()
             .judging(views(true).chain(self.views).map(judge))
@@ -441,7 +450,7 @@ pub fn elections(
     origin: Moment,
 ) -> Check {
     let mut excused: Vec<_> = excused.into_iter().collect();
-    Check::new("load caused no election", "elections").judging(seen.iter().map(|election| {
+    Check::new(NO_ELECTION, "elections").judging(seen.iter().map(|election| {
         let unexcused = excused
             .extract_if(.., |window| window.contains(&election.at))
             .next()

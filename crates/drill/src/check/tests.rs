@@ -126,7 +126,7 @@ impl Story {
             writes: &[],
             views: &[],
             final_revision: record.revision,
-            services: 1,
+            elections: 1,
             clock_error: Duration::from_millis(2),
             shares_machine: true,
         };

@@ -21,8 +21,8 @@ use crate::report::PutLog;
 use crate::requests::{self, revision_of};
 use crate::scan::Entry;
 
-const CONFIG_INTERVAL: Duration = Duration::from_millis(50);
-const GLOBAL_INTERVAL: Duration = Duration::from_secs(5);
+/// No run is long enough for a slower one.
+const LEAST_RATE: f64 = 1e-5;
 /// Puts that fall due beyond this many unanswered ones are counted as failed: some 100 MB.
 const MAX_IN_FLIGHT: u32 = 50_000;
 
@@ -59,18 +59,22 @@ impl Background {
             Zipf::new(shape.data_keys, shape.skew),
             Zipf::new(shape.config_keys, shape.skew),
         );
-        let pacers = vec![
+        let pacers = [
             writer.pace(
-                Duration::from_secs(1) / shape.put_rate,
+                shape.put_rate.into(),
+                shape.put_bytes,
                 move |fleet, mut rng| fleet.keys.data(data.draw_scattered(&mut rng)),
             ),
-            writer.pace(CONFIG_INTERVAL, move |fleet, mut rng| {
-                fleet.keys.start_of(Topic::Config(config.draw(&mut rng)))
-            }),
-            writer.pace(GLOBAL_INTERVAL, |fleet, _| {
+            writer.pace(
+                shape.config_rate,
+                shape.config_bytes,
+                move |fleet, mut rng| fleet.keys.start_of(Topic::Config(config.draw(&mut rng))),
+            ),
+            writer.pace(shape.global_rate, shape.config_bytes, |fleet, _| {
                 fleet.keys.start_of(Topic::Global)
             }),
         ];
+        let pacers = pacers.into_iter().flatten().collect();
         Self { writer, pacers }
     }
 
@@ -87,9 +91,12 @@ impl Writer {
     /// Uses a thread, because the runtime's timers would add a millisecond or two to every put.
     fn pace(
         self: &Arc<Self>,
-        interval: Duration,
+        per_second: f64,
+        bytes: u32,
         key: impl Fn(&Fleet, &mut dyn Rng) -> Bytes + Send + 'static,
-    ) -> mpsc::Sender<()> {
+    ) -> Option<mpsc::Sender<()>> {
+        let interval =
+            (per_second >= LEAST_RATE).then(|| Duration::from_secs_f64(per_second.recip()))?;
         let (writer, runtime, (stop, stopped)) = (self.clone(), Handle::current(), mpsc::channel());
         std::thread::spawn(move || {
             let (mut rng, start) = (
@@ -105,18 +112,18 @@ impl Writer {
                     writer.log.lock().failed += 1;
                     continue;
                 };
-                let put = writer.clone().put(key(&writer.fleet, &mut rng), due);
+                let put = writer.clone().put(key(&writer.fleet, &mut rng), bytes, due);
                 runtime.spawn(async move {
                     put.await;
                     drop(room);
                 });
             }
         });
-        stop
+        Some(stop)
     }
 
-    async fn put(self: Arc<Self>, key: Bytes, due: Moment) {
-        let put = requests::put(key, keys::value(due, self.fleet.shape.put_bytes), 0);
+    async fn put(self: Arc<Self>, key: Bytes, bytes: u32, due: Moment) {
+        let put = requests::put(key, keys::value(due, bytes), 0);
         let started = self.clock.now();
         let reply = self.pool.call::<pb::PutResponse>(Method::Put, &put).await;
         let (done, mut log) = (self.clock.now(), self.log.lock());

@@ -124,7 +124,7 @@ pub async fn write_config(run: &Run<'_>) -> anyhow::Result<Vec<Write>> {
     put_all(
         run,
         run.fleet.shape.config_keys + 1,
-        run.fleet.shape.put_bytes,
+        run.fleet.shape.config_bytes,
         key,
     )
     .await

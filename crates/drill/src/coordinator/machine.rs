@@ -14,6 +14,8 @@ const INSTANCES_PER_CORE: u64 = FULL_SIZE as u64 / 32;
 const MAX_CORES_PER_NODE: usize = 3;
 /// Five nodes of 4 GiB and the generators, with as much again to spare, over 40,000 instances.
 const MEMORY_PER_INSTANCE: u64 = 1 << 20;
+/// At both of its ends, with the kernel's buffers.
+const MEMORY_PER_CONNECTION: u64 = 128 << 10;
 /// An instance's 50 KiB of data, in one node's history and checkpoints.
 const DISK_PER_INSTANCE_AND_NODE: u64 = 128 << 10;
 /// Where there are cores to spare. A lightly loaded cluster sends each event in a packet of its
@@ -112,6 +114,23 @@ impl Machine {
         let files = FILES_PER_INSTANCE.max(2 * u64::from(shape.go_endpoints.unwrap_or(1)));
         let for_files = (u64::from(shape.instances) * files).div_ceil(self.open_files) as u32;
         args.split.generators.unwrap_or(for_speed.max(for_files))
+    }
+
+    /// Says what this machine lacks to play `shape`, with the nodes that the drill starts on it.
+    pub fn lack(&self, args: &DrillArgs, shape: &Shape) -> Option<&'static str> {
+        let copies = match args.given.endpoints.is_empty() {
+            true => u64::from(args.own.nodes) + u64::from(args.own.replicas),
+            false => 0,
+        };
+        let connections = u64::from(shape.instances) * u64::from(shape.go_endpoints.unwrap_or(1));
+        let data = copies * shape.stored_bytes();
+        if connections * MEMORY_PER_CONNECTION + 2 * data > self.free_bytes {
+            Some("memory")
+        } else if args.own.data_dir.is_none() && 4 * data > self.free_disk {
+            Some("disk space")
+        } else {
+            None
+        }
     }
 
     pub fn describe(&self, args: &DrillArgs) -> String {

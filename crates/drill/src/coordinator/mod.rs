@@ -6,20 +6,24 @@ mod catch_up;
 mod crew;
 mod dataset;
 mod machine;
+mod node_metrics;
+mod other_users;
 mod outside_fault;
 mod overload;
 mod pool;
 mod raw;
 mod rehearsal;
 mod relay;
+mod resources;
+mod search;
 mod security;
 mod site;
 pub(crate) mod slow_disk;
-mod start_times;
 mod upkeep;
 
 pub use security::require_certificates;
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -29,6 +33,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
+use serde::Serialize;
+use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::DrillArgs;
@@ -99,8 +105,49 @@ async fn run_all(
 ) -> anyhow::Result<ExitCode> {
     let address = args.split.listen.unwrap_or(([127, 0, 0, 1], 0).into());
     let listener = crew::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    let stage = Stage {
+        machine,
+        site,
+        listener,
+        clock,
+        status,
+    };
+    if args.search.find_limit {
+        return search::run(args, &stage).await;
+    }
     let mut reports = Vec::new();
     for shape in shapes {
+        let report = stage.play(args, shape).await?;
+        status.print(&report)?;
+        reports.push(report);
+        save(args, &reports, report::Page(&reports))?;
+        if let Some(path) = &args.starts {
+            let starts = report::Starts(&reports).to_string();
+            write_file(path, &starts, File::options().truncate(true))?;
+        }
+    }
+    let worst = reports.iter().map(|report| report.verdict).max();
+    Ok(worst.map_or(0, Verdict::exit_code).into())
+}
+
+/// What all runs of one command share.
+struct Stage<'a> {
+    machine: &'a Machine,
+    site: &'a Site,
+    listener: TcpListener,
+    clock: Clock,
+    status: &'a Status,
+}
+
+impl Stage<'_> {
+    async fn play(&self, args: &DrillArgs, shape: Shape) -> anyhow::Result<Report> {
+        let &Self {
+            machine,
+            site,
+            clock,
+            status,
+            ..
+        } = self;
         let workload = shape.workload;
         let fleet = Arc::new(Fleet::new(
             shape,
@@ -127,44 +174,22 @@ async fn run_all(
             dataset::claim_prefix(&run).await?;
             match workload {
                 Workload::Raw => raw::run(&run).await,
-                _ => rehearsal::run(&run, &listener).await,
+                _ => rehearsal::run(&run, &self.listener).await,
             }
         };
-        let report = site
-            .while_alive(play)
+        site.while_alive(play)
             .await
-            .with_context(|| format!("{workload}, seed {}", run.fleet.seed))?;
-        status
-            .0
-            .suspend(|| std::io::stdout().write_all(report.to_string().as_bytes()))?;
-        reports.push(report);
-        save(args, &reports)?;
+            .with_context(|| format!("{workload}, seed {}", run.fleet.seed))
     }
-    let worst = reports.iter().map(|report| report.verdict).max();
-    Ok(worst.map_or(0, Verdict::exit_code).into())
 }
 
-fn save(args: &DrillArgs, reports: &[Report]) -> anyhow::Result<()> {
+fn save(args: &DrillArgs, results: &impl Serialize, page: impl Display) -> anyhow::Result<()> {
     if let Some(path) = &args.json {
-        write_file(
-            path,
-            &serde_json::to_string_pretty(reports)?,
-            File::options().truncate(true),
-        )?;
+        let json = serde_json::to_string_pretty(results)?;
+        write_file(path, &json, File::options().truncate(true))?;
     }
     if let Some(path) = &args.html {
-        write_file(
-            path,
-            &report::Page(reports).to_string(),
-            File::options().truncate(true),
-        )?;
-    }
-    if let Some(path) = &args.starts {
-        write_file(
-            path,
-            &report::Starts(reports).to_string(),
-            File::options().truncate(true),
-        )?;
+        write_file(path, &page.to_string(), File::options().truncate(true))?;
     }
     Ok(())
 }
@@ -190,6 +215,11 @@ impl Status {
         self.0.set_message("");
         let seconds = self.0.elapsed().as_secs();
         self.0.suspend(|| eprintln!("[{seconds:>4} s] {phase}"));
+    }
+
+    fn print(&self, result: impl Display) -> std::io::Result<()> {
+        self.0
+            .suspend(|| std::io::stdout().write_all(result.to_string().as_bytes()))
     }
 
     fn show(&self, detail: String) {

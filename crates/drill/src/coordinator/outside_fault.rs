@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewater_wire::{Method, pb};
 
-use super::{Run, start_times};
+use super::{Run, node_metrics};
 use crate::check::{NodeLife, Sightings};
 use crate::clock::Moment;
 use crate::workload::Fault;
@@ -12,7 +12,7 @@ use crate::workload::Fault;
 /// The cluster as it was before the workload.
 pub struct OutsideFault {
     voters: usize,
-    start_times: Vec<Option<String>>,
+    start_times: Vec<Option<f64>>,
 }
 
 impl OutsideFault {
@@ -61,9 +61,11 @@ fn restarts_nodes(run: &Run<'_>) -> bool {
 }
 
 /// A silent node keeps this waiting, so it asks only if a node is to restart.
-async fn read_start_times(run: &Run<'_>) -> Vec<Option<String>> {
+async fn read_start_times(run: &Run<'_>) -> Vec<Option<f64>> {
     match restarts_nodes(run) {
-        true => start_times::read(&run.pool.dialer).await,
+        true => (node_metrics::read_all(&run.pool.dialer).await.into_iter())
+            .map(|metrics| metrics?.get("process_start_time_seconds"))
+            .collect(),
         false => vec![None; run.pool.dialer.endpoints.len()],
     }
 }

@@ -32,8 +32,6 @@ const CLOCK_DRIFT: Duration = Duration::from_millis(5);
 const ELECTION_WINDOW: Duration = Duration::from_secs(15);
 /// A fault that is made from outside may come this much before its time.
 const OUTSIDE_FAULT_SLACK: Duration = Duration::from_secs(3);
-/// Three registrations and a candidacy.
-const KEYS_PER_INSTANCE: u64 = 4;
 const COMPACTIONS: u32 = 4;
 
 pub async fn run(run: &Run<'_>, listener: &TcpListener) -> anyhow::Result<Report> {
@@ -164,7 +162,7 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener) -> anyhow::Result<Report
         writes: &puts.writes,
         views: &views,
         final_revision,
-        services: shape.services,
+        elections: shape.elections,
         clock_error: clock_error + CLOCK_DRIFT,
         shares_machine: run.site.is_own(),
     };
@@ -240,14 +238,13 @@ async fn wait_for_fleet(
     generation: Generation,
     ramp: Duration,
 ) -> anyhow::Result<bool> {
-    let shape = &run.fleet.shape;
+    let (shape, keys) = (&run.fleet.shape, run.fleet.all_leased_keys(generation));
     wait_for(ramp.max(shape.ttl) + run.args.timing.give_up, async || {
         let progress = crew.progress(generation)?;
         run.status.show(describe(progress, shape));
-        let only_the_living =
-            auditor.record.lock().leased_keys == u64::from(shape.instances) * KEYS_PER_INSTANCE;
+        let only_the_living = auditor.record.lock().leased_keys == keys;
         Ok(progress.ready == shape.instances
-            && progress.leaders == shape.services
+            && progress.leaders == shape.elections
             && only_the_living)
     })
     .await
@@ -259,7 +256,7 @@ fn describe(progress: Progress, shape: &Shape) -> String {
         leaders,
         sessions_lost,
     } = progress;
-    let (instances, services) = (shape.instances, shape.services);
+    let (instances, services) = (shape.instances, shape.elections);
     format!(
         "{ready} of {instances} ready, {leaders} of {services} services led, {sessions_lost} sessions lost"
     )

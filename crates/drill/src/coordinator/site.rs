@@ -88,11 +88,7 @@ impl Site {
     pub fn new(args: &DrillArgs, machine: &Machine) -> anyhow::Result<Self> {
         let own = args.given.endpoints.is_empty();
         let site = Self {
-            prefix: match &args.given.prefix {
-                _ if own => String::new(),
-                Some(prefix) => format!("{}/", prefix.strip_suffix('/').unwrap_or(prefix)),
-                None => format!("/tidewater-drill/{:08x}/", rand::random::<u32>()),
-            },
+            prefix: args.given.choose_prefix(),
             may_compact: own || args.given.allow_compaction,
             claimed: Cell::new(false),
             keep_data: own || args.given.keep_data,

@@ -135,7 +135,10 @@ impl Stream<'_> {
         let tidy = |key| Request::RequestDeleteRange(requests::delete(KeyRange::Key(key)));
         let steps = (puts.iter().cloned().map(unless_newer))
             .chain(strays.into_iter().map(tidy))
-            .chain([Request::RequestTxn(instance.entry(claim.clone()))]);
+            .chain(
+                (instance.is_candidate())
+                    .then(|| Request::RequestTxn(instance.entry(claim.clone()))),
+            );
         let join = Join {
             ttl: ttl.as_secs() as i64,
             txn: Some(requests::batch(steps)),
@@ -157,9 +160,12 @@ impl Stream<'_> {
             }
         }
         let claim = pb::PutRequest { lease, ..claim };
-        let place = (instance.entered(&claim, revision, results.next())?).ok_or(MISCOUNTED)?;
+        let place = match instance.is_candidate() {
+            true => Some((instance.entered(&claim, revision, results.next())?).ok_or(MISCOUNTED)?),
+            false => None,
+        };
         let mut luggage = instance.luggage.borrow_mut();
-        (luggage.strays, luggage.token) = (Vec::new(), place.token);
+        (luggage.strays, luggage.token) = (Vec::new(), place.as_ref().map_or(0, |it| it.token));
         let stages = [
             Stage::Granted,
             Stage::Registered,
@@ -168,7 +174,7 @@ impl Stream<'_> {
         ];
         stages.into_iter().for_each(|stage| instance.reach(stage));
         instance.reach(Stage::Entered);
-        Ok((lease, Some(place), instance.next_renewal(sent, ttl)))
+        Ok((lease, place, instance.next_renewal(sent, ttl)))
     }
 
     /// Returns once the instance leads.
@@ -179,8 +185,13 @@ impl Stream<'_> {
         place: Option<Place>,
     ) -> Result<(), Status> {
         let (instance, role) = (self.instance, &self.instance.role);
-        let own = (instance.world.fleet.keys).leased(role.service, role.host, role.id);
-        self.unsent.replace(own.map(|key| self.view_of(key)).into());
+        let own = instance.world.fleet.leased_keys(role).into_iter();
+        self.unsent
+            .replace(own.map(|key| self.view_of(key)).collect());
+        if !instance.is_candidate() {
+            drop(self.open(None, self.unsent.take()));
+            return Ok(());
+        }
         let place = match place {
             Some(place) => place,
             None => {
@@ -203,7 +214,8 @@ impl Stream<'_> {
         self.ahead.replace(Some((view, deleted)));
         self.unsent.borrow_mut().push(follow);
         // The one before it is that of the last predecessor, unless it is of an own key.
-        let is_first = self.unsent.borrow().len() > 1;
+        let (role, shape) = (&self.instance.role, &self.instance.world.fleet.shape);
+        let is_first = view == role.topics.len() as u32 + shape.leased_keys + 1;
         let open = Open {
             follow: self.unsent.take(),
             drop: Vec::from_iter((!is_first).then_some(view - 1)),

@@ -47,13 +47,17 @@ impl Instance {
             .start_of(Topic::Election(self.role.service))
     }
 
+    pub fn is_candidate(&self) -> bool {
+        self.role.service < self.world.fleet.shape.elections
+    }
+
     /// The put of this candidate's key.
     pub fn claim(&self, lease: i64) -> pb::PutRequest {
         let key = [&self.election(), format!("{lease:x}").as_bytes()].concat();
         requests::put(key.into(), format!("{:016x}", self.role.id).into(), lease)
     }
 
-    /// Returns once the instance leads. Repeating it keeps the instance's place in line.
+    /// Returns once the instance leads, or at once if it is no candidate. Repeating it keeps the instance's place in line.
     pub async fn campaign(
         &self,
         channel: &Channel,
@@ -61,6 +65,10 @@ impl Instance {
         lease: i64,
         known: Option<Place>,
     ) -> Result<(), Status> {
+        if !self.is_candidate() {
+            self.reach(Stage::Entered);
+            return Ok(());
+        }
         if self.session().is_some_and(|session| session.win.is_some()) {
             return Ok(());
         }

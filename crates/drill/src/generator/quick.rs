@@ -60,16 +60,19 @@ impl Instance {
             return Ok(None);
         }
         let claim = self.claim(lease);
-        let enter = self.entry(claim.clone());
+        let enter = self.is_candidate().then(|| self.entry(claim.clone()));
         let writes = puts.iter().cloned().map(Request::RequestPut);
-        let transaction = requests::batch(writes.chain([Request::RequestTxn(enter)]));
+        let transaction = requests::batch(writes.chain(enter.map(Request::RequestTxn)));
         let reply: pb::TxnResponse = channel.call(Method::Txn, &transaction).await?;
         let revision = revision_of(reply.header);
         puts.iter().for_each(|put| self.acknowledge(put, revision));
         self.keys_put.update(|count| count + puts.len());
         self.reach(Stage::Registered);
 
-        self.entered(&claim, revision, requests::nested(reply))
+        match self.is_candidate() {
+            true => self.entered(&claim, revision, requests::nested(reply)),
+            false => Ok(None),
+        }
     }
 
     /// Puts `claim` unless it is there, and reads who is ahead.

@@ -9,7 +9,9 @@ const STYLE: &str = "\
 :root{color-scheme:light dark}body{font:15px/1.5 system-ui,sans-serif;max-width:46rem;margin:2rem auto;padding:0 1rem}\
 table{border-collapse:collapse;width:100%}td,th{padding:.2rem .6rem .2rem 0;text-align:left;border-bottom:1px solid #8884}\
 svg{width:100%}svg text{font-size:12px;fill:currentColor}.passed{color:#188038}.failed{color:#d93025}";
-const COLOURS: [&str; 5] = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#888888"];
+const COLOURS: [&str; 6] = [
+    "#0072b2", "#e69f00", "#009e73", "#cc79a7", "#888888", "#d55e00",
+];
 
 /// The plotted area of a chart, inside its labels.
 const LEFT: f64 = 60.0;
@@ -24,19 +26,23 @@ type Line = (&'static str, fn(&Second) -> Option<f64>);
 
 impl Display for Page<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "<!doctype html><html lang=en><meta charset=utf-8><meta name=viewport content='width=device-width'>"
-        )?;
-        writeln!(
-            f,
-            "<title>Tidewater drill</title><style>{STYLE}</style><h1>Tidewater drill</h1>"
-        )?;
+        head(f)?;
         self.0.iter().try_for_each(|report| section(f, report))
     }
 }
 
-fn section(f: &mut Formatter<'_>, report: &Report) -> fmt::Result {
+pub(super) fn head(f: &mut Formatter<'_>) -> fmt::Result {
+    write!(
+        f,
+        "<!doctype html><html lang=en><meta charset=utf-8><meta name=viewport content='width=device-width'>"
+    )?;
+    writeln!(
+        f,
+        "<title>Tidewater drill</title><style>{STYLE}</style><h1>Tidewater drill</h1>"
+    )
+}
+
+pub(super) fn section(f: &mut Formatter<'_>, report: &Report) -> fmt::Result {
     writeln!(
         f,
         "<h2 class={}>{}</h2>",
@@ -163,7 +169,7 @@ fn section(f: &mut Formatter<'_>, report: &Report) -> fmt::Result {
     )
 }
 
-fn table<const N: usize>(
+pub(super) fn table<const N: usize>(
     f: &mut Formatter<'_>,
     title: &str,
     heads: [&str; N],
@@ -184,21 +190,46 @@ fn table<const N: usize>(
 }
 
 fn chart(f: &mut Formatter<'_>, title: &str, timeline: &[Second], lines: &[Line]) -> fmt::Result {
-    let values = lines
-        .iter()
-        .flat_map(|(_, value)| timeline.iter().filter_map(value));
+    let points = |&(name, value): &Line| {
+        let point = |second: &Second| Some((second.second as f64 + 1.0, value(second)?));
+        (name, timeline.iter().filter_map(point).collect())
+    };
+    let axis = Axis {
+        name: "the second",
+        unit: " s",
+        end: timeline.len() as f64,
+        step: round_up(timeline.len() as f64 / 8.0).ceil(),
+        marks_points: false,
+    };
+    plot(f, title, &axis, &Vec::from_iter(lines.iter().map(points)))
+}
+
+/// The one that runs from left to right.
+pub(super) struct Axis {
+    pub name: &'static str,
+    pub unit: &'static str,
+    pub end: f64,
+    pub step: f64,
+    pub marks_points: bool,
+}
+
+pub(super) fn plot(
+    f: &mut Formatter<'_>,
+    title: &str,
+    axis: &Axis,
+    lines: &[(&'static str, Vec<(f64, f64)>)],
+) -> fmt::Result {
+    let values = lines.iter().flat_map(|(_, points)| points).map(|it| it.1);
     let Some(highest) = values.reduce(f64::max) else {
         return Ok(());
     };
-    let (value_step, second_step) = (
-        round_up(highest / f64::from(GRID_LINES)),
-        round_up(timeline.len() as f64 / 8.0).ceil(),
-    );
-    let x = |second: f64| LEFT + WIDTH * second / timeline.len() as f64;
+    let value_step = round_up(highest / f64::from(GRID_LINES));
+    let x = |place: f64| LEFT + WIDTH * place / axis.end;
     let y = |value: f64| TOP + HEIGHT * (1.0 - value / (value_step * f64::from(GRID_LINES)));
     write!(
         f,
-        "<h3>{title}</h3><svg viewBox='0 0 720 195' role=img aria-label='{title}, by the second'>"
+        "<h3>{title}</h3><svg viewBox='0 0 720 195' role=img aria-label='{title}, by {}'>",
+        axis.name
     )?;
     for value in (0..=GRID_LINES).map(|line| f64::from(line) * value_step) {
         write!(
@@ -214,23 +245,22 @@ fn chart(f: &mut Formatter<'_>, title: &str, timeline: &[Second], lines: &[Line]
             value as f32
         )?;
     }
-    for second in (0..=timeline.len()).step_by(second_step as usize) {
+    for place in (0..=(axis.end / axis.step) as u32).map(|tick| f64::from(tick) * axis.step) {
         write!(
             f,
-            "<text x='{:.1}' y='190' text-anchor='middle'>{second} s</text>",
-            x(second as f64)
+            "<text x='{:.1}' y='190' text-anchor='middle'>{}{}</text>",
+            x(place),
+            place as f32,
+            axis.unit
         )?;
     }
     let mut legend = String::new();
-    for ((name, value), colour) in lines.iter().zip(COLOURS) {
-        let point = |second: &Second| {
-            Some(format!(
-                "{:.1},{:.1}",
-                x(second.second as f64 + 1.0),
-                y(value(second)?)
-            ))
-        };
-        let points: Vec<_> = timeline.iter().filter_map(point).collect();
+    for ((name, points), colour) in lines.iter().zip(COLOURS) {
+        let points = points.iter().map(|&(place, value)| (x(place), y(value)));
+        for (x, y) in points.clone().filter(|_| axis.marks_points) {
+            write!(f, "<circle cx='{x:.1}' cy='{y:.1}' r='3' fill='{colour}'/>")?;
+        }
+        let points: Vec<_> = points.map(|(x, y)| format!("{x:.1},{y:.1}")).collect();
         if !points.is_empty() {
             write!(
                 f,
@@ -244,7 +274,7 @@ fn chart(f: &mut Formatter<'_>, title: &str, timeline: &[Second], lines: &[Line]
 }
 
 /// The next of 1, 2, 5, 10, 20 and so on, at any scale.
-fn round_up(value: f64) -> f64 {
+pub(super) fn round_up(value: f64) -> f64 {
     let value = value.max(0.01);
     let scale = 10f64.powf(value.log10().floor());
     [1.0, 2.0, 5.0]
@@ -255,7 +285,7 @@ fn round_up(value: f64) -> f64 {
 }
 
 /// For text between tags. Nothing from outside goes into an attribute.
-fn escape(text: &str) -> String {
+pub(super) fn escape(text: &str) -> String {
     text.replace('&', "&amp;")
         .replace('<', "&lt;")
         .replace('>', "&gt;")

@@ -1,5 +1,7 @@
 //! What a run found, as text, JSON or a page.
 
+pub mod headroom;
+mod headroom_page;
 mod host;
 mod html;
 mod meters;
@@ -21,6 +23,7 @@ use crate::check::Check;
 use crate::clock::Moment;
 use crate::evidence::Failures;
 use crate::fleet::{Fleet, Shape};
+pub use headroom_page::HeadroomPage;
 pub use html::Page;
 pub use meters::{Meters, NodeUsage};
 pub use observations::Observations;
@@ -29,7 +32,7 @@ pub use put_log::PutLog;
 use starts::InstanceStart;
 pub use starts::Starts;
 pub use starvation::starvation;
-pub use targets::{ALL_CAUGHT_UP, GAVE_WAY, RECOVERY};
+pub use targets::{ALL_CAUGHT_UP, GAVE_WAY, READY_P99, RECOVERY};
 pub use verdict::{Doubts, Verdict};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -53,9 +56,15 @@ pub struct Report {
     pub timeline: Vec<Second>,
     #[serde(skip)]
     pub starts: Vec<InstanceStart>,
+    #[serde(skip)]
+    pub measured: Range<Moment>,
 }
 
 impl Report {
+    pub fn figure(&self, name: &str) -> Option<f64> {
+        self.figures.iter().find(|it| it.name == name)?.value
+    }
+
     pub fn new(fleet: &Fleet, mut findings: Findings) -> Self {
         let verdict = Verdict::of(&findings.checks, &findings.doubts);
         if findings.doubts.missing_fault.is_some() {
@@ -79,6 +88,7 @@ impl Report {
             nodes: Vec::new(),
             timeline: Vec::new(),
             starts: Vec::new(),
+            measured: Range::default(),
         }
     }
 }

@@ -14,7 +14,7 @@ use super::{Figure, Findings, Meters, PutLog, Report, SECOND, Second, StageTimes
 use crate::check::Check;
 use crate::clock::Moment;
 use crate::evidence::{InstanceEvidence, Measures, Stage};
-use crate::fleet::{Fleet, Generation};
+use crate::fleet::{Fleet, Generation, Shape};
 use crate::generator::CALL_TIMED_OUT;
 use crate::latency::{Latencies, Series};
 use crate::workload::{Fault, Workload};
@@ -94,6 +94,18 @@ impl Observations<'_> {
         if self.fleet.shape.workload.has_blip() {
             figures.extend(self.blip_figures());
         }
+        let Shape {
+            elections,
+            global_rate,
+            config_rate,
+            ..
+        } = self.fleet.shape;
+        figures.retain(|figure| match figure.name.as_str() {
+            LEADERSHIP_LAG | LEADERS_BACK => elections > 0,
+            GLOBAL_KEY => global_rate > 0.0,
+            DELIVERY_P99 => figure.value.is_some() || global_rate + config_rate > 0.0,
+            _ => true,
+        });
         let targets = targets(self.fleet.shape.workload, self.cold_cache);
         let aim = |figure: Figure| match targets.iter().find(|(name, _)| *name == figure.name) {
             Some(&(_, limit)) => figure.at_most(limit),
@@ -117,6 +129,7 @@ impl Observations<'_> {
             nodes,
             timeline,
             starts,
+            measured: self.origin..self.end,
             ..Report::new(self.fleet, findings)
         }
     }
@@ -150,6 +163,7 @@ impl Observations<'_> {
                 .chain(*first)
                 .min();
         }
+        first.truncate(self.fleet.shape.elections as usize);
         first
     }
 
@@ -171,6 +185,7 @@ impl Observations<'_> {
         }
         legal
             .into_iter()
+            .take(self.fleet.shape.elections as usize)
             .map(|legal| legal.unwrap_or(self.origin))
             .collect()
     }

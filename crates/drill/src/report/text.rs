@@ -137,6 +137,13 @@ pub(super) fn tally_targets(figures: &[Figure]) -> Option<(bool, String)> {
 }
 
 impl Check {
+    pub fn complaint(&self) -> String {
+        format!(
+            "\"{}\" failed for {} of {} {}",
+            self.name, self.failed, self.examined, self.unit
+        )
+    }
+
     pub(super) fn tally(&self) -> String {
         format!("{} of {} {} wrong", self.failed, self.examined, self.unit)
     }

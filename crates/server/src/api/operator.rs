@@ -31,7 +31,7 @@ pub(super) fn is_for_front_end(method: Method) -> bool {
     use Method::*;
     matches!(
         method,
-        Clients | LeaseHolders | Sessions | Kick | LimitSet | LimitRemove
+        Clients | LeaseHolders | Sessions | Habits | Kick | LimitSet | LimitRemove
     )
 }
 
@@ -40,6 +40,7 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         Method::Clients => clients::list(call, Message::decode(request)?).await,
         Method::LeaseHolders => clients::holders(call, Message::decode(request)?).await,
         Method::Sessions => sessions::list(call).await,
+        Method::Habits => clients::habits(call).await,
         Method::Kick => clients::kick(call, Message::decode(request)?).await,
         Method::LimitSet | Method::LimitRemove => {
             limits::change(call, Message::decode(request)?).await

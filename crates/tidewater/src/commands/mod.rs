@@ -27,6 +27,7 @@ pub mod moving;
 mod nodes;
 mod permission;
 mod position;
+pub mod profile;
 pub mod push;
 pub mod read_only;
 pub mod register;

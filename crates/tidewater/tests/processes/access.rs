@@ -94,6 +94,7 @@ fn table() -> Vec<Row> {
         (Clients, "", Root, json!({}), None),
         (LeaseHolders, "", Root, json!({"leases": [1]}), None),
         (Sessions, "", Root, json!({}), None),
+        (Habits, "", Root, json!({}), None),
         (Kick, "", Root, json!({"filter": {"user": "absent"}}), None),
         (Locks, "", Root, json!({}), None),
         (Space, "", Root, json!({}), None),

@@ -159,7 +159,21 @@ async fn the_largest_push_is_one_revision_and_a_bad_one_changes_nothing() {
     ] {
         let error = fail(&mut apply(&cluster, folder, prefix), 1);
         assert!(error.contains(reason), "{error}");
+        assert_eq!(
+            fail(apply(&cluster, folder, prefix).arg("--dry-run"), 1),
+            error
+        );
     }
+    let (files, long) = (many.join("1"), "x".repeat(4097));
+    let dry_run = [
+        "apply",
+        files.to_str().unwrap(),
+        "/pay/",
+        "--dry-run",
+        "-m",
+        &long,
+    ];
+    assert!(fail(&mut cluster.tidewater(&dry_run), 1).contains("4,096 bytes"));
     assert_eq!(
         cluster.client().list(prefix("")).await.unwrap().revision,
         Revision(1)

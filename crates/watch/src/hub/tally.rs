@@ -1,6 +1,6 @@
 //! Counts of watches, for the operator.
 
-use tidewater_wire::Revision;
+use tidewater_wire::{KeyRange, Revision};
 
 use super::{Hub, Position, Stream, StreamId};
 
@@ -14,6 +14,11 @@ pub struct Tally {
 }
 
 impl<T> Hub<T> {
+    /// Each watched range, and how many watch it.
+    pub fn audiences(&self) -> impl Iterator<Item = (&KeyRange, u64)> + Clone {
+        (self.groups.iter()).map(|group| (&group.range, group.members as u64))
+    }
+
     /// The sum of the lagging watches in [`Hub::tallies`].
     pub fn lagging(&self, revision: Revision, is_excused: impl Fn(&T) -> bool) -> usize {
         self.tallies(revision, is_excused)

@@ -131,6 +131,11 @@ impl<T> Views<T> {
         self.views.len()
     }
 
+    /// Each range, and how many views it has.
+    pub fn audiences(&self) -> impl Iterator<Item = (&KeyRange, u64)> + Clone {
+        (self.subjects.iter()).map(|(_, it)| (&it.topic.range, it.members.len() as u64))
+    }
+
     pub fn watched_ranges(&self) -> WatchedRanges {
         self.index.clone()
     }

@@ -92,6 +92,8 @@ func (b *blip) settle() error {
 		return err
 	case b.Instances < 1 || b.TTL < 1 || b.Ramp < 0 || b.outage < 0:
 		return errors.New("-instances and -ttl must be above zero, and -ramp and -outage not below")
+	case min(b.ServiceSize, b.ServicesWatched, b.ConfigsWatched, b.ValueBytes, b.DataKeysEach) < 0:
+		return errors.New("no size or count of the fleet may be below zero")
 	case b.Share < 1 || b.Share > b.Shares || b.Shares > b.Instances:
 		return fmt.Errorf("there is no share %d/%d of %d instances", b.Share, b.Shares, b.Instances)
 	case b.EndpointsEach < 1 || b.EndpointsEach > len(b.Endpoints):

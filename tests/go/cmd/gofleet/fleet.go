@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -146,7 +147,7 @@ func (f *fleet) background(ctx context.Context) {
 			})
 		})
 	}
-	data, configs := newZipf(f.Instances*dataKeysPerInstance), newZipf(configKeys)
+	data, configs := newZipf(f.Instances*cmp.Or(f.DataKeysEach, dataKeysPerInstance)), newZipf(configKeys)
 	time.Sleep(time.Until(f.Start))
 	write(dataPutInterval*time.Duration(f.Shares)/time.Duration(f.Instances), func(time.Time) (string, string) {
 		return dataKey(scatter(data.rank(rand.Float64()), len(data))), randomValue(plainValueBytes)

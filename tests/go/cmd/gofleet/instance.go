@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,10 +148,10 @@ func onFirstTxn(entered func()) grpc.DialOption {
 
 func (i *instance) drawTopics() []tidewater.Range {
 	topics := []tidewater.Range{tidewater.Key(globalKey)}
-	for range servicesWatched {
+	for range cmp.Or(i.ServicesWatched, servicesWatched) {
 		topics = append(topics, tidewater.Prefix(servicePrefix(i.popularServices.rank(i.random.Float64()))))
 	}
-	for range configsWatched {
+	for range cmp.Or(i.ConfigsWatched, configsWatched) {
 		topics = append(topics, tidewater.Key(configKey(i.popularConfigs.rank(i.random.Float64()))))
 	}
 	return topics

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"math"
@@ -56,6 +57,8 @@ type plan struct {
 	Patient bool
 	// JSONValues has instances register records that are much alike.
 	JSONValues bool
+	// Where these are zero, the fleet has its usual shape.
+	ServiceSize, ServicesWatched, ConfigsWatched, ValueBytes, DataKeysEach int
 	// Blip is when the fleet before this one was killed, if there was one.
 	Blip time.Time
 }
@@ -67,7 +70,7 @@ func (p plan) due(instance int) time.Duration {
 
 func (p plan) session() time.Duration { return time.Duration(p.TTL) * time.Second }
 
-func (p plan) services() int { return max(1, p.Instances/instancesPerService) }
+func (p plan) services() int { return max(1, p.Instances/cmp.Or(p.ServiceSize, instancesPerService)) }
 
 func (p plan) service(instance int) int { return instance % p.services() }
 
@@ -90,13 +93,14 @@ func (p plan) leasedKeys(instance int) []string {
 
 // leasedValue is random, or a record that differs from others in its id, address and zone.
 func (p plan) leasedValue(instance int) string {
+	bytes := cmp.Or(p.ValueBytes, leasedValueBytes)
 	if !p.JSONValues {
-		return randomValue(leasedValueBytes)
+		return randomValue(bytes)
 	}
 	record := fmt.Sprintf(`{"id":"%x","address":"10.0.%d.%d:%d","zone":"zone-%d","service":"service-%d",`+
 		`"version":"2.%d.0","weight":100,"protocol":"grpc","tags":["production","payments"]}`,
 		randomValue(8), instance>>8, instance&255, 8000+instance%1000, instance%3, p.service(instance), p.service(instance)%20)
-	return strings.Repeat(record, 2)[:leasedValueBytes]
+	return strings.Repeat(record, bytes/len(record)+1)[:bytes]
 }
 
 func servicePrefix(service int) string { return fmt.Sprintf("/services/%d/", service) }

@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_wire::{
     Code, Revision, Status,
-    operatorpb::{ClientsRequest, ClientsResponse, KickRequest, KickResponse, LeaseHoldersRequest},
+    operatorpb::{
+        ClientsRequest, ClientsResponse, HabitsResponse, KickRequest, KickResponse,
+        LeaseHoldersRequest, WatchedRange,
+    },
 };
 use tokio::sync::Semaphore;
 
@@ -52,6 +55,24 @@ pub(super) async fn holders(call: &Call, request: LeaseHoldersRequest) -> Result
         async move { clients.holders(&leases).await }
     });
     answer(call, shards.await?).await
+}
+
+pub(super) async fn habits(call: &Call) -> Result<Answer, Status> {
+    call.require_root(true).await?;
+    let _turn = CENSUSES.acquire().await;
+    let mut all = HabitsResponse {
+        header: call.current_header(),
+        ..Default::default()
+    };
+    for shard in ask_all(|clients| async move { clients.habits().await }).await? {
+        all.absorb(shard);
+    }
+    let sample = WatchedRange::sample(all.ranges.iter().map(|it| (it, it.watches)));
+    all.ranges = Vec::from_iter(sample.map(|(range, watches)| WatchedRange {
+        watches,
+        ..range.clone()
+    }));
+    Ok(all.into())
 }
 
 async fn answer(call: &Call, shards: Vec<Census>) -> Result<Answer, Status> {

@@ -37,7 +37,7 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign | Turn | Assign | Attach
         | MemberList | Status | Defragment | Hash | HashKV | Downgrade
         | AuthStatus | UserGet | UserList | RoleGet | RoleList
-        | Clients | LeaseHolders | Sessions | Locks
+        | Clients | LeaseHolders | Sessions | Habits | Locks
         | HealthCheck | HealthWatch
         | Space | FindTime | DateRevisions | LimitList | ReadOnlyGet | Push | PushLog
         | MoveGet | MoveCopy => None,

@@ -4,6 +4,7 @@
 //! own connections a slice at a time, so that no lock is needed and no call waits for long.
 
 mod census;
+mod habits;
 
 use std::{
     cell::RefCell,

@@ -15,7 +15,7 @@ use tidewater_client::{
     wire::{
         Code, Method,
         operatorpb::{Edit, PushChange, PushRequest, PushResponse},
-        pushes::{MOST_BYTES, MOST_EDITS, size_of_edit},
+        pushes::{MOST_BYTES, MOST_EDITS, check_heading, size_of_edit},
     },
 };
 
@@ -124,6 +124,7 @@ impl Pusher {
         message: String,
         plan: impl Fn(&Base) -> anyhow::Result<Vec<PushChange>>,
     ) -> anyhow::Result<ExitCode> {
+        check_heading(&prefix, &message).map_err(Error::Rejected)?;
         let id = rand::random();
         for _ in 0..TRIES {
             let base = Base::read(client, &prefix).await?;

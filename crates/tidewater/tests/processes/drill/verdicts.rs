@@ -2,7 +2,7 @@
 
 use std::{
     io::{BufRead, BufReader},
-    process::{Child, Stdio},
+    process::{Child, Command, Stdio},
 };
 
 use nix::sys::signal::Signal;
@@ -15,8 +15,11 @@ const INCONCLUSIVE: Option<i32> = Some(3);
 
 /// Starts a drill, and returns when it has announced `cue`.
 async fn run_until(options: String, cue: &'static str) -> Child {
+    until(drill(&options), cue).await
+}
+
+pub async fn until(mut command: Command, cue: &'static str) -> Child {
     let run = move || {
-        let mut command = drill(&options);
         let mut child = (command
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
@@ -30,7 +33,7 @@ async fn run_until(options: String, cue: &'static str) -> Child {
     spawn_blocking(run).await.unwrap()
 }
 
-async fn outcome(child: Child) -> (Option<i32>, String) {
+pub async fn outcome(child: Child) -> (Option<i32>, String) {
     let output = spawn_blocking(|| child.wait_with_output())
         .await
         .unwrap()
@@ -47,7 +50,7 @@ async fn when_the_fault_is_due(cluster: &TestCluster, workload: &str) -> Child {
     run_until(options, "the fault is due now").await
 }
 
-async fn leader(cluster: &TestCluster) -> usize {
+pub async fn leader(cluster: &TestCluster) -> usize {
     let mut found = None;
     eventually(async || {
         for node in cluster.nodes() {

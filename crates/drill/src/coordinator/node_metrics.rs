@@ -1,4 +1,4 @@
-//! When each node's process started, which Tidewater and etcd both give among their metrics.
+//! Reads the metrics that Tidewater and etcd both serve on their client URLs.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,18 +17,41 @@ use crate::access::Dialer;
 const READ_LIMIT: Duration = Duration::from_secs(5);
 const PAGE_LIMIT_BYTES: usize = 16 << 20;
 
-/// By endpoint, as each wrote it. A node that is down has none.
-pub async fn read(dialer: &Dialer) -> Vec<Option<String>> {
-    let read = async |endpoint| {
-        let page = timeout(READ_LIMIT, metrics(dialer, endpoint))
-            .await
-            .ok()?
-            .ok()?;
-        let mut lines = page.lines();
-        let time = lines.find_map(|line| line.strip_prefix("process_start_time_seconds "));
-        time.map(str::to_owned)
-    };
-    join_all(dialer.endpoints.iter().map(read)).await
+/// One node's metrics at one moment.
+pub struct Metrics(String);
+
+impl Metrics {
+    /// The sum of the series of that name, whatever their labels.
+    pub fn get(&self, name: &str) -> Option<f64> {
+        self.matching(name, "")
+    }
+
+    /// The sum of those whose labels include `label`.
+    pub fn matching(&self, name: &str, label: &str) -> Option<f64> {
+        let value = |line: &str| {
+            let (labels, value) = line.strip_prefix(name)?.rsplit_once(' ')?;
+            let is_wanted =
+                (labels.is_empty() || labels.starts_with('{')) && labels.contains(label);
+            value.parse::<f64>().ok().filter(|_| is_wanted)
+        };
+        self.0.lines().filter_map(value).reduce(|a, b| a + b)
+    }
+
+    #[cfg(test)]
+    pub fn of(page: &str) -> Self {
+        Self(page.into())
+    }
+}
+
+/// A node that is down has none.
+pub async fn read(dialer: &Dialer, endpoint: &Endpoint) -> Option<Metrics> {
+    let page = timeout(READ_LIMIT, metrics(dialer, endpoint)).await;
+    page.ok()?.ok().map(Metrics)
+}
+
+/// By endpoint.
+pub async fn read_all(dialer: &Dialer) -> Vec<Option<Metrics>> {
+    join_all(dialer.endpoints.iter().map(|it| read(dialer, it))).await
 }
 
 async fn metrics(dialer: &Dialer, endpoint: &Endpoint) -> anyhow::Result<String> {
