@@ -122,14 +122,14 @@ pub(super) fn section(f: &mut Formatter<'_>, report: &Report) -> fmt::Result {
     });
     table(f, "Checks", ["Check", "Outcome", "Evidence"], checks)?;
     let stages = report.stages.iter().map(|stage| {
-        let [p50, p99, max] =
-            [stage.p50_ms, stage.p99_ms, stage.max_ms].map(|ms| ms.map(number).unwrap_or_default());
-        [stage.name.into(), p50, p99, max]
+        let [p50, p90, p99, max] = [stage.p50_ms, stage.p90_ms, stage.p99_ms, stage.max_ms]
+            .map(|ms| ms.map(number).unwrap_or_default());
+        [stage.name.into(), p50, p90, p99, max]
     });
     table(
         f,
         "Time to ready, ms",
-        ["Stage", "p50", "p99", "Max"],
+        ["Stage", "p50", "p90", "p99", "Max"],
         stages,
     )?;
     let nodes = report.nodes.iter().map(|node| {

@@ -193,6 +193,7 @@ impl Figure {
 pub struct StageTimes {
     pub name: &'static str,
     pub p50_ms: Option<f64>,
+    pub p90_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
 }

@@ -235,6 +235,7 @@ impl Observations<'_> {
         }
         figures.extend([
             Figure::new("ready p50", ready.quantile_ms(0.5), Unit::Milliseconds),
+            Figure::new("ready p90", ready.quantile_ms(0.9), Unit::Milliseconds),
             Figure::new("ready max", ready.quantile_ms(1.0), Unit::Milliseconds),
             Figure::new(
                 "all leaderships legal at",
@@ -440,6 +441,7 @@ impl Observations<'_> {
             StageTimes {
                 name,
                 p50_ms: times.quantile_ms(0.5),
+                p90_ms: times.quantile_ms(0.9),
                 p99_ms: times.p99_ms(),
                 max_ms: times.quantile_ms(1.0),
             }

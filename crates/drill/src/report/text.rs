@@ -13,14 +13,14 @@ impl Display for Report {
         if !self.stages.is_empty() {
             writeln!(
                 f,
-                "  {:<12}{:>9}{:>9}{:>9}",
-                "start, ms", "p50", "p99", "max"
+                "  {:<12}{:>9}{:>9}{:>9}{:>9}",
+                "start, ms", "p50", "p90", "p99", "max"
             )?;
         }
         for stage in &self.stages {
-            let [p50, p99, max] =
-                [stage.p50_ms, stage.p99_ms, stage.max_ms].map(|ms| ms.map_or("-".into(), number));
-            writeln!(f, "  {:<12}{p50:>9}{p99:>9}{max:>9}", stage.name)?;
+            let [p50, p90, p99, max] = [stage.p50_ms, stage.p90_ms, stage.p99_ms, stage.max_ms]
+                .map(|ms| ms.map_or("-".into(), number));
+            writeln!(f, "  {:<12}{p50:>9}{p90:>9}{p99:>9}{max:>9}", stage.name)?;
         }
         // A stall shows here as one peak, where the overall figure only grows.
         let by_second = self
