@@ -6,6 +6,7 @@ resources:
   - namespace.yaml
   - network.yaml
   - members.yaml
+  - edges.yaml
 images:
   - name: tidewater
     newName: registry.example.com/tidewater

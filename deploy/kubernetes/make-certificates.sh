@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes a new FOLDER with two authorities, root's certificate, and in secret/ what the members mount.
+# Makes a new FOLDER with two authorities, root's certificate, and in secret/ what the members and edges mount.
 set -euo pipefail
 umask 077
 mkdir "${1:?usage: make-certificates.sh FOLDER}" "$1/secret"
@@ -18,8 +18,9 @@ issue() { # AUTHORITY NAME [MORE OPTIONS]
 members=$(echo DNS:tidewater-{0..4}.members.tidewater.svc | tr ' ' ,)
 authority peer-ca
 authority client-ca
-issue peer-ca peer -addext "subjectAltName=$members"
-issue client-ca server -addext "subjectAltName=$members,DNS:client.tidewater.svc"
+edges=edges.tidewater.svc
+issue peer-ca peer -addext "subjectAltName=$members,DNS:$edges"
+issue client-ca server -addext "subjectAltName=$members,DNS:client.tidewater.svc,DNS:$edges,DNS:*.$edges"
 issue client-ca root
 mv {peer,server}.{pem,key} secret
 cp peer-ca.pem client-ca.pem secret

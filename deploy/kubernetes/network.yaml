@@ -35,3 +35,5 @@ spec:
       from:
         - podSelector:
             matchLabels: {app.kubernetes.io/name: tidewater}
+        - podSelector:
+            matchLabels: {app.kubernetes.io/name: tidewater-edge}
